@@ -48,6 +48,23 @@ The same command, with three runs each in turn. At 1,000/s the median CPU for ea
 | Remote server at 1,000/s | 107 / 486, 146 / 625, 116 / 827 | 182 / 914, 196 / 904, 182 / 690 |
 | 1,000 local joins, s | 4.6, 4.2, 4.5 | 6.6, 6.3, 7.0 |
 
+## At 9d28b31
+
+The same command, three runs each in turn. The virtual machine's host was busy after the first pair, so only that pair compares the code: there CPU for each event is 6 to 8% higher. Every answer was right.
+
+| | `1d82e6c` | `9d28b31` |
+|---|---|---|
+| Time that its cores waited for the host's, s | 1, 64, 189 | 0, 760, 270 |
+| Held at 500/s; at 1,000/s | All three; all three | **Two; one** |
+| CPU for each event at 500/s, ms | 8.54, 8.34, 8.90 | 9.07, 10.42, 10.27 |
+| The same at 1,000/s | 5.01, 5.30, 5.92 | 5.40, 6.12, 6.02 |
+| Reply at 1,000/s | 11 / 30, 14 / 115, 33 / 225 | 13 / 36, 256 / 1,061, 37 / 289 |
+| `/sync` at 1,000/s | 56 / 107, 66 / 264, 144 / 390 | 76 / 186, 402 / 1,750, 144 / 449 |
+| Remote server at 1,000/s | 114 / 650, 152 / 733, 188 / 990 | 186 / 960, 697 / 1,665, 292 / 980 |
+| 1,000 local joins, s | 4.7, 4.1, 4.9 | 6.5, 17.7, 9.9 |
+
+Disk was not measured. What single fixes cost in disk and availability is in their files in [bugs/](bugs/).
+
 ## What the figures cannot show
 
 - **A cost of a few percent.** Both commits got 6 to 9% cheaper from their first run to their last. `cc05458` always ran second, so that drift favours it.

@@ -17,7 +17,7 @@ Each `local` run had `--everyday 50` and compaction by hand, and five nodes on f
 | Seed 301, `--hosts` | `partition-leader`, `move+pause-leader`, `corrupt-engine` | All 14 held, **one by 0.2 s** |
 | Seed 426, `--hosts --press`. The governor cut 29 times | `corrupt-engine`, `roll-back`, `flip` | All 14 held |
 | Seed 423 of an earlier tester's load and checker, with 17,209 requests of 58 kinds | Seven pairs of cuts, lossy links, pauses, a stop and a killed etcd | Passed |
-| Seed 422, `--press` | `stutter`, `erase-twice` | **Not judged.** Stopped for lack of time, before its move. Some sends had waited 138 s, for a cause that was not found |
+| Seed 422, `--press` | `stutter`, `erase-twice` | **Not judged.** Stopped for lack of time, as its move began. Some sends had waited 138 s, for a cause that was not found |
 
 Seeds 421, 424, 425 and 427 to 431 were planned, and not run.
 

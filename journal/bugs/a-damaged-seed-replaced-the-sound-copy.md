@@ -10,7 +10,10 @@
 
 **Cost.** With one node lost and one damaged of three, the log stays down, as it did before `node lost` reseeded.
 
-**What remains**, by reading, and listed under `two-copies-differ`. A seed whose last audit does not show the damage still replaces the other copy.
+**What remains**, listed under `two-copies-differ`. A seed whose last audit does not show the damage still replaces the other copy, as the tester's script shows with the audit file deleted. That is a regression. The reseeding stays, as the bug that it fixed erased acknowledged writes with no damage to any file.
 Comparing the two first means resuming with the lost node's seat and removing it afterwards, which was not tried.
+
+A second tester, a model, showed a case that takes four faults, listed under `paused-node-lost`. A seed that has stepped aside keeps its high term, and the other two resume with no leap. If it is declared lost before it rejoins, and loses its audit file, its log replaces theirs at a restart of all.
+By reading, a seed whose etcd fails twice after its leap could do the same. A leap whenever a witness knows of one above the best copy's term should mend it. That was not tried, and neither case has a test.
 
 **Test.** `test_a_seed_that_knows_of_its_damage_replaces_no_sound_copy` in `tests/node/test_node_declared_lost_is_shut_out.py`, seen to fail without the fix. In the tester's script the sound copy is now kept, and the cluster still does not serve.
