@@ -50,7 +50,18 @@ The same command, with three runs each in turn. At 1,000/s the median CPU for ea
 
 ## At 9d28b31
 
-The same command, three runs each in turn. The virtual machine's host was busy after the first pair, so only that pair compares the code: there CPU for each event is 6 to 8% higher. Every answer was right.
+The same command, three runs each in turn. **At 1,000/s the median CPU for each event is 7% higher, the p99 of `/sync` 75% higher, and joins take half as long again.** Every stage held the limits, and every answer was right.
+
+| | `1d82e6c` | `9d28b31` |
+|---|---|---|
+| CPU for each event at 500/s, ms | 8.62, 8.09, 8.23 | 8.62, 8.80, 8.92 |
+| The same at 1,000/s | 4.97, 4.82, 4.90 | 5.25, 5.27, 5.13 |
+| Reply at 1,000/s | 11 / 27, 11 / 30, 10 / 25 | 12 / 33, 12 / 35, 10 / 31 |
+| `/sync` at 1,000/s | 53 / 102, 49 / 96, 49 / 92 | 70 / 168, 70 / 172, 58 / 138 |
+| Remote server at 1,000/s | 139 / 386, 141 / 663, 118 / 375 | 184 / 663, 146 / 375, 156 / 410 |
+| 1,000 local joins, s | 4.6, 4.2, 4.3 | 6.4, 6.7, 6.6 |
+
+An earlier set was worse. The virtual machine's host was busy after its first pair, which is why the set was repeated. Every answer was right there too.
 
 | | `1d82e6c` | `9d28b31` |
 |---|---|---|

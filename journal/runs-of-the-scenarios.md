@@ -102,4 +102,7 @@ At the cuts, the room was between 146 and 158 MB. The floor without logs ended b
 **Memory.** Under the abusers alone, a single node's shard worker grew from 100 to 330 MB in six and a half minutes, and by about 10 in the last 80 s. Its front stayed between 390 and 445 MB after the first minute, rising slowly.
 In two traced minutes of another such run, the worker's Python objects grew by 28 MB. Of those, 6 were cycles, and 15 were in the cache of current state, filled by the keys that sliding syncs ask for. The rest of its growth was not traced, and we did not show that it ends.
 
-**A lead, not run.** That cache counts 1,200 bytes an entry, and also keeps keys that were never set. We saw no limit on the length of a key in `required_state`.
+That cache also kept keys of any length that were never set, which is [fixed](bugs/long-state-keys-filled-a-worker.md).
+
+**It failed again at a089b48,** in a full run of the tests: 1,762 kept, of the control's 1,980. Four more runs, made to see the spread, passed: 1,960 of 1,795, 1,781 of 1,708, 1,733 of 1,780, and 1,866 of 1,677.
+So controls range from 1,677 to 1,980, and hostile trials from 1,733 to 1,960. Abuse costs no history that shows, but the governor cuts deeper in some runs than it needs to. Neither the governor nor the check was changed.
