@@ -1,4 +1,4 @@
-"""The README's known issues and the expected failures in this folder name each other."""
+"""The manual's known issues and the expected failures in this folder name each other."""
 
 import re
 from pathlib import Path
@@ -8,11 +8,10 @@ UNTESTED = "No test has reproduced it yet."
 
 
 def listed():
-    readme = (HERE.parents[1] / "README.md").read_text()
-    section = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    lines = [line for line in section.splitlines() if line.startswith("- ")]
-    issues = dict(re.findall(r"^- `([\w-]+)`: (.*)", section, re.MULTILINE))
-    assert section and len(issues) == len(lines), "each line needs a name of its own"
+    page = (HERE.parents[1] / "docs" / "known-issues.md").read_text()
+    lines = [line for line in page.splitlines() if line.startswith("- ")]
+    issues = dict(re.findall(r"^- `([\w-]+)`: (.*)", page, re.MULTILINE))
+    assert page and len(issues) == len(lines), "each line needs a name of its own"
     return issues
 
 

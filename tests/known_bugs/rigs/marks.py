@@ -13,7 +13,7 @@ class BugShown(Exception):
 
 
 def known_bug(issue, *, strict=True, slow=False, root=False):
-    """`issue` is the bug's name under "Known issues" in the README.
+    """`issue` is the bug's name in docs/known-issues.md.
 
     A `strict` test fails once the bug is gone: turn that off if the bug is a race or depends on
     timing. A test is `slow` if it takes over a minute.
