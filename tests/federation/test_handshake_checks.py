@@ -4,6 +4,7 @@ from urllib.parse import quote
 
 import pytest
 
+from sim.matrix.events import Event
 from tests.federation.scenes import Scene
 from tests.rigs.waiting import eventually
 
@@ -70,3 +71,23 @@ async def test_a_third_party_invite_in_our_name_is_not_stored(scene):
     invite = member_event(scene, scene.alice.user_id, content, eve)
     assert invite.id in await scene.link.send([invite])
     assert (await scene.link.read("event", invite.id)).status == 404
+
+
+@pytest.mark.parametrize(("is_in_space", "expected"), [(True, 200), (False, 403)])
+async def test_a_leave_may_arrive_between_the_two_steps_of_a_rejoin(
+    cairn, peers, new_user, is_in_space, expected
+):
+    scene = await Scene.set(await new_user(cairn), peers)
+    space_id = await scene.alice.create_room(preset="public_chat")
+    if is_in_space:
+        await scene.link.join(space_id, scene.bob)
+    allow = [{"type": "m.room_membership", "room_id": space_id}]
+    rules = {"join_rule": "restricted", "allow": allow}
+    rules_id = await scene.alice.set_state(scene.room.id, "m.room.join_rules", rules)
+    await eventually(lambda: rules_id in scene.room.events)
+    leave = member_event(scene, scene.bob, {"membership": "leave"})
+    offer = (await scene.link.read("make_join", scene.room.id, scene.bob, ver="12")).ok()
+    assert await scene.link.send([leave]) == {}
+    fields = {key: value for key, value in offer["event"].items() if key != "origin"}
+    reply = await hand_in(scene, "send_join", Event.sign(fields, 12, scene.peer.signer))
+    assert reply.status == expected

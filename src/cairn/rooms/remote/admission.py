@@ -54,6 +54,8 @@ class Door(msgspec.Struct):
     allowed_rooms: list[str] | None
     """The user must be in one of these to be authorised. None if they need no authoriser."""
     is_restricted: bool
+    rejoin_rooms: list[str] = []
+    """A member in one of these is given an authoriser too, as their leave may be on its way."""
 
 
 class Welcome(msgspec.Struct):
@@ -77,10 +79,13 @@ class Invitation(msgspec.Struct):
 def door(shard: Shard, room_id: str, origin: str, user_id: str) -> Door:
     room = _resident_room(shard, room_id, origin)
     version, is_public = room.version.identifier, join_rule_of(room.state_lookup()) == "public"
-    if is_public or room.membership(user_id) in ("join", "invite"):
+    if is_public or room.membership(user_id) == "invite":
         return Door(version, None, False)
     rooms = admitting_rooms(room)
-    return Door(version, (rooms or [])[:MAX_ALLOWED_ROOMS], rooms is not None)
+    allowed = (rooms or [])[:MAX_ALLOWED_ROOMS]
+    if room.membership(user_id) == "join":
+        return Door(version, None, False, allowed if allowed and local_authoriser(room) else [])
+    return Door(version, allowed, rooms is not None)
 
 
 @operation

@@ -49,6 +49,8 @@ async def make_template(
         authorise = membership == "join" and door.is_restricted
         if authorise:
             await _require_allowed(front, door, user_id)
+        elif membership == "join":
+            authorise = any(await _memberships(front, door.rejoin_rooms, user_id))
         return await front.cluster.call(
             admission.make_template, room_id, origin, user_id, membership, authorise
         )
@@ -161,11 +163,15 @@ def _require_shape(event: Event, origin: str, room_id: str, event_id: str, membe
 async def _require_allowed(front: Front, door: Door, user_id: str) -> None:
     if door.allowed_rooms is None:
         return
-    checks = [front.cluster.call(admission.is_member, room, user_id) for room in door.allowed_rooms]
-    answers = await asyncio.gather(*checks)
+    answers = await _memberships(front, door.allowed_rooms, user_id)
     if any(answers):
         return
     if None in answers:
         message = "This server is not in every room whose members may join"
         raise MatrixError(400, "M_UNABLE_TO_AUTHORISE_JOIN", message)
     raise forbidden("The user is in none of the rooms whose members may join")
+
+
+async def _memberships(front: Front, room_ids: list[str], user_id: str) -> list[bool | None]:
+    checks = [front.cluster.call(admission.is_member, room_id, user_id) for room_id in room_ids]
+    return await asyncio.gather(*checks)
