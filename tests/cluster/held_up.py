@@ -9,7 +9,7 @@ from tests.cluster import ledger
 GATES: list[asyncio.Event] = []
 
 
-@operation
+@operation("test.put_note_after_a_read")
 def put_note_after_a_read(shard: Shard, name: str, note: bytes) -> None:
     """The first to come is held up, as by a slow read of the vault."""
     if GATES:

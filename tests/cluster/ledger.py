@@ -3,7 +3,7 @@
 import asyncio
 
 from cairn.cluster.shard.blobs import condemn_blob, publish_blob, store_blob
-from cairn.cluster.shard.operations import command, operation, postable
+from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -14,13 +14,12 @@ NOTES = Records(254, "test notes", bytes, Retention(Keep.FLOOR, "Only in tests."
 BALANCE = Topic("test balance", int, lambda shard, name: BALANCES.get(shard, name) or 0)
 
 
-@operation
+@operation("test.balance")
 def balance(shard: Shard, name: str) -> int:
     return BALANCES.get(shard, name) or 0
 
 
-@postable("ledger.add")
-@command
+@command("ledger.add", is_postable=True)
 def add(shard: Shard, name: str, amount: int) -> int:
     total = balance(shard, name) + amount
     BALANCES.put(shard, name, value=total)
@@ -29,36 +28,36 @@ def add(shard: Shard, name: str, amount: int) -> int:
     return total
 
 
-@command
+@command("test.transfer")
 def transfer(shard: Shard, source: str, target: str, amount: int) -> None:
     add(shard, source, -amount)
     post(shard, add, target, amount)
 
 
-@command
+@command("test.add_around_a_wait")
 def add_around_a_wait(shard: Shard, name: str) -> None:
     add(shard, name, 1)
     shard.wait(asyncio.sleep(0.02))
     add(shard, name, 1)
 
 
-@command
+@command("test.add_then_fail")
 def add_then_fail(shard: Shard, name: str) -> None:
     add(shard, name, 1)
     raise ZeroDivisionError
 
 
-@operation
+@operation("test.put_note")
 def put_note(shard: Shard, name: str, note: bytes) -> None:
     NOTES.put(shard, name, value=note)
 
 
-@operation
+@operation("test.get_note")
 def get_note(shard: Shard, name: str) -> bytes | None:
     return NOTES.get(shard, name)
 
 
-@command
+@command("test.keep_blob")
 def keep_blob(shard: Shard, key: str, data: bytes, is_published: bool) -> str:
     name = store_blob(shard, data)
     if is_published:
@@ -66,11 +65,11 @@ def keep_blob(shard: Shard, key: str, data: bytes, is_published: bool) -> str:
     return name
 
 
-@operation
+@operation("test.get_blob")
 def get_blob(shard: Shard, key: str, name: str) -> bytes:
     return shard.wait(shard.host.vault.read(name))
 
 
-@operation
+@operation("test.drop_blob")
 def drop_blob(shard: Shard, key: str, name: str) -> None:
     condemn_blob(shard, name)

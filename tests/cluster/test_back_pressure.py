@@ -21,7 +21,7 @@ RAN = []
 BATCH = bytes(queue.INGEST.window // 4)
 
 
-@operation
+@operation("test.flood_in")
 def flood_in(shard: Shard, index: int, events: bytes) -> None:
     with shard.lock("room"):
         time.sleep(0.005)
@@ -29,13 +29,13 @@ def flood_in(shard: Shard, index: int, events: bytes) -> None:
         RAN.append(f"flood {index}")
 
 
-@operation
+@operation("test.follow_up")
 def follow_up(shard: Shard, index: int) -> None:
     with shard.lock("room"):
         RAN.append("follow-up")
 
 
-@operation
+@operation("test.get_stuck")
 def get_stuck(shard: Shard, index: int, events: bytes) -> None:
     shard.wait(asyncio.sleep(3600))
 

@@ -9,7 +9,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from cairn.api import first_writes  # noqa: F401
 from cairn.api.gate import Gate
 from cairn.api.router import Router
 from cairn.api.serving import http_server
@@ -32,14 +31,14 @@ from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import ADA, new_room
 
 
-@command
+@command("test.add_and_wait")
 def add_and_wait(shard: Shard, name: str) -> None:
     ledger.add(shard, name, 1)
     shard.wait(GATES.pop().wait())
 
 
 @for_client
-@remote
+@remote("test.note_arrival")
 async def note_arrival(arrivals: list[str], name: str) -> None:
     arrivals.append(name)
 

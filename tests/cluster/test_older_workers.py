@@ -5,7 +5,7 @@ from cairn.net.rpc.connection import WIRE_VERSION
 from cairn.storage.log import read_key
 from tests.rigs.local import LocalCluster
 
-RELEASED = {3: 2}
+RELEASED = {3: 2, 4: 3}
 """The newest stamp that a release accepts, by the version of its calls."""
 
 

@@ -22,7 +22,7 @@ class Buffer:
     pass
 
 
-@operation
+@operation("test.refuse_a_buffer")
 def refuse_a_buffer(shard: Shard, name: str) -> None:
     BUFFERS.add(_buffer := Buffer())
     raise retry_later("No room", 1)

@@ -1,6 +1,6 @@
 """Outbox messages are stored, so their operations' names and arguments are part of the format."""
 
-from cairn.cluster.shard.operations import POSTABLE
+from cairn.cluster.shard.operations import OPERATIONS
 from cairn.node.modules import import_everything
 
 RELEASED = {
@@ -17,4 +17,4 @@ RELEASED = {
 
 def test_every_name_that_a_release_stored_is_still_delivered():
     import_everything()
-    assert POSTABLE.keys() >= RELEASED
+    assert OPERATIONS.keys() >= RELEASED

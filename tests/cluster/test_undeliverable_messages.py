@@ -8,7 +8,7 @@ from cairn.cluster import client
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.budget.reservations import LoanPending
 from cairn.cluster.shard import operations, outbox
-from cairn.cluster.shard.operations import command, operation, postable
+from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import BlobMissing
@@ -16,14 +16,13 @@ from tests.cluster import ledger
 from tests.rigs.local import LocalCluster
 
 
-@postable("test.breaks")
-@operation
+@operation("test.breaks", is_postable=True)
 def breaks(shard: Shard, name: str) -> None:
     ledger.add(shard, name, 1000)
     raise ZeroDivisionError
 
 
-@command
+@command("test.post_around_a_broken_one")
 def post_around_a_broken_one(shard: Shard, source: str, target: str) -> None:
     outbox.post(shard, ledger.add, target, 1)
     outbox.post(shard, breaks, target)
@@ -33,20 +32,19 @@ def post_around_a_broken_one(shard: Shard, source: str, target: str) -> None:
 FAULTS = []
 
 
-@postable("test.stumbles")
-@operation
+@operation("test.stumbles", is_postable=True)
 def stumbles(shard: Shard, name: str) -> None:
     if FAULTS:
         raise FAULTS.pop()
     ledger.add(shard, name, 1)
 
 
-@command
+@command("test.post_one_that_stumbles")
 def post_one_that_stumbles(shard: Shard, source: str, target: str) -> None:
     outbox.post(shard, stumbles, target)
 
 
-@command
+@command("test.never_answers")
 def never_answers(shard: Shard, name: str) -> None:
     shard.wait(asyncio.Event().wait())
 
@@ -56,7 +54,7 @@ async def test_a_broken_message_is_set_aside_and_the_rest_apply_once(
     tmp_path, monkeypatch, is_known
 ):
     if not is_known:
-        monkeypatch.delitem(operations.POSTABLE, "test.breaks")
+        monkeypatch.delitem(operations.OPERATIONS, "test.breaks")
     async with LocalCluster(tmp_path, shards=2) as local:
         source, target = ({local.cluster.shard_of(n): n for n in "abcdefgh"}[i] for i in (0, 1))
         await local.call(post_around_a_broken_one, source, target)

@@ -31,19 +31,19 @@ LEDGERS = {name: f"unix:l{name[1]}" for name in WORKERS}
 COUNTERS, ACCOUNTS = "abcd", "stuvwxyz"
 
 
-@operation
+@operation("test.read_late")
 def read_late(shard: Shard, name: str, delay_s: float) -> tuple[int, float]:
     """Like a long-poll, or a read that waits for the vault. It says when it looked."""
     shard.wait(asyncio.sleep(delay_s))
     return ledger.balance(shard, name), world.now
 
 
-@command
+@command("test.make_room")
 def make_room(shard: Shard, room_id: str) -> None:
     new_room(shard, "11", room_id[1])
 
 
-@operation
+@operation("test.messages")
 def messages(shard: Shard, room_id: str) -> list[str]:
     entries, _ = whole_timeline(require_room(shard, room_id), limit=100)
     return [each.event.event_id for each in entries if each.event.type == "m.room.message"]

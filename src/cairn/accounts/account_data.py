@@ -27,14 +27,14 @@ ENTRIES = Records(94, "account data", tuple[str, str, bytes], _RETENTION)
 """By user and position, so that a sync reads only what changed."""
 
 
-@operation
+@operation("accounts.read_account_data")
 def read_account_data(shard: Shard, user_id: str, room_id: str, kind: str) -> bytes | None:
     position = POSITIONS.get(shard, user_id, room_id, kind)
     entry = None if position is None else ENTRIES.get(shard, user_id, position)
     return None if entry is None else entry[2]
 
 
-@command
+@command("accounts.write_account_data")
 def write_account_data(shard: Shard, user_id: str, room_id: str, kind: str, content: bytes) -> None:
     refuse_if_deactivated(shard, user_id)
     if len(content) > MAX_CONTENT_BYTES:
@@ -50,7 +50,7 @@ def write_account_data(shard: Shard, user_id: str, room_id: str, kind: str, cont
     ENTRIES.put(shard, user_id, position, value=entry)
 
 
-@command
+@command("accounts.write_tag")
 def write_tag(shard: Shard, user_id: str, room_id: str, tag: str, content: bytes | None) -> None:
     """Set one of a room's tags, or with no content remove it."""
     tags = tags_in(read_account_data(shard, user_id, room_id, TAGS))
@@ -66,7 +66,7 @@ def tags_in(content: bytes | None) -> JsonObject:
     return tags if isinstance(tags, dict) else {}
 
 
-@operation
+@operation("accounts.room_account_data")
 def room_account_data(shard: Shard, user_id: str, room_ids: list[str]) -> list[Entry]:
     """All of a user's data for these rooms."""
     positions = [at for room in room_ids for _, at in POSITIONS.under(shard, user_id, room)]

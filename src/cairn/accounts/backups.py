@@ -53,7 +53,7 @@ DISCARDED = Records(
 LAST_VERSIONS = Records(111, "key backup numbers", int, Retention(Keep.FLOOR, "A row a user."))
 
 
-@command
+@command("accounts.create_backup")
 def create_backup(shard: Shard, user_id: str, algorithm: str, auth_data: bytes) -> int:
     refuse_if_deactivated(shard, user_id)
     if len(held := _backups_of(shard, user_id)) >= MAX_VERSIONS:
@@ -67,7 +67,7 @@ def create_backup(shard: Shard, user_id: str, algorithm: str, auth_data: bytes) 
     return version
 
 
-@operation
+@operation("accounts.read_backup")
 def read_backup(shard: Shard, user_id: str, version: int) -> Backup:
     if version == LATEST:
         backup = next(reversed(_backups_of(shard, user_id)), None)
@@ -78,7 +78,7 @@ def read_backup(shard: Shard, user_id: str, version: int) -> Backup:
     return backup
 
 
-@command
+@command("accounts.update_backup")
 def update_backup(shard: Shard, user_id: str, version: int, algorithm: str, auth: bytes) -> None:
     backup = read_backup(shard, user_id, version)
     if algorithm != backup.algorithm:
@@ -87,7 +87,7 @@ def update_backup(shard: Shard, user_id: str, version: int, algorithm: str, auth
     BACKUPS.put(shard, user_id, backup.version, value=backup)
 
 
-@command
+@command("accounts.delete_backup")
 def delete_backup(shard: Shard, user_id: str, version: int) -> None:
     """Its keys are deleted in the background. Deleting it again is no error."""
     if backup := BACKUPS.get(shard, user_id, version):
@@ -98,7 +98,7 @@ def delete_backup(shard: Shard, user_id: str, version: int) -> None:
         raise not_found("There is no such backup")
 
 
-@operation
+@operation("accounts.add_room_keys", binds_request=True)
 def add_room_keys(shard: Shard, user_id: str, version: int, keys: list[RoomKey]) -> Backup:
     # Deleting a backup refunds its quota at once, so refilling must wait until it is gone.
     for discarded, _ in DISCARDED.under(shard, user_id):
@@ -121,7 +121,7 @@ def add_room_keys(shard: Shard, user_id: str, version: int, keys: list[RoomKey])
     return backup
 
 
-@operation
+@operation("accounts.room_keys_page")
 def room_keys_page(
     shard: Shard, user_id: str, version: int, scope: list[str], after: tuple[str, str] | None
 ) -> list[RoomKey]:
@@ -134,7 +134,7 @@ def room_keys_page(
     return page
 
 
-@command
+@command("accounts.delete_room_keys")
 def delete_room_keys(shard: Shard, user_id: str, version: int, scope: list[str]) -> Backup:
     version = read_backup(shard, user_id, version).version
     after = None

@@ -26,7 +26,7 @@ class Changes(msgspec.Struct, array_like=True):
     era: int
 
 
-@operation
+@operation("accounts.account_changes")
 def account_changes(
     shard: Shard,
     user_id: str,

@@ -55,7 +55,7 @@ def signing_keys_of(shard: Shard, user_id: str) -> dict[str, JsonObject]:
     return {usage: decode_object(key) for usage, key in stored.items() if key}
 
 
-@command
+@command("accounts.set_signing_keys")
 def set_signing_keys(shard: Shard, user_id: str, upload: dict[str, bytes], proven: bool) -> bool:
     """Store keys by usage. False if that would replace an identity and the user is not `proven`."""
     refuse_if_deactivated(shard, user_id)
@@ -81,7 +81,7 @@ def set_signing_keys(shard: Shard, user_id: str, upload: dict[str, bytes], prove
     return True
 
 
-@operation
+@operation("accounts.sign_own_key", binds_request=True)
 def sign_own_key(shard: Shard, user_id: str, name: str, upload: bytes) -> None:
     """Add the self-signing key's signature to a device, or devices' to the master key."""
     signed, held = decode_object(upload), signing_keys_of(shard, user_id)
@@ -98,7 +98,7 @@ def sign_own_key(shard: Shard, user_id: str, name: str, upload: bytes) -> None:
         raise not_found("There is no such key")
 
 
-@operation
+@operation("accounts.sign_user", binds_request=True)
 def sign_user(shard: Shard, user_id: str, other: str, master: bytes, upload: bytes) -> None:
     """Record that the user vouches for `master`, the other user's current master key."""
     bare = decode_object(signed_bytes(decode_object(master)))
@@ -109,7 +109,7 @@ def sign_user(shard: Shard, user_id: str, other: str, master: bytes, upload: byt
     tell_own_devices(shard, user_id, about=other)
 
 
-@operation
+@operation("accounts.trusted_keys")
 def trusted_keys(shard: Shard, user_id: str, others: list[str]) -> dict[str, bytes]:
     return {other: key for other in others if (key := TRUSTED.get(shard, user_id, other))}
 

@@ -27,7 +27,7 @@ class DeviceSettings(Section, frozen=True):
 DEVICE_KEYS = Records(105, "device keys", bytes, Retention(Keep.FLOOR, "Until logout, 8 KiB each."))
 
 
-@command
+@command("accounts.upload_keys")
 def upload_keys(
     shard: Shard, user_id: str, device_id: str, identity: bytes | None, once: Keys, fallback: Keys
 ) -> dict[str, int]:

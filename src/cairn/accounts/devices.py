@@ -47,7 +47,7 @@ class NewDevice(msgspec.Struct, array_like=True):
     renewal: Renewal | None = None
 
 
-@command
+@command("accounts.sign_in")
 def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | None) -> None:
     """`password_hash` is the one that the front checked. It may have been changed since."""
     with shard.lock(("devices", user_id)):
@@ -76,7 +76,7 @@ def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | Non
             )
 
 
-@command
+@command("accounts.remove_devices")
 def remove_devices(shard: Shard, user_id: str, device_ids: list[str]) -> None:
     ended = []
     for device_id in device_ids:
@@ -94,7 +94,7 @@ def remove_devices(shard: Shard, user_id: str, device_ids: list[str]) -> None:
     shard.await_effects()
 
 
-@command
+@command("accounts.remove_other_devices")
 def remove_other_devices(shard: Shard, user_id: str, keep: str | None) -> None:
     remove_devices(shard, user_id, [d for d in list_devices(shard, user_id) if d != keep])
 
@@ -118,7 +118,7 @@ def finish_sign_outs(shard: Shard) -> None:
         clear_signed_out(shard, parts_of(key, str, str)[0])
 
 
-@operation
+@operation("accounts.read_device")
 def read_device(shard: Shard, user_id: str, device_id: str) -> Device:
     device = DEVICES.get(shard, user_id, device_id)
     if device is None:
@@ -126,7 +126,7 @@ def read_device(shard: Shard, user_id: str, device_id: str) -> Device:
     return device
 
 
-@command
+@command("accounts.rename_device")
 def rename_device(shard: Shard, user_id: str, device_id: str, name: str | None) -> None:
     device = read_device(shard, user_id, device_id)
     if name is not None and name != device.name:

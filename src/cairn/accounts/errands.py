@@ -40,7 +40,7 @@ def add_errand(shard: Shard, errand: Errand) -> None:
     DOORBELL.publish(shard, key_on_shard(shard.index, shard.host.shard_count), True)
 
 
-@operation
+@operation("accounts.offer_errand")
 def offer_errand(shard: Shard, user_id: str, kind: str, details: bytes) -> None:
     """One that waits for another server, and is left undone sooner than crowd the others out."""
     alike = sum(each.kind == kind for _, each in islice(ERRANDS.under(shard), 4 * PAGE))
@@ -48,12 +48,12 @@ def offer_errand(shard: Shard, user_id: str, kind: str, details: bytes) -> None:
         add_errand(shard, Errand(kind, user_id, details))
 
 
-@operation
+@operation("accounts.pending_errands")
 def pending_errands(shard: Shard, index: int, after: int) -> list[Errand]:
     return [errand for _, errand in islice(ERRANDS.under(shard, start=(after + 1,)), PAGE)]
 
 
-@operation
+@operation("accounts.finish_errand")
 def finish_errand(shard: Shard, user_id: str, number: int) -> bool:
     """False if it was finished before."""
     if ERRANDS.get(shard, number) is None:

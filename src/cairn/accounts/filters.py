@@ -21,7 +21,7 @@ FILTERS = Records(
 )
 
 
-@operation
+@operation("accounts.store_filter")
 def store_filter(shard: Shard, user_id: str, definition: bytes) -> str:
     refuse_if_deactivated(shard, user_id)
     # In decimal, because some clients take the ID for a number.
@@ -37,7 +37,7 @@ def store_filter(shard: Shard, user_id: str, definition: bytes) -> str:
     return filter_id
 
 
-@operation
+@operation("accounts.read_filter")
 def read_filter(shard: Shard, user_id: str, filter_id: str) -> bytes | None:
     row = FILTERS.get(shard, user_id, filter_id)
     return None if row is None else row[1]

@@ -37,7 +37,7 @@ class Joined(msgspec.Struct, array_like=True):
 BEGUN = Records(212, "joins under way", _Begun, Retention(Keep.EXPIRES, "An hour.", (WORKING,)))
 
 
-@operation
+@operation("accounts.begin_join")
 def begin_join(shard: Shard, user_id: str, room_id: str, copied: list[str]) -> None:
     refuse_if_deactivated(shard, user_id)
     earlier = BEGUN.get(shard, user_id, room_id)

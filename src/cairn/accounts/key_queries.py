@@ -25,7 +25,7 @@ class PublishedKeys(msgspec.Struct, array_like=True):
         return sum(map(len, keys))
 
 
-@operation
+@operation("accounts.published_keys")
 def published_keys(shard: Shard, index: int, user_ids: list[str]) -> dict[str, PublishedKeys]:
     """Those of the first so many users."""
     found, size = {}, 0

@@ -37,7 +37,7 @@ def user_in_use() -> MatrixError:
     return MatrixError(400, "M_USER_IN_USE", "An account with that username already exists")
 
 
-@operation
+@operation("accounts.check_name")
 def check_name(shard: Shard, user_id: str) -> Restore | None:
     """Refuses a name that is known to be taken. Gives the last restore, which may hide more."""
     if (restore := last_restore(shard)) and ACCOUNTS.get(shard, user_id) is None:
@@ -47,7 +47,7 @@ def check_name(shard: Shard, user_id: str) -> Restore | None:
     return restore
 
 
-@command
+@command("accounts.create_account")
 def create_account(
     shard: Shard,
     user_id: str,
@@ -66,7 +66,7 @@ def create_account(
         sign_in(shard, user_id, device, None)
 
 
-@command
+@command("accounts.set_password")
 def set_password(
     shard: Shard,
     user_id: str,
@@ -90,7 +90,7 @@ def set_password(
         remove_other_devices(shard, user_id, keep_device)
 
 
-@command
+@command("accounts.set_admin")
 def set_admin(shard: Shard, user_id: str, is_admin: bool) -> None:
     account = require_account(shard, user_id)
     account.is_admin = is_admin
@@ -98,7 +98,7 @@ def set_admin(shard: Shard, user_id: str, is_admin: bool) -> None:
     SESSIONS.publish(shard, user_id, Sessions(is_admin), urgent=True)
 
 
-@command
+@command("accounts.deactivate")
 def deactivate(shard: Shard, user_id: str, erase: bool) -> None:
     """Close an account and drop its private data. With `erase`, its profile goes too."""
     account = require_account(shard, user_id)
@@ -114,7 +114,7 @@ def deactivate(shard: Shard, user_id: str, erase: bool) -> None:
     _empty(shard, user_id)
 
 
-@command
+@command("accounts.reactivate")
 def reactivate(shard: Shard, user_id: str) -> None:
     _empty(shard, user_id)
     account = require_account(shard, user_id)

@@ -15,7 +15,7 @@ from cairn.accounts.devices import remove_other_devices
 from cairn.accounts.memberships import memberships_of
 from cairn.accounts.sessions import list_devices
 from cairn.accounts.users import ACCOUNTS
-from cairn.cluster.shard.operations import operation, postable
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.restores import last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -31,8 +31,7 @@ LOCKED_OUT = Records(
 )
 
 
-@postable("accounts.lost_names.note_acted")
-@operation
+@operation("accounts.lost_names.note_acted", is_postable=True)
 def note_acted(shard: Shard, user_id: str, at_ms: int) -> None:
     """An event that we signed before the last restore shows that an account had this name.
 
@@ -58,7 +57,7 @@ def note_acted(shard: Shard, user_id: str, at_ms: int) -> None:
         remove_other_devices(shard, user_id, None)
 
 
-@operation
+@operation("accounts.was_locked_out")
 def was_locked_out(shard: Shard, user_id: str, token_hash: bytes) -> bool:
     return LOCKED_OUT.get(shard, user_id, token_hash.hex()) is not None
 

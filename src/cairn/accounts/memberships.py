@@ -26,7 +26,7 @@ from cairn.cluster.budget.payers import Payer
 from cairn.cluster.budget.reservations import deletes
 from cairn.cluster.client import Cluster
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
-from cairn.cluster.shard.operations import job, operation, postable
+from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import PagedTopic
@@ -105,13 +105,13 @@ def memberships_of(shard: Shard, user_id: str) -> Iterator[tuple[str, Membership
         yield parts_of(key, str)[0], membership
 
 
-@operation
+@operation("accounts.rooms_of")
 def rooms_of(shard: Shard, user_id: str, kinds: tuple[str, ...] = ("join",)) -> list[str]:
     """The rooms in which a local user's membership is one of `kinds`."""
     return [room_id for room_id, m in memberships_of(shard, user_id) if m.membership in kinds]
 
 
-@operation
+@operation("accounts.is_in_any")
 def is_in_any(shard: Shard, user_id: str, room_ids: list[str], kinds: tuple[str, ...]) -> bool:
     held = (MEMBERSHIPS.get(shard, user_id, room_id) for room_id in room_ids)
     return any(each and each.membership in kinds for each in held)
@@ -125,7 +125,7 @@ def _entries(shard: Shard, user_id: str, after: str) -> Iterator[tuple[str, Memb
 ROOMS_OF_USER = PagedTopic("memberships", dict[str, Membership], _entries)
 
 
-@operation
+@operation("accounts.memberships_after")
 def memberships_after(
     shard: Shard, user_id: str, after: str
 ) -> tuple[dict[str, Membership], str | None]:
@@ -142,13 +142,12 @@ async def read_memberships(cluster: Cluster, user_id: str) -> dict[str, Membersh
     return held
 
 
-@operation
+@operation("accounts.membership_in")
 def membership_in(shard: Shard, user_id: str, room_id: str) -> Membership | None:
     return MEMBERSHIPS.get(shard, user_id, room_id)
 
 
-@postable("accounts.memberships.record")
-@operation
+@operation("accounts.memberships.record", is_postable=True)
 def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> None:
     known = MEMBERSHIPS.get(shard, user_id, room_id)
     if known and (known.event_id, known.membership) == (membership.event_id, membership.membership):
@@ -175,8 +174,7 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
         follow_join(shard, user_id, room_id, membership.event_id)
 
 
-@postable("accounts.memberships.revise_preview")
-@operation
+@operation("accounts.memberships.revise_preview", is_postable=True)
 def revise_preview(shard: Shard, user_id: str, room_id: str, event_id: str, shown: bytes) -> None:
     """Replace what an invite or knock shows, on disk and on the user's devices."""
     known = MEMBERSHIPS.get(shard, user_id, room_id)
@@ -206,7 +204,7 @@ def event_of(held: Membership) -> JsonObject:
     return event
 
 
-@operation
+@operation("accounts.record_remote")
 def record_remote(
     shard: Shard,
     user_id: str,
@@ -226,8 +224,7 @@ def record_remote(
         record(shard, user_id, event.room_id, remote_membership(event, room_version, stripped))
 
 
-@postable("accounts.memberships.end_pending")
-@operation
+@operation("accounts.memberships.end_pending", is_postable=True)
 def end_pending(shard: Shard, user_id: str, event: Event) -> None:
     """Take a leave or ban for an invite or knock in a room that this server is not in.
 
@@ -246,8 +243,7 @@ def end_pending(shard: Shard, user_id: str, event: Event) -> None:
         offer_errand(shard, user_id, CHECK_INVITE, msgspec.msgpack.encode(doubt))
 
 
-@postable("accounts.memberships.end_early_knock")
-@operation
+@operation("accounts.memberships.end_early_knock", is_postable=True)
 def end_early_knock(
     shard: Shard, user_id: str, event: Event, room_version: str, began_from: str
 ) -> None:
@@ -257,7 +253,7 @@ def end_early_knock(
         record(shard, user_id, event.room_id, remote_membership(event, room_version, []))
 
 
-@operation
+@operation("accounts.admit_invite")
 def admit_invite(shard: Shard, user_id: str, room_id: str, invite: Membership) -> None:
     """Like `record_invite`, unless its sender has no space left."""
     known = MEMBERSHIPS.get(shard, user_id, room_id)
@@ -266,15 +262,14 @@ def admit_invite(shard: Shard, user_id: str, room_id: str, invite: Membership) -
     record_invite(shard, user_id, room_id, invite)
 
 
-@postable("accounts.memberships.record_invite")
-@operation
+@operation("accounts.memberships.record_invite", is_postable=True)
 def record_invite(shard: Shard, user_id: str, room_id: str, invite: Membership) -> None:
     known = MEMBERSHIPS.get(shard, user_id, room_id)
     if known is None or not (known.membership == "join" or invite.event_id in known.past_invites):
         record(shard, user_id, room_id, invite)
 
 
-@operation
+@operation("accounts.reject_remote")
 def reject_remote(
     shard: Shard, user_id: str, room_id: str, pending_id: str, ts: int, owed: bytes = b""
 ) -> None:
@@ -318,7 +313,7 @@ def _declined(user_id: str, pending: Membership, ts: int) -> Membership:
     return Membership("leave", event_id, user_id, 0, preview_of([leave]))
 
 
-@operation
+@operation("accounts.forget")
 def forget(shard: Shard, user_id: str, room_id: str) -> None:
     """Hide a room from its former member, until their membership changes again."""
     known = MEMBERSHIPS.get(shard, user_id, room_id)

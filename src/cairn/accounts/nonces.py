@@ -11,7 +11,7 @@ MEMORY_MS = 600_000
 SPENT = Table(114, "spent nonces", Retention(Keep.EXPIRES, "Ten to twenty minutes.", (WORKING,)))
 
 
-@command
+@command("accounts.spend_nonce")
 def spend_nonce(shard: Shard, nonce: str) -> bool:
     """False if it was spent before."""
     if SPENT.get(shard, nonce.encode()) is not None:

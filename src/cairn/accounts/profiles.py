@@ -23,13 +23,13 @@ PROFILES = Records(103, "profiles", bytes, Retention(Keep.FLOOR, "Up to 64 KiB a
 WORDS = Records(112, "user directory", bool, Retention(Keep.FLOOR, "Up to 16 rows a user."))
 
 
-@operation
+@operation("accounts.read_profile")
 def read_profile(shard: Shard, user_id: str) -> bytes | None:
     """The profile as JSON, or None if there is no such user."""
     return PROFILES.get(shard, user_id)
 
 
-@command
+@command("accounts.set_profile_field")
 def set_profile_field(
     shard: Shard, user_id: str, field: str, value: bytes | None, by_admin: bool = False
 ) -> None:

@@ -7,7 +7,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
 
 
-@command
+@command("accounts.refresh_session")
 def refresh_session(
     shard: Shard, user_id: str, presented: bytes, token_hash: bytes, renewal: Renewal
 ) -> bool:
@@ -27,7 +27,7 @@ def refresh_session(
     return False
 
 
-@operation
+@operation("accounts.refreshed_device")
 def refreshed_device(shard: Shard, user_id: str, token_hash: bytes) -> tuple[str, bool] | None:
     """The device of a token that was only replaced, and whether its new one is still unused."""
     for key, device in DEVICES.under(shard, user_id):

@@ -27,19 +27,19 @@ TOKENS = Records(
 )
 
 
-@operation
+@operation("accounts.list_tokens")
 def list_tokens(shard: Shard, index: int) -> list[RegistrationToken]:
     return [token for _, token in TOKENS.under(shard)]
 
 
-@operation
+@operation("accounts.has_valid_token")
 def has_valid_token(shard: Shard, index: int, text: str | None) -> bool:
     """Whether this token, or with None any token, would admit someone."""
     tokens = list_tokens(shard, index) if text is None else [TOKENS.get(shard, text)]
     return any(token and token.is_valid() for token in tokens)
 
 
-@operation
+@operation("accounts.read_token")
 def read_token(shard: Shard, index: int, text: str) -> RegistrationToken:
     token = TOKENS.get(shard, text)
     if token is None:
@@ -47,14 +47,14 @@ def read_token(shard: Shard, index: int, text: str) -> RegistrationToken:
     return token
 
 
-@command
+@command("accounts.add_token")
 def add_token(shard: Shard, index: int, token: RegistrationToken) -> None:
     if TOKENS.get(shard, token.token) is not None:
         raise invalid_param("That token already exists")
     TOKENS.put(shard, token.token, value=token)
 
 
-@command
+@command("accounts.change_token")
 def change_token(
     shard: Shard, index: int, text: str, limits: dict[str, int | None]
 ) -> RegistrationToken:
@@ -63,12 +63,12 @@ def change_token(
     return token
 
 
-@command
+@command("accounts.delete_token")
 def delete_token(shard: Shard, index: int, text: str) -> None:
     TOKENS.delete(shard, read_token(shard, index, text).token)
 
 
-@command
+@command("accounts.count_use")
 def count_use(shard: Shard, index: int, text: str, uses: int) -> bool:
     """Spend a use, or with -1 give one back. False if there is none to spend."""
     token = TOKENS.get(shard, text)

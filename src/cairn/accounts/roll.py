@@ -43,12 +43,12 @@ class Search(msgspec.Struct, array_like=True):
         )
 
 
-@operation
+@operation("accounts.read_member")
 def read_member(shard: Shard, user_id: str) -> Member:
     return _member(shard, user_id, require_account(shard, user_id))
 
 
-@operation
+@operation("accounts.find_members")
 def find_members(shard: Shard, index: int, search: Search, limit: int) -> tuple[list[Member], int]:
     """The first matches in order of user ID, and how many there are in all."""
     first: list[Member] = []

@@ -67,7 +67,7 @@ DEVICES = Records(
 )
 
 
-@operation
+@operation("accounts.list_devices")
 def list_devices(shard: Shard, user_id: str) -> dict[str, Device]:
     return {parts_of(key, str)[0]: device for key, device in DEVICES.under(shard, user_id)}
 
@@ -88,7 +88,7 @@ def _all_sessions(shard: Shard, user_id: str) -> Sessions:
 SESSIONS = Topic("sessions", Sessions, _all_sessions)
 
 
-@operation
+@operation("accounts.note_seen")
 def note_seen(shard: Shard, user_id: str, device_id: str, token_hash: bytes, address: str) -> None:
     if (device := DEVICES.get(shard, user_id, device_id)) and device.token_hash == token_hash:
         if device.renewal is not None:

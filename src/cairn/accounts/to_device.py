@@ -66,7 +66,7 @@ A row has the time in 8 bytes, and from format 4 on its `Payer`."""
 _decode_payer = msgspec.msgpack.Decoder(Payer).decode
 
 
-@operation
+@operation("accounts.deliver_messages")
 def deliver_messages(
     shard: Shard, user_id: str, transaction: bytes, messages: dict[str, bytes], payer: Payer
 ) -> None:

@@ -25,7 +25,7 @@ ACCOUNTS = Records(
 )
 
 
-@operation
+@operation("accounts.read_account")
 def read_account(shard: Shard, user_id: str) -> Account | None:
     return ACCOUNTS.get(shard, user_id)
 

@@ -92,12 +92,12 @@ def merge_keys(known: Keys, new: Keys) -> Keys:
     return dict(newest_first[:MAX_KEYS])
 
 
-@operation
+@operation("federation.stored_keys")
 def stored_keys(shard: Shard, server: str) -> Keys:
     return KEYS.get(shard, server) or {}
 
 
-@operation
+@operation("federation.store_keys")
 def store_keys(shard: Shard, server: str, keys: Keys) -> Keys:
     """Add to what is known. A key that is no longer published still vouches for old events."""
     known = stored_keys(shard, server)
@@ -110,7 +110,7 @@ def store_keys(shard: Shard, server: str, keys: Keys) -> Keys:
     return merged
 
 
-@operation
+@operation("federation.note_silence")
 def note_silence(shard: Shard, server: str) -> bool:
     """Whether it has not answered for a long time, or ever."""
     if KEYS.get(shard, server) is None:

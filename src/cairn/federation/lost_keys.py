@@ -65,7 +65,7 @@ class LostKeys:
             self._seen = _joined(shared, self._seen)
 
 
-@operation
+@operation("federation.add_lost_keys")
 def add_lost_keys(shard: Shard, server_name: str, key_ids: list[str]) -> list[str]:
     known = LOST_KEYS.get(shard) or []
     if (joined := _joined(known, key_ids)) != known:

@@ -53,7 +53,7 @@ def stop_charging(shard: Shard, server: str, before_ms: int) -> bool:
     return True
 
 
-@operation
+@operation("federation.known_among")
 def known_among(shard: Shard, index: int, servers: list[str]) -> list[str]:
     return [server for server in servers if KNOWN_SERVERS.get(shard, server.encode())]
 

@@ -117,12 +117,12 @@ class Board:
         return NodeActivity(self._totals, backlogs, self._rows if with_rows else {})
 
 
-@remote
+@remote("monitoring.add_activity")
 async def add_activity(board: Board, worker: str, counts: Counts, backlogs: list[Backlog]) -> None:
     board.add(worker, counts, backlogs)
 
 
-@remote
+@remote("monitoring.read_activity")
 async def read_activity(board: Board, with_rows: bool) -> NodeActivity:
     return board.read(with_rows)
 

@@ -72,7 +72,7 @@ class Survey(Struct):
         return min(max(self.budget.history_since_ms or 0, restored_ms), self.time_ms) or None
 
 
-@operation
+@operation("monitoring.survey_shard")
 def survey_shard(shard: Shard, index: int) -> Share:
     rooms, absent = [], []
     for room_id in room_ids(shard):
@@ -85,7 +85,7 @@ def survey_shard(shard: Shard, index: int) -> Share:
     return _merge([Share(len(rooms), rooms, rooms, len(absent), absent)])
 
 
-@operation
+@operation("monitoring.name_of")
 def name_of(shard: Shard, room_id: str) -> str | None:
     """Only for the few rooms that are listed, as it may unpack a block."""
     if (room := open_room(shard, room_id)) is None:
@@ -95,7 +95,7 @@ def name_of(shard: Shard, room_id: str) -> str | None:
     return name and name[:MAX_NAME_CHARACTERS]
 
 
-@operation
+@operation("monitoring.last_restore_of")
 def last_restore_of(shard: Shard, index: int) -> Restore | None:
     return last_restore(shard)
 

@@ -81,12 +81,12 @@ class ClaimKeeper:
         self._measured_at = began
 
 
-@remote
+@remote("move.claim_space")
 async def claim_space(keeper: ClaimKeeper, name: str, blob_bytes: int, row_bytes: int) -> Answer:
     return keeper.grant(name, blob_bytes, row_bytes)
 
 
-@remote
+@remote("move.finish_claim")
 async def finish_claim(keeper: ClaimKeeper, name: str) -> None:
     keeper.finish(name)
 

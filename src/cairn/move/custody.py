@@ -86,7 +86,7 @@ def retire(home: Home, farewell: Farewell) -> None:
     sync_directory(home.secrets)
 
 
-@remote
+@remote("move.holds_key")
 async def holds_key(home: Home) -> bool:
     return home.key_file.exists()
 

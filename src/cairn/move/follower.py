@@ -108,14 +108,14 @@ class Follower:
             self._pipe = None
 
 
-@remote
+@remote("move.report_progress")
 async def report_progress(follower: Follower) -> WorkerProgress:
     shards = {index: mirror.progress() for index, mirror in follower.mirrors.items()}
     is_copying = any(shard.lag_s is None for shard in shards.values())
     return WorkerProgress(shards, follower.bytes_per_s(), is_copying and follower.is_crawling())
 
 
-@remote
+@remote("move.prove_shard")
 async def prove_shard(follower: Follower, index: int, sequence: int) -> tuple[int, int]:
     if index not in follower.mirrors:
         raise Unavailable(f"Shard {index} is not copied here")

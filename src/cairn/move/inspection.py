@@ -68,7 +68,7 @@ class Inspector:
         return controller.holding, controller.archiver
 
 
-@remote
+@remote("move.digest_pages")
 async def digest_pages(inspector: Inspector, index: int, start: bytes) -> list[Page]:
     """Writes go on between pages, so each names the record that it is exact for."""
     pages: list[Page] = []
@@ -83,7 +83,7 @@ async def digest_pages(inspector: Inspector, index: int, start: bytes) -> list[P
     return pages
 
 
-@remote
+@remote("move.read_tail")
 async def read_tail(
     inspector: Inspector, index: int, after: int
 ) -> tuple[bytes | None, list[bytes]]:
@@ -95,14 +95,14 @@ async def read_tail(
     return holding.head, holding.recent.after(after) or []
 
 
-@remote
+@remote("move.take_inventory")
 async def take_inventory(inspector: Inspector, index: int) -> Inventory:
     holding, archiver = inspector.owned(index)
     staged = holding.shard.local(Staging).names
     return Inventory(holding.sequence, sorted(staged), sorted(archiver.manifest.blobs()))
 
 
-@remote
+@remote("move.measure_shard")
 async def measure_shard(inspector: Inspector, index: int) -> Size:
     holding, archiver = inspector.owned(index)
     manifest, catalogue = archiver.manifest, await read_catalogue(holding.replica)

@@ -70,7 +70,7 @@ def owner_address(cluster: Cluster, index: int) -> str:
     return address
 
 
-@remote
+@remote("move.read_log")
 async def read_log(source: Source, index: int, after: int, may_use_vault: bool = False) -> Excerpt:
     """A busy shard may trim its log more often than a copy can fetch a segment and ask again.
     With `may_use_vault`, a copy that is only a little behind is given those records too."""
@@ -116,7 +116,7 @@ async def _recently_trimmed(source: Source, manifest: Manifest, after: int) -> l
     return records[after + 1 - needed[0].first :]
 
 
-@remote
+@remote("move.read_piece")
 async def read_piece(source: Source, name: str, offset: int) -> tuple[bytes, float]:
     """With how short of CPU this front is, from 0 to 1. A standby on its machine raises that."""
     try:
@@ -125,25 +125,25 @@ async def read_piece(source: Source, name: str, offset: int) -> tuple[bytes, flo
         raise Unavailable(f"Blob {name} is gone, or not yet written") from error
 
 
-@remote
+@remote("move.read_fingerprints")
 async def read_fingerprints(source: Source, names: list[str]) -> dict[str, set[Fingerprint]]:
     return await source.access.vault.fingerprints(names)
 
 
-@remote
+@remote("move.pin")
 async def pin(source: Source, index: int) -> None:
     """Keep the shard's present snapshot, and so every later segment, for a while."""
     row = (directory.pin_key(index), b"%d" % (now_ms() + PIN_LIFETIME_MS))
     await source.access.log.commit([Change(put=[row])])
 
 
-@remote
+@remote("move.read_digests")
 async def read_digests(source: Source, index: int, start: bytes) -> list[Page]:
     address = owner_address(source.cluster, index)
     return await source.cluster.dialer.call(address, inspection.digest_pages, index, start)
 
 
-@remote
+@remote("move.read_inventory")
 async def read_inventory(source: Source, index: int) -> Inventory:
     address = owner_address(source.cluster, index)
     return await source.cluster.dialer.call(address, inspection.take_inventory, index)

@@ -24,7 +24,7 @@ TOLERANCE = 1.1
 ADVICE = "Raise it with: cairn budget set SIZE --dir NEW"
 
 
-@remote
+@remote("move.read_names")
 async def read_names(source: Source, index: int) -> set[str]:
     """Every blob of a shard that the old cluster still has. No name is ever used again."""
     return await source.access.vault.names(folder_of(index))

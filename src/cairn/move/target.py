@@ -73,26 +73,26 @@ def _explaining() -> Iterator[None]:
         raise MatrixError(409, "M_UNKNOWN", str(refusal)) from refusal
 
 
-@remote
+@remote("move.offer")
 async def offer(target: Target, terms: pairing.Terms, size: pairing.Size) -> None:
     with _explaining():
         await pairing.accept(target.access, terms, size)
 
 
-@remote
+@remote("move.space_shortage")
 async def space_shortage(target: Target, size: pairing.Size, old_capacity: int) -> str | None:
     if target.front is None:
         raise Unavailable(_NO_WORKERS)
     return await space.shortage(target.front, size, old_capacity)
 
 
-@remote
+@remote("move.adopt_shares")
 async def adopt_shares(target: Target, shares: dict[str, float], old_budget_bytes: int) -> None:
     if (await read_standing(target.access.log)).is_arriving:
         await space.adopt_shares(target.access, shares, old_budget_bytes)
 
 
-@remote
+@remote("move.copy_progress")
 async def copy_progress(target: Target) -> CopyProgress:
     cluster = target.workers()
     # From the log, since a front's own view lags, and each call may reach another front.
@@ -120,7 +120,7 @@ async def copy_progress(target: Target) -> CopyProgress:
     )
 
 
-@remote
+@remote("move.unread_shards")
 async def unread_shards(target: Target, command: str) -> int:
     """Read every fragment, so that a proof knows of any damage. Call it until none is left."""
     health = await examine(target.access)
@@ -129,13 +129,13 @@ async def unread_shards(target: Target, command: str) -> int:
     return await count_unaudited(target.access, health.view, health.demand, command)
 
 
-@remote
+@remote("move.latest_attempt")
 async def latest_attempt(target: Target) -> int:
     arrival = (await read_standing(target.access.log)).arrival
     return arrival.attempt if arrival else 0
 
 
-@remote
+@remote("move.ask")
 async def ask(target: Target, request: Request) -> list[Reply]:
     """Carry out the new cluster's side of the cutover. A handover is durable on return."""
     home, log = target.access.home, target.access.log
@@ -176,7 +176,7 @@ async def _held(target: Target, request: Request) -> Heads | None:
 
 
 @for_client
-@remote
+@remote("move.relay")
 async def relay(target: Target, index: int, name: str, body: Raw) -> Raw:
     """Finish a call that an old front began before the handover."""
     if target.activated_ms is None:
@@ -188,7 +188,7 @@ async def relay(target: Target, index: int, name: str, body: Raw) -> Raw:
     return await target.workers().send(index, name, as_relayed(body))
 
 
-@remote
+@remote("move.node_profiles")
 async def node_profiles(target: Target) -> dict[str, NodeProfile | None]:
     """A node that is down is taken to come back as it last ran."""
     profiles = await ask_every_node(target.access, node_profile)

@@ -54,7 +54,7 @@ async def _drain(queue: asyncio.Queue[bytes | None]) -> AsyncIterator[bytes]:
 
 
 @for_client
-@remote
+@remote("move.submit")
 async def submit(
     end: Exit, stream: bytes, envelope: Envelope, body: bytes | None
 ) -> tuple[int, list[tuple[str, str]], bytes | None]:
@@ -77,7 +77,7 @@ async def submit(
     return status, list(headers), None
 
 
-@remote
+@remote("move.push")
 async def push(end: Exit, stream: bytes, piece: bytes | None) -> bool:
     """None ends the body, and no bytes break it off. Says whether more is wanted."""
     if stream in end.uploads:
@@ -85,7 +85,7 @@ async def push(end: Exit, stream: bytes, piece: bytes | None) -> bool:
     return stream in end.uploads
 
 
-@remote
+@remote("move.pull")
 async def pull(end: Exit, stream: bytes) -> bytes | None:
     if stream not in end.downloads:
         raise Unavailable("The reply was dropped")

@@ -230,6 +230,6 @@ class Usher:
         return self._bind_address(self._access.entry().address(port))
 
 
-@remote
+@remote("move.read_handover")
 async def read_handover(usher: Usher) -> Handover | None:
     return usher.handover

@@ -21,7 +21,7 @@ CALLS_AT_ONCE = 32
 ANSWER_TIMEOUT_S = 5.0
 
 
-@operation
+@operation("move.peers_of_shard")
 def peers_of_shard(shard: Shard, index: int) -> set[str]:
     servers: set[str] = set()
     for room_id in room_ids(shard):

@@ -24,7 +24,7 @@ class Run:
         self.id = run_id
 
 
-@remote
+@remote("node.run_id_of")
 async def run_id_of(run: Run) -> str:
     return run.id
 

@@ -31,7 +31,7 @@ async def find_living(
     return sorted(set(own).union(*theirs.values()))
 
 
-@remote
+@remote("node.seen_alive")
 async def seen_alive(access: Access, nodes: list[NodeEntry]) -> list[str]:
     found = await asyncio.gather(*[_shows_life(access, node) for node in nodes])
     return [node.name for node, is_alive in zip(nodes, found, strict=True) if is_alive]

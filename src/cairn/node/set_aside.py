@@ -155,7 +155,7 @@ class Keeper:
                 logger.warning("Which nodes were declared lost cannot be stored: %s", error)
 
 
-@remote
+@remote("node.known_declarations")
 async def known_declarations(keeper: Keeper) -> list[Declaration]:
     return keeper.known()
 

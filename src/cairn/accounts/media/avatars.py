@@ -8,7 +8,7 @@ import re
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from cairn.cluster.shard.operations import operation, postable
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.outbox import OutboxSender, post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of
@@ -45,8 +45,7 @@ def _upload_at(shard: Shard, url: object) -> re.Match[str] | None:
     return match if match and match["server"] == shard.server_name else None
 
 
-@postable("accounts.media.avatars.mark_avatar")
-@operation
+@operation("accounts.media.avatars.mark_avatar", is_postable=True)
 def mark_avatar(shard: Shard, index: int, medium: str, holder: str, is_held: bool) -> None:
     if is_held:
         HOLDERS.put(shard, medium, holder, value=True)
@@ -74,7 +73,7 @@ def await_marks(shard: Shard) -> None:
         progress.surveyed = max(progress.surveyed, index + 1)
 
 
-@operation
+@operation("media.survey_avatars")
 def survey_avatars(shard: Shard, index: int) -> None:
     with shard.lock("avatar survey"):
         if SHOWN.get(shard, _SURVEYED) is None:

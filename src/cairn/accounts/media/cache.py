@@ -20,7 +20,7 @@ class Freed(msgspec.Struct, array_like=True):
     size: int = 0
 
 
-@operation
+@operation("media.evict_media", binds_request=True)
 def evict_media(shard: Shard, index: int, wanted_bytes: int, used_before_ms: int = 2**62) -> Freed:
     """Free cached files until `wanted_bytes` are gone or none is left."""
     freed = Freed()

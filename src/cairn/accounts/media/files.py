@@ -100,7 +100,7 @@ RESERVED = Records(
 """By medium: who may upload it, and until when."""
 
 
-@operation
+@operation("media.find_file")
 def find_file(shard: Shard, index: int, medium: str, variant: str) -> tuple[File | None, Absent]:
     """The file, or else why there is none."""
     if QUARANTINED.get(shard, medium):
@@ -115,7 +115,7 @@ def find_file(shard: Shard, index: int, medium: str, variant: str) -> tuple[File
     return file, Absent.UNKNOWN
 
 
-@operation
+@operation("media.media_usage")
 def media_usage(shard: Shard, index: int) -> Usage:
     return USAGE.get(shard) or Usage()
 

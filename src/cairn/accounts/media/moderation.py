@@ -16,7 +16,7 @@ from cairn.cluster.shard.tables import parts_of
 from cairn.protocol.errors import not_found
 
 
-@command
+@command("media.quarantine")
 def quarantine(shard: Shard, index: int, medium: str, is_on: bool) -> None:
     """Refuse a medium to everyone. An upload's bytes stay, so that this can be undone."""
     if is_on:
@@ -25,7 +25,7 @@ def quarantine(shard: Shard, index: int, medium: str, is_on: bool) -> None:
         QUARANTINED.delete(shard, medium)
 
 
-@command
+@command("media.quarantine_uploads")
 def quarantine_uploads(shard: Shard, user_id: str) -> int:
     count = 0
     for medium in _uploaded_by(shard, user_id):
@@ -35,14 +35,14 @@ def quarantine_uploads(shard: Shard, user_id: str) -> int:
     return count
 
 
-@command
+@command("media.delete_medium")
 def delete_medium(shard: Shard, index: int, medium: str) -> None:
     if FILES.get(shard, medium, ORIGINAL) is None:
         raise not_found("There is no such media")
     remove_medium(shard, medium)
 
 
-@operation
+@operation("media.list_uploads")
 def list_uploads(
     shard: Shard, user_id: str, start: int, limit: int
 ) -> tuple[list[tuple[str, File, bool]], int]:

@@ -60,7 +60,7 @@ RESERVATIONS = Records(
 )
 
 
-@command
+@command("media.write_chunk")
 def write_chunk(
     shard: Shard, index: int, draft: Draft, number: int, data: bytes, is_last: bool
 ) -> File | None:
@@ -98,14 +98,14 @@ def write_chunk(
     return None
 
 
-@operation
+@operation("media.abandon_draft")
 def abandon_draft(shard: Shard, index: int, draft_id: str) -> None:
     if file := DRAFTS.get(shard, draft_id):
         DRAFTS.delete(shard, draft_id)
         release(shard, file)
 
 
-@command
+@command("media.reserve")
 def reserve(shard: Shard, user_id: str, medium: str) -> int:
     """Let a user upload this medium later. Returns until when."""
     now = now_ms()
@@ -118,7 +118,7 @@ def reserve(shard: Shard, user_id: str, medium: str) -> int:
     return until_ms
 
 
-@operation
+@operation("media.check_reservation")
 def check_reservation(shard: Shard, index: int, medium: str, user_id: str) -> None:
     if FILES.get(shard, medium, ORIGINAL):
         raise _already_uploaded()

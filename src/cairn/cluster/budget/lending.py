@@ -31,7 +31,7 @@ def common_part(host: Host, budget_class: BudgetClass) -> int:
     return int(capacity(host, budget_class) * (1 - budget_class.guaranteed))
 
 
-@operation
+@operation("budget.set_loans")
 def set_loans(shard: Shard, index: int, borrower: int, wanted: dict[str, int]) -> dict[str, int]:
     """Replace a shard's loans with as much of what it wants as the other shards have left."""
     granted = {}

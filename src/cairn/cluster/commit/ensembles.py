@@ -38,19 +38,19 @@ class Ensemble(msgspec.Struct, array_like=True, frozen=True):
     """The boot of each node's ledger."""
 
 
-@remote
+@remote("cluster.boot_of")
 async def boot_of(ledger: Ledger) -> str:
     if not ledger.is_offered():
         raise Unavailable("The ledger's node cannot start")
     return ledger.boot
 
 
-@remote
+@remote("cluster.append")
 async def append(ledger: Ledger, boot: str, entries: list[Entry]) -> Receipt:
     return await ledger.append(boot, entries)
 
 
-@remote
+@remote("cluster.fence")
 async def fence(ledger: Ledger, shard: int, epoch: int, after: int) -> Testimony:
     return ledger.fence(shard, epoch, after)
 

@@ -13,12 +13,12 @@ from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
 T = TypeVar("T")
 
 
-@remote
+@remote("cluster.commit")
 async def commit(log: Log, changes: Sequence[Change]) -> tuple[list[bool], bool]:
     return await log.commit(changes), log.is_crowded()
 
 
-@remote
+@remote("cluster.read")
 async def read(log: Log, spans: Sequence[Span]) -> tuple[list[list[Row]], bool]:
     return await log.read(spans), log.is_crowded()
 

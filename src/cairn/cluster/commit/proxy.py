@@ -24,17 +24,17 @@ PATIENCE_S = 0.7
 AVOID_S = 10.0
 
 
-@remote
+@remote("cluster.commit_in_group")
 async def commit_in_group(groups: GroupCommit, changes: Sequence[Change]) -> list[bool]:
     return await groups.commit(changes)
 
 
-@remote
+@remote("cluster.commit_with_others")
 async def commit_with_others(groups: GroupCommit, changes: Sequence[Change]) -> list[bool]:
     return await groups.commit_with_others(changes)
 
 
-@remote
+@remote("cluster.read_in_group")
 async def read_in_group(groups: GroupRead, spans: Sequence[Span]) -> list[list[Row]]:
     return await groups.read(spans)
 

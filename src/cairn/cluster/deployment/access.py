@@ -134,6 +134,6 @@ class Access:
         return [node.log_address for node in nodes]
 
 
-@remote
+@remote("cluster.roster_version")
 async def roster_version(home: Home) -> int:
     return home.read_charter().roster.version

@@ -10,39 +10,39 @@ from cairn.storage.vault.peers import NodeList
 from cairn.storage.vault.striped import StripedVault
 
 
-@remote
+@remote("cluster.store")
 async def store(files: FragmentStore, name: str, fragment: Fragment, payload: bytes) -> Fragment:
     return await files.store(name, fragment, payload)
 
 
-@remote
+@remote("cluster.fetch")
 async def fetch(
     files: FragmentStore, name: str, fragment: Fragment, start: int, end: int
 ) -> bytes | None:
     return await files.fetch(name, fragment, start, end)
 
 
-@remote
+@remote("cluster.describe")
 async def describe(files: FragmentStore, names: Sequence[str]) -> list[list[Fragment]]:
     return await files.describe(names)
 
 
-@remote
+@remote("cluster.remove")
 async def remove(files: FragmentStore, names: Sequence[str], below: Stripe | None) -> None:
     await files.remove(names, below)
 
 
-@remote
+@remote("cluster.list_names")
 async def list_names(files: FragmentStore, folder: str) -> list[str]:
     return await files.names(folder)
 
 
-@remote
+@remote("cluster.check_writable")
 async def check_writable(files: FragmentStore) -> None:
     await files.check_writable()
 
 
-@remote
+@remote("cluster.loss_mark")
 async def loss_mark(files: FragmentStore) -> int:
     return await files.loss_mark()
 

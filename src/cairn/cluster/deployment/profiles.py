@@ -35,7 +35,7 @@ class Configuration:
     certificate_file: str
 
 
-@remote
+@remote("cluster.node_profile")
 async def node_profile(configuration: Configuration) -> NodeProfile:
     tables = {
         table: {key: _digest(value) if "secret" in key else value for key, value in values.items()}

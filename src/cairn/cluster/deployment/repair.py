@@ -256,22 +256,22 @@ async def _give_time(running: dict[int, asyncio.Task[None]]) -> None:
         await asyncio.wait(running.values(), timeout=WAIT_S)
 
 
-@remote
+@remote("cluster.whole_shards")
 async def whole_shards(inspector: Inspector, demand: Demand) -> dict[int, Verdict]:
     return await inspector.whole_shards(demand)
 
 
-@remote
+@remote("cluster.audited_shards")
 async def audited_shards(inspector: Inspector, demand: Demand, command: str) -> list[int]:
     return await inspector.audited_shards(demand, command)
 
 
-@remote
+@remote("cluster.lost_blobs")
 async def lost_blobs(inspector: Inspector) -> dict[int, str]:
     return inspector.lost_blobs()
 
 
-@remote
+@remote("cluster.own_disk")
 async def own_disk(inspector: Inspector) -> dict[str, int]:
     """For one who cannot reach the node's supervisor. A call to a worker can take a detour."""
     return await inspector.own_disk()

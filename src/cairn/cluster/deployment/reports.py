@@ -53,7 +53,7 @@ class Reporter(Protocol):
     async def report(self) -> NodeReport: ...
 
 
-@remote
+@remote("cluster.node_report")
 async def node_report(reporter: Reporter) -> NodeReport:
     return await reporter.report()
 

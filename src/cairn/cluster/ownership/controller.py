@@ -273,7 +273,7 @@ class ShardController:
             holding.shard.tasks.spawn(release())
 
 
-@remote
+@remote("cluster.read_recent")
 async def read_recent(
     controllers: list[ShardController], index: int, after: int
 ) -> list[bytes] | None:

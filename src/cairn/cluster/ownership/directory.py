@@ -10,7 +10,7 @@ from cairn.storage.engine import Row, prefix_end
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.log import Change, Log, Span, read_key
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 """Of every value named here, and of the calls between workers.
 
 Workers reach the log directly, so only this stops an older one from taking shards.

@@ -241,12 +241,12 @@ class LinkWatch:
         return 2 * carried >= len(addresses) > 0
 
 
-@remote
+@remote("cluster.echo")
 async def echo(watch: LinkWatch, caller: str, padding: bytes) -> tuple[Echo, bytes]:
     return watch.answer(caller), padding
 
 
-@remote
+@remote("cluster.is_link_slow")
 async def is_link_slow(watch: LinkWatch, worker_address: str | None) -> bool:
     """Each shard worker asks every round. It gives its address if other machines need that."""
     if worker_address:
@@ -254,7 +254,7 @@ async def is_link_slow(watch: LinkWatch, worker_address: str | None) -> bool:
     return watch.verdict.is_slow
 
 
-@remote
+@remote("cluster.compare_reach")
 async def compare_reach(watch: LinkWatch, is_majority_elsewhere: bool) -> bool:
     """A shard worker brings what others' heartbeats say, and learns what its own should."""
     if is_majority_elsewhere:

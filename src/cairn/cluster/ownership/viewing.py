@@ -36,7 +36,7 @@ class Viewpoint:
         return [name for name, (*_, is_shut_in) in self.last_heard.items() if is_shut_in]
 
 
-@remote
+@remote("cluster.current_view")
 async def current_view(
     viewpoint: Viewpoint, front: str, demand: list[int], is_shut_in: bool
 ) -> View:

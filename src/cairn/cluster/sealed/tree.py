@@ -107,7 +107,7 @@ class Tree:
         prefix = self.shape.prefix
         stop = prefix_end(prefix) if end is None else prefix + end
         rows = self.shard.store.scan(prefix + start, stop, limit, reverse)
-        return [(key[1:], stored[1:] if stored else None) for key, stored in rows]
+        return [(key[len(prefix) :], stored[1:] if stored else None) for key, stored in rows]
 
     def hot_pages(
         self, start: bytes, end: bytes | None, reverse: bool = False, rows: int = PAGE_ROWS

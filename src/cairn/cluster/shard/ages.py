@@ -66,7 +66,7 @@ def stamp_ms(shard: Shard) -> int:
     return max(aged_ms(shard), shard.host.agreed_ms())
 
 
-@operation
+@operation("cluster.read_aged_ms")
 def read_aged_ms(shard: Shard, index: int) -> int:
     return aged_ms(shard)
 

@@ -79,12 +79,12 @@ def listed_blobs(shard: Shard) -> dict[str, int]:
     return listed
 
 
-@operation
+@operation("cluster.catalogue_of")
 def catalogue_of(shard: Shard, index: int) -> dict[str, int]:
     return listed_blobs(shard)
 
 
-@operation
+@operation("cluster.is_listed")
 def is_listed(shard: Shard, index: int, name: str) -> bool:
     return CATALOGUE.get(shard, name.encode()) is not None
 

@@ -70,6 +70,6 @@ def era_of(shard: Shard) -> int:
     return shard.local(Eras).current
 
 
-@operation
+@operation("cluster.is_in_history")
 def is_in_history(shard: Shard, index: int, era: int, position: int) -> bool:
     return shard.local(Eras).has(era, position)

@@ -1,6 +1,6 @@
 """How a state machine declares the work that a shard's owner does.
 
-    @command
+    @command("accounts.set_name")
     def set_name(shard: Shard, user_id: str, name: str) -> None: ...
 
     await cluster.call(set_name, "@ada:example.org", "Ada")
@@ -28,15 +28,22 @@ random part, and then the name of any upstream connection."""
 
 
 class Operation(Signature[R], Generic[P, R]):
-    def __init__(self, function: Callable[Concatenate[Shard, P], R], is_once: bool) -> None:
-        super().__init__(function)
+    def __init__(
+        self,
+        name: str,
+        function: Callable[Concatenate[Shard, P], R],
+        *,
+        is_once: bool,
+        is_postable: bool,
+        binds_request: bool,
+        is_ordered: bool,
+    ) -> None:
+        super().__init__(name, function)
         self.is_once = is_once
-        self.binds_request = is_once
-        """Once it has run, a request is seen through though its client hangs up."""
-        self.is_ordered = is_once
-        """A slow link cannot make it land after its sender's newer ones. See `late_calls`."""
-        self.stored_name: str | None = None
-        OPERATIONS[self.name] = self
+        self.is_postable = is_postable
+        self.binds_request = binds_request
+        self.is_ordered = is_ordered
+        OPERATIONS[name] = self
 
     def __call__(self, shard: Shard, /, *args: P.args, **kwargs: P.kwargs) -> R:
         """Run it here, as part of the current operation."""
@@ -52,33 +59,41 @@ class Job:
 
 
 OPERATIONS: dict[str, Operation[Any, Any]] = {}
-POSTABLE: dict[str, Operation[Any, Any]] = {}
 JOBS: list[Job] = []
 
 
-def operation(function: Callable[Concatenate[Shard, P], R]) -> Operation[P, R]:
-    """A read, or a write that is harmless to repeat. After a fault it may run twice."""
-    return Operation(function, is_once=False)
+def operation(
+    name: str, *, is_postable: bool = False, binds_request: bool = False, is_ordered: bool = False
+) -> Callable[[Callable[Concatenate[Shard, P], R]], Operation[P, R]]:
+    """A read, or a write that is harmless to repeat. After a fault it may run twice.
+
+    `is_postable`: other shards may `post` it. Their messages hold its name and arguments on disk.
+    `binds_request`: once it has run, the request is finished even if its client hangs up. For a
+    write that more writes of the same request may follow. Not for bookkeeping ahead of the write
+    that was asked for, such as charging an allowance: that write could then run late.
+    `is_ordered`: a slow link cannot make it land after its sender's newer ones (`late_calls`). For
+    a write that replaces a value, but is too frequent to store a reply for each, as a command does.
+    """
+    return lambda function: Operation(
+        name,
+        function,
+        is_once=False,
+        is_postable=is_postable,
+        binds_request=binds_request,
+        is_ordered=is_ordered,
+    )
 
 
-def command(function: Callable[Concatenate[Shard, P], R]) -> Operation[P, R]:
+def command(
+    name: str, *, is_postable: bool = False
+) -> Callable[[Callable[Concatenate[Shard, P], R]], Operation[P, R]]:
     """A write that happens once per call: its reply is stored with it, and a retry gets that.
 
     What it wrote before a pause may be committed without the reply, and then it runs again.
     """
-    return Operation(function, is_once=True)
-
-
-def postable(stored_name: str) -> Callable[[Operation[P, R]], Operation[P, R]]:
-    """Let other shards `post` an operation. Outbox messages hold this name and the arguments on
-    disk, so changing either needs a migration. Moving or renaming the function does not."""
-
-    def register(declared: Operation[P, R]) -> Operation[P, R]:
-        declared.stored_name = stored_name
-        POSTABLE[stored_name] = declared
-        return declared
-
-    return register
+    return lambda function: Operation(
+        name, function, is_once=True, is_postable=is_postable, binds_request=True, is_ordered=True
+    )
 
 
 def unhurried(declared: Operation[P, R]) -> Operation[P, R]:

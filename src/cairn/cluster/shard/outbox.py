@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, ParamSpec
 
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.client import RETRY, Cluster
-from cairn.cluster.shard.operations import POSTABLE, Operation, operation, shard_of
+from cairn.cluster.shard.operations import OPERATIONS, Operation, operation, shard_of
 from cairn.cluster.shard.shard import PASSING_FAULTS, Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError
@@ -48,17 +48,17 @@ def post(shard: Shard, target: Operation[P, Any], /, *args: P.args, **kwargs: P.
     Messages that a posted operation posts in turn are not waited for, as that could deadlock.
     A posted operation takes effect twice after a fault only if it pauses.
     """
-    if target.stored_name is None:
-        raise TypeError(f"{target.name} is not declared with `postable`")
+    if not target.is_postable:
+        raise TypeError(f"{target.name} is not declared with `is_postable`")
     index = shard_of(args[0], shard.host.shard_count)  # type: ignore[arg-type]
     number = (COUNTS.get(shard, "sent", index) or 0) + 1
     COUNTS.put(shard, "sent", index, value=number)
-    message = Message(target.stored_name, bytes(target.encode_arguments(args, kwargs)))
+    message = Message(target.name, bytes(target.encode_arguments(args, kwargs)))
     OUTBOX.put(shard, index, number, value=message)
     shard.call.effects.append(shard.local(OutboxSender).expect(index, number))
 
 
-@operation
+@operation("cluster.deliver")
 def deliver(shard: Shard, index: int, source: int, messages: list[tuple[int, Message]]) -> None:
     sender = shard.local(OutboxSender)
     with shard.lock(("deliver", source)):
@@ -68,7 +68,7 @@ def deliver(shard: Shard, index: int, source: int, messages: list[tuple[int, Mes
                 shard.await_effects()
                 continue
             try:
-                POSTABLE[name].function(shard, *POSTABLE[name].decode_arguments(arguments))
+                OPERATIONS[name].function(shard, *OPERATIONS[name].decode_arguments(arguments))
             except PASSING_FAULTS as fault:  # Some are refusals too.
                 raise Unavailable(f"{name} has to wait: {fault!r}") from fault
             except MatrixError as refusal:
@@ -78,7 +78,7 @@ def deliver(shard: Shard, index: int, source: int, messages: list[tuple[int, Mes
     shard.call.effects = [e for e in shard.call.effects if e not in sender.receipts]
 
 
-@operation
+@operation("cluster.set_aside")
 def set_aside(shard: Shard, index: int, source: int, number: int, message: Message) -> None:
     """Keep a message for diagnosis. It is never applied later, as that would be out of order."""
     with shard.lock(("deliver", source)):

@@ -47,7 +47,7 @@ def last_restore(shard: Shard) -> Restore | None:
     return shard.local(_read_once)
 
 
-@operation
+@operation("cluster.lost_times")
 def lost_times(shard: Shard, key: str) -> list[Restore]:
     """The last restore first. Each lasts until the server served, as its clock may be off."""
     if (last := last_restore(shard)) is None:

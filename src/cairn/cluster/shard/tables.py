@@ -13,7 +13,8 @@ from cairn.storage.engine import Row, prefix_end
 
 T = TypeVar("T")
 
-FIRST_NUMBER, LAST_NUMBER = 2, 254
+ESCAPE = 251
+"""The first byte of a key whose table has a number of two bytes, which follow."""
 PAGE_ROWS = 256
 
 # UTF-8 has no byte above 0xF4, so adding one keeps the order and frees zero as a terminator.
@@ -76,16 +77,23 @@ def parts_of(key: bytes, *kinds: type[Part]) -> tuple[Any, ...]:
     return tuple(parts)
 
 
+def table_prefix(number: int) -> bytes:
+    """What a table's keys begin with. The shard itself uses the first bytes 0, 1 and 255."""
+    if number in (0, 1, ESCAPE, 255) or not 0 <= number < 1 << 16:
+        raise ValueError(f"No table can have the number {number}")
+    return bytes([number]) if number < 256 else bytes([ESCAPE]) + number.to_bytes(2)
+
+
 class Table:
     """Bytes to bytes. `number` is part of the stored format, and is never reused."""
 
     def __init__(self, number: int, name: str, retention: Retention) -> None:
-        if number in TABLES or not FIRST_NUMBER <= number <= LAST_NUMBER:
-            raise ValueError(f"Table number {number} of {name} is taken or out of range")
+        if number in TABLES:
+            raise ValueError(f"Table number {number} of {name} is taken")
+        self.prefix = table_prefix(number)
         TABLES[number] = self
         self.name = name
         self.retention = retention
-        self.prefix = bytes([number])
 
     def get(self, shard: Shard, key: bytes) -> bytes | None:
         return shard.store.get(self.prefix + key)
@@ -102,7 +110,8 @@ class Table:
         """Up to `limit` rows with `start <= key < end`. No `end` means the end of the table."""
         stop = prefix_end(self.prefix) if end is None else self.prefix + end
         rows = shard.store.scan(self.prefix + start, stop, limit, reverse)
-        return [(key[1:], value) for key, value in rows]
+        width = len(self.prefix)
+        return [(key[width:], value) for key, value in rows]
 
     def under(
         self, shard: Shard, prefix: bytes = b"", start: bytes = b"", page_rows: int = PAGE_ROWS

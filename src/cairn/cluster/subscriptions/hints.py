@@ -124,6 +124,6 @@ class HintInbox:
             _KINDS[name].apply(self._shard, hints)
 
 
-@operation
+@operation("cluster.take_hints")
 def take_hints(shard: Shard, index: int, name: str, items: bytes) -> None:
     shard.local(HintInbox).add(name, Raw(items))

@@ -111,7 +111,7 @@ def key_on_shard(index: int, shard_count: int) -> str:
     return next(key for key in map(str, count()) if shard_of(key, shard_count) == index)
 
 
-@operation
+@operation("cluster.follow")
 def follow(shard: Shard, index: int, subjects: list[Subject]) -> None:
     if (front := shard.call.caller) is None:
         raise RuntimeError("Only a front can follow a topic")
@@ -120,7 +120,7 @@ def follow(shard: Shard, index: int, subjects: list[Subject]) -> None:
         shard.pause()
 
 
-@operation
+@operation("cluster.unfollow")
 def unfollow(shard: Shard, index: int, topic: str, key: str) -> None:
     if shard.call.caller is not None:
         shard.local(Audience).remove(shard.call.caller, (topic, key))

@@ -39,7 +39,7 @@ def own_join(room: Room) -> Entry | None:
     return None
 
 
-@operation
+@operation("federation.precede_join")
 def precede_join(shard: Shard, room_id: str, missing: list[str]) -> bool:
     """Whether each of these events is a missing parent of that join, or of an event before it.
 

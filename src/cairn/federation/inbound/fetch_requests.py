@@ -69,7 +69,7 @@ class _Queue:
     runners: int = 0
 
 
-@operation
+@operation("federation.attend")
 def attend(shard: Shard, index: int) -> list[Escort]:
     """Have this shard's errands sent to the caller, who calls again as soon as this returns.
 

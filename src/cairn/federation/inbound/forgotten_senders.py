@@ -84,7 +84,7 @@ async def copy_from(source: Source, event_id: str) -> Event | None:
         return None
 
 
-@operation
+@operation("federation.plan_sender_search")
 def plan_sender_search(shard: Shard, room_id: str, user_id: str, event_id: str) -> Survey | None:
     """None unless a plain member asks, about an event whose sender may be forgotten."""
     room = open_room(shard, room_id)
@@ -95,13 +95,13 @@ def plan_sender_search(shard: Shard, room_id: str, user_id: str, event_id: str) 
     return survey_of(room) if is_needed else None
 
 
-@operation
+@operation("federation.wait_for_origin")
 def wait_for_origin(shard: Shard, room_id: str, origin: str) -> None:
     shard.local(BriefRefusals).refuse(origin, UNANSWERED)
     logger.info("A redaction in %s may be withheld, as %s does not answer", room_id, origin)
 
 
-@operation
+@operation("federation.note_sender")
 def note_sender(shard: Shard, room_id: str, event: Event) -> None:
     room = require_room(shard, room_id)
     with room.writing():

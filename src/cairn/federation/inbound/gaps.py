@@ -66,7 +66,7 @@ class Step(msgspec.Struct, array_like=True, frozen=True):
     is_stock: bool
 
 
-@operation
+@operation("federation.stash")
 def stash(
     shard: Shard, room_id: str, origin: str, events: list[Event], wanted: list[str], step: Step
 ) -> Stashed:
@@ -103,7 +103,7 @@ def stash(
     return Stashed.TAKEN
 
 
-@operation
+@operation("federation.cross")
 def cross(
     shard: Shard,
     room_id: str,
@@ -136,7 +136,7 @@ def cross(
     return not waiter.copies
 
 
-@operation
+@operation("federation.better_sources")
 def better_sources(shard: Shard, room_id: str, event_id: str, source: str) -> list[str]:
     """Whom to ask for the state before a waiting merge, if this one's would be resolved again."""
     room = require_room(shard, room_id)
@@ -151,12 +151,12 @@ def better_sources(shard: Shard, room_id: str, event_id: str, source: str) -> li
     return list(islice(others, MAX_BETTER_SOURCES))
 
 
-@operation
+@operation("federation.unknown_events")
 def unknown_events(shard: Shard, room_id: str, event_ids: list[str]) -> list[str]:
     return require_room(shard, room_id).unknown_among(event_ids)
 
 
-@operation
+@operation("federation.add_outliers")
 def add_outliers(shard: Shard, room_id: str, source: str, events: list[Event]) -> list[str]:
     """Gives the events that could not be stored, for want of their auth events."""
     room = require_room(shard, room_id)
@@ -166,7 +166,7 @@ def add_outliers(shard: Shard, room_id: str, source: str, events: list[Event]) -
         return unplaced(room.add_outliers(events))
 
 
-@operation
+@operation("federation.name_state")
 def name_state(shard: Shard, room_id: str, source: str, event_ids: list[str]) -> StateVersion:
     room = require_room(shard, room_id)
     with room.writing():
@@ -176,7 +176,7 @@ def name_state(shard: Shard, room_id: str, source: str, event_ids: list[str]) ->
         return room.state_from_ids(event_ids)
 
 
-@operation
+@operation("federation.plan_backfill")
 def plan_backfill(shard: Shard, room_id: str) -> tuple[Survey, list[str]]:
     """Whom to ask, and the parents of the oldest event that we have."""
     room = require_room(shard, room_id)
@@ -184,12 +184,12 @@ def plan_backfill(shard: Shard, room_id: str) -> tuple[Survey, list[str]]:
     return survey_of(room), gaps[0].missing if gaps else []
 
 
-@operation
+@operation("federation.missing_for")
 def missing_for(shard: Shard, room_id: str, events: list[Event]) -> Missing:
     return require_room(shard, room_id).missing_for(events)
 
 
-@operation
+@operation("federation.add_history")
 def add_history(
     shard: Shard,
     room_id: str,

@@ -26,7 +26,7 @@ from cairn.runtime.clock import now_ms
 JUDGING_PATIENCE_MS = 60_000
 
 
-@operation
+@operation("federation.join_status")
 def join_status(shard: Shard, room_id: str, user_id: str) -> tuple[bool, bool, bool]:
     """Whether the user is in the room, whether this server is, and whether a join is under way."""
     room = open_room(shard, room_id)
@@ -34,7 +34,7 @@ def join_status(shard: Shard, room_id: str, user_id: str) -> tuple[bool, bool, b
     return is_member, bool(room and room.is_joined), join_under_way(shard, room_id) is not None
 
 
-@operation
+@operation("federation.begin_join")
 def begin_join(
     shard: Shard, room_id: str, join_id: str, version: str, made_ms: int = 0, joiner: str = ""
 ) -> bool:
@@ -49,7 +49,7 @@ def begin_join(
     return intend_join(shard, room_id, join_id, version, joiner)
 
 
-@operation
+@operation("federation.would_overtake")
 def would_overtake(shard: Shard, room_id: str, resident: str, join: Event) -> bool:
     """Whether the resident may lack events of ours, which the join's answer would then replace."""
     room = open_room(shard, room_id)
@@ -58,7 +58,7 @@ def would_overtake(shard: Shard, room_id: str, resident: str, join: Event) -> bo
     return _is_owed(shard, room_id, resident)
 
 
-@operation
+@operation("federation.needs_leave_first")
 def needs_leave_first(shard: Shard, room_id: str, resident: str, join: Event, left_ms: int) -> bool:
     """Whether a join would fail for a leave that the resident has yet to take or to judge.
 
@@ -83,7 +83,7 @@ def _is_owed(shard: Shard, room_id: str, resident: str) -> bool:
     return is_in_debt or shard.local(OutboundLog).is_owed(room_id, resident)
 
 
-@operation
+@operation("federation.begin_import")
 def begin_import(shard: Shard, room_id: str, version: str, join_id: str) -> None:
     room = room_for_import(shard, room_id, room_version(version))
     with room.writing():
@@ -92,7 +92,7 @@ def begin_import(shard: Shard, room_id: str, version: str, join_id: str) -> None
         room.begin_import(join_id)
 
 
-@operation
+@operation("federation.import_events")
 def import_events(
     shard: Shard, room_id: str, version: str, join_id: str, events: list[Event], state: list[str]
 ) -> list[str]:
@@ -105,14 +105,14 @@ def import_events(
     return waiting
 
 
-@operation
+@operation("federation.least_waiting_depth")
 def least_waiting_depth(shard: Shard, room_id: str, at_most: int) -> int:
     inbox = shard.local(Inbox)
     firsts = (next(iter(inbox.events(room_id, origin)), None) for origin in inbox.origins(room_id))
     return min([at_most, *(event.depth for event in firsts if event)])
 
 
-@operation
+@operation("federation.finish_import")
 def finish_import(
     shard: Shard, room_id: str, version: str, join: Event, ancestors: list[str]
 ) -> None:
@@ -148,7 +148,7 @@ def _drop_history(room: Room, join: Event, ancestors: set[str]) -> None:
             room.shard.pause()
 
 
-@operation
+@operation("federation.add_own_join")
 def add_own_join(shard: Shard, room_id: str, version: str, join: Event, resident: str) -> bool:
     """Store a join that another server has let into a room that we were in already.
 

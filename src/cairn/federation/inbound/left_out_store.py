@@ -71,7 +71,7 @@ LEFT_OUT = Records(62, "events left out of states", LeftOut, _UNTIL_VERIFIED)
 TALLIES = Records(63, "rooms with events left out", Tally, _UNTIL_VERIFIED)
 
 
-@operation
+@operation("federation.keep_left_out")
 def keep_left_out(shard: Shard, room_id: str, events: list[LeftOut]) -> None:
     """Those with no point wait for `note_omissions`."""
     if (room := shard.local(OpenRooms).by_id(room_id)) is None:
@@ -84,7 +84,7 @@ def keep_left_out(shard: Shard, room_id: str, events: list[LeftOut]) -> None:
     shard.local(Inbox).ask_to_verify(room_id, NO_ORIGIN)
 
 
-@operation
+@operation("federation.not_yet_kept")
 def not_yet_kept(shard: Shard, room_id: str, event_ids: list[str]) -> list[str]:
     """Those that are neither stored nor left out."""
     new, room = [], shard.local(OpenRooms).by_id(room_id)
@@ -94,7 +94,7 @@ def not_yet_kept(shard: Shard, room_id: str, event_ids: list[str]) -> list[str]:
     return new
 
 
-@operation
+@operation("federation.read_left_out")
 def read_left_out(shard: Shard, room_id: str, after: str) -> list[LeftOut]:
     page, size = [], 0
     for _, each in islice(LEFT_OUT.under(shard, room_id, start=(after + "\0",)), PAGE_EVENTS):
@@ -104,7 +104,7 @@ def read_left_out(shard: Shard, room_id: str, after: str) -> list[LeftOut]:
     return page
 
 
-@operation
+@operation("federation.settle_left_out")
 def settle_left_out(shard: Shard, room_id: str, sound: list[Event], hopeless: list[str]) -> bool:
     """Whether any sound event has found its place. The rest still lack their auth events."""
     if (room := shard.local(OpenRooms).by_id(room_id)) is None:

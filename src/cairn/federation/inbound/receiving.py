@@ -40,7 +40,7 @@ LONGEST_TURN_S = 0.025
 UNVERIFIED_PAGE = 50
 
 
-@operation
+@operation("federation.version_of")
 def version_of(shard: Shard, room_id: str) -> tuple[str, bool] | None:
     """A room's version, and whether that is final, which it is not until a first join ends."""
     if (room := open_room(shard, room_id)) is not None:
@@ -49,7 +49,7 @@ def version_of(shard: Shard, room_id: str) -> tuple[str, bool] | None:
     return (intent.version, False) if intent else None
 
 
-@operation
+@operation("federation.receive_events", binds_request=True)
 def receive_events(
     shard: Shard,
     index: int,
@@ -112,7 +112,7 @@ def _require_version(shard: Shard, room_id: str, assumed: str) -> None:
         raise retry_later("The room's version has only just become known", 100)
 
 
-@operation
+@operation("federation.receiving.set_aside", binds_request=True)
 def set_aside(
     shard: Shard, index: int, escort: Escort, events: list[Event], receipts: ByRoom | None = None
 ) -> bool:
@@ -140,7 +140,7 @@ def set_aside(
     return True
 
 
-@operation
+@operation("federation.let_through")
 def let_through(shard: Shard, index: int, name: str) -> None:
     """Call this once the escort's EDUs are stored.
 
@@ -152,7 +152,7 @@ def let_through(shard: Shard, index: int, name: str) -> None:
         shard.local(Escorted).remove(*row)
 
 
-@operation
+@operation("federation.hold_unverified", binds_request=True)
 def hold_unverified(shard: Shard, room_id: str, origin: str, event_id: str, json: bytes) -> str:
     """Keep an event whose signer's keys cannot be fetched just now. Gives an error, or nothing."""
     room = open_room(shard, room_id)
@@ -167,12 +167,12 @@ def hold_unverified(shard: Shard, room_id: str, origin: str, event_id: str, json
     return ""
 
 
-@operation
+@operation("federation.unverified_events")
 def unverified_events(shard: Shard, room_id: str, origin: str, after: str) -> dict[str, bytes]:
     return dict(islice(shard.local(Inbox).unverified(room_id, origin, after), UNVERIFIED_PAGE))
 
 
-@operation
+@operation("federation.settle_unverified")
 def settle_unverified(
     shard: Shard, room_id: str, origin: str, outcomes: dict[str, Event | None]
 ) -> None:

@@ -40,7 +40,7 @@ class Recheck(msgspec.Struct):
     newest_id: str
 
 
-@operation
+@operation("federation.ask_to_recheck")
 def ask_to_recheck(shard: Shard, room_id: str) -> None:
     require_room(shard, room_id)
     RECHECKS.put(shard, room_id, value=0)
@@ -52,7 +52,7 @@ def rooms_to_recheck(shard: Shard) -> list[str]:
     return [room_id for key, _ in RECHECKS.under(shard) if (room_id := parts_of(key, str)[0])]
 
 
-@operation
+@operation("federation.plan_recheck")
 def plan_recheck(shard: Shard, room_id: str, has_gained: bool) -> Recheck | None:
     """None unless one is due. `has_gained` says that some key has just been found."""
     tally = TALLIES.get(shard, room_id)
@@ -74,7 +74,7 @@ def plan_recheck(shard: Shard, room_id: str, has_gained: bool) -> Recheck | None
     )
 
 
-@operation
+@operation("federation.mend_state")
 def mend_state(
     shard: Shard,
     room_id: str,
@@ -98,7 +98,7 @@ def mend_state(
         restore(room, lacking)
 
 
-@operation
+@operation("federation.end_recheck")
 def end_recheck(shard: Shard, room_id: str) -> None:
     RECHECKS.delete(shard, room_id)
 

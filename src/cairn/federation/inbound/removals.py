@@ -22,7 +22,7 @@ from cairn.rooms.room import Room
 from cairn.rooms.write.arrival import authorities
 
 
-@operation
+@operation("federation.take_removal")
 def take_removal(shard: Shard, room_id: str, event_id: str) -> bool:
     """For an event for which every server has refused the state. Whether it was such a removal."""
     room = require_room(shard, room_id)

@@ -44,25 +44,25 @@ class Standing(msgspec.Struct):
         return [server for server, rank in self.ranks.items() if rank == highest]
 
 
-@operation
+@operation("federation.room_keys")
 def room_keys(shard: Shard, room_id: str, servers: list[str]) -> dict[str, Keys]:
     return {server: keys for server in servers if (keys := ROOM_KEYS.get(shard, room_id, server))}
 
 
-@operation
+@operation("federation.room_keys_for")
 def room_keys_for(shard: Shard, room_id: str, origin: str, servers: list[str]) -> dict[str, Keys]:
     """For another server of the room."""
     shared_room(shard, room_id, origin)
     return room_keys(shard, room_id, servers)
 
 
-@operation
+@operation("federation.take_room_keys")
 def take_room_keys(shard: Shard, room_id: str, server: str, keys: Keys) -> None:
     merged = merge_keys(ROOM_KEYS.get(shard, room_id, server) or {}, keys)
     ROOM_KEYS.put(shard, room_id, server, value=merged)
 
 
-@operation
+@operation("federation.standing_in")
 def standing_in(shard: Shard, room_id: str) -> Standing:
     room = open_room(shard, room_id)
     if room is None or not room.is_joined:
@@ -71,7 +71,7 @@ def standing_in(shard: Shard, room_id: str) -> Standing:
     return Standing(_best_placed(room, ranks), ranks, room.head.create_id or "")
 
 
-@operation
+@operation("federation.standing_join")
 def standing_join(shard: Shard, room_id: str) -> Event | None:
     """The event by which a member of ours is in the room now. The first to come is preferred."""
     room = open_room(shard, room_id)

@@ -40,7 +40,7 @@ UNFINISHED = Records(
 """By room and user. Each has an errand."""
 
 
-@operation
+@operation("federation.note_taken")
 def note_taken(shard: Shard, room_id: str, join: Event, server: str) -> None:
     if UNFINISHED.get(shard, room_id, join.sender) is None:
         add_errand(shard, Errand(TAKE_BACK_JOIN, room_id, join.sender.encode()))
@@ -54,7 +54,7 @@ def could_lose_to_leave(shard: Shard, room_id: str, made_ms: int) -> bool:
     return any(-WRONG_CLOCK_MS < made_ms - left_ms < MARGIN_MS for left_ms in dates)
 
 
-@operation
+@operation("federation.unfinished_join")
 def unfinished_join(shard: Shard, room_id: str, user_id: str) -> tuple[Unfinished | None, bool]:
     """What is owed, and whether a join is under way, which may yet settle it.
 
@@ -67,7 +67,7 @@ def unfinished_join(shard: Shard, room_id: str, user_id: str) -> tuple[Unfinishe
     return owed, join_under_way(shard, room_id) is not None
 
 
-@operation
+@operation("federation.intend_taking_back")
 def intend_taking_back(
     shard: Shard, room_id: str, join_id: str, leave: Event, version: str
 ) -> bool:
@@ -81,7 +81,7 @@ def intend_taking_back(
     return True
 
 
-@operation
+@operation("federation.forget_unfinished")
 def forget_unfinished(shard: Shard, room_id: str, user_id: str, join_id: str) -> None:
     if (owed := UNFINISHED.get(shard, room_id, user_id)) and owed.join_id == join_id:
         UNFINISHED.delete(shard, room_id, user_id)

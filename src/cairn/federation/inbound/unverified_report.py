@@ -57,7 +57,7 @@ class Unverified(msgspec.Struct):
         return [*(room.describe() for room in self.rooms), *others, *self.refused_joins]
 
 
-@operation
+@operation("federation.unverified_state")
 def unverified_state(shard: Shard, index: int) -> Unverified:
     rooms = []
     for room_id in rooms_with_left_out(shard):
@@ -79,7 +79,7 @@ def merge_unverified(parts: list[Unverified]) -> Unverified:
     )
 
 
-@operation
+@operation("federation.give_up_unverified")
 def give_up_unverified(shard: Shard, room_id: str) -> int:
     """Forget a room's unverified events, and the precautions with them. Gives their number."""
     room = require_room(shard, room_id)
@@ -89,7 +89,7 @@ def give_up_unverified(shard: Shard, room_id: str) -> int:
     return tally.in_state if tally else 0
 
 
-@operation
+@operation("federation.note_refused_join")
 def note_refused_join(shard: Shard, room_id: str, servers: list[str]) -> str:
     """Gives the error for the member."""
     REFUSED_JOINS.put(shard, room_id, value=(clock.now_ms(), servers[:MAX_NAMED_SERVERS]))

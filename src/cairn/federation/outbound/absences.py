@@ -81,7 +81,7 @@ RETRY_TIMES: Topic[dict[str, int | None]] = Topic("absences", dict[str, int | No
 None means that it is absent no longer."""
 
 
-@command
+@command("federation.write_off")
 def write_off(
     shard: Shard, server: str, rooms: dict[str, Pdu | None], edus: list[DurableEdu]
 ) -> None:
@@ -96,7 +96,7 @@ def write_off(
     _save(shard, server, absence, is_news=known is None)
 
 
-@operation
+@operation("federation.without_room")
 def without_room(shard: Shard, index: int, sender: str, sizes: dict[str, int]) -> list[str]:
     """The servers for which no more may be taken from this member, as it could not be kept.
 
@@ -116,7 +116,7 @@ def without_room(shard: Shard, index: int, sender: str, sizes: dict[str, int]) -
     return [server for server, size in sizes.items() if not has_room_for(server, size)]
 
 
-@operation
+@operation("federation.owed_to")
 def owed_to(shard: Shard, server: str) -> Owed:
     """The next part of what a server has missed. If that is nothing, its absence ends."""
     edus = list(islice(PARKED_EDUS.under(shard, server), EDUS_PER_STEP))
@@ -135,7 +135,7 @@ def owed_to(shard: Shard, server: str) -> Owed:
     return owed
 
 
-@operation
+@operation("federation.caught_up")
 def caught_up(shard: Shard, server: str, rooms: list[str], edus: list[int]) -> None:
     if absence := ABSENCES.get(shard, server):
         for room_id in rooms:
@@ -146,7 +146,7 @@ def caught_up(shard: Shard, server: str, rooms: list[str], edus: list[int]) -> N
         _save(shard, server, absence, is_news=False)
 
 
-@command
+@command("federation.postpone")
 def postpone(shard: Shard, server: str) -> None:
     absence = ABSENCES.get(shard, server) or Absence(stamp_ms(shard))
     if wait_ms := absence.wait_ms():
@@ -158,7 +158,7 @@ def postpone(shard: Shard, server: str) -> None:
     _save(shard, server, absence, is_news=True)
 
 
-@operation
+@operation("federation.seen")
 def seen(shard: Shard, server: str) -> None:
     """The server has made a request, so it is worth trying now."""
     if (absence := ABSENCES.get(shard, server)) and absence.retry_at_ms:

@@ -58,7 +58,7 @@ class ReplayTime(Struct):
     new events keep cutting short would never get past them."""
 
 
-@operation
+@operation("federation.missed_events")
 def missed_events(shard: Shard, room_id: str, server: str, after: int) -> Missed:
     """What the server has missed of ours, and then the newest extremities.
 

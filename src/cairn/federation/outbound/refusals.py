@@ -14,7 +14,7 @@ from cairn.accounts.device_lists import SIGNING_UPDATE
 from cairn.cluster.budget.classes import OUTBOUND
 from cairn.cluster.budget.reservations import deletes
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
-from cairn.cluster.shard.operations import job, operation, postable
+from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -49,7 +49,7 @@ REFUSED = Records(
 """By server, and the room's ID or a digest of the EDU."""
 
 
-@operation
+@operation("federation.refusals.set_aside")
 def set_aside(shard: Shard, server: str, rooms: list[str], edus: list[DurableEdu]) -> None:
     items: dict[str, DurableEdu | None] = dict.fromkeys(rooms)
     for edu in edus:
@@ -98,15 +98,13 @@ def _follow_up(shard: Shard, server: str, name: str, row: Refused) -> None:
     REFUSED.put(shard, server, name, value=row)
 
 
-@postable("federation.refusals.hand_back")
-@operation
+@operation("federation.refusals.hand_back", is_postable=True)
 def hand_back(shard: Shard, server: str, edu: DurableEdu) -> None:
     if PARKED_SUBJECTS.get(shard, server, edu.subject) is None:  # Or a newer one is waiting.
         absences.write_off(shard, server, {}, [edu])
 
 
-@postable("federation.refusals.hand_back_if_current")
-@operation
+@operation("federation.refusals.hand_back_if_current", is_postable=True)
 def hand_back_if_current(shard: Shard, user_id: str, edu: DurableEdu) -> None:
     """Nothing in an update of cross-signing keys would show its receiver that it is stale."""
     told, held = decode_object(edu.json)["content"], signing_keys_of(shard, user_id)

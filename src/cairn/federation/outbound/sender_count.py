@@ -26,7 +26,7 @@ WANTED = Records(131, "senders wanted", int, Retention(Keep.FLOOR, "One row, on 
 WANTED_TOPIC: Topic[int] = Topic("senders", int, lambda shard, key: WANTED.get(shard) or 0)
 
 
-@operation
+@operation("federation.change_senders")
 def change_senders(shard: Shard, index: int, before: int, after: int) -> None:
     """Several senders may ask at once, and only the first counts."""
     if (WANTED.get(shard) or 0) == before:

@@ -115,6 +115,6 @@ class Overflow:
         return room > 0
 
 
-@remote
+@remote("net.room_for")
 async def room_for(overflow: Overflow, certificate: bytes, connections: int) -> int:
     return overflow.room(certificate, connections)

@@ -25,7 +25,7 @@ from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 
-WIRE_VERSION = 4
+WIRE_VERSION = 5
 MAX_FRAME_BYTES = 256 << 20
 MAX_UNSENT_BYTES = 512 << 20
 FRAME_TARGET_BYTES = 1 << 20

@@ -1,6 +1,6 @@
 """Typed calls between processes, over mutual TLS or a private Unix socket.
 
-    @remote
+    @remote("cluster.read_fragment")
     async def read_fragment(store: FragmentFiles, name: str) -> bytes: ...
 
     server.provide(files, read_fragment)                       # in one process
@@ -52,8 +52,8 @@ class Remote(Signature[R], Generic[S, P, R]):
     is_for_client = False
 
 
-def remote(function: Callable[Concatenate[S, P], Awaitable[R]]) -> Remote[S, P, R]:
-    return Remote(function)
+def remote(name: str) -> Callable[[Callable[Concatenate[S, P], Awaitable[R]]], Remote[S, P, R]]:
+    return lambda function: Remote(name, function)
 
 
 def for_client(declared: Remote[S, P, R]) -> Remote[S, P, R]:

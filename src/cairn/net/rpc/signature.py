@@ -12,13 +12,21 @@ from cairn.net.rpc.connection import pack
 
 R = TypeVar("R")
 
+CALLS: dict[str, "Signature[Any]"] = {}
+
 
 class Signature(Generic[R]):
-    """Encodes the result of a function, and its arguments after the first."""
+    """Encodes the result of a function, and its arguments after the first.
 
-    def __init__(self, function: Callable[..., Any]) -> None:
+    Calls are sent and stored under `name`, so the function itself may be moved or renamed.
+    """
+
+    def __init__(self, name: str, function: Callable[..., Any]) -> None:
+        if name in CALLS:
+            raise ValueError(f"Two calls are named {name}")
+        CALLS[name] = self
+        self.name = name
         self.function = function
-        self.name = f"{function.__module__.removeprefix('cairn.')}.{function.__name__}"
         self._signature = inspect.signature(function)
         self._count = len(self._signature.parameters) - 1
 

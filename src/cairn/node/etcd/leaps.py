@@ -48,6 +48,6 @@ class Leaps:
         return max(known.values())
 
 
-@remote
+@remote("etcd.note_leap")
 async def note_leap(leaps: Leaps, term: int) -> int:
     return leaps.note(term)

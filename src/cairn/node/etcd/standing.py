@@ -65,38 +65,38 @@ class Sponsor(Protocol):
     async def promote(self, member_id: int) -> None: ...
 
 
-@remote
+@remote("etcd.standing")
 async def standing(peer: Peer) -> Standing:
     return await peer.standing()
 
 
-@remote
+@remote("etcd.testimony")
 async def testimony(peer: Peer) -> Testimony:
     return await peer.testimony()
 
 
-@remote
+@remote("etcd.endorse")
 async def endorse(peer: Peer, plan: Plan, seconds: float) -> bool:
     """Promise to back no other plan for this long. Two plans together could be unsafe."""
     return await peer.endorse(plan, seconds)
 
 
-@remote
+@remote("etcd.note_idle_seats")
 async def note_idle_seats(peer: Peer) -> None:
     await peer.note_idle_seats()
 
 
-@remote
+@remote("etcd.declare_lost")
 async def declare_lost(peer: Peer, declarations: list[Declaration]) -> None:
     peer.declare_lost(declarations)
 
 
-@remote
+@remote("etcd.admit")
 async def admit(sponsor: Sponsor, node: NodeEntry, run_id: str) -> Admission:
     return await sponsor.admit(node, run_id)
 
 
-@remote
+@remote("etcd.promote")
 async def promote(sponsor: Sponsor, member_id: int) -> None:
     await sponsor.promote(member_id)
 

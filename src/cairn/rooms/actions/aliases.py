@@ -4,7 +4,7 @@ from http import HTTPStatus
 
 from msgspec import Struct
 
-from cairn.cluster.shard.operations import command, operation, postable
+from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -36,12 +36,12 @@ ALIASES = Records(192, "aliases", Alias, _UNTIL_DELETED)
 ALIASES_BY_ROOM = Records(193, "aliases by room", bool, _UNTIL_DELETED)
 
 
-@operation
+@operation("rooms.read_alias")
 def read_alias(shard: Shard, alias: str) -> Alias | None:
     return ALIASES.get(shard, alias)
 
 
-@command
+@command("rooms.swap_alias")
 def swap_alias(shard: Shard, alias: str, expected_room: str | None, new: Alias | None) -> bool:
     """Create, move or delete an alias, if it leads where the caller thinks it does."""
     old = ALIASES.get(shard, alias)
@@ -57,8 +57,7 @@ def swap_alias(shard: Shard, alias: str, expected_room: str | None, new: Alias |
     return True
 
 
-@postable("rooms.actions.aliases.list_alias")
-@operation
+@operation("rooms.actions.aliases.list_alias", is_postable=True)
 def list_alias(shard: Shard, room_id: str, alias: str, is_listed: bool) -> None:
     if is_listed:
         ALIASES_BY_ROOM.put(shard, room_id, alias, value=True)
@@ -70,7 +69,7 @@ def alias_taken(alias: str) -> MatrixError:
     return MatrixError(400, "M_ROOM_IN_USE", f"The alias {alias} is taken")
 
 
-@command
+@command("rooms.furnish_room")
 def furnish_room(
     shard: Shard, room_id: str, creator: str, settings: list[Setting], alias: str | None
 ) -> None:
@@ -82,7 +81,7 @@ def furnish_room(
         apply_settings(shard, room_id, creator, settings)
 
 
-@operation
+@operation("rooms.yield_alias")
 def yield_alias(shard: Shard, room_id: str, creator: str, alias: str) -> bool:
     """True if the room's creation by this user got no further than its alias. Now it never will."""
     if (room := open_room(shard, room_id)) is None:
@@ -99,7 +98,7 @@ def _is_bare(room: Room, creator: str) -> bool:
     return is_theirs and not room.state_number((names.MEMBER, creator))
 
 
-@operation
+@operation("rooms.aliases_of")
 def aliases_of(shard: Shard, room_id: str, viewer: str | None) -> list[str]:
     """With no viewer, the server itself is asking."""
     if viewer is not None:
@@ -109,7 +108,7 @@ def aliases_of(shard: Shard, room_id: str, viewer: str | None) -> list[str]:
     return [parts_of(key, str)[0] for key, _ in ALIASES_BY_ROOM.under(shard, room_id)]
 
 
-@operation
+@operation("rooms.standing_in")
 def standing_in(shard: Shard, room_id: str, user_id: str) -> Standing | None:
     """None if the room is unknown."""
     if (room := open_room(shard, room_id)) is None:
@@ -118,13 +117,13 @@ def standing_in(shard: Shard, room_id: str, user_id: str) -> Standing | None:
     return Standing(is_member, is_member and _may_curate(room, user_id))
 
 
-@operation
+@operation("rooms.servers_in")
 def servers_in(shard: Shard, room_id: str) -> list[str]:
     room = open_room(shard, room_id)
     return [shard.server_name, *(other_servers(room) if room else ())]
 
 
-@command
+@command("rooms.unadvertise")
 def unadvertise(shard: Shard, room_id: str, user_id: str, alias: str) -> None:
     """Take an alias out of the room's canonical aliases, if this user may."""
     if (room := open_room(shard, room_id)) is None:

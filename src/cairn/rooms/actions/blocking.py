@@ -8,7 +8,7 @@ from cairn.protocol.errors import forbidden
 BLOCKED = Records(191, "blocked rooms", str, Retention(Keep.FLOOR, "Until it is unblocked."))
 
 
-@command
+@command("rooms.set_blocked")
 def set_blocked(shard: Shard, room_id: str, by: str | None) -> None:
     if by is None:
         BLOCKED.delete(shard, room_id)
@@ -16,7 +16,7 @@ def set_blocked(shard: Shard, room_id: str, by: str | None) -> None:
         BLOCKED.put(shard, room_id, value=by)
 
 
-@operation
+@operation("rooms.blocked_by")
 def blocked_by(shard: Shard, room_id: str) -> str | None:
     return BLOCKED.get(shard, room_id)
 

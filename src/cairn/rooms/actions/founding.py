@@ -57,7 +57,7 @@ class Legacy(Struct):
     """The room that its tombstone names."""
 
 
-@command
+@command("rooms.found_room")
 def found_room(shard: Shard, room_id: str, create: Event, version: str) -> bool:
     """False if the ID is taken, as when one user makes two like rooms in one millisecond."""
     if open_room(shard, room_id) is not None:
@@ -66,7 +66,7 @@ def found_room(shard: Shard, room_id: str, create: Event, version: str) -> bool:
     return True
 
 
-@command
+@command("rooms.apply_settings")
 def apply_settings(shard: Shard, room_id: str, sender: str, settings: list[Setting]) -> None:
     room = require_room(shard, room_id)
     with room.writing():
@@ -79,7 +79,7 @@ def apply_settings(shard: Shard, room_id: str, sender: str, settings: list[Setti
                 shard.pause()
 
 
-@operation
+@operation("rooms.legacy_of")
 def legacy_of(shard: Shard, room_id: str, sender: str) -> Legacy:
     """Refuses a sender who may not replace the room."""
     room = require_room(shard, room_id)
@@ -97,7 +97,7 @@ def legacy_of(shard: Shard, room_id: str, sender: str) -> Legacy:
         return Legacy(create, creators, room.extremities[0], settings, _replacement_of(room))
 
 
-@operation
+@operation("rooms.bans_of")
 def bans_of(shard: Shard, room_id: str, after: str | None) -> list[Setting]:
     room, bans, size = require_room(shard, room_id), [], 0
     for user_id, number in islice(room.members("ban", after=after), BANS_PER_PAGE):
@@ -107,7 +107,7 @@ def bans_of(shard: Shard, room_id: str, after: str | None) -> list[Setting]:
     return bans
 
 
-@command
+@command("rooms.retire_room")
 def retire_room(shard: Shard, room_id: str, sender: str, replacement: str) -> str:
     """Point to the replacement, and as far as the sender may, stop further talk.
 
@@ -135,7 +135,7 @@ def retire_room(shard: Shard, room_id: str, sender: str, replacement: str) -> st
         return replacement
 
 
-@operation
+@operation("rooms.creation_of")
 def creation_of(shard: Shard, room_id: str) -> Event | None:
     room = open_room(shard, room_id)
     return room.state_event(names.CREATE_KEY) if room else None

@@ -3,7 +3,7 @@
 They move once the two rooms name each other and we are in the new one, whichever comes last.
 """
 
-from cairn.cluster.shard.operations import operation, postable
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.identifiers import is_room_id, server_of
@@ -42,15 +42,13 @@ def _replacement(room: Room) -> str | None:
     return named if is_room_id(named) and named != room.room_id else None
 
 
-@postable("rooms.actions.heirs.claim")
-@operation
+@operation("rooms.actions.heirs.claim", is_postable=True)
 def claim(shard: Shard, new: str, old: str) -> None:
     if (room := open_room(shard, new)) and room.is_joined and predecessor(room) == old:
         post(shard, bequeath, old, new)
 
 
-@postable("rooms.actions.heirs.bequeath")
-@operation
+@operation("rooms.actions.heirs.bequeath", is_postable=True)
 def bequeath(shard: Shard, old: str, new: str) -> None:
     if (room := open_room(shard, old)) is None or _replacement(room) != new:
         return
@@ -62,14 +60,12 @@ def bequeath(shard: Shard, old: str, new: str) -> None:
         shard.pause()
 
 
-@postable("rooms.actions.heirs.publish_heir")
-@operation
+@operation("rooms.actions.heirs.publish_heir", is_postable=True)
 def publish_heir(shard: Shard, room_id: str) -> None:
     set_published(shard, room_id, True)
 
 
-@postable("rooms.actions.heirs.move_alias")
-@operation
+@operation("rooms.actions.heirs.move_alias", is_postable=True)
 def move_alias(shard: Shard, alias: str, old: str, new: str) -> None:
     if (found := ALIASES.get(shard, alias)) and found.room_id == old:
         swap_alias(shard, alias, old, Alias(new, found.creator))

@@ -40,7 +40,7 @@ class Particulars(Struct):
     events: int
 
 
-@operation
+@operation("rooms.list_rooms")
 def list_rooms(shard: Shard, index: int, after: str) -> list[Particulars]:
     """A page, by room ID. It is short only at the end."""
     found = []
@@ -53,18 +53,18 @@ def list_rooms(shard: Shard, index: int, after: str) -> list[Particulars]:
     return found
 
 
-@operation
+@operation("rooms.room_particulars")
 def room_particulars(shard: Shard, room_id: str) -> Particulars:
     return _particulars(require_room(shard, room_id))
 
 
-@operation
+@operation("rooms.joined_users")
 def joined_users(shard: Shard, room_id: str, server: str | None, after: str | None) -> list[str]:
     members = require_room(shard, room_id).members("join", server, after)
     return [user_id for user_id, _ in islice(members, MEMBERS_PER_PAGE)]
 
 
-@operation
+@operation("rooms.whole_state")
 def whole_state(shard: Shard, room_id: str) -> list[bytes]:
     room, events, size = require_room(shard, room_id), [], 0
     for _, number in room.state_items(room.head.current):

@@ -105,7 +105,7 @@ def doubt_redacted_listing(room: Room, target: Entry, redaction: Entry) -> None:
         doubt_listing(room, [])
 
 
-@command
+@command("rooms.set_published")
 def set_published(shard: Shard, room_id: str, is_published: bool) -> None:
     if is_published:
         PUBLISHED.put(shard, room_id, value=True)
@@ -114,14 +114,14 @@ def set_published(shard: Shard, room_id: str, is_published: bool) -> None:
     shard.local(_Index).doubt(room_id)
 
 
-@operation
+@operation("rooms.is_published")
 def is_published(shard: Shard, room_id: str) -> bool:
     if open_room(shard, room_id) is None:
         raise not_found("This server does not know that room")
     return PUBLISHED.get(shard, room_id) is not None
 
 
-@operation
+@operation("rooms.rank_published")
 def rank_published(
     shard: Shard, index: int, search: Search, limit: int, for_peer: bool
 ) -> tuple[int, list[Rank]]:
@@ -134,7 +134,7 @@ def rank_published(
     return len(matches), [each.rank for each in matches[:limit]]
 
 
-@operation
+@operation("rooms.summarise_published")
 def summarise_published(shard: Shard, index: int, room_ids: list[str]) -> list[Summary]:
     summaries = []
     for room_id in room_ids:

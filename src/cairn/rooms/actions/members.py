@@ -35,7 +35,7 @@ class NeedsRooms(Struct, tag=True):
     """The room is restricted, so ask again with the rooms that the user is in."""
 
 
-@command
+@command("rooms.change_own_membership")
 def change_own_membership(
     shard: Shard,
     room_id: str,
@@ -85,7 +85,7 @@ def _change_here(
     return set_state(room, user_id, names.MEMBER, user_id, fields)
 
 
-@command
+@command("rooms.change_other_membership")
 def change_other_membership(
     shard: Shard, room_id: str, sender: str, target: str, content: bytes, only_from: list[str]
 ) -> str:
@@ -118,7 +118,7 @@ def _repeats(
     return replaced is not None and decode_object(replaced.content).get("membership") in only_from
 
 
-@command
+@command("rooms.show_profile")
 def show_profile(
     shard: Shard, room_id: str, user_id: str, profile: JsonObject, kept: list[str], replaces: str
 ) -> tuple[str, bool] | None:
@@ -143,7 +143,7 @@ def show_profile(
         return set_state(room, user_id, names.MEMBER, user_id, content), True
 
 
-@operation
+@operation("rooms.servers_of")
 def servers_of(shard: Shard, room_id: str) -> list[str]:
     """The others in the room, once a join that is still importing it has ended."""
     room = open_room(shard, room_id)

@@ -17,12 +17,12 @@ def notices_user(server_name: str) -> str:
     return f"@_server:{server_name}"
 
 
-@operation
+@operation("rooms.notice_room")
 def notice_room(shard: Shard, user_id: str) -> str | None:
     return NOTICE_ROOMS.get(shard, user_id)
 
 
-@operation
+@operation("rooms.adopt_notice_room")
 def adopt_notice_room(shard: Shard, user_id: str, room_id: str) -> str:
     """Of rooms made at the same time, the first offered is the user's for good."""
     if (known := NOTICE_ROOMS.get(shard, user_id)) is not None:

@@ -33,7 +33,7 @@ REPORTS = Records(
 _LAST = Records(201, "report count", int, Retention(Keep.FLOOR, "One row."))
 
 
-@command
+@command("rooms.file_report")
 def file_report(shard: Shard, index: int, report: Report) -> None:
     number = (_LAST.get(shard) or 0) + 1
     _LAST.put(shard, value=number)
@@ -42,17 +42,17 @@ def file_report(shard: Shard, index: int, report: Report) -> None:
         REPORTS.delete(shard, number - MAX_REPORTS)
 
 
-@operation
+@operation("rooms.all_reports")
 def all_reports(shard: Shard, index: int) -> list[Report]:
     """Oldest first."""
     return [report for _, report in islice(REPORTS.under(shard), MAX_REPORTS)]
 
 
-@operation
+@operation("rooms.read_report")
 def read_report(shard: Shard, index: int, number: int) -> Report | None:
     return REPORTS.get(shard, number)
 
 
-@operation
+@operation("rooms.delete_report")
 def delete_report(shard: Shard, index: int, number: int) -> None:
     REPORTS.delete(shard, number)

@@ -13,7 +13,7 @@ from cairn.rooms.remote.outbound_log import OutboundLog
 from cairn.rooms.room import Room
 
 
-@operation
+@operation("rooms.send_message")
 def send_message(
     shard: Shard,
     room_id: str,
@@ -39,7 +39,7 @@ def send_message(
         return event_id
 
 
-@command
+@command("rooms.send_state")
 def send_state(
     shard: Shard, room_id: str, sender: str, type: str, state_key: str, content: bytes
 ) -> str:
@@ -49,7 +49,7 @@ def send_state(
         return set_state(room, sender, type, state_key, decode_object(content))
 
 
-@operation
+@operation("rooms.state_content")
 def state_content(shard: Shard, room_id: str, type: str, state_key: str) -> bytes | None:
     """For the server's own use: nobody's right to see it is checked."""
     room = open_room(shard, room_id)

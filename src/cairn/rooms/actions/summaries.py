@@ -56,7 +56,7 @@ async def read_summary(
     return None if found is None else json.decode(found, type=Summary)
 
 
-@operation
+@operation("rooms.describe_room")
 def describe_room(shard: Shard, room_id: str, viewer: str, with_children: bool) -> bytes | None:
     """As JSON, since a link in an old room may hold an integer that MessagePack cannot."""
     room = open_room(shard, room_id)

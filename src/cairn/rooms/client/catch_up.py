@@ -75,7 +75,7 @@ class Answer(msgspec.Struct, array_like=True):
     """The question's position is not in this shard's history, so every room is sent whole."""
 
 
-@operation
+@operation("rooms.catch_up")
 def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
     """None if a membership has changed and the reader's shard has yet to hear. Ask again soon."""
     eras = shard.local(Eras)
@@ -107,7 +107,7 @@ def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
     return answer
 
 
-@operation
+@operation("rooms.count_unread")
 def count_unread(
     shard: Shard, index: int, viewer: Viewer, room_ids: list[str]
 ) -> dict[str, Unread]:
@@ -147,7 +147,7 @@ def _add_room(shard: Shard, question: Question, want: Want, answer: Answer) -> b
     return True
 
 
-@operation
+@operation("rooms.current_position")
 def current_position(shard: Shard, index: int) -> int:
     return shard.position
 

@@ -13,7 +13,7 @@ from cairn.accounts.device_lists import LISTENERS, Change
 from cairn.accounts.joins import LONGEST_JOIN_MS, devices_may_have_changed
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
-from cairn.cluster.shard.operations import job, operation, postable
+from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -71,7 +71,7 @@ class _Cache:
         self.outgrown: Cache[str, bool] = Cache(CACHED)
 
 
-@operation
+@operation("rooms.shared_rooms")
 def shared_rooms(shard: Shard, user_id: str) -> list[str]:
     """The rooms through which we hear of a user's devices. With none, forget those devices."""
     cache = shard.local(_Cache).rooms
@@ -81,7 +81,7 @@ def shared_rooms(shard: Shard, user_id: str) -> list[str]:
     return rooms
 
 
-@operation
+@operation("rooms.shared_rooms_of")
 def shared_rooms_of(shard: Shard, index: int, user_ids: list[str]) -> dict[str, list[str]]:
     found = {}
     for user_id in user_ids:
@@ -90,8 +90,7 @@ def shared_rooms_of(shard: Shard, index: int, user_ids: list[str]) -> dict[str, 
     return found
 
 
-@postable("rooms.client.companions.set_shared")
-@operation
+@operation("rooms.client.companions.set_shared", is_postable=True)
 def set_shared(shard: Shard, user_id: str, room_id: str, is_shared: bool) -> None:
     shard.local(_Cache).rooms.pop(user_id)
     if is_shared:
@@ -125,8 +124,7 @@ def _slot_of(user_id: str) -> int:
     return crc32(user_id.encode()) % REMOTE_SLOTS
 
 
-@postable("rooms.client.companions.note_device_change")
-@operation
+@operation("rooms.client.companions.note_device_change", is_postable=True)
 def note_device_change(shard: Shard, room_id: str, user_id: str) -> None:
     room = open_room(shard, room_id)
     if room is not None and room.membership(user_id) == "join":
@@ -169,8 +167,7 @@ def _spread(shard: Shard, change: Change) -> None:
         post(shard, note_device_change, room_id, change.user_id)
 
 
-@postable("rooms.client.companions.spread_slowly")
-@operation
+@operation("rooms.client.companions.spread_slowly", is_postable=True)
 def spread_slowly(shard: Shard, user_id: str) -> None:
     for room_id in shared_rooms(shard, user_id):
         post(shard, note_device_change, room_id, user_id)
@@ -223,8 +220,7 @@ def _track(room: Room, user_id: str, old: str | None, new: str | None) -> None:
         post(room.shard, set_shared, user_id, room.room_id, new == "join")
 
 
-@postable("rooms.client.companions.untrack_members")
-@operation
+@operation("rooms.client.companions.untrack_members", is_postable=True)
 def untrack_members(shard: Shard, room_id: str) -> None:
     """A small room may have had any number of invitees, which is too much for its event's step.
 

@@ -32,7 +32,7 @@ class Nearest(msgspec.Struct, array_like=True):
     """Set if compacted history could have held a nearer event."""
 
 
-@operation
+@operation("rooms.find_by_date")
 def find_by_date(shard: Shard, room_id: str, user_id: str, ts: int, backwards: bool) -> Nearest:
     sight, _ = look_into(shard, room_id, Viewer(user_id))
     nearest = nearest_event(sight.room, ts, backwards, sight.sees)

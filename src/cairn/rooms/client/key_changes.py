@@ -30,7 +30,7 @@ def rooms_since(memberships: dict[str, Membership], known: int) -> Rooms:
     return rooms
 
 
-@operation
+@operation("rooms.tracked_changes")
 def tracked_changes(
     shard: Shard, index: int, user_id: str, rooms: Rooms, since: int, until: int
 ) -> list[News]:

@@ -84,13 +84,13 @@ class Walk(msgspec.Struct, array_like=True):
     """Go on past a gap at the very start, because it could not be filled."""
 
 
-@operation
+@operation("rooms.read_messages")
 def read_messages(shard: Shard, room_id: str, viewer: Viewer, walk: Walk) -> Chunk:
     sight, _ = look_into(shard, room_id, viewer)
     return _read(sight, walk, is_delivered=True)[0]
 
 
-@operation
+@operation("rooms.read_pages_ahead")
 def read_pages_ahead(shard: Shard, room_id: str, viewer: Viewer, walk: Walk) -> list[PageAhead]:
     """The next few pages of a walk back, which the viewer may never ask for.
 
@@ -136,7 +136,7 @@ def _read(sight: Sight, walk: Walk, is_delivered: bool) -> tuple[Chunk, list[Pri
     return chunk, entries
 
 
-@operation
+@operation("rooms.read_event")
 def read_event(shard: Shard, room_id: str, viewer: Viewer, event_id: str) -> bytes | Absent:
     """What may not be seen is as unknown as what never was."""
     if (room := open_room(shard, room_id)) is None:
@@ -146,7 +146,7 @@ def read_event(shard: Shard, room_id: str, viewer: Viewer, event_id: str) -> byt
     return sight.render(found) if isinstance(found, Entry) else found
 
 
-@operation
+@operation("rooms.read_context")
 def read_context(
     shard: Shard, room_id: str, viewer: Viewer, event_id: str, limit: int, wanted: EventFilter
 ) -> tuple[Context | None, Absent | None]:

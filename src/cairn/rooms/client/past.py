@@ -47,7 +47,7 @@ class _Allowance:
     left_bytes = MAX_ANSWER_BYTES
 
 
-@operation
+@operation("rooms.read_past")
 def read_past(shard: Shard, index: int, spans: list[Span]) -> dict[str, Chunk]:
     """A room is left out if each of its readers must ask for themselves."""
     chunks, allowance = {}, _Allowance()

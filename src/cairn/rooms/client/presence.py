@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from cairn.cluster.budget.classes import FLOOR
 from cairn.cluster.settings import Section
-from cairn.cluster.shard.operations import command, job, operation, postable
+from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.outbox import OutboxSender
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -163,13 +163,13 @@ def _most_present(devices: dict[str, str]) -> str:
     return next((state for state in (ONLINE, UNAVAILABLE) if state in devices.values()), OFFLINE)
 
 
-@operation
+@operation("rooms.read_presence")
 def read_presence(shard: Shard, user_id: str) -> Presence:
     known = _known(shard, user_id)
     return known.presence if known else Presence(0, user_id, OFFLINE, None, 0)
 
 
-@operation
+@operation("rooms.known_presence")
 def known_presence(shard: Shard, index: int, user_ids: list[str]) -> list[Presence]:
     found = []
     for user_id in user_ids:
@@ -179,7 +179,7 @@ def known_presence(shard: Shard, index: int, user_ids: list[str]) -> list[Presen
     return found
 
 
-@command
+@command("rooms.set_presence")
 def set_presence(
     shard: Shard, user_id: str, device_id: str, state: str, status: str | None
 ) -> None:
@@ -362,8 +362,7 @@ def _moves_local(room: Room, change: StateChange) -> bool:
     return has_moved and server_of(change.key[1]) == room.shard.server_name
 
 
-@postable("rooms.client.presence.note_presence")
-@operation
+@operation("rooms.client.presence.note_presence", is_postable=True)
 def note_presence(shard: Shard, room_id: str, presence: Presence) -> None:
     """Outboxes of format 3 may hold calls of this."""
     user_id, copies = presence.user_id, shard.local(_Memory).rooms.get(room_id)

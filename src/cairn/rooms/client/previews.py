@@ -10,7 +10,7 @@ from cairn.accounts.memberships import MEMBERSHIPS, PENDING, PREVIEW_BYTES, revi
 from cairn.accounts.previews import preview_of
 from cairn.cluster.budget.classes import INVITES, WORKING
 from cairn.cluster.budget.payers import Payer
-from cairn.cluster.shard.operations import job, operation, postable
+from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -73,8 +73,7 @@ def revise_stale_previews(shard: Shard) -> None:
                 STALE.delete(shard, room_id, subject)
 
 
-@postable("rooms.client.previews.send_preview")
-@operation
+@operation("rooms.client.previews.send_preview", is_postable=True)
 def send_preview(shard: Shard, room_id: str, user_id: str) -> None:
     room = open_room(shard, room_id)
     member = room.state_event((names.MEMBER, user_id)) if room else None

@@ -127,7 +127,7 @@ def receipt_content(receipts: list[Receipt]) -> JsonObject:
     return content
 
 
-@operation
+@operation("rooms.add_receipt", binds_request=True, is_ordered=True)
 def add_receipt(
     shard: Shard, room_id: str, user_id: str, kind: str, event_id: str, thread_id: str
 ) -> None:

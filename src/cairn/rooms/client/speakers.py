@@ -31,7 +31,7 @@ def speakers_among(room: Room, user_ids: Iterable[str]) -> set[str]:
     }
 
 
-@operation
+@operation("rooms.check_speaker")
 def check_speaker(shard: Shard, room_id: str, user_id: str) -> None:
     require_speaker(shard, room_id, user_id)
 

@@ -64,7 +64,7 @@ class StatePage(msgspec.Struct, array_like=True):
     """Set, with no events, if the state that was asked for is no longer known."""
 
 
-@operation
+@operation("rooms.read_state")
 def read_state(
     shard: Shard, room_id: str, user_id: str, selection: Selection, resume: Resume | None
 ) -> StatePage:
@@ -100,7 +100,7 @@ def read_state(
     return page
 
 
-@operation
+@operation("rooms.read_listed")
 def read_listed(
     shard: Shard, room_id: str, selection: Selection, numbers: list[int]
 ) -> list[bytes]:
@@ -109,7 +109,7 @@ def read_listed(
         return _render(require_room(shard, room_id), selection, numbers)
 
 
-@operation
+@operation("rooms.read_state_event")
 def read_state_event(
     shard: Shard, room_id: str, user_id: str, key: StateKey, whole: bool
 ) -> bytes | None:
@@ -122,7 +122,7 @@ def read_state_event(
     return bytes(raw_content(room.events.event_of_type(key[0], number)))
 
 
-@operation
+@operation("rooms.space_children")
 def space_children(shard: Shard, room_id: str) -> list[str]:
     """The caller must know that its user is in the space."""
     room = require_room(shard, room_id)

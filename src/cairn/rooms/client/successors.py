@@ -2,7 +2,7 @@
 
 from cairn.accounts.account_data import GLOBAL, TAGS, read_account_data, write_account_data
 from cairn.accounts.memberships import membership_in
-from cairn.cluster.shard.operations import operation, postable
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
@@ -20,8 +20,7 @@ def predecessor(room: Room) -> str | None:
     return room_id if is_room_id(room_id) else None
 
 
-@postable("rooms.client.successors.carry_over")
-@operation
+@operation("rooms.client.successors.carry_over", is_postable=True)
 def carry_over(shard: Shard, user_id: str, old: str, new: str) -> None:
     """Copy tags, the room's push rules and its place in `m.direct`. Harmless to repeat."""
     if membership_in(shard, user_id, old) is None:

@@ -91,7 +91,7 @@ class Typists:
         ROOM.add(self._shard, room_id, typing)
 
 
-@operation
+@operation("rooms.set_typing", is_ordered=True)
 def set_typing(shard: Shard, room_id: str, user_id: str, timeout_ms: int) -> None:
     """For a local user. A timeout of 0 stops it."""
     require_speaker(shard, room_id, user_id)

@@ -125,7 +125,7 @@ def unread_in(sight: Sight, through: int) -> Unread:
     return unread
 
 
-@operation
+@operation("rooms.read_notifications")
 def read_notifications(
     shard: Shard, index: int, viewer: Viewer, room_ids: list[str], since: int, limit: int
 ) -> list[Notification]:
@@ -138,7 +138,7 @@ def read_notifications(
     return found
 
 
-@operation
+@operation("rooms.list_notifications")
 def list_notifications(
     shard: Shard,
     index: int,

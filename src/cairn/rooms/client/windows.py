@@ -39,13 +39,13 @@ WINDOWS = Records(
 _decode = msgspec.msgpack.Decoder(Window).decode
 
 
-@operation
+@operation("rooms.load_window")
 def load_window(shard: Shard, user_id: str, connection: str, number: int) -> Window | None:
     row = WINDOWS.get(shard, user_id, connection)
     return _decode(row.windows[number]) if row and number in row.windows else None
 
 
-@operation
+@operation("rooms.store_window")
 def store_window(
     shard: Shard, user_id: str, connection: str, base: int, window: Window
 ) -> tuple[int, int]:

@@ -21,7 +21,7 @@ class StateBefore(Struct):
     state_events: int
 
 
-@operation
+@operation("compaction.require_present")
 def require_present(shard: Shard, room_id: str, asker: str) -> None:
     """Refuse a user, or a server, that is not in the room."""
     if not asker.startswith("@"):
@@ -30,7 +30,7 @@ def require_present(shard: Shard, room_id: str, asker: str) -> None:
         raise forbidden("You are not in this room")
 
 
-@operation
+@operation("compaction.states_at_cut")
 def states_at_cut(shard: Shard, room_id: str, server: str) -> list[StateBefore] | None:
     """What a peer's `/state_ids` should give at the last cut, and at the present extremities.
 
@@ -49,7 +49,7 @@ def states_at_cut(shard: Shard, room_id: str, server: str) -> list[StateBefore] 
     return states
 
 
-@operation
+@operation("compaction.rooms_on")
 def rooms_on(shard: Shard, index: int) -> list[str]:
     """In the order that they are stored."""
     found = []
@@ -61,13 +61,13 @@ def rooms_on(shard: Shard, index: int) -> list[str]:
         return in_storage_order(shard, found, str)
 
 
-@operation
+@operation("compaction.records_written")
 def records_written(shard: Shard, index: int) -> int:
     """It moves with every event that the shard's present owner stores."""
     return RECORDS.tree(shard).write_count
 
 
-@operation
+@operation("compaction.free_space_now")
 def free_space_now(shard: Shard, index: int, written_before: int) -> None:
     """Where events are still arriving, sealing the newest would free space only for a moment."""
     with shard.in_background():

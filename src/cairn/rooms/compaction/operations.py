@@ -42,7 +42,7 @@ class Verification(Struct):
     problems: list[str]
 
 
-@operation
+@operation("compaction.compact_room")
 def compact_room(
     shard: Shard,
     room_id: str,
@@ -68,7 +68,7 @@ def compact_room(
     return report
 
 
-@operation
+@operation("compaction.expire_anchors")
 def expire_anchors(shard: Shard, room_id: str, before_ms: int, dry_run: bool = False) -> int:
     """Drop the anchors of compacted messages. Gives how many events the horizon passed."""
     room = require_room(shard, room_id)
@@ -79,14 +79,14 @@ def expire_anchors(shard: Shard, room_id: str, before_ms: int, dry_run: bool = F
     return passed
 
 
-@operation
+@operation("compaction.reclaim_anchors")
 def reclaim_anchors(shard: Shard, index: int) -> None:
     """Give back the space of expired anchors now. It rewrites all of the shard's anchors."""
     schema.ANCHORS.sweep(shard)
     schema.RECORDS.sweep(shard)
 
 
-@operation
+@operation("compaction.verify_room")
 def verify_room(shard: Shard, room_id: str, every_digest: bool = False) -> Verification:
     """Unless `every_digest`, only the latest checkpoint's is recomputed."""
     room = require_room(shard, room_id)
@@ -99,13 +99,13 @@ def verify_room(shard: Shard, room_id: str, every_digest: bool = False) -> Verif
         return Verification(room_id, room.head.checkpoints, room.last_number, problems)
 
 
-@operation
+@operation("compaction.list_checkpoints")
 def list_checkpoints(shard: Shard, room_id: str, after: int = 0) -> list[Checkpoint]:
     chain = checkpoints.chain(require_room(shard, room_id))
     return list(islice(chain, max(0, after), max(0, after) + MAX_ROWS))
 
 
-@operation
+@operation("compaction.checkpoint_state")
 def checkpoint_state(
     shard: Shard, room_id: str, number: int, after: StateKey | None = None, limit: int = MAX_ROWS
 ) -> list[tuple[StateKey, str]]:

@@ -26,7 +26,7 @@ def retention_of(shard: Shard, room_id: str) -> RoomRule:
     return RULES.get(shard, room_id) or RoomRule()
 
 
-@command
+@command("compaction.set_rule")
 def set_rule(shard: Shard, room_id: str, rule: RoomRule) -> None:
     require_room(shard, room_id)
     if rule == RoomRule():
@@ -35,12 +35,12 @@ def set_rule(shard: Shard, room_id: str, rule: RoomRule) -> None:
         RULES.put(shard, room_id, value=rule)
 
 
-@operation
+@operation("compaction.list_rules")
 def list_rules(shard: Shard, index: int) -> dict[str, RoomRule]:
     return {parts_of(key, str)[0]: rule for key, rule in RULES.under(shard)}
 
 
-@operation
+@operation("compaction.compact_unless_exempt")
 def compact_unless_exempt(
     shard: Shard, room_id: str, keep_newest: int | None, before_ms: int | None, dry_run: bool
 ) -> Compaction:

@@ -52,7 +52,7 @@ class Ages(Struct, array_like=True):
     oldest_anchor_ms: int | None
 
 
-@operation
+@operation("compaction.stored_layers")
 def stored_layers(shard: Shard, index: int) -> dict[str, Stored]:
     layers: dict[str, Stored] = {}
     for table, used in usage(shard).items():
@@ -62,13 +62,13 @@ def stored_layers(shard: Shard, index: int) -> dict[str, Stored]:
     return layers
 
 
-@operation
+@operation("compaction.message_ages")
 def message_ages(shard: Shard, index: int) -> list[Ages]:
     with shard.in_background():
         return [_ages(room) for room in _rooms(shard)]
 
 
-@operation
+@operation("compaction.newest_cut_ms")
 def newest_cut_ms(shard: Shard, index: int) -> int:
     """When the last compacted event of any room arrived, or 0."""
     with shard.in_background():

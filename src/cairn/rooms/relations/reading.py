@@ -49,7 +49,7 @@ class Listed(msgspec.Struct, array_like=True):
     """Set if compaction may have shortened the list."""
 
 
-@operation
+@operation("rooms.read_relations")
 def read_relations(
     shard: Shard, room_id: str, viewer: Viewer, event_id: str, query: Query
 ) -> tuple[Listed | None, Absent | None]:
@@ -83,7 +83,7 @@ def read_relations(
     return listed, None
 
 
-@operation
+@operation("rooms.read_threads")
 def read_threads(
     shard: Shard, room_id: str, viewer: Viewer, only_own: bool, start: str | None, limit: int
 ) -> Listed:

@@ -75,7 +75,7 @@ class Invitation(msgspec.Struct):
     is_done: bool = False
 
 
-@operation
+@operation("federation.door")
 def door(shard: Shard, room_id: str, origin: str, user_id: str) -> Door:
     room = _resident_room(shard, room_id, origin)
     version, is_public = room.version.identifier, join_rule_of(room.state_lookup()) == "public"
@@ -88,14 +88,14 @@ def door(shard: Shard, room_id: str, origin: str, user_id: str) -> Door:
     return Door(version, allowed, rooms is not None)
 
 
-@operation
+@operation("federation.is_member")
 def is_member(shard: Shard, room_id: str, user_id: str) -> bool | None:
     """None if this server is not in the room, and so cannot tell."""
     room = open_room(shard, room_id)
     return room.membership(user_id) == "join" if room and room.is_joined else None
 
 
-@operation
+@operation("federation.make_template")
 def make_template(
     shard: Shard, room_id: str, origin: str, user_id: str, membership: str, authorise: bool
 ) -> Event:
@@ -111,7 +111,7 @@ def make_template(
         return room.build(user_id, names.MEMBER, content, user_id)
 
 
-@operation
+@operation("federation.admit_join")
 def admit_join(shard: Shard, room_id: str, origin: str, join: Event, omit_members: bool) -> Welcome:
     room = _resident_room(shard, room_id, origin)
     with room.writing():
@@ -126,7 +126,7 @@ def admit_join(shard: Shard, room_id: str, origin: str, join: Event, omit_member
     return Welcome(state, [], [] if is_covered else room.auth_chain([join]), [])
 
 
-@operation
+@operation("federation.admit")
 def admit(shard: Shard, room_id: str, origin: str, event: Event) -> list[Event]:
     """Take a leave or a knock. Gives what someone who knocks is shown of the room."""
     room = _resident_room(shard, room_id, origin)
@@ -141,7 +141,7 @@ def admit(shard: Shard, room_id: str, origin: str, event: Event) -> list[Event]:
     return _preview(room, ()) if event.membership == "knock" else []
 
 
-@operation
+@operation("federation.prepare_invite")
 def prepare_invite(
     shard: Shard, room_id: str, sender: str, invitee: str, content: JsonObject
 ) -> Invitation:
@@ -157,7 +157,7 @@ def prepare_invite(
     return Invitation(room.version.identifier, begin_request(room, event), preview)
 
 
-@operation
+@operation("federation.complete_invite")
 def complete_invite(shard: Shard, room_id: str, invite: Event) -> None:
     room = _resident_room(shard, room_id, None)
     with room.writing():
@@ -174,13 +174,13 @@ def complete_invite(shard: Shard, room_id: str, invite: Event) -> None:
         shard.await_effects()
 
 
-@operation
+@operation("federation.end_failed_invite")
 def end_failed_invite(shard: Shard, room_id: str, invite_id: str, may_be_taken: bool) -> None:
     if room := open_room(shard, room_id):
         end_request(room, invite_id, may_be_taken)
 
 
-@operation
+@operation("federation.prepare_withdrawal")
 def prepare_withdrawal(
     shard: Shard, room_id: str, sender: str, failed: FailedInvite
 ) -> Invitation | None:
@@ -213,7 +213,7 @@ def prepare_withdrawal(
     return Invitation(room.version.identifier, event, [])
 
 
-@operation
+@operation("federation.consider_invite")
 def consider_invite(shard: Shard, room_id: str, invite: Event, membership: Membership) -> bool:
     """Note an invite that we are about to sign. True if the room will show it to the user."""
     refuse_if_blocked(shard, room_id)

@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from cairn.cluster.budget.classes import DAY_MS, WORKING
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
-from cairn.cluster.shard.operations import operation, postable
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 
@@ -53,7 +53,7 @@ RETURNS = Records(
 first, and only later asks for the parents of what it took."""
 
 
-@operation
+@operation("federation.owe")
 def owe(
     shard: Shard, index: int, server: str, first_missed: dict[str, int], was_sent: bool = False
 ) -> None:
@@ -69,7 +69,7 @@ def replay_start(shard: Shard, room_id: str, server: str) -> int:
     return (DEBTS.get(shard, room_id, server) or 0) if start is None else start
 
 
-@operation
+@operation("federation.pay")
 def pay(shard: Shard, room_id: str, server: str, through: int, is_whole: bool) -> None:
     """So that a long catch-up which fails need not start again.
 
@@ -83,7 +83,7 @@ def pay(shard: Shard, room_id: str, server: str, through: int, is_whole: bool) -
         DEBTS.put(shard, room_id, server, value=through + 1)
 
 
-@operation
+@operation("federation.end_replay")
 def end_replay(shard: Shard, room_id: str, server: str) -> bool:
     """Whether there was one."""
     if is_replaying := bool(replay_start(shard, room_id, server)):
@@ -91,8 +91,7 @@ def end_replay(shard: Shard, room_id: str, server: str) -> bool:
     return is_replaying
 
 
-@postable("rooms.debts.settle")
-@operation
+@operation("rooms.debts.settle", is_postable=True)
 def settle(shard: Shard, room_id: str, server: str) -> None:
     _note_return(shard, room_id, server)
     DEBTS.delete(shard, room_id, server)

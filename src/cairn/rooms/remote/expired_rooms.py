@@ -9,7 +9,7 @@ from cairn.rooms.store.horizon import HORIZONS
 from cairn.rooms.store.schema import SERVERS
 
 
-@operation
+@operation("federation.latest_checkpoints")
 def latest_checkpoints(shard: Shard, index: int, server: str, limit: int) -> list[Checkpoint]:
     """Of the rooms that the server is in, and in which anchors have expired."""
     found: list[Checkpoint] = []

@@ -35,24 +35,24 @@ INTENTS = Records(148, "handshake intents", Intent, _BRIEF)
 JOINS = Records(149, "joins under way", Intent, _BRIEF)
 
 
-@operation
+@operation("federation.intend")
 def intend(shard: Shard, room_id: str, event_id: str, version: str) -> None:
     INTENTS.put(shard, room_id, event_id, value=Intent(event_id, version, now_ms() + LIFE_MS))
 
 
-@operation
+@operation("federation.intend_knock")
 def intend_knock(shard: Shard, room_id: str, knock: Event, version: str, began_from: str) -> None:
     intent = Intent(knock.event_id, version, now_ms() + KNOCK_LIFE_MS, (knock.sender, began_from))
     INTENTS.put(shard, room_id, knock.event_id, value=intent)
 
 
-@operation
+@operation("federation.version_of_knock")
 def version_of_knock(shard: Shard, room_id: str, user_id: str) -> str | None:
     knocks = (intent for _, intent in INTENTS.under(shard, room_id))
     return next((k.version for k in knocks if k.knocker and k.knocker[0] == user_id), None)
 
 
-@operation
+@operation("federation.intend_join")
 def intend_join(shard: Shard, room_id: str, event_id: str, version: str, joiner: str = "") -> bool:
     """Take or renew the room's join lock. False if another join holds it."""
     holder = join_under_way(shard, room_id)
@@ -62,7 +62,7 @@ def intend_join(shard: Shard, room_id: str, event_id: str, version: str, joiner:
     return True
 
 
-@operation
+@operation("federation.end_join")
 def end_join(shard: Shard, room_id: str, event_id: str) -> None:
     if (holder := JOINS.get(shard, room_id)) and holder.event_id == event_id:
         JOINS.delete(shard, room_id)

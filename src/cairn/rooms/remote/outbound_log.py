@@ -405,7 +405,7 @@ def _addressed(row: Pdu | PduReference, in_room: Recipients) -> Recipients:
     return in_room.changed(row.skip, False) if row.skip else in_room
 
 
-@operation
+@operation("federation.subscribe")
 def subscribe(
     shard: Shard, index: int, front: str, subscription: int, lanes: bytes, after: int
 ) -> None:
@@ -416,12 +416,12 @@ def subscribe(
     shard.local(OutboundLog).subscribe(front, shard.call.caller, subscription, mask, after)
 
 
-@operation
+@operation("federation.last_edu")
 def last_edu(shard: Shard, index: int) -> int:
     return shard.local(OutboundLog).last_edu
 
 
 @unhurried
-@operation
+@operation("federation.acknowledge")
 def acknowledge(shard: Shard, index: int, front: str, progress: Progress) -> int:
     return shard.local(OutboundLog).acknowledge(front, progress)

@@ -232,7 +232,7 @@ class _Walk:
             heapq.heappush(self._next, (not is_direct, -entry.event.depth, entry.number, entry))
 
 
-@operation
+@operation("federation.read_event")
 def read_event(shard: Shard, index: int, origin: str, event_id: str) -> tuple[Reading, bool]:
     """The event if this shard has it for that server, and whether the shard has dropped anchors."""
     with shard.in_background():
@@ -247,14 +247,14 @@ def read_event(shard: Shard, index: int, origin: str, event_id: str) -> tuple[Re
     return Reading(), isinstance(nothing, Unknown) and nothing.may_have_expired
 
 
-@operation
+@operation("federation.read_backfill")
 def read_backfill(shard: Shard, room_id: str, origin: str, start: list[str], limit: int) -> Reading:
     room = shared_room(shard, room_id, origin)
     with shard.in_background():
         return _Walk(room, origin, (), 0).run(start, limit)
 
 
-@operation
+@operation("federation.read_missing")
 def read_missing(
     shard: Shard,
     room_id: str,
@@ -278,7 +278,7 @@ def read_missing(
     return reading
 
 
-@operation
+@operation("federation.read_state_version")
 def read_state_version(shard: Shard, room_id: str, origin: str, event_id: str) -> Reading:
     """The exact state before an event, which outlives the event's body."""
     room = shared_room(shard, room_id, origin, [event_id])
@@ -296,7 +296,7 @@ def read_state_version(shard: Shard, room_id: str, origin: str, event_id: str) -
     return reading
 
 
-@operation
+@operation("federation.read_auth_chain")
 def read_auth_chain(shard: Shard, room_id: str, origin: str, event_id: str) -> Reading:
     room = shared_room(shard, room_id, origin, [event_id])
     found = room.lookup(event_id)
@@ -307,7 +307,7 @@ def read_auth_chain(shard: Shard, room_id: str, origin: str, event_id: str) -> R
     return reading
 
 
-@operation
+@operation("federation.read_date")
 def read_date(shard: Shard, room_id: str, origin: str, ts: int, backwards: bool) -> Reading:
     """The event nearest to a time, unless a nearer one could be in history that we lack."""
     room = shared_room(shard, room_id, origin)
@@ -320,7 +320,7 @@ def read_date(shard: Shard, room_id: str, origin: str, ts: int, backwards: bool)
     return reading
 
 
-@operation
+@operation("federation.read_bodies")
 def read_bodies(
     shard: Shard, room_id: str, numbers: list[int], hidden_from: str | None = None
 ) -> list[Body]:

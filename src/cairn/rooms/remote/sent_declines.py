@@ -34,7 +34,7 @@ DECLINES = Records(
 """By room and user. The row is also the leave's intent."""
 
 
-@operation
+@operation("federation.is_joining")
 def is_joining(shard: Shard, room_id: str, user_id: str) -> bool:
     """Also if the join has just ended, which the user's own shard may not have heard."""
     room, lock = open_room(shard, room_id), join_under_way(shard, room_id)
@@ -42,7 +42,7 @@ def is_joining(shard: Shard, room_id: str, user_id: str) -> bool:
     return has_joined or (lock is not None and lock.joiner == user_id)
 
 
-@operation
+@operation("federation.intend_decline")
 def intend_decline(shard: Shard, room_id: str, leave: Event, version: str, pending_id: str) -> bool:
     """False if its user is joining."""
     if is_joining(shard, room_id, leave.sender):
@@ -51,7 +51,7 @@ def intend_decline(shard: Shard, room_id: str, leave: Event, version: str, pendi
     return True
 
 
-@operation
+@operation("federation.unconfirmed_decline")
 def unconfirmed_decline(shard: Shard, room_id: str, user_id: str, held_id: str) -> Decline | None:
     """`held_id` is the user's member event. A confirmed leave or a new invite has replaced it."""
     sent = DECLINES.get(shard, room_id, user_id)

@@ -66,7 +66,7 @@ def whole_state_before(room: Room, record: Record) -> WholeState:
     return WholeState(record.before, Turnover(_pack(removed), _pack(added)) if added else None)
 
 
-@operation
+@operation("federation.read_last_turnover")
 def read_last_turnover(shard: Shard, room_id: str, state: StateVersion) -> tuple[int, Turnover]:
     """How many whole pages of the trunk lead to a state, and the way from there to it."""
     history = require_room(shard, room_id).history
@@ -75,7 +75,7 @@ def read_last_turnover(shard: Shard, room_id: str, state: StateVersion) -> tuple
         return pages, Turnover(*map(_pack, history.turnover(pages * PAGE_VERSIONS, state)))
 
 
-@operation
+@operation("federation.read_turnover")
 def read_turnover(shard: Shard, room_id: str, page: int) -> Turnover:
     history = require_room(shard, room_id).history
     if (found := _turnovers.get(key := (history.owner, page))) is None:
@@ -85,7 +85,7 @@ def read_turnover(shard: Shard, room_id: str, page: int) -> Turnover:
     return found
 
 
-@operation
+@operation("federation.read_graph")
 def read_graph(shard: Shard, room_id: str, after: int) -> GraphPage:
     room = require_room(shard, room_id)
     if page := _graph_pages.get(key := (room.history.owner, after)):
@@ -103,7 +103,7 @@ def read_graph(shard: Shard, room_id: str, after: int) -> GraphPage:
     return page
 
 
-@operation
+@operation("federation.read_ids")
 def read_ids(shard: Shard, room_id: str, numbers: list[int]) -> bytes:
     """Of a page of the graph, as a JSON array."""
     room = require_room(shard, room_id)
@@ -114,7 +114,7 @@ def read_ids(shard: Shard, room_id: str, numbers: list[int]) -> bytes:
     return ids
 
 
-@operation
+@operation("federation.read_state_ids")
 def read_state_ids(shard: Shard, room_id: str, numbers: list[int]) -> bytes:
     """Like `read_ids` for some of a page. Those that are still current need no unpacking."""
     room, ids = require_room(shard, room_id), dict.fromkeys(numbers, "")

@@ -30,14 +30,14 @@ class DamagedRooms(Struct):
     first: list[str]
 
 
-@operation
+@operation("rooms.damaged_rooms")
 def damaged_rooms(shard: Shard, index: int) -> DamagedRooms:
     """Those in which the last `cairn verify`, or a repair, left something wrong."""
     found = [room_id.decode() for room_id, _ in DAMAGED.under(shard)]
     return DamagedRooms(len(found), found[:MAX_ROOMS_NAMED])
 
 
-@operation
+@operation("rooms.verify_anchors")
 def verify_anchors(shard: Shard, index: int, room_id: str | None = None) -> list[str]:
     """What is wrong, in words, in one room or in all of the shard's."""
     problems = []

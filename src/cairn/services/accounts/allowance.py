@@ -74,7 +74,7 @@ class Allowances:
         return wait_ms
 
 
-@operation
+@operation("accounts.spend_bytes")
 def spend_bytes(shard: Shard, user_id: str, earlier: int, size: int, is_remedy: bool) -> int:
     """Gives 0, or how long `size` must wait. `earlier` has been written, so it always counts."""
     if not shard.host.budget_bytes:

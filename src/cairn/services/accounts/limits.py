@@ -88,11 +88,11 @@ async def refund_everywhere(front: Front, rate: Rate, caller: str) -> None:
         await front.tasks.spawn(front.cluster.call(refund_shared, caller, _SHARED.index(rate)))
 
 
-@operation
+@operation("accounts.spend_shared")
 def spend_shared(shard: Shard, caller: str, which: int) -> None:
     shard.local(Limiter).spend(_SHARED[which], caller)
 
 
-@operation
+@operation("accounts.refund_shared")
 def refund_shared(shard: Shard, caller: str, which: int) -> None:
     shard.local(Limiter).refund(_SHARED[which], caller)

@@ -31,7 +31,7 @@ async def refuse_lost_name(front: Front, user_id: str) -> None:
         await asyncio.sleep(POLL_S)
 
 
-@operation
+@operation("accounts.has_rooms_behind")
 def has_rooms_behind(shard: Shard, index: int) -> bool:
     if unsettled_restore(shard) is not None:
         return True

@@ -45,7 +45,7 @@ async def leave_rooms(front: Front, pending: Errand) -> None:
     await _in_each(await front.cluster.call(rooms_of, user_id, ("join", *PENDING)), leave)
 
 
-@operation
+@operation("accounts.must_leave")
 def must_leave(shard: Shard, user_id: str, room_id: str, closed_at: int) -> bool:
     """An account that was reactivated keeps the rooms that it has entered since."""
     held = membership_in(shard, user_id, room_id)
@@ -74,7 +74,7 @@ async def _introduce_devices(front: Front, user_id: str, room_id: str, joined_at
             await call(queue_introduction, user_id, sorted(servers))
 
 
-@operation
+@operation("accounts.rooms_joined_before")
 def rooms_joined_before(shard: Shard, user_id: str, position: int) -> list[str]:
     """Of two joins at once, each would otherwise leave a server to the other."""
     held = memberships_of(shard, user_id)

@@ -85,7 +85,7 @@ async def _queue(front: Front, sender: str, name: bytes, edus: dict[str, list[by
     await front.cluster.call(queue_messages, sender, name, edus, full)
 
 
-@operation
+@operation("accounts.queue_messages", binds_request=True)
 def queue_messages(
     shard: Shard, sender: str, name: bytes, edus: dict[str, list[bytes]], full: list[str]
 ) -> None:
@@ -123,7 +123,7 @@ async def receive_messages(front: Front, origin: str, contents: list[JsonObject]
     await _deliver(front, deliveries, tells_refusal=False)
 
 
-@operation
+@operation("accounts.deliver_each", binds_request=True)
 def deliver_each(shard: Shard, index: int, deliveries: list[Delivery], tells_refusal: bool) -> None:
     """In order. One that is refused holds up no other."""
     refusals = []

@@ -93,7 +93,7 @@ async def _search_rooms(
     )
 
 
-@operation
+@operation("accounts.match_members")
 def match_members(
     shard: Shard, index: int, room_ids: list[str], words: list[str], share: int, limit: int
 ) -> tuple[list[Match], bool]:
@@ -129,7 +129,7 @@ def _match(user_id: str, profile: JsonObject, words: list[str]) -> Match | None:
     return Match(user_id, name, avatar, theirs.issuperset(words))
 
 
-@operation
+@operation("accounts.match_users")
 def match_users(
     shard: Shard, index: int, words: list[str], searcher: str, own_rooms: list[str], limit: int
 ) -> tuple[list[Match], bool]:
@@ -154,7 +154,7 @@ def match_users(
     return sorted(matches, key=Match.rank)[:limit], is_cut
 
 
-@operation
+@operation("accounts.public_among")
 def public_among(shard: Shard, index: int, room_ids: list[str]) -> set[str]:
     public = set()
     for room_id in room_ids:

@@ -25,7 +25,7 @@ class Samples(NamedTuple):
     uploads: Series
 
 
-@operation
+@operation("budget.note_sizes")
 def note_sizes(shard: Shard, index: int, floor_bytes: int, upload_bytes: int) -> None:
     hour = clock.now_ms() // HOUR_MS
     if UPLOADED.get(shard, hour) is not None:
@@ -36,7 +36,7 @@ def note_sizes(shard: Shard, index: int, floor_bytes: int, upload_bytes: int) ->
             series.table.delete(shard, key)
 
 
-@operation
+@operation("budget.read_samples")
 def read_samples(shard: Shard, index: int) -> Samples:
     floor, uploads = (
         [(int.from_bytes(hour) * HOUR_MS, size) for hour, size in series.under(shard)]

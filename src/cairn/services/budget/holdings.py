@@ -45,7 +45,7 @@ def held_by_class(shard: Shard) -> dict[str, int]:
     return {each.name: sum(holders(shard, each).values()) for each in shared_classes()}
 
 
-@operation
+@operation("budget.survey")
 def survey(shard: Shard, index: int) -> Survey:
     with shard.in_background():
         listed = listed_blobs(shard)
@@ -59,13 +59,13 @@ def survey(shard: Shard, index: int) -> Survey:
     )
 
 
-@operation
+@operation("budget.share_settings")
 def share_settings(shard: Shard, index: int) -> ShareSettings:
     """As the cluster runs with them, which a command cannot tell from its own copy."""
     return shard.settings.of(ShareSettings)
 
 
-@operation
+@operation("budget.heaviest_owners")
 def heaviest_owners(shard: Shard, index: int, limit: int) -> dict[str, ClassReport]:
     reports = {}
     for each in shared_classes():
@@ -75,7 +75,7 @@ def heaviest_owners(shard: Shard, index: int, limit: int) -> dict[str, ClassRepo
     return reports
 
 
-@operation
+@operation("budget.free_on_shard")
 def free_on_shard(shard: Shard, index: int, class_name: str, owner: str, dry_run: bool) -> int:
     budget_class = CLASSES[class_name]
     if not (before := held(shard, budget_class, owner)) or dry_run:

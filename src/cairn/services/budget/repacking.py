@@ -13,7 +13,7 @@ from cairn.runtime.clock import monotonic_s
 POLL_S = 0.25
 
 
-@operation
+@operation("budget.repack_shard")
 def repack_shard(shard: Shard, index: int) -> int:
     """Gives the sequence of the snapshot that is to be replaced."""
     with shard.in_background():
@@ -22,7 +22,7 @@ def repack_shard(shard: Shard, index: int) -> int:
     return shard.local(Archived).manifest.snapshot_sequence
 
 
-@operation
+@operation("budget.has_new_snapshot")
 def has_new_snapshot(shard: Shard, index: int, after: int) -> bool:
     archived = shard.local(Archived)
     if shard.wants_snapshot or archived.is_shrinking:

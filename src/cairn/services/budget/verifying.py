@@ -94,7 +94,7 @@ async def check_fragments(front: Front, index: int) -> ShardCheck:
     return ShardCheck(len(names), problems + await front.cluster.call(verify_anchors, index))
 
 
-@operation
+@operation("budget.listed")
 def _listed(shard: Shard, index: int) -> list[str]:
     return list(listed_blobs(shard))
 

@@ -49,12 +49,12 @@ class Strangers:
         return is_known
 
 
-@operation
+@operation("federation.shares_devices")
 def _shares_devices(shard: Shard, user_id: str) -> bool:
     return bool(shared_rooms(shard, user_id))
 
 
-@operation
+@operation("federation.shares_room")
 def _shares_room(shard: Shard, index: int, server: str) -> bool:
     names = server.encode(), shard.server_name.encode()
     for prefix, _ in HEADS.under(shard):

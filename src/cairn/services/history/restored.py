@@ -157,7 +157,7 @@ async def _tips_at(front: Front, server: str, room_id: str, members: list[str]) 
     return []
 
 
-@operation
+@operation("history.members_and_peers")
 def members_and_peers(shard: Shard, room_id: str) -> tuple[list[str], list[str]]:
     """Our members, and the servers that are in the room or may have joined it since the backup.
 
@@ -174,11 +174,11 @@ def members_and_peers(shard: Shard, room_id: str) -> tuple[list[str], list[str]]
     return members, survey_of(room).sources + expected
 
 
-@operation
+@operation("history.end_catch_up")
 def end_catch_up(shard: Shard, room_id: str) -> None:
     BEHIND.delete(shard, room_id)
 
 
-@operation
+@operation("history.unknown_tips")
 def unknown_tips(shard: Shard, room_id: str, event_ids: list[str]) -> list[str]:
     return require_room(shard, room_id).unknown_among(event_ids)

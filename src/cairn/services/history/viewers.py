@@ -25,7 +25,7 @@ async def read_ignored(front: Front, user_id: str) -> frozenset[str]:
     return _ignored_in(stored, user_id)
 
 
-@operation
+@operation("history.preferences")
 def _preferences(shard: Shard, user_id: str) -> list[bytes | None]:
     return [read_account_data(shard, user_id, GLOBAL, kind) for kind in (IGNORED_USERS, PUSH_RULES)]
 

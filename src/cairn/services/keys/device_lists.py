@@ -17,7 +17,7 @@ from cairn.accounts.errands import Errand, add_errand, finish_errand
 from cairn.accounts.memberships import memberships_of, rooms_of
 from cairn.accounts.sessions import list_devices
 from cairn.cluster.front import Front
-from cairn.cluster.shard.operations import operation, postable
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.inbound.edus import edu_handler
@@ -64,7 +64,7 @@ async def servers_with(front: Front, user_id: str) -> set[str]:
     return set[str]().union(*await scatter(front, servers_in, rooms)) - {front.server_name}
 
 
-@operation
+@operation("keys.servers_in")
 def servers_in(shard: Shard, index: int, room_ids: list[str]) -> set[str]:
     servers: set[str] = set()
     for room_id in room_ids:
@@ -73,7 +73,7 @@ def servers_in(shard: Shard, index: int, room_ids: list[str]) -> set[str]:
     return servers
 
 
-@operation
+@operation("keys.queue_update")
 def queue_update(shard: Shard, user_id: str, servers: list[str], pending: Errand) -> None:
     """Finishing in the same step stops a slow front from sending old keys after newer ones."""
     if not finish_errand(shard, user_id, pending.number):
@@ -88,8 +88,7 @@ def _catch_server_up(room: Room, server: str, join: int) -> None:
     post(room.shard, introduce_changed, room.room_id, server, join)
 
 
-@postable("services.keys.device_lists.introduce_changed")
-@operation
+@operation("services.keys.device_lists.introduce_changed", is_postable=True)
 def introduce_changed(shard: Shard, room_id: str, server: str, join: int) -> None:
     """A server's join may have been slow to reach us, while it already had our members' lists."""
     if (room := open_room(shard, room_id)) is None:
@@ -105,8 +104,7 @@ def introduce_changed(shard: Shard, room_id: str, server: str, join: int) -> Non
         shard.pause()
 
 
-@postable("services.keys.device_lists.queue_introduction")
-@operation
+@operation("services.keys.device_lists.queue_introduction", is_postable=True)
 def queue_introduction(shard: Shard, user_id: str, servers: list[str]) -> None:
     """An update that follows no other makes its receiver fetch the whole list."""
     if device_id := next(iter(list_devices(shard, user_id)), None):
@@ -128,6 +126,6 @@ async def receive_updates(front: Front, origin: str, contents: list[JsonObject])
     )
 
 
-@operation
+@operation("keys.note_remote_change", binds_request=True)
 def note_remote_change(shard: Shard, user_id: str) -> None:
     publish_change(shard, Change(user_id))

@@ -45,7 +45,7 @@ async def follow_up_empty_list(front: Front, user_id: str, server: str) -> None:
         await call(note_fetch, user_id, server)
 
 
-@operation
+@operation("keys.is_emptied")
 def is_emptied(shard: Shard, user_id: str) -> bool:
     """A user whose only changes are sign-ins, one for each device, has never had keys."""
     if next(DEVICE_KEYS.under(shard, user_id), None):
@@ -53,7 +53,7 @@ def is_emptied(shard: Shard, user_id: str) -> bool:
     return version_of(shard, user_id) > len(list_devices(shard, user_id))
 
 
-@operation
+@operation("keys.note_fetch")
 def note_fetch(shard: Shard, user_id: str, server: str) -> None:
     version, known = version_of(shard, user_id), FETCHES.get(shard, user_id, server)
     if known is None or known.version != version:

@@ -6,7 +6,7 @@ import msgspec
 
 from cairn.accounts.devices import ON_SIGN_OUT
 from cairn.accounts.sessions import DEVICES, require_device
-from cairn.cluster.shard.operations import command, job, operation, postable
+from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -55,12 +55,12 @@ PUSHED_USERS = PagedTopic("pushed users", dict[str, list[PusherId]], _pushed_use
 """For each shard, the users whose pushers have changed."""
 
 
-@operation
+@operation("push.read_pushers")
 def read_pushers(shard: Shard, user_id: str) -> list[Pusher]:
     return PUSHERS.get(shard, user_id) or []
 
 
-@command
+@command("push.add_pusher")
 def add_pusher(shard: Shard, user_id: str, pusher: Pusher, progress: str) -> None:
     pushers = read_pushers(shard, user_id)
     others = [p for p in pushers if p.id != pusher.id]
@@ -83,14 +83,13 @@ def _admit(shard: Shard, user_id: str, pusher: Pusher, count: int) -> None:
         raise
 
 
-@postable("services.push.pushers.remove_pusher")
-@command
+@command("services.push.pushers.remove_pusher", is_postable=True)
 def remove_pusher(shard: Shard, user_id: str, app_id: str, pushkey: str) -> None:
     pushers = read_pushers(shard, user_id)
     _store(shard, user_id, [p for p in pushers if p.id != (app_id, pushkey)])
 
 
-@command
+@command("push.claim_pushkey")
 def claim_pushkey(shard: Shard, pushkey: str, app_id: str, user_id: str, is_shared: bool) -> None:
     """Unless it is shared, a device stops getting the notifications of whoever had it before."""
     others = [user for user in OWNERS.get(shard, pushkey, app_id) or [] if user != user_id]
@@ -100,8 +99,7 @@ def claim_pushkey(shard: Shard, pushkey: str, app_id: str, user_id: str, is_shar
         post(shard, remove_pusher, other, app_id, pushkey)
 
 
-@postable("services.push.pushers.release_pushkey")
-@operation
+@operation("services.push.pushers.release_pushkey", is_postable=True)
 def release_pushkey(shard: Shard, pushkey: str, app_id: str, user_id: str) -> None:
     if others := [user for user in OWNERS.get(shard, pushkey, app_id) or [] if user != user_id]:
         OWNERS.put(shard, pushkey, app_id, value=others)
@@ -113,7 +111,7 @@ def read_pusher(shard: Shard, user_id: str, pusher_id: PusherId) -> Pusher | Non
     return next((p for p in read_pushers(shard, user_id) if p.id == pusher_id), None)
 
 
-@operation
+@operation("push.begin_sending")
 def begin_sending(shard: Shard, user_id: str, pusher_id: PusherId, badge: int) -> Pusher | None:
     pusher = read_pusher(shard, user_id, pusher_id)
     if pusher and badge > (BADGES.get(shard, user_id, *pusher_id) or 0):
@@ -121,14 +119,14 @@ def begin_sending(shard: Shard, user_id: str, pusher_id: PusherId, badge: int) -
     return pusher
 
 
-@operation
+@operation("push.read_progress")
 def read_progress(shard: Shard, user_id: str, pusher_id: PusherId) -> tuple[str | None, int]:
     """With the badge."""
     progress = PROGRESS.get(shard, user_id, *pusher_id) or PROGRESS.get(shard, user_id)
     return progress, BADGES.get(shard, user_id, *pusher_id) or 0
 
 
-@operation
+@operation("push.save_progress")
 def save_progress(
     shard: Shard, user_id: str, pusher_id: PusherId, progress: str, badge: int
 ) -> None:

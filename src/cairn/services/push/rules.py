@@ -28,7 +28,7 @@ class NewRule(msgspec.Struct):
     pattern: str | None = None
 
 
-@operation
+@operation("push.read_rules")
 def read_rules(shard: Shard, user_id: str) -> bytes:
     stored = read_account_data(shard, user_id, GLOBAL, PUSH_RULES)
     return stored or default_content(user_id)
@@ -81,7 +81,7 @@ def encode_part(fields: JsonObject) -> bytes:
     return encoded
 
 
-@command
+@command("push.put_rule")
 def put_rule(
     shard: Shard, user_id: str, kind: str, encoded: bytes, before: str | None, after: str | None
 ) -> None:
@@ -108,14 +108,14 @@ def put_rule(
     _save(shard, user_id, rules)
 
 
-@command
+@command("push.amend_rule")
 def amend_rule(shard: Shard, user_id: str, kind: str, rule_id: str, fields: bytes) -> None:
     rules = _load(shard, user_id)
     find_rule(rules, kind, rule_id).update(decode_object(fields))
     _save(shard, user_id, rules)
 
 
-@command
+@command("push.delete_rule")
 def delete_rule(shard: Shard, user_id: str, kind: str, rule_id: str) -> None:
     rules = _load(shard, user_id)
     if (rule := find_rule(rules, kind, rule_id))["default"]:

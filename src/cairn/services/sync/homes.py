@@ -58,13 +58,13 @@ class Host:
             raise Unavailable("This front is not serving")
 
 
-@remote
+@remote("sync.page_here")
 async def page_here(host: Host, request: PageRequest) -> bytes:
     host.check_serving()
     return await read_page(host.front, request)
 
 
-@remote
+@remote("sync.sync_here")
 async def sync_here(host: Host, ticket: bytes, request: SyncRequest) -> bytes:
     host.check_serving()
     host.polls[ticket] = asyncio.current_task()
@@ -76,7 +76,7 @@ async def sync_here(host: Host, ticket: bytes, request: SyncRequest) -> bytes:
         del host.polls[ticket]
 
 
-@remote
+@remote("sync.abandon")
 async def abandon(host: Host, ticket: bytes) -> None:
     if poll := host.polls.get(ticket):
         poll.cancel()
