@@ -77,7 +77,7 @@ def test_a_newer_format_stops_the_server_with_a_clear_word(advance, unpack, tmp_
     local = "--set", "http.tls_host=127.0.0.1"
     result = cairn.run("up", *ports, *few, *local, check=False, timeout_seconds=60)
     assert result.returncode == 1
-    known = {newer_directory: home.FORMAT_VERSION, newer_log_file: 1, newer_shards: 3}[advance]
+    known = {newer_directory: home.FORMAT_VERSION, newer_log_file: 1, newer_shards: 4}[advance]
     assert f"has format 99, and this release reads {known}. Run the release that" in result.stderr
     assert "Traceback" not in result.stderr
     assert stored(cairn.data) == before

@@ -29,7 +29,7 @@ from cairn.storage.files import sync_directory
 
 logger = logging.getLogger(__name__)
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 """Of the directory and all that is in it. Later formats only add to it, so 1 opens as it is."""
 OLDEST_FORMAT = 1
 FIRST_FORMAT_WITH_MARK = 5
