@@ -2,10 +2,12 @@ import gc
 
 import pytest
 
-import cairn.rooms.indexers  # noqa: F401
+from cairn.node.features import load_features
 from sim.servers.authority import Authority
 
 pytest_plugins = ["tests.known_bugs.rigs.marks", "tests.rigs.cairn", "tests.rigs.synapse"]
+
+load_features()
 
 
 @pytest.fixture(scope="session")

@@ -20,6 +20,7 @@ from cairn.cluster.shard.tables import TABLES
 from cairn.protocol.errors import MatrixError
 from cairn.services.accounts.to_device import deliver_each
 from tests.rigs.local import LocalCluster
+from tests.rigs.migrations import migrate_again
 from tests.rigs.time_passing import pass_time
 
 ADA = "@ada:cairn.test"
@@ -162,7 +163,7 @@ async def test_media_from_before_reservations_is_counted(local):
     def forget_and_count(shard):
         release(shard, UPLOADS, ADA, 40_000)
         release(shard, files.MEDIA_CACHE, EVERYONE, 40_000)
-        files.count_older_media(shard)
+        migrate_again(2)(shard)
         return held(shard, UPLOADS, ADA), held(shard, files.MEDIA_CACHE)
 
     assert await local.on_shard(0, forget_and_count) == (40_000, 40_000)

@@ -18,9 +18,9 @@ from cairn.cluster.budget.classes import INVITES, STRANGERS, TO_DEVICE
 from cairn.cluster.budget.lending import LENDER, set_loans
 from cairn.cluster.budget.payers import Payer
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.client import previews
 from cairn.services.accounts.to_device import deliver_each
 from tests.rigs.local import LocalCluster
+from tests.rigs.migrations import migrate_again
 from tests.rigs.time_passing import pass_time
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import new_room
@@ -119,7 +119,7 @@ async def test_previews_from_format_3_are_bounded_counted_and_made_again(local):
 
     room_id, event_id = await local.on_shard(0, store_as_before)
     await local.on_shard(0, rewrite)
-    await local.on_shard(0, previews.adopt_old_previews)
+    await local.on_shard(0, migrate_again(5))
 
     async def rows():
         found = await read_memberships(local.cluster, BOB)

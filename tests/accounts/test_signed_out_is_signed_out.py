@@ -26,6 +26,7 @@ from cairn.services.push import pushers
 from tests.accounts import members
 from tests.accounts.members import V3, fresh_name, operator, register
 from tests.rigs.local import LocalCluster
+from tests.rigs.migrations import migrate_again
 from tests.rigs.waiting import eventually
 
 ADA = "@ada:cairn.test"
@@ -121,11 +122,11 @@ async def test_what_comes_back_first_inherits_nothing_and_loses_nothing(local, m
 
 async def test_what_an_older_version_left_half_done_is_finished(local):
     await local.on_shard(ADA, lambda shard: pushers.PUSHERS.put(shard, ADA, value=[pusher("Z")]))
-    await local.on_shard(ADA, pushers.drop_older_strays)
+    await local.on_shard(ADA, migrate_again(6))
     assert await local.call(pushers.read_pushers, ADA) == []
     closed = Account(0, is_deactivated=True)
     await local.on_shard(ADA, lambda shard: ACCOUNTS.put(shard, ADA, value=closed))
-    await local.on_shard(ADA, lifecycle.finish_deactivations)
+    await local.on_shard(ADA, migrate_again(6))
     assert await local.call(list_devices, ADA) == {}
 
 

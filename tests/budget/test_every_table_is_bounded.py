@@ -3,9 +3,7 @@
 from cairn.cluster.budget.classes import FLOOR, HISTORY, WORKING, shared_classes
 from cairn.cluster.budget.reservations import DELETERS
 from cairn.cluster.shard.tables import TABLES, Keep
-from cairn.node.modules import import_everything
 
-import_everything()
 OURS = [table for number, table in TABLES.items() if not 16 <= number <= 19 and number < 253]
 """The other numbers are those of tables that tests declare."""
 

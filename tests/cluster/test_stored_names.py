@@ -1,7 +1,6 @@
 """Outbox messages are stored, so their operations' names and arguments are part of the format."""
 
 from cairn.cluster.shard.operations import OPERATIONS
-from cairn.node.modules import import_everything
 
 RELEASED = {
     "accounts.memberships.record",
@@ -16,5 +15,4 @@ RELEASED = {
 
 
 def test_every_name_that_a_release_stored_is_still_delivered():
-    import_everything()
     assert OPERATIONS.keys() >= RELEASED

@@ -4,7 +4,6 @@ import asyncio
 
 from cairn.api.http import ROUTES
 from cairn.api.router import Router
-from cairn.node.modules import import_everything
 from tests.endpoints.measure import CASES, SETTINGS
 from tests.endpoints.world import World
 
@@ -13,7 +12,6 @@ UNTIMED = ["PUT /_matrix/federation/v1/invite/{room_id}/{event_id}"]
 
 
 def test_every_client_and_federation_handler_has_a_case():
-    import_everything()
     router = Router(ROUTES)
     timed = {router.find(c.method, c.path.partition("?")[0])[0].endpoint for c in CASES}
     public = [route for route in ROUTES if route[1].startswith(("/_matrix/", "/.well-known/"))]

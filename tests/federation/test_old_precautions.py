@@ -1,12 +1,12 @@
 """Format 4 let any member's unverified event restrict a room. An upgrade ends that."""
 
-from cairn.federation.inbound.left_out_migration import review_precautions
 from cairn.federation.inbound.left_out_store import LeftOut, keep
 from cairn.federation.inbound.restoring import Point
 from cairn.protocol.events import sign_event
 from cairn.protocol.signing import SigningKey
 from cairn.rooms.write import precautions
 from tests.rigs.local import LocalCluster
+from tests.rigs.migrations import migrate_again
 from tests.rooms.room_rig import Branch, new_room
 
 MOD, KEY = "@mod:gone.test", SigningKey.generate("gone.test")
@@ -31,7 +31,7 @@ async def test_only_precautions_from_a_join_outlive_the_upgrade(tmp_path):
             restrict("m.room.server_acl", is_from_join=False)
             restrict("m.room.encryption", is_from_join=False)
         assert precautions.subjects_of(room) == ["encryption", "server ACL"]
-        review_precautions(shard)
+        migrate_again(4)(shard)
         assert precautions.subjects_of(room) == ["server ACL"]
 
     async with LocalCluster(tmp_path, shards=1) as local:

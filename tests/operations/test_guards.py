@@ -12,11 +12,8 @@ from cairn.api.http import ROUTES
 from cairn.cluster.deployment.certificates import create_authority, issue
 from cairn.cluster.deployment.home import Home
 from cairn.net.rpc.connection import WIRE_VERSION
-from cairn.node.modules import import_everything
 from tests.move.moving_rig import move
 from tests.operations.watching import ask, operator_token, watcher_token
-
-import_everything()
 
 PUBLIC = re.compile(
     r"/health|/ready|/_cairn/dashboard(/\{name\})?|/\.well-known/matrix/\w+"

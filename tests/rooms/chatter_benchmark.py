@@ -22,7 +22,7 @@ from cairn.federation.inbound.gaps import Step, stash
 from cairn.federation.inbound.receiving import receive_events
 from cairn.net.rpc.connection import Connection, pack
 from cairn.node.assignment import GC_THRESHOLDS
-from cairn.node.modules import import_everything
+from cairn.node.features import load_features
 from cairn.rooms.actions.sending import send_message
 from cairn.rooms.client.receipts import add_receipt
 from cairn.rooms.client.typists import set_typing
@@ -160,7 +160,7 @@ async def main(events):
 
 
 if __name__ == "__main__":
-    import_everything()
+    load_features()
     gc.freeze()
     gc.set_threshold(*GC_THRESHOLDS)
     asyncio.run(main(int(sys.argv[1]) if sys.argv[1:] else 50_000))

@@ -31,7 +31,7 @@ from cairn.cluster.shard.shard import Call, Shard
 from cairn.cluster.subscriptions.topics import Audience
 from cairn.federation.inbound.receiving import receive_events
 from cairn.node.assignment import GC_THRESHOLDS
-from cairn.node.modules import import_everything
+from cairn.node.features import load_features
 from cairn.rooms.actions.sending import send_message
 from cairn.rooms.client.updates import ROOM
 from cairn.runtime import clock
@@ -173,7 +173,7 @@ def under_valgrind(name):
 
 
 def main(name, mode):
-    import_everything()
+    load_features()
     gc.freeze()
     gc.set_threshold(*GC_THRESHOLDS)
     # Time stands still, so that slices are as long under Valgrind as without it.

@@ -28,8 +28,8 @@ from cairn.cluster.sealed import settle, usage
 from cairn.cluster.subscriptions.audience import Audience
 from cairn.federation.inbound.receiving import receive_events
 from cairn.node.assignment import GC_THRESHOLDS
+from cairn.node.features import load_features
 from cairn.node.garbage import collect_garbage
-from cairn.node.modules import import_everything
 from cairn.protocol.events import Event
 from cairn.rooms.actions.sending import send_message
 from cairn.rooms.client.receipts import receive_receipts, trim_receipts
@@ -173,7 +173,7 @@ def crowd(branch, chance, servers=8):
 
 async def busy(bench, options):
     """With every observer, and a front to push to. Speakers are drawn from all who have joined."""
-    import_everything()
+    load_features()
     branch, shard = await bench.start(), await bench.local.shard(0)
     await bench.feed(iter([branch.event(ADA, "m.room.name", {"name": "Busy"}, "")]), 1)
     events = crowd(branch, bench.chance)

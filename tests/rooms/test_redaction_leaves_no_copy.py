@@ -1,7 +1,6 @@
 """After a redaction, no table that follows the room still has what was redacted."""
 
 from cairn.cluster.shard.tables import TABLES
-from cairn.node.modules import import_everything
 from cairn.rooms.actions.listings import Search, rank_published, set_published
 from cairn.rooms.registry import require_room
 from tests.rigs.local import LocalCluster
@@ -16,7 +15,6 @@ def tables_with_the_secret(shard):
 
 
 async def test_no_table_keeps_redacted_text(tmp_path):
-    import_everything()
 
     def write(shard):
         room = new_room(shard)

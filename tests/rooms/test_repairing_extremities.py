@@ -4,16 +4,13 @@ import pytest
 
 from cairn.rooms import upkeep
 from cairn.rooms.compaction.operations import compact_room, verify_room
-from cairn.rooms.repair.operations import REPAIRS, repair_extremities
 from cairn.rooms.store.head import Parked
 from cairn.rooms.write import arrival, closing, extremities, provisional
+from tests.rigs.migrations import migrate_again
 from tests.rooms.room_rig import ADA, Branch, receive, say, state_ids
 from tests.rooms.test_closing_gaps import EVE, LEVELS, MOD, TOPIC, TROLL, across, ban, fill, peopled
 
-
-def upgrade(shard):
-    REPAIRS.delete(shard, b"extremities")
-    repair_extremities(shard)
+upgrade = migrate_again(7)
 
 
 @pytest.mark.parametrize("left", ["a stale extremity", "a false state"])

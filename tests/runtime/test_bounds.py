@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 
 import cairn
-from cairn.node.modules import import_everything
 from cairn.runtime.memory import CLASSES, MIB
 
 SOURCE = Path(cairn.__file__).parent
@@ -74,7 +73,6 @@ def test_every_class_has_a_name_of_its_own_and_a_limit():
         if isinstance(node.args[0], ast.Constant)
     ]
     assert len(names) == len(set(names)) > 30
-    import_everything()
     importlib.import_module("cairn.node.supervisor")
     for name in names:
         assert 0 < CLASSES[name].owner_bytes <= CLASSES[name].limit_bytes <= 2048 * MIB

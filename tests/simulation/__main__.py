@@ -18,14 +18,14 @@ def main(seed, mutation=None):
     from cairn.cluster.ownership import load_report
     from cairn.cluster.sealed.packer import Packer
     from cairn.net.rpc.connection import Connection
-    from cairn.node.modules import import_everything
+    from cairn.node.features import load_features
     from cairn.runtime import load
     from cairn.runtime.randomness import chance
     from cairn.storage import ledger
     from tests.simulation import mutations
     from tests.simulation.trial import Trial
 
-    import_everything()
+    load_features()
     load.load.__init__(time.thread_time)
     chance.seed(int(seed))
     Connection.__hash__ = world.numbered

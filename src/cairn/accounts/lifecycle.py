@@ -11,11 +11,10 @@ from cairn.accounts.lost_names import refuse_if_lost
 from cairn.accounts.profiles import PROFILES, put_profile, unlist
 from cairn.accounts.purging import purge
 from cairn.accounts.quotas import USED
-from cairn.accounts.sessions import SESSIONS, Sessions, list_devices, require_device
+from cairn.accounts.sessions import SESSIONS, Sessions, require_device
 from cairn.accounts.users import (
     ACCOUNTS,
     Account,
-    is_deactivated,
     refuse_if_deactivated,
     require_account,
 )
@@ -125,12 +124,6 @@ def reactivate(shard: Shard, user_id: str) -> None:
 
 @job(86_400.0)
 def finish_deactivations(shard: Shard) -> None:
-    for key, _ in ACCOUNTS.table.under(shard):
-        [user_id] = parts_of(key, str)
-        # Before format 5, a fault could leave a closed account with devices and no note.
-        if is_deactivated(shard, user_id) and list_devices(shard, user_id):
-            deactivate(shard, user_id, False)
-        shard.pause()
     for key, _ in CLOSING.under(shard):
         _empty(shard, *parts_of(key, str))
 

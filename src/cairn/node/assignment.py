@@ -15,7 +15,7 @@ import uvloop
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.settings import Settings
-from cairn.node.modules import import_everything
+from cairn.node.features import load_features
 from cairn.node.process_logs import start_logging
 from cairn.node.settings import ProcessSettings
 from cairn.runtime import spare_memory
@@ -66,7 +66,7 @@ def run_worker(serve: Callable[[Assignment], Coroutine[Any, Any, None]]) -> None
     gc.disable()
     assignment = msgspec.json.decode(sys.stdin.buffer.read(), type=Assignment)
     start_logging(assignment.name, Settings(assignment.settings).of(ProcessSettings).log_level)
-    import_everything()
+    load_features()
     gc.freeze()
     gc.set_threshold(*GC_THRESHOLDS)
     gc.enable()

@@ -14,8 +14,8 @@ import os
 import time
 from pathlib import Path
 
+from cairn.node.features import load_features
 from cairn.node.forked import PLAN_VARIABLE
-from cairn.node.modules import import_everything
 from cairn.node.tether import die_with
 
 ADOPTION_POLL_S = 0.002
@@ -26,7 +26,7 @@ def main() -> None:
     gc.disable()
     supervisor, forker = os.getppid(), os.getpid()
     plan: list[tuple[str, list[int], list[int]]] = json.loads(os.environ.pop(PLAN_VARIABLE))
-    import_everything()
+    load_features()
     modules = [importlib.import_module(name) for name, _, _ in plan]
     gc.collect()
     gc.freeze()

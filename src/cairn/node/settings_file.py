@@ -17,7 +17,7 @@ from msgspec import inspect
 
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.settings import Section, Settings
-from cairn.node.modules import import_everything
+from cairn.node.features import load_features
 from cairn.node.settings import TlsSettings
 from cairn.node.settings_checks import find_mistake
 
@@ -51,7 +51,7 @@ def apply_overrides(tables: Tables, overrides: Iterable[str]) -> Tables:
 
 
 def known_sections() -> dict[str, type[Section]]:
-    import_everything()
+    load_features()
     sections: dict[str, type[Section]] = {}
     for section in Section.__subclasses__():
         is_ours = section.__module__.startswith("cairn.")

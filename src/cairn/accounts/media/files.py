@@ -11,10 +11,10 @@ from cairn.accounts.media.settings import MediaSettings
 from cairn.accounts.quotas import Quota
 from cairn.cluster.budget import classes as budget
 from cairn.cluster.budget.classes import BudgetClass
-from cairn.cluster.budget.reservations import charge, held
+from cairn.cluster.budget.reservations import charge
 from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.blobs import condemn_blob
-from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.runtime.clock import now_ms
@@ -165,19 +165,6 @@ def account_for(shard: Shard, uploader: str, size: int) -> None:
         usage.cached += size
     USAGE.put(shard, value=usage)
     charge(shard, *class_and_owner(uploader), size)
-
-
-@job(86_400.0)
-def count_older_media(shard: Shard) -> None:
-    """Files stored before format 4 have no reservation, only the counts that quotas kept."""
-    usage = media_usage(shard, shard.index)
-    charge(shard, MEDIA_CACHE, budget.EVERYONE, max(0, usage.cached - held(shard, MEDIA_CACHE)))
-    if usage.uploaded > held(shard, budget.UPLOADS):
-        quota = media_quota(shard)
-        for user_id in quota.users(shard):
-            uncounted = quota.used(shard, user_id) - held(shard, budget.UPLOADS, user_id)
-            charge(shard, budget.UPLOADS, user_id, max(0, uncounted))
-            shard.pause()
 
 
 def charge_for(chunk_size: int) -> int:

@@ -87,6 +87,9 @@ def table_prefix(number: int) -> bytes:
 class Table:
     """Bytes to bytes. `number` is part of the stored format, and is never reused."""
 
+    row_type: Any = None
+    """What `Records` stores in it. None if its module encodes the rows."""
+
     def __init__(self, number: int, name: str, retention: Retention) -> None:
         if number in TABLES:
             raise ValueError(f"Table number {number} of {name} is taken")
@@ -132,6 +135,7 @@ class Records(Generic[T]):
 
     def __init__(self, number: int, name: str, kind: type[T], retention: Retention) -> None:
         self.table = Table(number, name, retention)
+        self.table.row_type = kind
         self.decode = msgspec.msgpack.Decoder(kind).decode
 
     def get(self, shard: Shard, *key: Part) -> T | None:

@@ -48,7 +48,7 @@ def ask_to_recheck(shard: Shard, room_id: str) -> None:
 
 
 def rooms_to_recheck(shard: Shard) -> list[str]:
-    """The row with no room ID is `left_out_migration`'s."""
+    """A row with no room ID may be left until migration 3 has run."""
     return [room_id for key, _ in RECHECKS.under(shard) if (room_id := parts_of(key, str)[0])]
 
 

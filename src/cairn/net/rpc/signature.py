@@ -1,6 +1,7 @@
 """Wire codecs derived from a function's type annotations."""
 
 import inspect
+from collections import namedtuple
 from collections.abc import Callable
 from functools import cached_property
 from typing import Any, Generic, TypeVar, get_type_hints
@@ -44,9 +45,11 @@ class Signature(Generic[R]):
 
     @cached_property
     def decode_arguments(self) -> Callable[[Raw | bytes], tuple[Any, ...]]:
-        return msgspec.msgpack.Decoder(
-            tuple.__class_getitem__(tuple(self.parameter_types[1:]))
-        ).decode
+        """Missing last arguments take their defaults, so that a stored call may gain some."""
+        types = {f"argument_{at}": kind for at, kind in enumerate(self.parameter_types[1:])}
+        arguments = namedtuple("arguments", types, defaults=self.function.__defaults__)  # type: ignore[misc]
+        arguments.__annotations__ = types
+        return msgspec.msgpack.Decoder(arguments).decode
 
     @cached_property
     def decode_result(self) -> Callable[[Raw | bytes], R]:

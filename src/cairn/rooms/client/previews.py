@@ -5,11 +5,9 @@ The copy is on the user's shard. After a redaction it is made again from the cur
 
 from itertools import chain
 
-from cairn.accounts import memberships
-from cairn.accounts.memberships import MEMBERSHIPS, PENDING, PREVIEW_BYTES, revise_preview
+from cairn.accounts.memberships import PENDING, revise_preview
 from cairn.accounts.previews import preview_of
-from cairn.cluster.budget.classes import INVITES, WORKING
-from cairn.cluster.budget.payers import Payer
+from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
@@ -17,7 +15,6 @@ from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol import names
 from cairn.protocol.client_format import stripped_event
 from cairn.protocol.events import Event
-from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Entry
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.room import Room
@@ -79,21 +76,3 @@ def send_preview(shard: Shard, room_id: str, user_id: str) -> None:
     member = room.state_event((names.MEMBER, user_id)) if room else None
     if room and member and member.membership in PENDING:
         post(shard, revise_preview, user_id, room_id, member.event_id, preview_for(room, member))
-
-
-@job(86_400.0)
-def adopt_old_previews(shard: Shard) -> None:
-    """Before format 4 they were unbounded, nobody paid for them, and redactions missed them."""
-    if PREVIEW_BYTES.get(shard, EVERYONE) is not None or not any(MEMBERSHIPS.table.under(shard)):
-        return
-    for key, _ in MEMBERSHIPS.table.under(shard, page_rows=1):
-        user_id, room_id = parts_of(key, str, str)
-        old = MEMBERSHIPS.get(shard, user_id, room_id)
-        if old is not None and old.shown and not old.is_counted:
-            is_remote = not old.room_position and server_of(old.sender) != shard.server_name
-            payer = Payer(INVITES.name, server_of(old.sender)) if is_remote else None
-            memberships.adopt(shard, user_id, room_id, old, payer)
-            if old.room_position:
-                post(shard, send_preview, room_id, user_id)
-        shard.pause()
-    PREVIEW_BYTES.put(shard, EVERYONE, value=0)  # It marks the shard as done.

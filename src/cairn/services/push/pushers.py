@@ -6,7 +6,7 @@ import msgspec
 
 from cairn.accounts.devices import ON_SIGN_OUT
 from cairn.accounts.sessions import DEVICES, require_device
-from cairn.cluster.shard.operations import command, job, operation
+from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -151,19 +151,11 @@ def _store(shard: Shard, user_id: str, pushers: list[Pusher]) -> None:
     PUSHED_USERS.publish(shard, key, {user_id: kept})
 
 
-def _drop_signed_out(shard: Shard, user_id: str) -> None:
+def drop_signed_out(shard: Shard, user_id: str) -> None:
     pushers = read_pushers(shard, user_id)
     kept = [pusher for pusher in pushers if DEVICES.get(shard, user_id, pusher.device_id)]
     if len(kept) < len(pushers):
         _store(shard, user_id, kept)
 
 
-ON_SIGN_OUT.append(_drop_signed_out)
-
-
-@job(86_400.0)
-def drop_older_strays(shard: Shard) -> None:
-    """Before format 5, a pusher that was set during its device's sign-out stayed."""
-    for key, _ in PUSHERS.under(shard):
-        _drop_signed_out(shard, *parts_of(key, str))
-        shard.pause()
+ON_SIGN_OUT.append(drop_signed_out)

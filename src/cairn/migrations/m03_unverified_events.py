@@ -3,7 +3,7 @@
 import msgspec
 
 from cairn.cluster.budget.classes import WORKING
-from cairn.cluster.shard.operations import job
+from cairn.cluster.shard.migrating import Progress, migration
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.federation.inbound.left_out_store import (
@@ -12,8 +12,6 @@ from cairn.federation.inbound.left_out_store import (
     keep,
     note_omissions,
     remove_banned,
-    rooms_with_left_out,
-    withdraw_late_precautions,
 )
 from cairn.federation.inbound.recheck_store import RECHECKS, ask_to_recheck, is_shared
 from cairn.federation.inbound.restoring import Point
@@ -21,7 +19,7 @@ from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.room import Room
 
 _ALL_LISTED = ""
-"""The key of a row which says that the rooms from before format 4 have been listed."""
+"""The key of the row by which formats 4 and 5 marked this step as finished."""
 
 
 class _LeftOutInFormat3(msgspec.Struct, array_like=True):
@@ -39,26 +37,17 @@ _FORMAT_3 = Records(
 )
 
 
-@job(3600.0)
-def list_old_rooms(shard: Shard) -> None:
+@migration(3)
+def list_old_rooms(shard: Shard, progress: Progress) -> None:
     """Format 3 dropped some unverified events with no trace, so any shared room may lack state."""
     if RECHECKS.get(shard, _ALL_LISTED) is not None:
+        RECHECKS.delete(shard, _ALL_LISTED)
         return
     for room_id in room_ids(shard):
         if (room := open_room(shard, room_id)) is not None and is_shared(room):
             _take_over(room)
             ask_to_recheck(shard, room_id)
         _FORMAT_3.delete_under(shard, room_id)
-        shard.pause()
-    RECHECKS.put(shard, _ALL_LISTED, value=0)
-
-
-@job(24 * 3600.0)
-def review_precautions(shard: Shard) -> None:
-    for room_id in rooms_with_left_out(shard):
-        if (room := open_room(shard, room_id)) and (room.head.precautions or room.head.veils):
-            with room.writing():
-                withdraw_late_precautions(room)
         shard.pause()
 
 

@@ -1,0 +1,1 @@
+"""Numbered steps that convert what earlier releases stored. See `cluster/shard/migrating.py`."""

@@ -1,0 +1,103 @@
+"""The list of what a node runs.
+
+A module declares its routes, operations, tables, jobs and settings when it is imported. So a
+feature names only its outermost modules here, and they import the rest. Both kinds of worker load
+every feature, and so do the tests. A test fails if some module is not reached from this list.
+"""
+
+import importlib
+
+FEATURES = {
+    "rooms": (
+        "rooms.indexers",
+        "api.client.finding_rooms",
+        "api.client.history",
+        "api.client.membership",
+        "api.client.relations",
+        "api.client.sending",
+        "services.history.restored",
+    ),
+    "accounts": (
+        "api.client.account",
+        "api.client.account_data",
+        "api.client.devices",
+        "api.client.login",
+        "api.client.profiles",
+        "api.client.registration",
+        "api.client.user_directory",
+        "services.accounts.rooms",
+    ),
+    "encryption": (
+        "api.client.key_backup",
+        "api.client.keys",
+        "api.client.to_device",
+    ),
+    "sync": (
+        "api.client.ephemeral",
+        "api.client.presence",
+        "api.client.sliding_sync",
+        "api.client.sync",
+        "rooms.client.warming",
+        "services.sync.edus",
+    ),
+    "notifications": ("api.client.push",),
+    "media": (
+        "accounts.media.expiry",
+        "api.admin.media",
+        "api.client.media",
+        "api.federation.media",
+    ),
+    "federation": (
+        "api.federation.finding_rooms",
+        "api.federation.identity",
+        "api.federation.room_history",
+        "api.federation.transactions",
+        "api.federation.users",
+        "federation.inbound.gap_filler",
+        "federation.outbound.sender",
+    ),
+    "joins and invites between servers": (
+        "api.federation.handshakes",
+        "federation.inbound.overdue_invites",
+        "services.federation.stale_invites",
+    ),
+    "budget and compaction": (
+        "api.admin.budget",
+        "api.checkpoints",
+    ),
+    "administration": (
+        "api.admin.notices",
+        "api.admin.registration",
+        "api.admin.reports",
+        "api.admin.rooms",
+        "api.admin.users",
+        "api.client.reports",
+    ),
+    "monitoring": (
+        "api.admin.monitoring",
+        "cluster.ownership.links",
+        "monitoring.disk_room",
+        "monitoring.room_counts",
+    ),
+    "serving and moving": (
+        "api.client.discovery",
+        "api.gate",
+        "api.holding",
+        "api.serving",
+    ),
+    "migrations": (
+        "migrations.m01_unsaved_heads",
+        "migrations.m02_media_reservations",
+        "migrations.m03_unverified_events",
+        "migrations.m04_late_precautions",
+        "migrations.m05_previews",
+        "migrations.m06_unfinished_sign_outs",
+        "migrations.m07_extremities",
+    ),
+}
+
+
+def load_features() -> None:
+    for modules in FEATURES.values():
+        for module in modules:
+            importlib.import_module(f"cairn.{module}")

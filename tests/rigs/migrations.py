@@ -1,0 +1,15 @@
+"""Running a migration over rows that a test has written in an old form."""
+
+from cairn.cluster.shard.migrating import MIGRATIONS, Progress, finish_migration
+
+
+def migrate_again(number):
+    """Gives an operation. The shard has usually run the step already, when it was empty."""
+
+    def run(shard):
+        finish_migration(shard, number)
+        progress = Progress(shard, number)
+        progress.save(b"")
+        MIGRATIONS[number](shard, progress)
+
+    return run
