@@ -55,3 +55,14 @@ async def test_one_that_gets_502s_stays_owed_and_the_others_come_once(deliver):
     with pytest.raises(Unavailable):
         await deliver(lambda event_id: asked.append(event_id) or (502 if event_id == "$a" else 200))
     assert (asked.count("$b"), asked.count("$c")) == (1, 1)
+
+
+async def test_one_that_gets_502s_for_a_day_is_given_up(deliver, monkeypatch):
+    failures = []
+
+    def status_of(event_id):
+        return 200 if event_id != "$a" else failures.append(event_id) or 502
+
+    monkeypatch.setattr(gateway, "monotonic_s", lambda: len(failures) * 5 * 3600)
+    assert await deliver(status_of) == EVENTS[1:]
+    assert len(failures) == 6

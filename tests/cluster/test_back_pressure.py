@@ -44,18 +44,15 @@ def get_stuck(shard: Shard, index: int, events: bytes) -> None:
 def patience_s(monkeypatch):
     def hold(seconds):
         for held in (flood_in, get_stuck):
-            monkeypatch.setitem(queue.HELD, held.name, (queue.INGEST, seconds))
+            policy = queue.Policy(queue.INGEST, seconds, lambda *_: queue.Ticket())
+            monkeypatch.setitem(queue.HELD, held.name, policy)
 
     RAN.clear()
     hold(60)
     return hold
 
 
-async def test_a_flood_holds_up_neither_work_under_way_nor_other_shards(
-    tmp_path, patience_s, monkeypatch
-):
-    monkeypatch.setattr(queue, "STALL_S", 60)
-    monkeypatch.setattr(queue, "LONGEST_STAY_S", 60)
+async def test_a_flood_holds_up_neither_work_under_way_nor_other_shards(tmp_path, patience_s):
     async with LocalCluster(tmp_path) as local:
         flood = [local.call(flood_in, 0, BATCH) for _ in range(100)]
         await asyncio.gather(*flood, local.call(follow_up, 0), local.call(flood_in, 1, BATCH))

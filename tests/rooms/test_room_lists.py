@@ -96,7 +96,7 @@ def listed(room, selection, state):
         if (resume := page.resume) is None:
             break
     while numbers:
-        events = read_listed(room.shard, room.room_id, selection, numbers[:500])
+        events = read_listed(room.shard, room.room_id, ADA, selection, numbers[:500])
         parts, numbers = parts + events, numbers[len(events) :]
     return parts
 

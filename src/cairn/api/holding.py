@@ -3,11 +3,22 @@
 These are the calls whose number follows the load that is offered, and not what was accepted.
 """
 
-from cairn.cluster.admission_queue import HELD, INGEST, READS
+from collections.abc import Callable
+from math import inf
+from typing import Any
+
+from cairn.cluster.admission_queue import HELD, INGEST, READS, Kind, Policy, Ticket
+from cairn.cluster.shard.operations import Operation
 from cairn.federation.inbound.receiving import receive_events
+from cairn.protocol.events import Event
 from cairn.rooms.actions.sending import send_message, send_state
-from cairn.rooms.client.catch_up import catch_up
+from cairn.rooms.client.catch_up import Question, catch_up, count_unread
+from cairn.rooms.client.dates import find_by_date
+from cairn.rooms.client.key_changes import tracked_changes
+from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.pages import read_context, read_messages, read_pages_ahead
+from cairn.rooms.client.state_pages import read_listed, read_state
+from cairn.rooms.client.unread import list_notifications, read_notifications
 from cairn.rooms.relations.reading import read_relations, read_threads
 
 CLIENT_PATIENCE_S = 10.0
@@ -15,16 +26,39 @@ CLIENT_PATIENCE_S = 10.0
 SERVER_PATIENCE_S = 40.0
 """Servers give up at 60 s, and back off for minutes after a few refusals."""
 
-HELD[receive_events.name] = (INGEST, SERVER_PATIENCE_S)
-HELD |= {send.name: (INGEST, CLIENT_PATIENCE_S) for send in (send_message, send_state)}
-HELD |= {
-    read.name: (READS, CLIENT_PATIENCE_S)
-    for read in (
-        catch_up,
-        read_messages,
-        read_pages_ahead,
-        read_context,
-        read_relations,
-        read_threads,
-    )
-}
+
+def _by_room(room_id: str, *_: object) -> Ticket:
+    return Ticket(room_id)
+
+
+def _by_first_room(index: int, origin: str, events: list[Event], *_: object) -> Ticket:
+    return Ticket(events[0].room_id if events else origin)
+
+
+def _by_user(subject: str | int, user_id: str, *_: object) -> Ticket:
+    return Ticket(user_id)
+
+
+def _by_viewer(subject: str | int, viewer: Viewer, *_: object) -> Ticket:
+    return Ticket(viewer.user_id)
+
+
+def _by_asker(index: int, question: Question) -> Ticket:
+    return Ticket(question.viewer.user_id, question.since is None or question.full_state)
+
+
+def _hold(
+    kind: Kind, patience_s: float, ticket_of: Callable[..., Ticket], *held: Operation[Any, Any]
+) -> None:
+    HELD.update({each.name: Policy(kind, patience_s, ticket_of) for each in held})
+
+
+_hold(INGEST, SERVER_PATIENCE_S, _by_first_room, receive_events)
+_hold(INGEST, CLIENT_PATIENCE_S, _by_room, send_message, send_state)
+_hold(READS, CLIENT_PATIENCE_S, _by_asker, catch_up)
+_hold(READS, CLIENT_PATIENCE_S, _by_viewer, read_messages, read_pages_ahead, read_context)
+_hold(READS, CLIENT_PATIENCE_S, _by_viewer, read_relations, read_threads)
+_hold(READS, CLIENT_PATIENCE_S, _by_viewer, count_unread, read_notifications, list_notifications)
+_hold(READS, CLIENT_PATIENCE_S, _by_user, find_by_date, tracked_changes)
+# A large state is streamed, and a refusal of a later page would cut the reply short.
+_hold(READS, inf, _by_user, read_state, read_listed)

@@ -1,5 +1,6 @@
 """Joining a front to the HTTP server: its kind of request, and the lanes in which they wait."""
 
+import re
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -13,6 +14,12 @@ from cairn.runtime.abandonment import abandoned_if
 
 LONG_POLL = "/sync"
 _FEDERATION = "/_matrix/federation/"
+_SYNC = re.compile(r"/_matrix/client/(unstable/)?[^/]+/sync")
+"""A write's path can end the same way, as with a transaction ID of "sync"."""
+_LONG_READ = re.compile(
+    r"/_matrix/client/[^/]+/(notifications|keys/changes|rooms/[^/]+/"
+    r"(messages|context|relations|threads|members|joined_members|timestamp_to_event|state$))"
+)
 
 
 def http_server(owner: Front, answer: Callable[[Request], Awaitable[Answer]]) -> HttpServer[Any]:
@@ -23,8 +30,7 @@ def http_server(owner: Front, answer: Callable[[Request], Awaitable[Answer]]) ->
     syncs = Lane("syncs", 2, gives_way=True)
 
     def lane_of(request: FrontRequest) -> Lane:
-        if request.path.endswith(LONG_POLL):
-            # No other handler is cancelled, so that no write is left half done.
+        if request.path.endswith(LONG_POLL) and _SYNC.fullmatch(request.path):
             request.is_dispensable = request.method == "GET"
             return syncs
         if request.path.startswith(_FEDERATION):
@@ -32,15 +38,22 @@ def http_server(owner: Front, answer: Callable[[Request], Awaitable[Answer]]) ->
         return reads if request.method == "GET" else sends
 
     async def serve(request: FrontRequest) -> Answer:
-        if request.method == "GET" or request.lane is syncs:
+        is_get = request.method == "GET"
+        if is_get and not _LONG_READ.match(request.path):
             return await answer(request)
         if request.connection.has_hung_up():  # As after a pause of this process.
             return 408, (), b""
+        # Only syncs and long reads are cancelled, so that no write is left half done.
+        if (is_get or request.lane is syncs) and request.task is not None:
+            return await answer_unless_left(request, request.task.cancel)
         with abandoned_if(request.connection.has_hung_up, lambda: request.sender) as withdraw:
-            request.on_hang_up = withdraw
-            try:
-                return await answer(request)
-            finally:
-                request.on_hang_up = None  # Else a cycle would keep the request in memory.
+            return await answer_unless_left(request, withdraw)
+
+    async def answer_unless_left(request: FrontRequest, stop: Callable[[], Any]) -> Answer:
+        request.on_hang_up = stop
+        try:
+            return await answer(request)
+        finally:
+            request.on_hang_up = None  # Else a cycle would keep the request in memory.
 
     return HttpServer(FrontRequest, serve, (sends, transactions, syncs, reads), lane_of)

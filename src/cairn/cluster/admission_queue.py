@@ -2,132 +2,255 @@
 
 A shard serves its queue in order. If every caller were let in, each step of work that is already
 under way, such as fetching a parent or reading the outbound log, would wait behind all of them,
-and acknowledged events would become readable ever later. So only a few calls of each `Kind` are
+and long reads would share the processor until none ended. So only a few calls of each `Kind` are
 inside at once. A call is inside until it has run, not until its commit, so a slow log narrows
 nothing.
+
+Each operation has a *line* for each shard. A free place goes to the line that holds the least, and
+within a line *parties* take turns: members for reads, and rooms for new events. A blocked call
+lends its place out, up to a ceiling, and a line with no call inside is exempt from the ceiling. So
+a call never waits for a place that is held by calls which wait for it.
 """
 
 import asyncio
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from operator import attrgetter
 
-from msgspec import Raw
+from msgspec import Raw, Struct
 
+from cairn.cluster.shard.shard import Call, Shard
 from cairn.net.rpc.connection import Connection
 from cairn.protocol.errors import retry_later
 from cairn.runtime.clock import monotonic_s
 
 LEAST_WEIGHT = 1024
 """A call weighs its size in bytes, which follows the number of its events, and at least this."""
-TURN_WEIGHT = 32 << 10
-"""What one line may send in before the next has its turn."""
 MAX_WAITING_WEIGHT = 32 << 20
-STALL_S = 0.1
-"""If no call has ended in this time, those inside wait for something other than the processor."""
-LONGEST_STAY_S = 1.0
+REVIEW_INTERVAL_S = 0.02
+"""How often the blocked calls are counted, while others wait."""
+OVERLOADED_AFTER_S = 10.0
 RETRY_AFTER_MS = 2000
 
-Start = Callable[[Connection, int, Raw, Callable[[], None]], None]
-"""Starts a call, and calls its last argument when the call has run, if it ever does."""
+Start = Callable[[Connection, int, Raw, Callable[[], None]], tuple[Shard, Call] | None]
+"""Starts a call, and calls its last argument when the call has run. None if it was put off."""
 
 
 @dataclass(frozen=True, slots=True)
 class Kind:
     window: int
-    """The weight that may be inside at once."""
+    """The weight of the calls inside that may want the processor."""
+    ceiling: int
+    """The weight of all calls inside, blocked or not."""
+    party_share: int
+    """The weight that one party may have inside from one line."""
 
 
-INGEST, READS = Kind(128 << 10), Kind(32 << 10)
+INGEST, READS = Kind(128 << 10, 4 << 20, 128 << 10), Kind(32 << 10, 128 << 10, 4 << 10)
 
-HELD: dict[str, tuple[Kind, float]] = {}
-"""By the name of an operation: its kind, and the wait past which new callers are refused."""
+
+class Ticket(Struct, array_like=True, frozen=True, gc=False):
+    """The caller works it out, so that the worker need not decode a call that has to wait."""
+
+    party: str = ""
+    is_bulky: bool = False
+    """Such calls have a line of their own, so that the operation's quick calls pass them."""
+
+
+@dataclass(frozen=True, slots=True)
+class Policy:
+    kind: Kind
+    patience_s: float
+    """The wait past which new callers are refused."""
+    ticket_of: Callable[..., Ticket]
+    """Takes the call's arguments."""
+
+
+HELD: dict[str, Policy] = {}
+"""By the name of an operation."""
 
 
 @dataclass(slots=True, eq=False)
-class _Waiting:
+class _Party:
+    name: str
+    calls: "deque[_Visitor]" = field(default_factory=deque)
+    inside_weight: int = 0
+    waiting_weight: int = 0
+    waits_since: float = 0.0
+    """For its next turn."""
+
+
+@dataclass(slots=True, eq=False)
+class _Line:
+    key: tuple[int, str, bool]
+    """A shard, an operation, and whether its calls are bulky."""
+    parties: dict[str, _Party] = field(default_factory=dict)
+    turns: dict[_Party, None] = field(default_factory=dict)
+    """The parties that have a call waiting, in the order of their turns."""
+    inside_weight: int = 0
+
+
+@dataclass(slots=True, eq=False)
+class _Visitor:
     start: Start
     caller: Connection
     number: int
     body: Raw
     weight: int
     since: float
+    line: _Line
+    party: _Party
 
 
 class CallQueue:
-    """Each operation has a line for each shard, and lines take turns. So a flooded room holds up
-    neither other shards nor its own local senders."""
-
     def __init__(self, kind: Kind) -> None:
-        self._room = kind.window
-        self._inside: dict[_Waiting, float] = {}
-        self._lines: dict[tuple[str, int], deque[_Waiting]] = {}
-        self._waiting_weight = self._turn_weight = 0
-        self._moved_at = 0.0
+        self._kind = kind
+        self._inside: dict[_Visitor, tuple[Shard, Call] | None] = {}
+        self._blocked: set[_Visitor] = set()
+        self._lines: dict[tuple[int, str, bool], _Line] = {}
+        self._turns: dict[_Line, None] = {}
+        """The lines that have a call waiting, the least recently served first."""
+        self._inside_weight = self._blocked_weight = self._waiting_weight = 0
         self._is_admitting = self._is_watching = False
 
     def enter(
-        self, name: str, shard: int, start: Start, caller: Connection, number: int, body: Raw
+        self,
+        name: str,
+        shard: int,
+        ticket: Ticket,
+        start: Start,
+        caller: Connection,
+        number: int,
+        body: Raw,
     ) -> None:
-        now = monotonic_s()
-        visitor = _Waiting(start, caller, number, body, max(len(body), LEAST_WEIGHT), now)
-        if self._room > 0 and not self._lines:
+        now, key = monotonic_s(), (shard, name, ticket.is_bulky)
+        line = self._lines.get(key) or _Line(key)
+        party = line.parties.get(ticket.party) or _Party(ticket.party)
+        if line.turns and self._is_too_long(line, party, now - HELD[name].patience_s):
+            raise retry_later("The server is busy", RETRY_AFTER_MS)
+        self._lines[key], line.parties[party.name] = line, party
+        weight = max(len(body), LEAST_WEIGHT)
+        visitor = _Visitor(start, caller, number, body, weight, now, line, party)
+        if not self._turns and self._has_room() and self._is_open(line) and self._has_share(party):
             self._admit(visitor)
             return
-        line = self._lines.get((name, shard))
-        if line and (
-            self._waiting_weight > MAX_WAITING_WEIGHT or now - line[0].since > HELD[name][1]
-        ):
-            raise retry_later("The server is busy", RETRY_AFTER_MS)
         # A copy, as the body would keep alive the whole frame that it came in.
         visitor.body = body.copy()
-        self._lines.setdefault((name, shard), deque()).append(visitor)
-        self._waiting_weight += visitor.weight
+        if not party.calls:
+            party.waits_since = now
+        party.calls.append(visitor)
+        line.turns[party] = self._turns[line] = None
+        party.waiting_weight += weight
+        self._waiting_weight += weight
+        self._admit_soon()
         self._watch()
 
-    def _admit(self, visitor: _Waiting) -> None:
-        self._inside[visitor] = self._moved_at = monotonic_s()
-        self._room -= visitor.weight
-        try:
-            visitor.start(visitor.caller, visitor.number, visitor.body, lambda: self._end(visitor))
-        except Exception as error:
-            self._end(visitor)
-            visitor.caller.refuse(visitor.number, error)
+    def overloaded_shards(self) -> set[int]:
+        """Those on which some party has had no turn for long."""
+        long_ago = monotonic_s() - OVERLOADED_AFTER_S
+        late = (line for line in self._turns if next(iter(line.turns)).waits_since < long_ago)
+        return {line.key[0] for line in late}
 
-    def _end(self, visitor: _Waiting) -> None:
-        if self._inside.pop(visitor, None) is None:
+    def _is_too_long(self, line: _Line, party: _Party, long_ago: float) -> bool:
+        """A party's own backlog turns away only that party."""
+        if party.waiting_weight >= MAX_WAITING_WEIGHT - self._waiting_weight:
+            return True
+        if party.calls and party.calls[0].since < long_ago:
+            return True
+        first = self._next_party(line)
+        return first is not None and first.waits_since < long_ago
+
+    def _has_room(self) -> bool:
+        return self._inside_weight - self._blocked_weight < self._kind.window
+
+    def _is_open(self, line: _Line) -> bool:
+        """A line holds no more than it leaves free, so a stalled line cannot take everything."""
+        return line.inside_weight < max(1, self._kind.ceiling - self._inside_weight)
+
+    def _has_share(self, party: _Party) -> bool:
+        return party.inside_weight < self._kind.party_share
+
+    def _next_party(self, line: _Line) -> _Party | None:
+        return next(filter(self._has_share, line.turns), None)
+
+    def _admit(self, visitor: _Visitor) -> None:
+        self._inside[visitor] = None
+        self._charge(visitor, visitor.weight)
+        running = None
+        try:
+            running = visitor.start(
+                visitor.caller, visitor.number, visitor.body, lambda: self._end(visitor)
+            )
+        except Exception as error:
+            visitor.caller.refuse(visitor.number, error)
+        if running is None:
+            self._end(visitor)
+        elif visitor in self._inside:
+            self._inside[visitor] = running
+
+    def _charge(self, visitor: _Visitor, weight: int) -> None:
+        self._inside_weight += weight
+        visitor.line.inside_weight += weight
+        visitor.party.inside_weight += weight
+
+    def _end(self, visitor: _Visitor) -> None:
+        if visitor not in self._inside:
             return
-        self._room += visitor.weight
-        self._moved_at = monotonic_s()
-        if self._lines and not self._is_admitting:
-            # This runs inside an operation, which must not start another.
+        del self._inside[visitor]
+        self._charge(visitor, -visitor.weight)
+        if visitor in self._blocked:
+            self._blocked.remove(visitor)
+            self._blocked_weight -= visitor.weight
+        self._forget_if_idle(visitor.line, visitor.party)
+        self._admit_soon()
+
+    def _forget_if_idle(self, line: _Line, party: _Party) -> None:
+        if not (party.inside_weight or party.calls):
+            del line.parties[party.name]
+            if not line.parties:
+                del self._lines[line.key]
+
+    def _admit_soon(self) -> None:
+        """Not at once, as this may run inside an operation, which must not start another."""
+        if self._turns and not self._is_admitting and self._has_room():
             self._is_admitting = True
             asyncio.get_running_loop().call_soon(self._admit_waiting)
 
     def _admit_waiting(self) -> None:
-        while self._lines and self._room > 0:
-            line = self._lines[key := next(iter(self._lines))]
-            visitor = line.popleft()
-            self._turn_weight += visitor.weight
-            if not line or self._turn_weight >= TURN_WEIGHT:
-                self._turn_weight = 0
-                del self._lines[key]
-                if line:
-                    self._lines[key] = line
-            self._waiting_weight -= visitor.weight
+        while self._has_room() and (visitor := self._take_next()):
             if visitor.caller.is_open:
                 self._admit(visitor)
+            else:
+                self._forget_if_idle(visitor.line, visitor.party)
         self._is_admitting = False
 
-    def _watch(self) -> None:
-        if self._lines and not self._is_watching:
-            self._is_watching = True
-            asyncio.get_running_loop().call_later(STALL_S / 2, self._stop_counting_the_stuck)
+    def _take_next(self) -> _Visitor | None:
+        for line in sorted(self._turns, key=attrgetter("inside_weight")):
+            if self._is_open(line) and (party := self._next_party(line)):
+                visitor = party.calls.popleft()
+                party.waiting_weight -= visitor.weight
+                self._waiting_weight -= visitor.weight
+                del line.turns[party], self._turns[line]
+                if party.calls:
+                    line.turns[party], party.waits_since = None, monotonic_s()
+                if line.turns:
+                    self._turns[line] = None
+                return visitor
+        return None
 
-    def _stop_counting_the_stuck(self) -> None:
-        now, self._is_watching = monotonic_s(), False
-        is_stalled = now - self._moved_at > STALL_S
-        for visitor, since in list(self._inside.items()):
-            if is_stalled or now - since > LONGEST_STAY_S:
+    def _watch(self) -> None:
+        if (self._turns or self._blocked) and not self._is_watching:
+            self._is_watching = True
+            asyncio.get_running_loop().call_later(REVIEW_INTERVAL_S, self._count_the_blocked)
+
+    def _count_the_blocked(self) -> None:
+        self._is_watching, self._blocked, self._blocked_weight = False, set(), 0
+        for visitor, running in list(self._inside.items()):
+            if running is None or not running[0].is_open:
                 self._end(visitor)
+            elif running[0].is_blocking(running[1]):
+                self._blocked.add(visitor)
+                self._blocked_weight += visitor.weight
+        self._admit_soon()
         self._watch()

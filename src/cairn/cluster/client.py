@@ -6,10 +6,10 @@ import os
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Concatenate, ParamSpec, TypeVar
 
-from msgspec import Raw, msgpack
+from msgspec import Raw, Struct, msgpack
 from xxhash import xxh3_64_digest
 
-from cairn.cluster.admission_queue import HELD
+from cairn.cluster.admission_queue import HELD, READS, Ticket
 from cairn.cluster.ownership.directory import View
 from cairn.cluster.shard.operations import (
     OPERATIONS,
@@ -45,6 +45,18 @@ class Moved(Unavailable):
     """The server is now on another cluster, so there is no point in trying again here."""
 
 
+class Envelope(Struct, array_like=True, omit_defaults=True, gc=False):
+    """A call as it is sent."""
+
+    shard: int
+    call_id: bytes
+    arguments: Raw
+    ticket: Ticket = Ticket()
+
+
+decode_call = msgpack.Decoder(Envelope).decode
+
+
 def _new_call_id() -> bytes:
     call_id, sender = os.urandom(RANDOM_ID_BYTES), guarded_sender()
     return call_id + xxh3_64_digest(sender.encode()) + upstream() if sender else call_id
@@ -52,10 +64,11 @@ def _new_call_id() -> bytes:
 
 def as_relayed(body: Raw) -> Raw:
     """Another cluster's call, naming the connection by which it came here."""
-    index, call_id, arguments = msgpack.decode(body, type=tuple[int, bytes, Raw])
-    if len(call_id) <= RANDOM_ID_BYTES:
+    call = decode_call(body)
+    if len(call.call_id) <= RANDOM_ID_BYTES:
         return body
-    return pack((index, call_id[: RANDOM_ID_BYTES + SENDER_BYTES] + upstream(), arguments))
+    call.call_id = call.call_id[: RANDOM_ID_BYTES + SENDER_BYTES] + upstream()
+    return pack(call)
 
 
 class Cluster:
@@ -127,8 +140,10 @@ class Cluster:
         """Run an operation, waiting out any failover. The result is committed and up to date."""
         index = shard_of(args[0], self.shard_count)  # type: ignore[arg-type]
         call_id = _new_call_id() if operation.is_ordered else b""
-        body = pack((index, call_id, operation.encode_arguments(args, kwargs)))
-        reply = await self.send(index, operation.name, body)
+        call = Envelope(index, call_id, operation.encode_arguments(args, kwargs))
+        if policy := HELD.get(operation.name):
+            call.ticket = policy.ticket_of(*args, **kwargs)
+        reply = await self.send(index, operation.name, pack(call))
         if operation.binds_request:
             see_through()
         return operation.decode_result(reply)
@@ -138,7 +153,7 @@ class Cluster:
         now, failures = elapsed_s(), 0
         deadline = now + CALL_PATIENCE_S
         is_once, may_have_run = OPERATIONS[name].is_once, False
-        is_awaited = is_once or name in HELD
+        is_awaited, is_read = is_once or name in HELD, name in HELD and HELD[name].kind is READS
         while True:
             try:
                 if not (address := self._addresses[index]):
@@ -150,7 +165,7 @@ class Cluster:
                         raise Unavailable(f"Shard {index} was not reached in time")
                 patience_s = deadline - now if is_awaited else LONGEST_CALL_S
                 may_have_run = True
-                return await connection.call_for_client(name, body, patience_s)
+                return await connection.call_for_client(name, body, patience_s, is_read)
             except Unavailable as error:
                 if isinstance(error, Abandoned):
                     await stop_if_abandoned()

@@ -9,11 +9,10 @@ from functools import partial
 from math import inf
 from typing import Any
 
-import msgspec
 from msgspec import Raw
 
-from cairn.cluster.admission_queue import HELD, INGEST, READS, CallQueue
-from cairn.cluster.client import Cluster
+from cairn.cluster.admission_queue import HELD, INGEST, OVERLOADED_AFTER_S, READS, CallQueue
+from cairn.cluster.client import Cluster, decode_call
 from cairn.cluster.commit.committer import Committer
 from cairn.cluster.commit.holding import Holding
 from cairn.cluster.commit.ledger_links import REVIEW_INTERVAL_S
@@ -55,8 +54,7 @@ RECLAIM_INTERVAL_S = 5.0
 FRESH_VIEW_S = 2.0
 DRAIN_POLL_S = 0.05
 TIMER_SLACK_S = 0.002
-
-_decode_call = msgspec.msgpack.Decoder(tuple[int, bytes, Raw]).decode
+WARNING_INTERVAL_S = 60.0
 
 
 class FailoverSettings(Section, frozen=True):
@@ -133,7 +131,7 @@ class Worker:
         self.reaches_majority = False
         """Its supervisor's word, which its heartbeat passes on."""
         self._is_draining = self._is_link_slow = self._gives_way = False
-        self._silent_until = self._behind_at = -inf
+        self._silent_until = self._behind_at = self._warned_at = -inf
 
     def start(self, server: Server) -> None:
         """Answer on `server`, which must listen on both of the identity's addresses."""
@@ -293,7 +291,15 @@ class Worker:
             reaches_majority=self.reaches_majority,
             is_link_slow=self._is_link_slow,
             is_unplanned=self._heartbeat.is_unplanned,
+            overloaded=self._review_overload(),
         )
+
+    def _review_overload(self) -> list[int]:
+        shards = sorted({i for queue in self._queues.values() for i in queue.overloaded_shards()})
+        if shards and elapsed_s() > self._warned_at + WARNING_INTERVAL_S:
+            self._warned_at = elapsed_s()
+            logger.warning("Calls wait over %d s for shards %s", OVERLOADED_AFTER_S, shards)
+        return shards
 
     def _is_settling(self) -> bool:
         """From the opening of a shard until operations have not had to queue for a while."""
@@ -315,8 +321,9 @@ class Worker:
     def _on_held_call(
         self, operation: Operation[Any, Any], caller: Connection, number: int, body: Raw
     ) -> None:
-        queue, start = self._queues[HELD[operation.name][0]], partial(self._on_call, operation)
-        queue.enter(operation.name, _decode_call(body)[0], start, caller, number, body)
+        queue, call = self._queues[HELD[operation.name].kind], decode_call(body)
+        start = partial(self._start_call, operation)
+        queue.enter(operation.name, call.shard, call.ticket, start, caller, number, body)
 
     def _start_early_calls(self) -> None:
         for controller in self.controllers:
@@ -324,14 +331,20 @@ class Worker:
                 controller.early_calls.start()
 
     def _on_call(
+        self, operation: Operation[Any, Any], caller: Connection, number: int, body: Raw
+    ) -> None:
+        self._start_call(operation, caller, number, body)
+
+    def _start_call(
         self,
         operation: Operation[Any, Any],
         caller: Connection,
         number: int,
         body: Raw,
         has_run: Callable[[], None] = lambda: None,
-    ) -> None:
-        index, call_id, encoded = _decode_call(body)
+    ) -> tuple[Shard, Call] | None:
+        envelope = decode_call(body)
+        index, call_id = envelope.shard, envelope.call_id
         holding = (controller := self.controllers[index]).holding
         if holding is None:
             is_early = bool(number) and controller.should_serve()
@@ -339,11 +352,10 @@ class Worker:
             is_early = not self._roll_call.is_present(caller, controller.opened_at)
         if is_early and self.has_lease():
             controller.early_calls.add(self._handler_of(operation), caller, number, body)
-            has_run()
-            return
+            return None
         if holding is None or not self.has_lease():
             raise Unavailable(f"Shard {index} is not served here")
-        shard, args = holding.shard, operation.decode_arguments(encoded)
+        shard, args = holding.shard, operation.decode_arguments(envelope.arguments)
 
         def work() -> Raw:
             try:
@@ -360,4 +372,7 @@ class Worker:
             else:
                 caller.refuse(number, error)
 
-        shard.start(Call(work, done, caller, number))
+        policy = HELD.get(operation.name)
+        call = Call(work, done, caller, number, is_read=policy is not None and policy.kind is READS)
+        shard.start(call)
+        return shard, call

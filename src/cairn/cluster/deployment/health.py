@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 
 from msgspec import structs
 
+from cairn.cluster.admission_queue import OVERLOADED_AFTER_S
 from cairn.cluster.commit.ensembles import read_ensembles
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.repair import Demand, find_lost_blobs, gather_verdicts, make_demand
@@ -57,7 +59,17 @@ class Health:
         return not self.obstacles()
 
     def is_healthy(self) -> bool:
-        return self.is_ready() and not (self.down() or self.unreadable) and self.unrepaired == 0
+        is_ailing = self.down() or self.unreadable or self.overloads()
+        return self.is_ready() and not is_ailing and self.unrepaired == 0
+
+    def overloads(self) -> list[str]:
+        return [
+            f"Requests wait over {OVERLOADED_AFTER_S:.0f} s for shards "
+            f"{_list_shards(worker.overloaded)} on {worker.node}. "
+            "If that lasts, look at that node's processor, disk and log."
+            for worker in (self.view.workers.values() if self.view else ())
+            if worker.overloaded
+        ]
 
     def shards_on(self, node: str) -> int:
         workers = self.view.workers.values() if self.view and self.reports[node] else []
@@ -73,6 +85,7 @@ class Health:
         ]
         if len(down) == len(self.reports):
             return found
+        found += self.overloads()
         if self.unreadable and not self.lost:
             found.append(self.describe_unreadable())
         found += [
@@ -227,8 +240,8 @@ async def _count_unrepaired(access: Access, view: View, health: Health) -> Healt
     )
 
 
-def _list_shards(blobs: dict[int, str]) -> str:
-    return ", ".join(map(str, sorted(blobs)))
+def _list_shards(shards: Iterable[int]) -> str:
+    return ", ".join(map(str, sorted(shards)))
 
 
 def _describe_loss(lost: dict[int, str]) -> str:

@@ -100,6 +100,8 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     """It is then draining too, unless no worker with a sound link is staying."""
     is_unplanned: bool = False
     """It has joined, and the plan may have yet to give it its share."""
+    overloaded: list[int] = []
+    """Its shards for which calls have waited long in the admission queue."""
 
 
 class Seat(msgspec.Struct, array_like=True, frozen=True):

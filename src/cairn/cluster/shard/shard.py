@@ -89,6 +89,10 @@ class Call:
     """Run when the operation has ended and its writes are committed."""
     is_background: bool = False
     has_written: bool = False
+    is_read: bool = False
+    """It also stops at a pause, if its caller has given up."""
+    is_waiting: bool = False
+    """For I/O, a thread or a lock."""
 
     def check_caller(self) -> None:
         """One who has hung up repeats the call, and may since have made newer ones."""
@@ -173,8 +177,8 @@ class Shard:
         if self._is_atomic or self.store.write_count != self._step_writes:
             self._alone = getcurrent()
         future = asyncio.ensure_future(work)
-        fiber = getcurrent()
-        future.add_done_callback(lambda _: self._enter(fiber))
+        fiber, self.call.is_waiting = getcurrent(), True
+        future.add_done_callback(partial(self._end_wait, fiber, self.call))
         self._suspend()
         if self.call.is_background:
             self._slice_end = 0.0
@@ -215,6 +219,8 @@ class Shard:
             else:
                 self._loop.call_soon(self._enter, getcurrent())
             self._suspend()
+            if self.call.is_read:
+                self.call.check_caller()
 
     @contextmanager
     def in_background(self) -> Iterator[None]:
@@ -246,6 +252,7 @@ class Shard:
                 raise RuntimeError("An atomic write cannot wait for a lock")
             self._end_step()
             self._locks[key].append((getcurrent(), self.call))
+            self.call.is_waiting = True
             self._suspend()
             if self.call.is_background:
                 self._slice_end = 0.0
@@ -263,6 +270,7 @@ class Shard:
             return
         if self._locks[key]:
             fiber, self._lock_holders[key] = self._locks[key].popleft()
+            self._lock_holders[key].is_waiting = False
             self._resuming.append(fiber)
             self._wake_queued()
         else:
@@ -288,6 +296,10 @@ class Shard:
         if len(self._queued) > MAX_QUEUED:
             raise Unavailable("The shard is overloaded")
         self._enter(call)
+
+    def is_blocking(self, call: Call) -> bool:
+        """Whether a call that has been started waits for anything but the processor."""
+        return call.is_waiting or self._must_queue()
 
     def run(self, work: Callable[[], T]) -> asyncio.Future[T]:
         """Start `work` as an operation of its own. The result comes once it is committed."""
@@ -370,6 +382,10 @@ class Shard:
             self._resuming.append(entrant)
         if not is_in_line:
             self._wake_queued()
+
+    def _end_wait(self, fiber: greenlet, call: Call, _: object) -> None:
+        call.is_waiting = False
+        self._enter(fiber)
 
     def _enter_from_background_queue(self, fiber: greenlet, slice_s: float) -> None:
         if self._must_queue():

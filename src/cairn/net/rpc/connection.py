@@ -106,13 +106,20 @@ class Connection(asyncio.Protocol):
         return self._call(_CALL, name, body, can_wait, patience_s)[1]
 
     async def call_for_client(
-        self, name: str, body: Raw, patience_s: float = LONGEST_CALL_S
+        self, name: str, body: Raw, patience_s: float = LONGEST_CALL_S, is_read: bool = False
     ) -> Raw:
-        """A call that is withdrawn if this request is abandoned. Its handler must heed that."""
+        """A call that is withdrawn if this request is abandoned. Its handler must heed that.
+
+        A read is also withdrawn if its task is cancelled, or its reply is too late.
+        """
         kind = _WITHDRAWN_CALL if is_abandoned() else _CALL
         number, reply = self._call(kind, name, body, False, patience_s)
         try:
             return await await_reply(reply, partial(self._withdraw, number))
+        except (asyncio.CancelledError, Unavailable):
+            if is_read and number:
+                self._send(_WITHDRAWAL, number, "", NOTHING)
+            raise
         finally:
             del reply  # Its error refers to this frame, and would keep the body in a cycle.
 

@@ -14,9 +14,9 @@ from cairn.protocol.names import MEMBER
 from cairn.rooms.client.companions import device_changes, everyone_tracked
 from cairn.rooms.client.failures import contained
 from cairn.rooms.client.gists import own_gists
-from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
+from cairn.rooms.client.news import COUNTS_ONLY, QUIET, News, Unread, View, Viewer
 from cairn.rooms.client.presence import presence_in, withdrawals_in
-from cairn.rooms.client.receipts import receipts_for
+from cairn.rooms.client.receipts import receipts_after, receipts_for
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.stretch import Stretch
 from cairn.rooms.client.summary import summary_of
@@ -148,8 +148,9 @@ def _add_room(shard: Shard, question: Question, want: Want, answer: Answer) -> b
 
 
 @operation("rooms.current_position")
-def current_position(shard: Shard, index: int) -> int:
-    return shard.position
+def current_position(shard: Shard, index: int) -> tuple[int, int]:
+    """With its era."""
+    return shard.position, shard.local(Eras).current
 
 
 def _joined(
@@ -159,6 +160,10 @@ def _joined(
     if question.views[want.view] == QUIET:
         devices = _devices(sight, question, want, through)
         return News(room.room_id, devices=devices) if devices else None
+    if question.views[want.view] == COUNTS_ONLY:
+        is_stirred = want.is_new or question.since is None or room.position > question.since
+        is_stirred = is_stirred or bool(receipts_after(room, question.since or 0, 1))
+        return News(room.room_id) if is_stirred else None
     held_to, was_joined = _held_before_joining(sight, question, want)
     since = None if (want.is_new and not was_joined) or want.is_unsent else question.since
     news = News(room.room_id, is_snapshot=since is None or question.full_state)
@@ -218,6 +223,8 @@ def _devices(sight: Sight, question: Question, want: Want, through: int) -> list
 
 def _departure(sight: Sight, question: Question, want: Want) -> News:
     room, standing = sight.room, sight.standing
+    if question.views[want.view] == COUNTS_ONLY:
+        return News(room.room_id)
     since = None
     if question.since is not None and not want.is_unsent:
         since = min(question.since, want.moved_at - 1)

@@ -57,6 +57,8 @@ class View(msgspec.Struct, array_like=True, frozen=True, cache_hash=True):
 
 QUIET = View(0, EventFilter(types=()), keys=frozenset())
 """For a room that is watched only for its device changes."""
+COUNTS_ONLY = View(0, EventFilter(types=()), EventFilter(types=()), keys=frozenset())
+"""A pusher's view. A shard says only that the room has news, and gives its unread counts."""
 
 
 class Viewer(msgspec.Struct, array_like=True, frozen=True):

@@ -102,9 +102,12 @@ def read_state(
 
 @operation("rooms.read_listed")
 def read_listed(
-    shard: Shard, room_id: str, selection: Selection, numbers: list[int]
+    shard: Shard, room_id: str, user_id: str, selection: Selection, numbers: list[int]
 ) -> list[bytes]:
-    """The first so many, for numbers from `read_state`, which checked the reader."""
+    """The first so many, for numbers from `read_state`, which checked the reader.
+
+    `user_id` says only whose turn the call takes.
+    """
     with shard.in_background():
         return _render(require_room(shard, room_id), selection, numbers)
 

@@ -29,7 +29,7 @@ async def state_events(
             listed.append(array("Q", page.numbers))
         in_order, numbers = heapq.merge(*listed), list[int]()
         while numbers := [*numbers, *islice(in_order, PAGE_EVENTS - len(numbers))]:
-            events = await call(read_listed, room_id, selection, numbers)
+            events = await call(read_listed, room_id, user_id, selection, numbers)
             del numbers[: len(events)]
             yield events
 

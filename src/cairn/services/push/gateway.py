@@ -14,8 +14,10 @@ from cairn.federation.web import WebClient
 from cairn.net.networks import parse_networks
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError
+from cairn.protocol.names import MEMBER
 from cairn.rooms.client.push_rules import Actions, tweaks_of
 from cairn.rooms.client.unread import Notification
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.push.pushers import Pusher, remove_pusher
 
@@ -23,10 +25,14 @@ logger = logging.getLogger(__name__)
 
 NOTIFY_PATH = "/_matrix/push/v1/notify"
 REFUSALS, MOST_REFUSALS = (400, 413), 3
+LONGEST_RETRY_S = 86_400.0
+"""Sygnal answers 502 both for an outage and for a notification that is refused for good."""
 MOST_FAILURES_IN_A_TRY = 3
 MAX_REPLY_BYTES = 64 << 10
 _IDS = ("event_id", "room_id")
-_DETAILS = ("type", "sender", "content", "user_is_target", "sender_display_name", "room_name")
+_DETAILS = ("type", "sender", "content", "sender_display_name", "room_name")
+_OF_MEMBERSHIP = ("membership", "user_is_target")
+"""Only the second is in the specification, but Sygnal shows no invite on iOS without the first."""
 
 
 class PushSettings(Section, frozen=True):
@@ -72,6 +78,7 @@ class Round:
     """By event ID."""
     tries: Counter[object] = field(default_factory=Counter)
     refusals: Counter[object] = field(default_factory=Counter)
+    first_tried_at: dict[object, float] = field(default_factory=dict)
     taken: int = 0
 
 
@@ -87,17 +94,19 @@ async def deliver(
     for name in sorted(
         (name for name in owed if name not in past.settled), key=past.tries.__getitem__
     ):
-        status, rejected = await _post(front, pusher.url, _body(pusher, owed[name], unread))
+        body = _body(user_id, pusher, owed[name], unread)
+        status, rejected = await _post(front, pusher.url, body)
         if pusher.pushkey in rejected:
             await front.cluster.call(remove_pusher, user_id, pusher.app_id, pusher.pushkey)
             return
         past.tries[name] += 1
+        failing_s = monotonic_s() - past.first_tried_at.setdefault(name, monotonic_s())
         # Only a gateway that has taken another is believed to mean its refusal.
         past.refusals[name] += status in REFUSALS and bool(past.settled)
         if status // 100 == 2:
             past.settled.add(name)
             past.taken += 1
-        elif past.refusals[name] == MOST_REFUSALS:
+        elif past.refusals[name] == MOST_REFUSALS or failing_s > LONGEST_RETRY_S:
             logger.warning("A push gateway always answers %d to %s", status, name)
             past.settled.add(name)
         elif (failures := failures + 1) == MOST_FAILURES_IN_A_TRY:
@@ -125,13 +134,18 @@ def _rejected_in(body: bytes) -> list[str]:
         return []
 
 
-def _body(pusher: Pusher, message: Message, unread: int) -> bytes:
+def _body(user_id: str, pusher: Pusher, message: Message, unread: int) -> bytes:
     data = decode_object(pusher.shown)["data"]
     del data["url"]
-    names = _IDS if data.get("format") == "event_id_only" else _IDS + _DETAILS
+    names = _IDS if data.get("format") == "event_id_only" else _IDS + _DETAILS + _OF_MEMBERSHIP
+    fields = message.fields
+    if fields.get("type") == MEMBER:
+        membership = fields["content"].get("membership")
+        is_target = fields.get("state_key") == user_id
+        fields = fields | {"membership": membership, "user_is_target": is_target}
     tweaks = tweaks_of(message.actions)
     is_pressing = tweaks.get("sound") or tweaks.get("highlight")
-    is_opaque = message.fields.get("type") == "m.room.encrypted"
+    is_opaque = fields.get("type") == "m.room.encrypted"
     device = {
         "app_id": pusher.app_id,
         "pushkey": pusher.pushkey,
@@ -139,7 +153,7 @@ def _body(pusher: Pusher, message: Message, unread: int) -> bytes:
         "data": data,
         "tweaks": tweaks,
     }
-    notification = {name: message.fields[name] for name in names if name in message.fields} | {
+    notification = {name: fields[name] for name in names if name in fields} | {
         "prio": "high" if is_pressing or is_opaque else "low",
         "counts": {"unread": unread},
         "devices": [device],

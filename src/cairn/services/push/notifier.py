@@ -18,8 +18,7 @@ from cairn.protocol.canonical import decode_json
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import MEMBER
 from cairn.rooms.client.catch_up import current_position
-from cairn.rooms.client.filters import EventFilter
-from cairn.rooms.client.news import View
+from cairn.rooms.client.news import COUNTS_ONLY
 from cairn.rooms.client.push_rules import SILENT, Actions, Occasion, level_of, rules_of
 from cairn.rooms.client.summary import NAME
 from cairn.rooms.client.unread import read_notifications
@@ -51,15 +50,16 @@ MAX_PER_ROOM = 5
 """Of the notifications from one room in one round, the newest are sent."""
 MAX_STARTING = 16
 
-_COUNTS_ONLY = View(0, EventFilter(types=()), EventFilter(types=()), keys=frozenset())
-
 
 async def token_for_now(front: Front, user_id: str) -> str:
     held = await read_memberships(front.cluster, user_id)
     shards = list({front.cluster.shard_of(r) for r, m in held.items() if m.membership == "join"})
     positions = await asyncio.gather(*[front.cluster.call(current_position, s) for s in shards])
     known = max((membership.position for membership in held.values()), default=0)
-    return Token(known, shards=dict(zip(shards, positions, strict=True))).text()
+    token = Token(known)
+    for shard, (position, era) in zip(shards, positions, strict=True):
+        token.shards[shard], token.eras[shard] = position, era
+    return token.text()
 
 
 @standing
@@ -131,7 +131,7 @@ class _Sender:
         self._user_id = user_id
         self._pusher_id = pusher_id
         self._watcher = Watcher(hub, user_id, "")
-        self._rooms = RoomReader(self._watcher, Scope(lambda _: _COUNTS_ONLY))
+        self._rooms = RoomReader(self._watcher, Scope(lambda _: COUNTS_ONLY))
         self._sent: dict[str, int] = {}
         """A shard's notifications can run ahead of the token, and must not be sent again."""
         self._memory = memory
@@ -181,7 +181,7 @@ class _Sender:
         if due := [message for message in messages if message is not None]:
             await self._count_quiet_rooms()
             await self._deliver(due)
-        self._is_badge_due |= bool(harvest.joined or harvest.left)
+        self._is_badge_due |= bool(harvest.joined or harvest.left or harvest.outside)
         if self._is_badge_due and self._unread() < memory.badge:
             if not await self._count_quiet_rooms():
                 return bool(due)
@@ -211,7 +211,12 @@ class _Sender:
 
     def _unread(self) -> int:
         hub, reader, counts = self._hub, self._watcher.reader, self._rooms.unread
-        return sum(count.totals()[0] for room, count in counts.items() if hub.is_in(reader, room))
+        held = (each for rooms in reader.memberships.values() for each in rooms.values())
+        unread = (count.totals()[0] for room, count in counts.items() if hub.is_in(reader, room))
+        return sum(unread) + sum(map(self._is_open_invite, held))
+
+    def _is_open_invite(self, held: Membership) -> bool:
+        return held.membership == "invite" and held.sender not in self._watcher.reader.ignored
 
     async def _count_quiet_rooms(self) -> bool:
         """A sync counts only the rooms that have had news. False if a shard has not answered."""
@@ -233,13 +238,13 @@ class _Sender:
 
     def _invite(self, room_id: str, held: Membership) -> gateway.Message | None:
         reader = self._watcher.reader
-        if held.membership != "invite" or held.sender in reader.ignored:
+        if not self._is_open_invite(held):
             return None
         event = event_of(held) | {"room_id": room_id}
         actions: Actions = rules_of(self._user_id, reader.rules).actions(Occasion(event, 0, False))
         if level_of(actions) == SILENT:
             return None
-        return gateway.Message(event | {"user_is_target": True} | _names_in(held), actions)
+        return gateway.Message(event | _names_in(held), actions)
 
 
 def _names_in(invite: Membership) -> dict[str, str]:

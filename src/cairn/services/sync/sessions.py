@@ -61,6 +61,10 @@ class Syncs:
                     self._shelf.close(old)
                 self._shelf.reserve(session)
             return await session.sync(request)
+        except BaseException:
+            if session is not None:
+                session.stop_asking()
+            raise
         finally:
             if session is not None:
                 self._shelf.put(session)
@@ -156,6 +160,10 @@ class _Session(Session):
     def interrupt(self) -> None:
         self._is_interrupted = True
         self._watcher.wake()
+
+    def stop_asking(self) -> None:
+        """After a request that failed, the next starts from its token and asks again."""
+        self._rooms.stop()
 
     def close(self) -> None:
         self._rooms.stop()

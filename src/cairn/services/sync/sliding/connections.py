@@ -64,6 +64,9 @@ class SlidingSyncs:
             if connection.weigh(request.body):
                 self._shelf.reserve(connection)
             return msgspec.json.encode(await connection.sync(request))
+        except BaseException:
+            connection.stop_asking()
+            raise
         finally:
             if self._busy.get(key) is connection:
                 self._shelf.put(self._busy.pop(key))
@@ -132,6 +135,9 @@ class _Connection(Session):
         """A client gives up a long-poll whenever it changes what it asks for."""
         self._is_superseded = True
         self._watcher.wake()
+
+    def stop_asking(self) -> None:
+        self._rooms.stop()
 
     def close(self) -> None:
         self._rooms.stop()
