@@ -17,3 +17,30 @@ Before it opens, `storage/logs/sqlite_wal.py` looks for a sound frame that follo
 **Twin.** [A damaged record on etcd's leader](a-damaged-record-reached-a-joiner.md).
 
 **Test.** `tests/storage/test_embedded_log_damage.py`. Its cases of damage failed without the fix.
+
+## That fix had three faults
+
+Testers, models, found them in 0.5.0.
+
+| Find | Cause |
+|---|---|
+| `stress/upgrade_breaks_single_log`: a log of over 2 MB never opened after the upgrade | The `VACUUM` spilled pages from SQLite's cache before the first page had told cksumvfs to compute checksums. The kept directory of 0.4.0 was too small to spill. A failed rollback then hid the error |
+| `outside/flipped_bit_in_a_running_wal`: a changed or hidden row, with no error | SQLite checks write-ahead frames only in recovery, and a checkpoint gives a bad page a fresh checksum |
+| `outside/torn_commit_passes_for_damage`: a sound log was refused after a power cut | A frame's header can lie in two sectors, so its commit mark can be an older frame's |
+
+**One mechanism ends the first two.** The log keeps each row's checksum in memory, checks every read against them, and commits their XOR with each write.
+It reads all rows at its start. That check does not depend on how SQLite moves pages, so an old file needs no rewriting, and the `VACUUM` is gone.
+A file that 0.5.0 ruined is known by the blank checksum of its second page. Its blank checksums are filled in, and its other pages are still checked.
+
+**The third needs the scan of frames,** since a log that has lost its last commits agrees with its own digest. A bad frame's mark now counts only if its header lies within one sector.
+So damage to the last frame of the last commit but one also passes for an unfinished write, in the 3% of places where a header straddles two sectors.
+
+| Option that lost, all reasoned | Why |
+|---|---|
+| `cache_spill = OFF` for the `VACUUM` | Holds the log in memory twice, and mends only the first fault |
+| A rollback journal in place of the write-ahead file | Would end all three, for three or four syncs a commit in place of one |
+| A VFS that checks frames as they are read | Takes the interpreter's lock for every page |
+| A second file with the number of the last commit, in place of the scan | Unsynced it lags by up to 30 s at a power cut, and synced it doubles the syncs |
+
+**Cost.** One more page in each commit, about 200 bytes of memory a row, and a read of the log at each start. Damage anywhere now stops the start.
+Of 42 cases in the test file, 25 failed without the fix.

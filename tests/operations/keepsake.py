@@ -9,12 +9,10 @@ import random
 import shutil
 import tarfile
 import tempfile
-from contextlib import closing
 from importlib.metadata import version
 from pathlib import Path
 from urllib.parse import quote
 
-from cairn.storage import checked_sqlite
 from sim.servers.authority import Authority
 from tests.operations.watching import ask
 from tests.rigs.cairn import running_cairn
@@ -161,17 +159,12 @@ def _room(member, name, room_id):
 
 
 def _forget_the_machine(data):
-    """Process logs, sockets and workers' heartbeats name the directory that they ran in."""
+    """Process logs and sockets name the machine that they were made on."""
     for pattern in ("run", "nodes/*/run", "nodes/*/process-logs"):
         for path in data.glob(pattern):
             shutil.rmtree(path)
     for path in data.glob("nodes/*/engines/*/data/LOG*"):
         path.unlink()
-    (log,) = data.glob("nodes/*/log/**/log.sqlite")
-    with closing(checked_sqlite.connect(log)) as database:
-        for start, end in ((b"c/w/", b"c/w0"), (b"i/", b"i0")):
-            database.execute("DELETE FROM log WHERE key >= ? AND key < ?", (start, end))
-        database.execute("VACUUM")
 
 
 def _anonymous(member):
@@ -180,22 +173,23 @@ def _anonymous(member):
     return member
 
 
+def pack(directory, facts, target):
+    _forget_the_machine(directory / "data")
+    (directory / "facts.json").write_text(json.dumps(facts, indent=1))
+    target.parent.mkdir(exist_ok=True)
+    with tarfile.open(target, "w:xz", preset=8) as archive:
+        for name in ("data", "facts.json"):
+            archive.add(directory / name, name, filter=_anonymous)
+    print(f"Wrote {target.name}, {target.stat().st_size} bytes")
+
+
 def main():
     with tempfile.TemporaryDirectory() as scratch:
         directory = Path(scratch) / "server"
         with running_cairn(directory, Authority(Path(scratch) / "ca"), **OPTIONS) as cairn:
             handles = fill(cairn)
             facts = {"handles": handles, "observed": observe(cairn, handles)}
-        _forget_the_machine(cairn.data)
-        (directory / "facts.json").write_text(json.dumps(facts, indent=1))
-        for path in filter(Path.is_file, cairn.data.rglob("*")):
-            assert scratch.encode() not in path.read_bytes(), path
-        KEEPSAKES.mkdir(exist_ok=True)
-        target = KEEPSAKES / f"{version('cairn-homeserver')}.tar.xz"
-        with tarfile.open(target, "w:xz") as archive:
-            for name in ("data", "facts.json"):
-                archive.add(directory / name, name, filter=_anonymous)
-    print(f"Wrote {target.name}, {target.stat().st_size} bytes")
+        pack(directory, facts, KEEPSAKES / f"{version('cairn-homeserver')}.tar.xz")
 
 
 if __name__ == "__main__":

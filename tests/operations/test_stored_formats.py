@@ -1,5 +1,6 @@
 """What earlier releases stored opens whole. What a later one stored is refused, untouched."""
 
+import asyncio
 import json
 import shutil
 from contextlib import closing
@@ -9,6 +10,8 @@ import pytest
 from cairn.cluster.commit import records
 from cairn.cluster.deployment import home
 from cairn.storage import checked_sqlite
+from cairn.storage.log import Change
+from cairn.storage.logs.embedded import EmbeddedLog
 from sim.servers.cairn import Cairn
 from sim.servers.ports import free_port
 from tests.operations.keepsake import KEEPSAKES, OPTIONS, Member, observe
@@ -58,7 +61,12 @@ def newer_log_file(data):
 
 
 def newer_shards(data):
-    in_the_log(data, "UPDATE log SET value = ? WHERE key = ?", b"99", b"c/format")
+    async def stamp():
+        log = EmbeddedLog(data / "nodes/node1/log", 64 << 20)
+        await log.commit([Change(put=[(b"c/format", b"99")])])
+        await log.close()
+
+    asyncio.run(stamp())
 
 
 def stored(data):
@@ -77,7 +85,7 @@ def test_a_newer_format_stops_the_server_with_a_clear_word(advance, unpack, tmp_
     local = "--set", "http.tls_host=127.0.0.1"
     result = cairn.run("up", *ports, *few, *local, check=False, timeout_seconds=60)
     assert result.returncode == 1
-    known = {newer_directory: home.FORMAT_VERSION, newer_log_file: 1, newer_shards: 4}[advance]
+    known = {newer_directory: home.FORMAT_VERSION, newer_log_file: 2, newer_shards: 4}[advance]
     assert f"has format 99, and this release reads {known}. Run the release that" in result.stderr
     assert "Traceback" not in result.stderr
     assert stored(cairn.data) == before

@@ -1,19 +1,23 @@
 """A single node's log has no second copy, so damage to it is an error, and never a wrong answer."""
 
 import os
+import random
 import shutil
 from contextlib import closing, suppress
+from itertools import count
 
 import apsw
 import pytest
 
 from cairn.runtime.errors import Unavailable
+from cairn.storage import checked_sqlite
 from cairn.storage.log import Change, Span
 from cairn.storage.logs.embedded import PAGE_BYTES, EmbeddedLog
 
 ALLOWANCE = 64 << 20
 ROWS = [(b"key %d" % number, b"value %d" % number) for number in range(20)]
 WAL_HEADER_BYTES, WAL_FRAME_BYTES = 32, 24 + PAGE_BYTES
+INDEX_LEAF = 10
 
 
 async def filled(directory):
@@ -43,7 +47,7 @@ async def after_a_power_cut(tmp_path):
     return tmp_path / "cut"
 
 
-def make_unchecked(directory):
+def make_unchecked(directory, rows=ROWS):
     """As releases before 0.5.0 left it when they were killed."""
     directory.mkdir()
     with closing(apsw.Connection(str(directory / "log.sqlite"))) as db:
@@ -53,7 +57,109 @@ def make_unchecked(directory):
             PRAGMA journal_mode = WAL; PRAGMA user_version = 1;
             CREATE TABLE log (key BLOB PRIMARY KEY, value BLOB NOT NULL)"""
         ).fetchall()
-        db.executemany("INSERT INTO log VALUES (?, ?)", ROWS)
+        with db:
+            db.executemany("INSERT INTO log VALUES (?, ?)", rows)
+
+
+def upgrade_as_0_5_0_did(directory):
+    with closing(checked_sqlite.connect(directory / "log.sqlite")) as db:
+        db.execute("PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = DELETE").fetchall()
+        db.reserve_bytes("main", checked_sqlite.PAGE_CHECKSUM_BYTES)
+        db.execute("PRAGMA temp_store = MEMORY; VACUUM; PRAGMA journal_mode = WAL").fetchall()
+
+
+def large_rows(count):
+    return [(b"record %05d" % n, random.Random(n).randbytes(5000)) for n in range(count)]
+
+
+@pytest.mark.parametrize("went_through_0_5_0", [False, True])
+@pytest.mark.parametrize("count", [10, *range(370, 410, 4), 3000])
+async def test_an_old_log_of_any_size_opens_whole(tmp_path, count, went_through_0_5_0):
+    """SQLite's cache holds about 390 of these rows. 0.5.0 ruined a log that had more."""
+    make_unchecked(directory := tmp_path / "log", rows := large_rows(count))
+    if went_through_0_5_0:
+        upgrade_as_0_5_0_did(directory)
+    await (await filled(directory)).close()
+    assert await rows_in(directory) == {*rows, *ROWS}
+    log = EmbeddedLog(directory, ALLOWANCE)
+    assert await log.commit([Change(delete=[(b"record", b"recore")])]) == [True]
+    await log.close()
+    assert await rows_in(directory) == set(ROWS)
+
+
+async def test_mending_a_ruined_log_hides_no_other_damage(tmp_path):
+    make_unchecked(directory := tmp_path / "log", large_rows(1000))
+    upgrade_as_0_5_0_did(directory)
+    flip(path := directory / "log.sqlite", path.stat().st_size - 100)
+    with pytest.raises(Unavailable, match="is damaged"):
+        await rows_in(directory)
+
+
+def in_a_value(wal):
+    return wal.rindex(b"value 7") + 6
+
+
+def in_the_count_of_rows(wal):
+    starts = range(len(wal) - PAGE_BYTES, 0, -WAL_FRAME_BYTES)
+    return next(at + 4 for at in starts if wal[at] == INDEX_LEAF)
+
+
+@pytest.mark.parametrize("place", [in_a_value, in_the_count_of_rows])
+async def test_a_checkpoint_does_not_make_damage_look_sound(tmp_path, place):
+    log = await filled(tmp_path)
+    flip(path := tmp_path / "log.sqlite-wal", place(path.read_bytes()))
+    await log.close()
+    with pytest.raises(Unavailable, match="is damaged"):
+        await rows_in(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("name", "place"),
+    [
+        ("log.sqlite", in_a_value),
+        ("log.sqlite-wal", in_a_value),
+        ("log.sqlite-wal", in_the_count_of_rows),
+    ],
+)
+async def test_a_running_log_names_the_damage_that_it_reads(tmp_path, name, place, caplog):
+    log = await filled(tmp_path)
+    if name == "log.sqlite":
+        await log.close()
+        log = EmbeddedLog(tmp_path, ALLOWANCE)
+    flip(tmp_path / name, place((tmp_path / name).read_bytes()))
+    log._db.release_memory()
+    with pytest.raises(Unavailable, match="is damaged"):
+        await log.read([Span(b"", b"\xff")])
+    with pytest.raises(Unavailable, match="is damaged"):
+        await log.commit([Change(expect=ROWS)])
+    assert str(log.damage) in caplog.text
+    await log.close()
+
+
+async def test_a_commit_that_failed_is_no_damage(tmp_path):
+    log = await filled(tmp_path)
+    log._db.execute("PRAGMA max_page_count = 20").fetchall()
+    puts = [(b"key 1", b"other"), (b"key 9", b"other"), (b"new", b"")]
+    too_large = Change(put=[(b"large", bytes(200_000))])
+    with pytest.raises(Unavailable, match="full"):
+        await log.commit([Change(put=puts, delete=[(b"key 1", b"key 5")]), too_large])
+    assert await log.read([Span(b"", b"\xff")]) == [sorted(ROWS)]
+    await log.commit([Change(put=[(b"later", b"")])])
+    await log.close()
+    assert await rows_in(tmp_path) == {*ROWS, (b"later", b"")}
+
+
+@pytest.mark.parametrize("old_bytes", [8, 16])
+async def test_an_old_commit_mark_in_a_torn_header_is_no_damage(tmp_path, old_bytes):
+    log = await filled(tmp_path / "running")
+    synced = (tmp_path / "running/log.sqlite-wal").stat().st_size
+    await log.commit([Change(put=large_rows(100))])
+    directory = shutil.copytree(tmp_path / "running", tmp_path / "cut")
+    await log.close()
+    frame = next(at for at in count(synced, WAL_FRAME_BYTES) if (at + old_bytes) % 512 == 0)
+    with (directory / "log.sqlite-wal").open("r+b") as file:
+        os.pwrite(file.fileno(), b"\1" * 512, frame + old_bytes - 512)
+    assert await rows_in(directory) == set(ROWS)
 
 
 @pytest.mark.parametrize("is_upgraded", [False, True])

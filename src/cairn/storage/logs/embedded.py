@@ -2,9 +2,10 @@
 
 import asyncio
 import errno
+import logging
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -14,22 +15,33 @@ import apsw
 
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
-from cairn.storage.checked_sqlite import PAGE_CHECKSUM_BYTES, connect, is_damage
+from cairn.storage.checked_sqlite import (
+    PAGE_CHECKSUM_BYTES,
+    connect,
+    fill_in_blank_checksums,
+    is_damage,
+)
 from cairn.storage.engine import Row
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
-from cairn.storage.log import Change, Span
+from cairn.storage.log import Change, Span, single
 from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
+from cairn.storage.logs.row_checksums import RowChecksums
 from cairn.storage.logs.sqlite_wal import has_damaged_commit
+
+logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Format 1 has no digest of its rows. A file made before 0.5.0 has no checksums on its pages."""
 PAGE_BYTES = 4096
 MAX_WAL_BYTES = 4 << 20
 MAX_WAITING_BYTES = 64 << 20
 _CALL_OVERHEAD_BYTES = 1024
 WIPE_WHEN_QUIET_S, WIPE_ANYWAY_S = 5.0, 3600.0
+_ROWS = "SELECT ifnull(CAST(key AS BLOB), x''), ifnull(CAST(value AS BLOB), x'') FROM log"
+"""Damage can change the type of a value."""
 
 
 class DamagedLog(Unavailable):
@@ -53,9 +65,11 @@ class EmbeddedLog:
         self._allowance_bytes = disk_allowance_bytes
         self._directory = directory
         self.damage: DamagedLog | None = None
-        """Once a call has met a damaged page. Only such calls fail."""
+        """Once a call has met damage. Only such calls fail."""
+        self._checksums = RowChecksums()
+        wal_bytes = min(disk_allowance_bytes // 8, MAX_WAL_BYTES)
         try:
-            self._db = _open(directory, min(disk_allowance_bytes // 8, MAX_WAL_BYTES))
+            self._db = _open(directory, wal_bytes, self._checksums)
         except apsw.Error as error:
             if is_damage(error):
                 raise DamagedLog(directory) from error
@@ -114,20 +128,39 @@ class EmbeddedLog:
             try:
                 results = await loop.run_in_executor(self._thread, self._transact, calls)
             except Exception as error:
-                if is_damage(error):
-                    self.damage = DamagedLog(self._directory)
+                reason = self._note_failure(error)
                 for call in calls:
                     if not call.reply.done():
-                        call.reply.set_exception(Unavailable(f"The log failed: {error!r}"))
+                        call.reply.set_exception(Unavailable(f"The log failed: {reason}"))
                 continue
             for call, result in zip(calls, results, strict=True):
                 if not call.reply.done():
                     call.reply.set_result(result)
         self._drain_task = None
 
+    def _note_failure(self, error: Exception) -> str:
+        if not is_damage(error):
+            return repr(error)
+        if self.damage is None:
+            self.damage = DamagedLog(self._directory)
+            logger.error("The log failed (%s): %s", error, self.damage)
+        return str(self.damage)
+
     def _transact(self, calls: list[_Call]) -> list[Any]:
-        with self._db:
+        db, checksums = self._db, self._checksums
+        digest = checksums.digest()
+        try:
+            db.execute("BEGIN")
             results = [call.work() for call in calls]
+            if checksums.digest() != digest:
+                db.execute("UPDATE digest SET value = ?", (checksums.digest(),))
+            db.execute("COMMIT")
+        except Exception:
+            checksums.roll_back()
+            if db.in_transaction:  # SQLite ends it after some errors.
+                db.execute("ROLLBACK")
+            raise
+        checksums.commit()
         self._size_bytes = self._measure()
         self._wipe_if_due()
         return results
@@ -146,7 +179,7 @@ class EmbeddedLog:
     def _try(self, change: Change) -> bool:
         db = self._db
         for key, expected in change.expect:
-            if db.execute("SELECT value FROM log WHERE key = ?", (key,)).get != expected:
+            if dict(self._read_span(single(key))).get(key) != expected:
                 return False
         if change.delete:
             now = monotonic_s()
@@ -156,47 +189,72 @@ class EmbeddedLog:
             "INSERT INTO log VALUES (?, ?) ON CONFLICT DO UPDATE SET value = excluded.value",
             change.put,
         )
+        for start, end in change.delete:
+            self._checksums.delete(start, end)
+        for key, value in change.put:
+            self._checksums.put(key, value)
         return True
 
-    def _read(self, spans: Sequence[Span]) -> list[list[Any]]:
-        sql = "SELECT key, value FROM log WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
-        return [self._db.execute(sql, (s.start, s.end, s.limit or -1)).fetchall() for s in spans]
+    def _read(self, spans: Sequence[Span]) -> list[list[Row]]:
+        return [self._read_span(span) for span in spans]
+
+    def _read_span(self, span: Span) -> list[Row]:
+        sql = f"{_ROWS} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+        rows: list[Any] = self._db.execute(sql, (span.start, span.end, span.limit or -1)).fetchall()
+        if not self._checksums.matches(span, rows):
+            raise apsw.CorruptError("The rows are not those that were written")
+        return rows
 
     def _measure(self) -> int:
         return int(self._db.execute("PRAGMA page_count").get) * PAGE_BYTES
 
 
-def _open(directory: Path, wal_bytes: int) -> apsw.Connection:
+def _open(directory: Path, wal_bytes: int, checksums: RowChecksums) -> apsw.Connection:
     directory.mkdir(parents=True, exist_ok=True)
     with suppress(FileNotFoundError):
         if has_damaged_commit((directory / "log.sqlite-wal").read_bytes()):
             raise DamagedLog(directory)
-    _give_checksums(directory / "log.sqlite")
-    db = connect(directory / "log.sqlite")
-    db.execute(
-        f"""PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;
-        PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA temp_store = MEMORY;
-        PRAGMA secure_delete = FAST;
-        PRAGMA wal_autocheckpoint = {max(wal_bytes // PAGE_BYTES, 16)};
-        PRAGMA journal_size_limit = {wal_bytes * 5 // 4};
-        CREATE TABLE IF NOT EXISTS log (key BLOB PRIMARY KEY, value BLOB NOT NULL);
-        PRAGMA user_version = {FORMAT_VERSION}"""
-    ).fetchall()
-    sync_directory(directory)
-    sync_directory(directory.parent)
+    with suppress(FileNotFoundError):
+        fill_in_blank_checksums(directory / "log.sqlite", PAGE_BYTES)
+    with ExitStack() as on_failure:
+        db = connect(directory / "log.sqlite")
+        on_failure.callback(db.close)
+        db.execute("PRAGMA locking_mode = EXCLUSIVE").fetchall()
+        if (version := db.execute("PRAGMA user_version").get) > FORMAT_VERSION:
+            raise UnknownFormat(f"The log in {directory}", version, FORMAT_VERSION)
+        if not db.execute("PRAGMA page_count").get:
+            db.execute(f"PRAGMA page_size = {PAGE_BYTES}")
+            db.reserve_bytes("main", PAGE_CHECKSUM_BYTES)
+            db.execute("PRAGMA auto_vacuum = FULL")
+        db.execute(
+            f"""PRAGMA journal_mode = WAL;
+            PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA temp_store = MEMORY;
+            PRAGMA secure_delete = FAST;
+            PRAGMA wal_autocheckpoint = {max(wal_bytes // PAGE_BYTES, 16)};
+            PRAGMA journal_size_limit = {wal_bytes * 5 // 4}"""
+        ).fetchall()
+        try:
+            _load(db, version, checksums)
+        except apsw.SQLError as error:  # A table or a column is missing.
+            raise DamagedLog(directory) from error
+        sync_directory(directory)
+        sync_directory(directory.parent)
+        on_failure.pop_all()
     return db
 
 
-def _give_checksums(path: Path) -> None:
-    """To a new file, or to one from before they were kept. That is one transaction."""
-    with closing(connect(path)) as db:
-        db.execute("PRAGMA locking_mode = EXCLUSIVE").fetchall()
-        if (version := db.execute("PRAGMA user_version").get) not in (0, FORMAT_VERSION):
-            raise UnknownFormat(f"The log in {path.parent}", version, FORMAT_VERSION)
-        if db.reserve_bytes("main") != PAGE_CHECKSUM_BYTES:
-            db.execute(
-                f"""PRAGMA journal_mode = DELETE; PRAGMA page_size = {PAGE_BYTES};
-                PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON; PRAGMA temp_store = MEMORY"""
-            ).fetchall()
-            db.reserve_bytes("main", PAGE_CHECKSUM_BYTES)
-            db.execute("PRAGMA auto_vacuum = FULL; VACUUM").fetchall()
+def _load(db: apsw.Connection, version: int, checksums: RowChecksums) -> None:
+    """Read every row, and compare them with the digest. An older file is given its first."""
+    if not version:
+        db.execute("CREATE TABLE IF NOT EXISTS log (key BLOB PRIMARY KEY, value BLOB NOT NULL)")
+    for key, value in db.execute(f"{_ROWS} ORDER BY key"):
+        checksums.put(key, value)
+    checksums.commit()
+    if version < FORMAT_VERSION:
+        db.execute(
+            f"""BEGIN; CREATE TABLE digest (value BLOB NOT NULL); INSERT INTO digest VALUES (?);
+            PRAGMA user_version = {FORMAT_VERSION}; COMMIT""",
+            (checksums.digest(),),
+        )
+    if db.execute("SELECT CAST(value AS BLOB) FROM digest").get != checksums.digest():
+        raise apsw.CorruptError("The rows do not match their digest")
