@@ -98,7 +98,7 @@ def test_bad_images_get_no_thumbnail(cairn):
     user = register(cairn)
     cases = [
         (picture((8000, 8000), mode="1"), 413),
-        (picture((500, 500))[:200], 400),
+        (picture((500, 500))[:20], 400),
         (picture((10, 10), "TIFF"), 400),
     ]
     for data, status in cases:
@@ -135,3 +135,21 @@ def test_limits_hold_and_deleting_frees_quota_and_disk(start_cairn):
 
     eventually(lambda: 3 * MIB <= vault_bytes() < 4 * MIB)
     user.upload(data)
+
+
+def test_a_quarantine_hides_earlier_and_later_copies_until_it_is_lifted(cairn):
+    users, boss, data = [register(cairn) for _ in range(3)], operator(cairn), picture((61, 67))
+    earlier, medium = (user.upload(data, "image/png") for user in users[:2])
+    other = users[0].upload(picture((67, 61)), "image/png")
+    thumbnail_size(users[0], earlier, 32, 32, "crop")
+
+    def statuses(*media):
+        shape = {"width": 32, "height": 32, "method": "crop"}
+        kinds = ("download", "thumbnail")
+        return {users[0].download(m, kind, **shape).status_code for m in media for kind in kinds}
+
+    boss.ok("POST", f"{ADMIN}/user/{users[1].user_id}/media/quarantine")
+    later = users[2].upload(data, "image/png")
+    assert (statuses(earlier, medium, later), statuses(other)) == ({404}, {200})
+    boss.ok("POST", f"{ADMIN}/media/unquarantine/{medium}")
+    assert statuses(earlier, medium, later) == {200}

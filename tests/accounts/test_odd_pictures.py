@@ -37,6 +37,14 @@ PICTURES = {
     "text for a number": (grey(WIDE, "JPEG", exif=exif(TURNED, RESOLUTION_AS_TEXT)), (48, 96)),
     "cut-off EXIF": (grey(WIDE, "PNG", exif=b"Exif\0\0II*\0"), (96, 48)),
     "garbage for EXIF": (grey(WIDE, "WEBP", exif=b"garbage!garbage!"), (96, 48)),
+    "JPEG with no end marker": (grey(WIDE, "JPEG")[:-2], (96, 48)),
+    "JPEG cut short": (grey(WIDE, "JPEG")[:-100], (96, 48)),
+    "PNG cut short": (grey(WIDE, "PNG", compress_level=0)[:-9000], (96, 48)),
+    "GIF with no trailer": (grey(WIDE, "GIF")[:-2], (96, 48)),
+    "PNG with damaged metadata": (
+        grey(WIDE, "PNG", dpi=(72, 72)).replace(b"pHYs\0", b"pHYs\1"),
+        (96, 48),
+    ),
     "flat": (grey((20_000, 1), "PNG"), (96, 1)),
     "narrow": (grey((1, 20_000), "PNG"), (1, 96)),
 }

@@ -4,6 +4,7 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import quote
 
 import pytest
 
@@ -28,9 +29,10 @@ def peer(authority):
         def do_GET(self):
             path = self.path.partition("?")[0]
             server.asked.append(path)
-            unknown = "application/json", b'{"errcode":"M_UNRECOGNIZED"}'
-            content_type, body = server.files.get(path, unknown)
-            self.send_response(200 if path in server.files else 404)
+            status, errcode = server.refusal
+            unknown = "application/json", b'{"errcode":"%b"}' % errcode
+            content_type, body = found = server.files.get(path, unknown)
+            self.send_response(status if found is unknown else 200)
             self.send_header("Content-Type", content_type)
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
@@ -39,7 +41,7 @@ def peer(authority):
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         context = authority.issue().server_context()
         server.socket = context.wrap_socket(server.socket, server_side=True)
-        server.files, server.asked = {}, []
+        server.files, server.asked, server.refusal = {}, [], (404, b"M_UNRECOGNIZED")
         server.name = f"127.0.0.1:{server.server_port}"
         server.medium = f"{server.name}/file"
         threading.Thread(target=server.serve_forever, args=(0.05,)).start()
@@ -104,3 +106,35 @@ def test_a_file_may_itself_be_multipart(cairn, peer, kind):
     peer.files[SIGNED] = multipart(f"Content-Type: {kind}\r\n".encode(), page)
     response = register(cairn).download(peer.medium)
     assert (response.content, response.headers["Content-Type"]) == (page, kind)
+
+
+NAMES = ["9.41\u202fAM.png", "a\u3000b", "a\u200cb", "\U0001f469\u200d\U0001f4bb", "\U0001fae9"]
+
+
+@pytest.mark.parametrize(
+    ("sent", "name"),
+    [
+        *[(f"filename*=utf-8''{quote(name)}", name) for name in NAMES],
+        ("filename*=utf-8''%C3%A9; filename=e", "é"),
+        ("filename=two words.txt", "two words.txt"),
+        ('filename="é; x.ogg"', "é; x.ogg"),
+        ("filename*=utf-8''a%0D%0Ab%20c", "a\r\nb c"),
+        (f'filename="{"é" * 300}.pdf"', "é" * 251 + ".pdf"),
+    ],
+)
+def test_the_safe_part_of_a_description_is_kept(cairn, peer, sent, name):
+    kind = 'text/plain; codecs="a,b"; charset=koi8-r'
+    headers = f"Content-Type: {kind}\r\nContent-Disposition: inline; {sent}\r\n"
+    peer.files[SIGNED] = multipart(headers.encode(), b"text")
+    got = register(cairn).download(peer.medium).headers
+    assert got["Content-Disposition"] == f"inline; filename*=utf-8''{quote(name)}"
+    assert got["Content-Type"] == "text/plain; charset=koi8-r"
+
+
+def test_each_reader_waits_for_an_upload_as_long_as_they_asked(cairn, peer):
+    user, peer.refusal = register(cairn), (504, b"M_NOT_YET_UPLOADED")
+    with ThreadPoolExecutor(8) as pool:
+        patient = [pool.submit(user.download, peer.medium, timeout_ms=50_000) for _ in range(4)]
+        assert user.download(peer.medium, timeout_ms=1000).status_code == 504
+        peer.files[SIGNED] = multipart(data=b"at last")
+        assert [each.result().content for each in patient] == [b"at last"] * 4

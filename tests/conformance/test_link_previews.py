@@ -72,3 +72,39 @@ def test_open_graph_outranks_the_ordinary_tags_and_is_cut_short():
     page = f"""<TITLE>Plain</TITLE><meta name=description content="{"d" * 1500}">
         <meta property='og:title' content='Rich'><meta property="og:video" content="v">"""
     assert properties_of(page) == {"og:title": "Rich", "og:description": "d" * MAX_VALUE_LENGTH}
+
+
+@pytest.mark.parametrize(
+    ("kind", "meta", "encoding", "title"),
+    [
+        ("text/html; charset=windows-1251", "", "cp1251", "Привет"),
+        ("text/html; charset=ISO-8859-1", "", "cp1252", "Café “Zoë”"),
+        ("text/html", "<meta charset=Shift_JIS>", "shift_jis", "日本語"),
+        ("text/html; charset=latin1", "", "utf-16", "Café"),
+        ("text/html; charset=nonsense", "", "utf-8", "Café"),
+        ("text/html", "", "utf-8", "日本語"),
+    ],
+)
+def test_a_page_is_read_in_its_own_encoding(older, site, monkeypatch, kind, meta, encoding, title):
+    page = f"{meta}<title>{title}</title>" + title * 100_000
+    monkeypatch.setitem(PAGES, path := f"/{encoding}/{len(kind)}", (kind, page.encode(encoding)))
+    assert register(older).ok("GET", PREVIEW + site[0] + path) == {"og:title": title}
+
+
+@pytest.mark.parametrize(
+    "page",
+    [
+        '<meta content="a > b" property="og:title">',
+        "<META\nname = 'OG:Title' content='a &gt; b' content=c />",
+        '<title lang="en" data-x=">">\n  a >\n b </title >',
+        "<!-- <meta property=og:title content=old> --><title>a > b</title>",
+        "<script>'<meta property=og:title content=code>'</script><title>a > b</title>",
+        "<svg><title>Icon</title><style/></svg><title>a > b</title>",
+        '<a href="<title>no</title>"><title>a > b</title>',
+        f"<meta name=x content=&#{'1' * 5000}>" * 200 + "<title>a > b</title>",
+        '<title>a > b</title><meta property=og:title content="cut off',
+    ],
+    ids=lambda page: page[:30],
+)
+def test_the_title_is_the_one_that_a_browser_reads(page):
+    assert properties_of(page) == {"og:title": "a > b"}

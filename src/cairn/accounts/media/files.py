@@ -49,6 +49,8 @@ class File(msgspec.Struct, array_like=True):
     """Bytes that are reserved for the rest of an unfinished file, or held by an empty one."""
     overhead: int = 0
     """What its class is charged beside its bytes: part-filled blocks, and rows. Before parity."""
+    digest: bytes = b""
+    """The SHA-256 of its bytes, or of a thumbnail's original. Empty before format 6."""
 
     @property
     def size(self) -> int:
@@ -91,6 +93,10 @@ CACHED = Records(
 )
 USAGE = Records(123, "media usage", Usage, Retention(Keep.FLOOR, "One row."))
 QUARANTINED = Records(124, "quarantined media", bool, Retention(Keep.FLOOR, "Until lifted."))
+QUARANTINED_CONTENT = Records(
+    226, "quarantined content", bool, Retention(Keep.FLOOR, "Until lifted, on every shard.")
+)
+"""By digest, in hexadecimal."""
 RESERVED = Records(
     125,
     "reserved media IDs",
@@ -103,9 +109,9 @@ RESERVED = Records(
 @operation("media.find_file")
 def find_file(shard: Shard, index: int, medium: str, variant: str) -> tuple[File | None, Absent]:
     """The file, or else why there is none."""
-    if QUARANTINED.get(shard, medium):
-        return None, Absent.QUARANTINED
     file = FILES.get(shard, medium, variant)
+    if is_quarantined(shard, medium, file):
+        return None, Absent.QUARANTINED
     if file is None:
         _, until_ms = RESERVED.get(shard, medium) or ("", 0)
         return None, Absent.AWAITED if until_ms > now_ms() else Absent.UNKNOWN
@@ -118,6 +124,11 @@ def find_file(shard: Shard, index: int, medium: str, variant: str) -> tuple[File
 @operation("media.media_usage")
 def media_usage(shard: Shard, index: int) -> Usage:
     return USAGE.get(shard) or Usage()
+
+
+def is_quarantined(shard: Shard, medium: str, file: File | None) -> bool:
+    is_copy = file is not None and QUARANTINED_CONTENT.get(shard, file.digest.hex())
+    return bool(is_copy or QUARANTINED.get(shard, medium))
 
 
 def list_file(shard: Shard, medium: str, variant: str, file: File) -> None:

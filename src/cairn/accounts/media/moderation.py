@@ -6,8 +6,10 @@ from cairn.accounts.media.files import (
     FILES,
     ORIGINAL,
     QUARANTINED,
+    QUARANTINED_CONTENT,
     UPLOADS,
     File,
+    is_quarantined,
     remove_medium,
 )
 from cairn.cluster.shard.operations import command, operation
@@ -17,12 +19,22 @@ from cairn.protocol.errors import not_found
 
 
 @command("media.quarantine")
-def quarantine(shard: Shard, index: int, medium: str, is_on: bool) -> None:
+def quarantine(shard: Shard, index: int, medium: str, is_on: bool) -> File | None:
     """Refuse a medium to everyone. An upload's bytes stay, so that this can be undone."""
     if is_on:
         QUARANTINED.put(shard, medium, value=True)
     else:
         QUARANTINED.delete(shard, medium)
+    return FILES.get(shard, medium, ORIGINAL)
+
+
+@command("media.quarantine_content")
+def quarantine_content(shard: Shard, index: int, digests: list[bytes], is_on: bool) -> None:
+    for digest in digests:
+        if is_on:
+            QUARANTINED_CONTENT.put(shard, digest.hex(), value=True)
+        else:
+            QUARANTINED_CONTENT.delete(shard, digest.hex())
 
 
 @command("media.quarantine_uploads")
@@ -49,7 +61,7 @@ def list_uploads(
     """A page of a user's media, each with whether it is quarantined, and how many there are."""
     media = _uploaded_by(shard, user_id)
     return [
-        (medium, file, bool(QUARANTINED.get(shard, medium)))
+        (medium, file, is_quarantined(shard, medium, file))
         for medium in islice(media, start, start + limit)
         if (file := FILES.get(shard, medium, ORIGINAL))
     ], len(media)

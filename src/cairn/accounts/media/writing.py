@@ -91,7 +91,7 @@ def write_chunk(
         DRAFTS.delete(shard, draft.draft_id)
         kept = 0 if file.chunks else size
         account_for(shard, file.uploader, kept - file.promised)
-        file.promised = kept
+        file.promised, file.digest = kept, draft.file.digest
         return _finish(shard, draft.medium, draft.variant, file)
     file.used_ms = now_ms()
     DRAFTS.put(shard, draft.draft_id, value=file)

@@ -8,6 +8,7 @@ from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param
 from cairn.services.media.names import medium_named
+from cairn.services.media.quarantine import quarantine_medium, quarantine_uploads
 
 V1 = "/_synapse/admin/v1"
 MAX_PAGE = 1000
@@ -27,7 +28,7 @@ async def post_unquarantine(request: Request, server: str, media_id: str) -> Rep
 @route("POST", V1 + "/user/{user_id}/media/quarantine")
 async def post_quarantine_user(request: Request, user_id: str) -> Reply:
     await require_admin(request)
-    count = await request.front.cluster.call(moderation.quarantine_uploads, user_id)
+    count = await quarantine_uploads(request.front, user_id)
     return {"num_quarantined": count}
 
 
@@ -59,8 +60,7 @@ async def post_purge_cache(request: Request) -> Reply:
 
 async def _quarantine(request: Request, server: str, media_id: str, is_on: bool) -> Reply:
     await require_admin(request)
-    medium = medium_named(request.front, server, media_id)
-    await request.front.cluster.call(moderation.quarantine, medium.shard, medium.key, is_on)
+    await quarantine_medium(request.front, medium_named(request.front, server, media_id), is_on)
     return {}
 
 

@@ -12,11 +12,14 @@ from cairn.services.accounts.limits import Rate, limit_rate
 from cairn.services.accounts.threads import Threads
 from cairn.services.media.names import Medium
 from cairn.services.media.remote import fetch
-from cairn.services.media.thumbnails import Shape, make_thumbnail, not_an_image
+from cairn.services.media.thumbnails import Shape, make_thumbnail, no_thumbnail
 from cairn.services.media.transfer import once, read, store
 
 DEFAULT_WAIT_MS, MAX_WAIT_MS = 20_000, 50_000
 POLL_S = 0.25
+SHARED_WAIT_MS = 1000
+"""The longest that one request asks another server to wait for an upload. Callers share the
+request, so this is the most by which one of them can overrun its own timeout."""
 MAX_FETCHES = 64
 THUMBNAILERS = 2
 FETCH = Rate(10, 500)
@@ -39,7 +42,16 @@ class Library:
         if medium.server == self._front.server_name or caller is None:
             raise not_found("There is no such media")
         limit_rate(self._front, FETCH, caller)
-        return await self._shared.run(medium, lambda: self._fetch(medium, wait_ms))
+        deadline = monotonic_s() + wait_ms / 1000
+        while True:
+            try:
+                return await self._shared.run(medium, lambda: self._fetch(medium, deadline))
+            except MatrixError as error:
+                if error.errcode != "M_NOT_YET_UPLOADED" or monotonic_s() >= deadline:
+                    raise
+            await asyncio.sleep(POLL_S)
+            if file := await self._stored(medium, ORIGINAL, 0):
+                return file
 
     async def thumbnail(
         self, medium: Medium, shape: Shape, wait_ms: int, caller: str | None
@@ -48,7 +60,7 @@ class Library:
             return file
         original = await self.original(medium, wait_ms, caller)
         if not original.content_type.lower().startswith("image/"):
-            raise not_an_image()
+            raise no_thumbnail(f"it was uploaded as {original.content_type}, and not as an image")
         return await self._shared.run((medium, shape), lambda: self._make(medium, shape, original))
 
     async def _stored(self, medium: Medium, variant: str, wait_ms: int) -> File | None:
@@ -63,8 +75,9 @@ class Library:
                 raise MatrixError(504, "M_NOT_YET_UPLOADED", "The file has not been uploaded yet")
             await asyncio.sleep(POLL_S)
 
-    async def _fetch(self, medium: Medium, wait_ms: int) -> File:
+    async def _fetch(self, medium: Medium, deadline: float) -> File:
         async with self._fetches:
+            wait_ms = max(0, min(int((deadline - monotonic_s()) * 1000), SHARED_WAIT_MS))
             return await fetch(self._front, medium, wait_ms)
 
     async def _make(self, medium: Medium, shape: Shape, original: File) -> File:
@@ -75,5 +88,7 @@ class Library:
             data, content_type = await _THREADS.run(
                 lambda: make_thumbnail(b"".join(chunks), shape, max_pixels)
             )
-        file = File(content_type, f"thumbnail.{content_type.partition('/')[2]}")
+        file = File(
+            content_type, f"thumbnail.{content_type.partition('/')[2]}", digest=original.digest
+        )
         return await store(self._front, medium, shape.variant, file, once(data))

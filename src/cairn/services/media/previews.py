@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 import aiohttp
+from w3lib.encoding import html_to_unicode
 from yarl import URL
 
 from cairn.accounts.media.files import ORIGINAL, File
@@ -62,26 +63,28 @@ class Previews:
         return preview
 
     async def _describe(self, url: URL) -> JsonObject:
-        url, kind, data = await self._fetch(url)
+        response, data = await self._fetch(url)
+        url, kind = response.url, response.content_type
         if kind.startswith("image/"):
             return await self._keep_image(url, data)
         if kind not in ("text/html", "application/xhtml+xml"):
             return {}
-        preview: JsonObject = {**properties_of(data.decode("utf-8", "replace"))}
+        _, page = html_to_unicode(response.headers.get("Content-Type"), data)
+        preview: JsonObject = {**await _THREADS.run(lambda: properties_of(page))}
         if image := preview.pop("og:image", None):
             with contextlib.suppress(MatrixError):
-                url, _, data = await self._fetch(_web_url(image, url))
-                preview |= await self._keep_image(url, data)
+                response, data = await self._fetch(_web_url(image, url))
+                preview |= await self._keep_image(response.url, data)
         return preview
 
-    async def _fetch(self, url: URL) -> tuple[URL, str, bytes]:
-        """Where it was found, its type, and as much of its start as could be used."""
+    async def _fetch(self, url: URL) -> tuple[aiohttp.ClientResponse, bytes]:
+        """The closed response, and as much of its body as could be used."""
         async with web_for_links(self._front).stream("GET", url, follow_redirects=True) as response:
             if response.status != 200:
                 raise Unreachable(url.host or "", f"It answered {response.status}")
             is_image = response.content_type.startswith("image/")
             data = await _start_of(response, MAX_IMAGE_BYTES + 1 if is_image else MAX_PAGE_BYTES)
-            return response.url, response.content_type, data
+            return response, data
 
     async def _keep_image(self, url: URL, data: bytes) -> JsonObject:
         """With no uploader it is a cached file, which goes when the cache needs room."""

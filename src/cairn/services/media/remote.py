@@ -2,12 +2,13 @@
 
 import asyncio
 from collections.abc import AsyncIterator
+from email.message import Message
+from email.utils import collapse_rfc2231_value
 from urllib.parse import quote
 
 import aiohttp
 from aiohttp import BodyPartReader, MultipartReader
 from aiohttp.http_exceptions import HttpProcessingError
-from aiohttp.multipart import content_disposition_filename, parse_content_disposition
 from multidict import CIMultiDictProxy
 
 from cairn.accounts.media.files import ORIGINAL, File
@@ -99,9 +100,11 @@ async def _store_body(front: Front, medium: Medium, response: aiohttp.ClientResp
 
 
 def _described(headers: CIMultiDictProxy[str]) -> File:
-    _, parameters = parse_content_disposition(headers.get("Content-Disposition"))
-    name = content_disposition_filename(parameters)
-    return described(headers.get("Content-Type"), name if name and name.isprintable() else None)
+    # aiohttp's own parser drops the whole header for one flaw, such as a missing pair of quotes.
+    parser, sent = Message(), headers.get("Content-Disposition", "")
+    parser["Content-Type"] = sent.encode(errors="surrogateescape").decode(errors="replace")
+    name = dict(parser.get_params([])).get("filename", "")
+    return described(headers.get("Content-Type"), collapse_rfc2231_value(name))
 
 
 def _lacks_endpoint(refusal: Refused) -> bool:

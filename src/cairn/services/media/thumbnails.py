@@ -4,7 +4,7 @@ import io
 import struct
 from dataclasses import dataclass
 
-from PIL import ExifTags, Image, ImageOps
+from PIL import ExifTags, Image, ImageFile, ImageOps
 
 from cairn.protocol.errors import MatrixError, too_large
 
@@ -24,6 +24,9 @@ _UPRIGHT = {
 """By EXIF's orientation."""
 _DEEP_SHADES = range(1 << 16)
 
+# Browsers show a picture that is cut short or has damaged metadata, so it gets a thumbnail too.
+ImageFile.LOAD_TRUNCATED_IMAGES = True
+
 
 @dataclass(frozen=True, slots=True)
 class Shape:
@@ -42,8 +45,8 @@ _BOXES = [
 ] + [Shape(1600, 1200, "scale")]
 
 
-def not_an_image() -> MatrixError:
-    return MatrixError(400, "M_UNKNOWN", "Only PNG, JPEG, GIF and WebP images have thumbnails")
+def no_thumbnail(cause: str) -> MatrixError:
+    return MatrixError(400, "M_UNKNOWN", f"The file has no thumbnail, as {cause}")
 
 
 def shape_for(width: int, height: int, method: str) -> Shape:
@@ -74,7 +77,7 @@ def make_thumbnail(data: bytes, shape: Shape, max_pixels: int) -> tuple[bytes, s
     except Image.DecompressionBombError:
         raise too_large(f"Images of over {max_pixels} pixels get no thumbnails") from None
     except _UNREADABLE:
-        raise not_an_image() from None
+        raise no_thumbnail("it is damaged, or is not a PNG, JPEG, GIF or WebP image") from None
     encoded = io.BytesIO()
     small.save(encoded, "JPEG" if is_photo else "PNG", quality=JPEG_QUALITY)
     return encoded.getvalue(), "image/jpeg" if is_photo else "image/png"

@@ -1,5 +1,7 @@
 """Moving a file's bytes to and from the vault, holding about one chunk in memory."""
 
+import hashlib
+import os.path
 import re
 import secrets
 from collections.abc import AsyncIterator
@@ -17,17 +19,40 @@ from cairn.storage.vault import BlobMissing
 
 CHUNK_BYTES = 2 << 20
 UNKNOWN_TYPE = "application/octet-stream"
+MAX_TYPE_LENGTH = 400
 MAX_NAME_LENGTH = 255
+MAX_EXTENSION_LENGTH = 16
 
-_CONTENT_TYPE = re.compile(r"[\w.+-]{1,100}/[\w.+-]{1,100}( *;[ -+\--~]{0,200})?", re.ASCII)
+_TOKEN = r"[\w!#$%&'*+.^`|~-]{1,127}+"
+_ESSENCE = re.compile(rf"{_TOKEN}/{_TOKEN}", re.ASCII)
+_PARAMETER = re.compile(r"[ -+\--~]+")
 """No commas, since a browser would take what follows one for the real type."""
+_SECOND_TYPE = re.compile(rf",\s*+{_TOKEN}/", re.ASCII)
 
 
 def described(content_type: str | None, name: str | None, uploader: str = "") -> File:
-    """A file with no bytes yet, from what its sender says of it."""
-    if content_type is None or not _CONTENT_TYPE.fullmatch(content_type):
-        content_type = UNKNOWN_TYPE
-    return File(content_type, name[:MAX_NAME_LENGTH] if name else None, uploader)
+    """A file with no bytes yet, from the safe part of what its sender says of it."""
+    return File(_safe_type(content_type or ""), _safe_name(name or "") or None, uploader)
+
+
+def _safe_type(content_type: str) -> str:
+    first, *parameters = content_type.strip().replace("\t", " ").split(";")
+    if (essence := _ESSENCE.match(first)) is None or _SECOND_TYPE.search(content_type):
+        return UNKNOWN_TYPE
+    safe = essence[0]
+    for parameter in parameters:
+        is_whole = _PARAMETER.fullmatch(parameter) and parameter.count('"') % 2 == 0
+        if is_whole and len(safe) + len(parameter) < MAX_TYPE_LENGTH:
+            safe += f";{parameter}"
+    return safe
+
+
+def _safe_name(name: str) -> str:
+    """A name that is too long loses the end of its stem, since the extension opens the file."""
+    stem, extension = os.path.splitext(name)
+    if len(extension) > MAX_EXTENSION_LENGTH:
+        stem, extension = name, ""
+    return stem[: MAX_NAME_LENGTH - len(extension)] + extension
 
 
 def check_size(front: Front, size: int) -> None:
@@ -45,7 +70,7 @@ async def store(
 ) -> File:
     """`size` is that of the whole file, if its sender gave it."""
     draft = Draft(secrets.token_hex(12), medium.key, variant, file, size)
-    buffer, number = bytearray(), 0
+    buffer, number, digest = bytearray(), 0, hashlib.sha256()
 
     async def write(chunk: bytes, is_last: bool) -> File | None:
         bucket, cost = front.service(Pacing).lanes[Lane.MEDIA], charge_for(len(chunk))
@@ -61,12 +86,14 @@ async def store(
     try:
         async for piece in pieces:
             buffer += piece
+            digest.update(piece)
             check_size(front, number * CHUNK_BYTES + len(buffer))
             while len(buffer) > CHUNK_BYTES:
                 chunk = bytes(buffer[:CHUNK_BYTES])
                 del buffer[:CHUNK_BYTES]
                 await write(chunk, is_last=False)
                 number += 1
+        file.digest = file.digest or digest.digest()
         return cast(File, await write(bytes(buffer), is_last=True))
     except Exception:
         if number or size > CHUNK_BYTES:

@@ -1,0 +1,46 @@
+"""Quarantining media by name, and every copy of them by content."""
+
+import hashlib
+
+from cairn.accounts.media import moderation
+from cairn.accounts.media.files import File
+from cairn.cluster.front import Front
+from cairn.protocol.errors import MatrixError
+from cairn.services.media.names import Medium
+from cairn.services.media.transfer import read
+
+PAGE_FILES = 500
+
+
+async def quarantine_medium(front: Front, medium: Medium, is_on: bool) -> None:
+    if file := await front.cluster.call(moderation.quarantine, medium.shard, medium.key, is_on):
+        await _quarantine_copies(front, [file], is_on)
+
+
+async def quarantine_uploads(front: Front, user_id: str) -> int:
+    """Returns how many were not in quarantine before."""
+    call, start = front.cluster.call, 0
+    count = await call(moderation.quarantine_uploads, user_id)
+    while page := (await call(moderation.list_uploads, user_id, start, PAGE_FILES))[0]:
+        await _quarantine_copies(front, [file for _, file, _ in page], is_on=True)
+        start += PAGE_FILES
+    return count
+
+
+async def _quarantine_copies(front: Front, files: list[File], is_on: bool) -> None:
+    """Every shard is told, so that a download asks only its own."""
+    digests = [file.digest or await _digest_of(front, file) for file in files if file.size]
+    await front.cluster.call_all(moderation.quarantine_content, list(filter(None, digests)), is_on)
+
+
+async def _digest_of(front: Front, file: File) -> bytes:
+    """For a file that was stored before format 6. Empty if its bytes are lost."""
+    digest = hashlib.sha256()
+    try:
+        async for chunk in await read(front, file):
+            digest.update(chunk)
+    except MatrixError as error:
+        if error.status != 404:
+            raise
+        return b""
+    return digest.digest()
