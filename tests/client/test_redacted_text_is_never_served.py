@@ -7,6 +7,7 @@ import pytest
 from cairn.rooms.actions import sending
 from cairn.rooms.client.news import News
 from cairn.rooms.client.updates import Stale
+from tests.accounts.members import Device
 from tests.client.slow_shard import SlowShard
 from tests.client.test_sync import shared_room
 from tests.client.test_what_members_keep import compact, redact
@@ -44,3 +45,27 @@ async def test_a_repeated_request_waits_for_the_fronts_like_the_first(tmp_path, 
 
     async with LocalCluster(tmp_path) as local:
         assert await local.on_shard(0, send_twice) == (True, [True])
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+async def test_edits_from_before_and_after_the_redaction(cairn, ada, bob, is_compacted):
+    room = await shared_room(ada, bob)
+    (target,) = await ada.say(room, "original")
+
+    async def relate(kind, body):
+        link = {"m.relates_to": {"rel_type": kind, "event_id": target}, "m.new_content": {}}
+        await ada.send(room, {"msgtype": "m.text", "body": body} | link)
+
+    await relate("m.replace", "SECRET")
+    await relate("m.thread", "reply")
+    if is_compacted:
+        await compact(cairn, ada, room, target)
+        await relate("m.thread", "reply")
+    (await redact(ada, room, target)).ok()
+    await relate("m.replace", "SECRET")
+    reader = Device(cairn.client_url, bob.access_token)
+    for rest, bodies in (("", {"reply"}), ("?recurse=true", {"reply"}), ("/m.replace", set())):
+        chunk = reader.ok("GET", f"/_matrix/client/v1/rooms/{room}/relations/{target}{rest}")[
+            "chunk"
+        ]
+        assert {event["content"]["body"] for event in chunk} == bodies

@@ -5,6 +5,7 @@ from cairn.accounts.backups import delete_all_backups
 from cairn.accounts.cross_signing import TRUST_QUOTA, TRUSTED, forget_signing_keys
 from cairn.accounts.device_lists import OWN_CHANGES
 from cairn.accounts.devices import NewDevice, clear_signed_out, remove_other_devices, sign_in
+from cairn.accounts.erasures import announce_erasure
 from cairn.accounts.errands import LEAVE_ROOMS, SPREAD_PROFILE, Errand, add_errand
 from cairn.accounts.filters import FILTERS
 from cairn.accounts.lost_names import refuse_if_lost
@@ -99,8 +100,11 @@ def set_admin(shard: Shard, user_id: str, is_admin: bool) -> None:
 
 @command("accounts.deactivate")
 def deactivate(shard: Shard, user_id: str, erase: bool) -> None:
-    """Close an account and drop its private data. With `erase`, its profile goes too."""
+    """Close an account and drop its private data. `erase` also hides its profile and events."""
     account = require_account(shard, user_id)
+    if erase and not account.is_erased:
+        account.is_erased = True
+        announce_erasure(shard, user_id)
     account.is_deactivated, account.password_hash = True, ""
     ACCOUNTS.put(shard, user_id, value=account)
     add_errand(shard, Errand(LEAVE_ROOMS, user_id))
@@ -117,7 +121,9 @@ def deactivate(shard: Shard, user_id: str, erase: bool) -> None:
 def reactivate(shard: Shard, user_id: str) -> None:
     _empty(shard, user_id)
     account = require_account(shard, user_id)
-    account.is_deactivated = False
+    if account.is_erased:
+        announce_erasure(shard, user_id, has_ended=True)
+    account.is_deactivated = account.is_erased = False
     ACCOUNTS.put(shard, user_id, value=account)
     put_profile(shard, user_id, decode_object(PROFILES.get(shard, user_id) or b"{}"))
 

@@ -1,12 +1,11 @@
 """Users' public profiles, and the index of words by which the user directory finds them."""
 
-import re
-import unicodedata
 from collections.abc import Iterator
 
 from cairn.accounts.errands import SPREAD_PROFILE, Errand, add_errand
 from cairn.accounts.media.avatars import SURVEYS, show_avatar
 from cairn.accounts.users import is_deactivated, refuse_if_deactivated
+from cairn.accounts.words import searchable, words_in
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
@@ -15,12 +14,15 @@ from cairn.protocol.errors import MatrixError, not_found
 from cairn.protocol.identifiers import localpart_of
 
 MAX_PROFILE_BYTES = 64 << 10
-MAX_WORDS = 16
+INDEXED_LENGTH = 16
+"""The index has only the start of a longer word."""
 MEMBER_FIELDS = ("displayname", "avatar_url")
 """The fields that are copied into membership events."""
 
 PROFILES = Records(103, "profiles", bytes, Retention(Keep.FLOOR, "Up to 64 KiB a user."))
-WORDS = Records(112, "user directory", bool, Retention(Keep.FLOOR, "Up to 16 rows a user."))
+WORDS = Records(
+    112, "user directory", bool, Retention(Keep.FLOOR, "A row a word of a user's name.")
+)
 
 
 @operation("accounts.read_profile")
@@ -69,18 +71,15 @@ def unlist(shard: Shard, user_id: str) -> None:
             WORDS.delete(shard, word, user_id)
 
 
-def words_in(text: str) -> list[str]:
-    return re.findall(r"[^\W_]+", unicodedata.normalize("NFKC", text).casefold())
-
-
 def users_with_word(shard: Shard, start_of_word: str) -> Iterator[str]:
     """Whole-word matches come first. A user may come more than once."""
-    unterminated = key_of(start_of_word)[:-1]
+    unterminated = key_of(start_of_word[:INDEXED_LENGTH])[:-1]
     return (parts_of(key, str, str)[1] for key, _ in WORDS.table.under(shard, unterminated))
 
 
 def indexed_words(user_id: str, profile: JsonObject) -> set[str]:
-    return set(words_in(f"{localpart_of(user_id)} {profile.get('displayname', '')}")[:MAX_WORDS])
+    words = words_in(localpart_of(user_id)) + words_in(profile.get("displayname") or "")
+    return {word[:INDEXED_LENGTH] for word in searchable(words)}
 
 
 def _survey_avatars(shard: Shard) -> None:

@@ -1,8 +1,11 @@
 """Listing a shard's accounts for the server's admins."""
 
+from collections.abc import Iterable
+
 import msgspec
 
 from cairn.accounts.profiles import PROFILES
+from cairn.accounts.sessions import list_devices
 from cairn.accounts.users import ACCOUNTS, Account, require_account
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
@@ -24,6 +27,9 @@ class Member(msgspec.Struct):
     locked: bool = False
     shadow_banned: bool = False
     user_type: str | None = None
+    suspended: bool = False
+    erased: bool = False
+    last_seen_ts: int | None = None
 
 
 class Search(msgspec.Struct, array_like=True):
@@ -32,6 +38,18 @@ class Search(msgspec.Struct, array_like=True):
     """Part of the username or the display name."""
     with_deactivated: bool
     admins: bool | None
+    order_by: str = "name"
+    """A field of `Member`."""
+    backwards: bool = False
+
+    def first(self, members: Iterable[Member], count: int) -> list[Member]:
+        """Members who are equal in the order go by their IDs, and no value comes before any."""
+
+        def value(member: Member) -> tuple[object, ...]:
+            return () if (found := getattr(member, self.order_by)) is None else (found,)
+
+        by_name = sorted(members, key=lambda member: member.name)
+        return sorted(by_name, key=value, reverse=self.backwards)[:count]
 
     def matches(self, member: Member) -> bool:
         names = f"{localpart_of(member.name)}\n{member.displayname or ''}"
@@ -50,16 +68,13 @@ def read_member(shard: Shard, user_id: str) -> Member:
 
 @operation("accounts.find_members")
 def find_members(shard: Shard, index: int, search: Search, limit: int) -> tuple[list[Member], int]:
-    """The first matches in order of user ID, and how many there are in all."""
-    first: list[Member] = []
-    total = 0
+    """The first matches in the search's order, and how many there are in all."""
+    found = []
     for key, account in ACCOUNTS.under(shard):
         if search.matches(member := _member(shard, parts_of(key, str)[0], account)):
-            total += 1
-            if total <= limit:
-                first.append(member)
+            found.append(member)
         shard.pause()
-    return first, total
+    return search.first(found, limit), len(found)
 
 
 def _member(shard: Shard, user_id: str, account: Account) -> Member:
@@ -73,4 +88,6 @@ def _member(shard: Shard, user_id: str, account: Account) -> Member:
         account.is_deactivated,
         account.created_ms,
         locked=account.is_locked,
+        erased=account.is_erased,
+        last_seen_ts=max((d.seen_ms for d in list_devices(shard, user_id).values()), default=None),
     )

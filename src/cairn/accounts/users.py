@@ -18,6 +18,7 @@ class Account(msgspec.Struct, array_like=True):
     """If no admin vouches for it, and a restore came first: when. See `lost_names`."""
     is_locked: bool = False
     """It took a lost account's name. Nothing signs in until an admin sets a password."""
+    is_erased: bool = False
 
 
 ACCOUNTS = Records(

@@ -93,6 +93,8 @@ FEATURES = {
         "migrations.m05_previews",
         "migrations.m06_unfinished_sign_outs",
         "migrations.m07_extremities",
+        "migrations.m45_directory_words",
+        "migrations.m46_erasures",
     ),
 }
 

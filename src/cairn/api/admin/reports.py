@@ -1,5 +1,8 @@
 """Reading and dismissing members' reports, at Synapse's paths."""
 
+from msgspec import Raw
+from msgspec.structs import asdict
+
 from cairn.api.admin.auth import require_admin
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
@@ -7,39 +10,74 @@ from cairn.protocol.errors import not_found
 from cairn.protocol.numbers import parse_count
 from cairn.rooms.actions import reports
 from cairn.rooms.actions.reports import REPORTS_SHARD, Report
+from cairn.services.accounts.scatter import scatter
 
-_REPORTS = "/_synapse/admin/v1/event_reports"
+_V1 = "/_synapse/admin/v1/"
 
 
-@route("GET", _REPORTS)
-async def list_reports(request: Request) -> Reply:
+@route("GET", _V1 + "event_reports")
+async def list_event_reports(request: Request) -> Reply:
+    return await _list(request, "event")
+
+
+@route("GET", _V1 + "room_reports")
+async def list_room_reports(request: Request) -> Reply:
+    return await _list(request, "room")
+
+
+@route("GET", _V1 + "user_reports")
+async def list_user_reports(request: Request) -> Reply:
+    return await _list(request, "user")
+
+
+@route("GET", _V1 + "event_reports/{number}")
+@route("GET", _V1 + "room_reports/{number}")
+@route("GET", _V1 + "user_reports/{number}")
+async def get_report(request: Request, number: str) -> Reply:
+    report = await _find(request, number)
+    [shown] = await _shown(request, [report])
+    if report.room_id and report.event_id:
+        call = request.front.cluster.call
+        shown["event_json"] = Raw(
+            await call(reports.reported_event, report.room_id, report.event_id)
+        )
+    return shown
+
+
+@route("DELETE", _V1 + "event_reports/{number}")
+@route("DELETE", _V1 + "room_reports/{number}")
+@route("DELETE", _V1 + "user_reports/{number}")
+async def dismiss_report(request: Request, number: str) -> Reply:
+    report = await _find(request, number)
+    await request.front.cluster.call(reports.delete_report, REPORTS_SHARD, report.id)
+    return {}
+
+
+async def _list(request: Request, subject: str) -> JsonObject:
     await require_admin(request)
     user, room = request.param("user_id") or "", request.param("room_id") or ""
     found = [
         report
         for report in await request.front.cluster.call(reports.all_reports, REPORTS_SHARD)
-        if user in report.user_id and room in (report.room_id or "")
+        if report.subject == subject and user in report.user_id and room in (report.room_id or "")
     ]
     if request.param("dir") != "f":
         found.reverse()
     start = request.count("from", 0)
     end = start + request.count("limit", 100)
-    page: JsonObject = {"event_reports": found[start:end], "total": len(found)}
-    if end < len(found):
-        page["next_token"] = end
-    return page
+    page = {f"{subject}_reports": await _shown(request, found[start:end]), "total": len(found)}
+    return page | ({"next_token": end} if end < len(found) else {})
 
 
-@route("GET", _REPORTS + "/{number}")
-async def get_report(request: Request, number: str) -> Reply:
-    return await _find(request, number)
-
-
-@route("DELETE", _REPORTS + "/{number}")
-async def dismiss_report(request: Request, number: str) -> Reply:
-    report = await _find(request, number)
-    await request.front.cluster.call(reports.delete_report, REPORTS_SHARD, report.id)
-    return {}
+async def _shown(request: Request, found: list[Report]) -> list[JsonObject]:
+    rooms = {report.room_id for report in found if report.room_id}
+    parts = await scatter(request.front, reports.names_of_rooms, rooms)
+    names = {room_id: each for part in parts for room_id, each in part.items()}
+    unnamed: JsonObject = {"name": None, "canonical_alias": None}
+    return [
+        asdict(r) | (names.get(r.room_id, unnamed) if r.room_id else {"target_user_id": r.sender})
+        for r in found
+    ]
 
 
 async def _find(request: Request, number: str) -> Report:

@@ -1,6 +1,5 @@
 """Managing accounts, at the paths that Synapse's admin tools use."""
 
-import heapq
 from importlib.metadata import version
 
 import msgspec
@@ -8,7 +7,7 @@ import msgspec
 from cairn.accounts import lifecycle
 from cairn.accounts.devices import remove_devices
 from cairn.accounts.memberships import rooms_of
-from cairn.accounts.roll import Search, find_members, read_member
+from cairn.accounts.roll import Member, Search, find_members, read_member
 from cairn.accounts.sessions import list_devices
 from cairn.accounts.users import read_account
 from cairn.api.admin.auth import require_admin
@@ -72,9 +71,13 @@ async def get_users(request: Request) -> Reply:
     end = start + min(request.count("limit", 100), MAX_PAGE)
     admins = None if request.param("admins") is None else request.flag("admins")
     texts = request.param("user_id") or "", request.param("name") or ""
-    search = Search(*texts, request.flag("deactivated"), admins)
+    order_by, direction = request.param("order_by") or "name", request.param("dir") or "f"
+    if order_by not in Member.__struct_fields__ or direction not in ("f", "b"):
+        fields = ", ".join(Member.__struct_fields__)
+        raise invalid_param(f"dir must be f or b, and order_by one of {fields}")
+    search = Search(*texts, request.flag("deactivated"), admins, order_by, direction == "b")
     parts = await request.front.cluster.call_all(find_members, search, end)
-    members = list(heapq.merge(*[first for first, _ in parts], key=lambda member: member.name))
+    members = search.first((member for first, _ in parts for member in first), end)
     total = sum(count for _, count in parts)
     following = {"next_token": str(end)} if end < total else {}
     return {"users": members[start:end], "total": total, **following}

@@ -6,7 +6,7 @@ from cairn.accounts.registration_tokens import HOME, has_valid_token
 from cairn.api.client.interactive import Credentials, Guarded, challenge
 from cairn.api.http import Reply, Request, route
 from cairn.cluster.front import Front
-from cairn.protocol.errors import forbidden, invalid_param, missing_param
+from cairn.protocol.errors import MatrixError, forbidden, invalid_param, missing_param
 from cairn.services.accounts.limits import LOGIN, LOOKUP, REGISTER, limit_everywhere, limit_rate
 from cairn.services.accounts.login import DeviceId, DeviceName, Login
 from cairn.services.accounts.registration import (
@@ -25,6 +25,7 @@ SESSION_LIFETIME_S = 3600
 
 
 class Application(Guarded):
+    type: str | None = None
     username: str | None = None
     password: str | None = None
     device_id: DeviceId | None = None
@@ -38,8 +39,12 @@ async def post_register(request: Request) -> Reply:
     front = request.front
     _check_kind(request.param("kind"))
     limit_rate(front, LOOKUP, request.peer_address())
-    stage = await _stage(front)
     application = await request.json(Application, MAX_BODY_BYTES)
+    if application.type == "m.login.application_service":
+        raise MatrixError(
+            400, "M_UNRECOGNIZED", "This server does not support application services"
+        )
+    stage = await _stage(front)
     auth = application.auth or Credentials()
     application = _resumed(front, application, auth.session)
     user_id = new_user_id(front, application.username)

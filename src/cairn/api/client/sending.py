@@ -6,6 +6,7 @@ from cairn.api.client.auth import authenticate_writer
 from cairn.api.http import Reply, Request, route
 from cairn.protocol import names
 from cairn.protocol.canonical import decode_object, encode_checked
+from cairn.protocol.errors import MatrixError
 from cairn.protocol.parsing import MAX_EVENT_BYTES
 from cairn.protocol.versions import room_version
 from cairn.rooms.actions.founding import CANONICAL_ALIAS
@@ -48,6 +49,7 @@ async def upgrade(request: Request, room_id: str) -> Reply:
 
 @route("PUT", _ROOM + "/send/{type}/{txn_id}")
 async def send(request: Request, room_id: str, type: str, txn_id: str) -> Reply:
+    _refuse_delay(request)
     who = await authenticate_writer(request, SEND, is_remedy=type == names.REDACTION)
     content = await request.body(MAX_CONTENT_BYTES)
     sending = room_id, who.user_id, who.device_id, f"send/{type}", txn_id
@@ -68,6 +70,7 @@ async def redact(request: Request, room_id: str, event_id: str, txn_id: str) -> 
 @route("PUT", _ROOM + "/state/{type}")
 @route("PUT", _ROOM + "/state/{type}/{state_key}")
 async def put_state(request: Request, room_id: str, type: str, state_key: str = "") -> Reply:
+    _refuse_delay(request)
     front, sender = request.front, (await authenticate_writer(request, SEND)).user_id
     body = await request.body(MAX_CONTENT_BYTES)
     if type == names.MEMBER:
@@ -80,3 +83,9 @@ async def put_state(request: Request, room_id: str, type: str, state_key: str = 
     return {
         "event_id": await front.cluster.call(send_state, room_id, sender, type, state_key, body)
     }
+
+
+def _refuse_delay(request: Request) -> None:
+    """An event that is meant for later, such as the end of a call, must not be sent now."""
+    if request.param("org.matrix.msc4140.delay") is not None:
+        raise MatrixError(400, "M_UNRECOGNIZED", "This server does not support delayed events")

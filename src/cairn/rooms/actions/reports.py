@@ -9,6 +9,11 @@ from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.protocol.canonical import JsonObject
+from cairn.rooms.actions.founding import CANONICAL_ALIAS
+from cairn.rooms.client.summary import NAME, setting
+from cairn.rooms.model import Found
+from cairn.rooms.registry import open_room
 from cairn.runtime.clock import now_ms
 
 REPORTS_SHARD = 0
@@ -25,6 +30,10 @@ class Report(Struct):
     sender: str | None = None
     id: int = 0
     received_ts: int = 0
+
+    @property
+    def subject(self) -> str:
+        return "event" if self.event_id else "room" if self.room_id else "user"
 
 
 REPORTS = Records(
@@ -56,3 +65,21 @@ def read_report(shard: Shard, index: int, number: int) -> Report | None:
 @operation("rooms.delete_report")
 def delete_report(shard: Shard, index: int, number: int) -> None:
     REPORTS.delete(shard, number)
+
+
+@operation("reports.names_of_rooms")
+def names_of_rooms(shard: Shard, index: int, room_ids: list[str]) -> dict[str, JsonObject]:
+    found: dict[str, JsonObject] = {}
+    for room_id in room_ids:
+        if room := open_room(shard, room_id):
+            alias = setting(room, CANONICAL_ALIAS, "alias")
+            found[room_id] = {"name": setting(room, NAME, "name"), "canonical_alias": alias}
+        shard.pause()
+    return found
+
+
+@operation("reports.reported_event")
+def reported_event(shard: Shard, room_id: str, event_id: str) -> bytes:
+    """Its JSON as it is now, which is an empty object once it is compacted."""
+    found = room.lookup(event_id) if (room := open_room(shard, room_id)) else None
+    return found.entry.event.json if isinstance(found, Found) else b"{}"

@@ -8,10 +8,12 @@ The rows only repeat the bodies: one that is absent or out of date costs a read,
 
 import msgspec
 
+from cairn.accounts.erasures import erasure_of
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.protocol.client_format import Gist, gist_of
+from cairn.protocol.events import redact_event
 from cairn.protocol.names import HISTORY_VISIBILITY_KEY, MEMBER, StateKey
-from cairn.rooms.model import Entry
+from cairn.rooms.model import Entry, Found
 from cairn.rooms.room import Room
 from cairn.rooms.write.past_states import PastState
 from cairn.rooms.write.precautions import visibility_in
@@ -67,9 +69,9 @@ def replaced_by(room: Room, entry: Entry) -> Gist | None:
         return None
     row = _stored(room, event.state_key) if event.type == MEMBER else None
     if row and row.version == _AS_SHOWN and row.number == entry.number:
-        return row.replaced
+        return _unless_erased(room, row.replaced)
     if row and row.earlier and row.earlier[0] == entry.number:
-        return row.earlier[1]
+        return _unless_erased(room, row.earlier[1])
     return _find_replaced(room, entry, row)
 
 
@@ -98,8 +100,18 @@ def _find_replaced(room: Room, entry: Entry, row: _Row | None) -> Gist | None:
         room, entry.event.key
     )
     if row and row.number == number:
-        return row.gist
-    return gist_of(room.event(number)) if number else None
+        return _unless_erased(room, row.gist)
+    return _unless_erased(room, gist_of(room.event(number))) if number else None
+
+
+def _unless_erased(room: Room, replaced: Gist | None) -> Gist | None:
+    """All members share these, so none of them is shown erased content that has been replaced."""
+    if replaced is None or not erasure_of(room.shard, replaced.sender, replaced.origin_server_ts):
+        return replaced
+    found = room.lookup(replaced.event_id)
+    if not isinstance(found, Found):
+        return None
+    return gist_of(redact_event(found.entry.event, room.version))
 
 
 def member_gists(
@@ -115,7 +127,7 @@ def own_gists(
 ) -> tuple[Gist, Gist | None]:
     """A member event and the one that it replaced. If `may_write`, it is the current one."""
     if (row := _row(room, user_id, number)) and row.version > 1:
-        return row.gist, row.replaced
+        return row.gist, _unless_erased(room, row.replaced)
     gist = row.gist if row else gist_of(room.event(number))
     replaced = _cited_gist(room, user_id, number)
     if may_write:
@@ -130,7 +142,8 @@ def replaced_gist(room: Room, key: StateKey, number: int) -> Gist | None:
     before = _state_before(room, number)
     if before is None or visibility_in(room, before) not in OPEN_HISTORY:
         return None
-    return gist_at(room, key, previous) if (previous := before.number(room, key)) else None
+    previous = before.number(room, key)
+    return _unless_erased(room, gist_at(room, key, previous)) if previous else None
 
 
 def _is_past_open(room: Room, number: int) -> bool:
@@ -160,7 +173,7 @@ def _cited_gist(room: Room, user_id: str, number: int) -> Gist | None:
     """A member's last event is cited, and so known even if this one came with no state."""
     node, key = room.graph.node, (MEMBER, user_id)
     previous = next((cited for cited in node(number).auth if node(cited).key == key), 0)
-    return gist_at(room, key, previous) if previous else None
+    return _unless_erased(room, gist_at(room, key, previous)) if previous else None
 
 
 def keep_gist(room: Room, user_id: str, number: int, gist: Gist) -> None:

@@ -19,6 +19,7 @@ from cairn.protocol import names
 from cairn.protocol.client_format import state_fields, state_json
 from cairn.rooms.client.gists import replaced_gist
 from cairn.rooms.client.rendering import render_state, state_redactions, with_replaced
+from cairn.rooms.erased import erased_state
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
 from cairn.runtime.cache import Cache, own_size
@@ -130,6 +131,8 @@ def _event_with_past(room: Room, number: int, event_id: str, json: bytes) -> byt
 
 def _event(room: Room, number: int, event_id: str, json: bytes, is_small: bool = False) -> bytes:
     fields = state_fields(json)
+    if erased := erased_state(room, number, fields.sender, fields.origin_server_ts):
+        fields = state_fields(erased.json)
     if fields.type == names.REDACTION:
         return render_state(room, fields.type, number).json
     key = (fields.type, fields.state_key)

@@ -2,12 +2,14 @@
 
 import msgspec
 
+from cairn.accounts.erasures import erasures_noted
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject
-from cairn.protocol.client_format import Gist, client_json, gist_json
+from cairn.protocol.client_format import Gist, client_json, gist_json, gist_of
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER
 from cairn.rooms.client.gists import member_gists, replaced_by, replaced_gist
+from cairn.rooms.erased import erased_state
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
 from cairn.runtime.cache import Cache
@@ -41,7 +43,7 @@ class _Cache:
         """Of state, in each room. An event's content is also shown with whatever replaced it."""
 
     def key(self, room: Room, number: int) -> tuple[bytes, int, int]:
-        changes = self.redactions.get(room.prefix, 0) + room.head.restorations
+        changes = state_redactions(room) + room.head.restorations
         return room.prefix, changes, number
 
     def keep(self, key: tuple[bytes, int, int], event: StateEvent) -> StateEvent:
@@ -50,7 +52,7 @@ class _Cache:
 
 
 def state_redactions(room: Room) -> int:
-    return room.shard.local(_Cache).redactions.get(room.prefix, 0)
+    return room.shard.local(_Cache).redactions.get(room.prefix, 0) + erasures_noted(room.shard)
 
 
 def render_state(room: Room, kind: str, number: int) -> StateEvent:
@@ -59,6 +61,7 @@ def render_state(room: Room, kind: str, number: int) -> StateEvent:
     if (rendered := cache.events.get(place := cache.key(room, number))) is not None:
         return rendered
     event = room.events.event_of_type(kind, number)
+    event = erased_state(room, number, event.sender, event.origin_server_ts) or event
     replaced = replaced_gist(room, event.key, number)
     json = with_replaced(client_json(event, with_room_id=False), replaced)
     return cache.keep(place, StateEvent(event.event_id, event.sender, json))
@@ -70,6 +73,8 @@ def render_member(room: Room, user_id: str, number: int, may_write: bool = False
     if (rendered := cache.events.get(place := cache.key(room, number))) is not None:
         return rendered
     gist, replaced = member_gists(room, user_id, number, may_write)
+    if erased := erased_state(room, number, gist.sender, gist.origin_server_ts):
+        gist = gist_of(erased)
     json = with_replaced(gist_json(gist, (MEMBER, user_id)), replaced)
     return cache.keep(place, StateEvent(gist.event_id, gist.sender, json))
 

@@ -9,6 +9,7 @@ from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.client_format import gist_json
 from cairn.protocol.errors import MatrixError, forbidden
+from cairn.protocol.events import redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import StateKey
 from cairn.protocol.visibility import user_may_see, visible
@@ -25,6 +26,7 @@ from cairn.rooms.client.rendering import (
 )
 from cairn.rooms.client.standing import standing_of
 from cairn.rooms.client.sync_rules import is_wanted
+from cairn.rooms.erased import erasure_over
 from cairn.rooms.hooks import Hook
 from cairn.rooms.model import Checkpoint, Compacted, Entry, StateVersion, Unknown, Verdict
 from cairn.rooms.registry import open_room
@@ -97,6 +99,17 @@ class Sight:
         user_id = self.viewer.user_id
         return user_may_see(entry.event, user_id, setting, membership, joined_later=later)
 
+    def is_erased(self, entry: Entry) -> bool:
+        """Whether an event's sender had it erased before the viewer could read it."""
+        if (erasure := erasure_over(self.room, entry)) is None:
+            return False
+        if self.is_joined and self.standing.position <= erasure.position:
+            return False
+        if entry.state_before is None:
+            return True
+        before = PastState.at_event(self.room, entry.state_before, entry.number)
+        return self._at(before)[1] != "join"
+
     def sees_state(self, state: PastState) -> bool:
         """For a state from before the viewer left, if they have."""
         was_in = self.is_joined or self.standing.left_position > 0
@@ -147,8 +160,10 @@ class Sight:
             unsigned["transaction_id"] = transaction_id
         for observer in annotate.observers:
             observer(self, entry, unsigned)
+        if self.is_erased(entry):
+            entry = replace(entry, event=redact_event(event, self.room.version))
         redaction = self.room.entry(entry.redacted_by) if entry.redacted_by else None
-        if redaction is not None and not self.sees(redaction):
+        if redaction is not None and (not self.sees(redaction) or self.is_erased(redaction)):
             unsigned["redacted_because"] = _unseen_redaction(self.room, entry)
             entry = replace(entry, redacted_by=0)
         return render_entry(self.room, entry, unsigned, with_room_id=with_room_id)

@@ -30,29 +30,45 @@ def carry_over(shard: Shard, user_id: str, old: str, new: str) -> None:
         write_account_data(shard, user_id, new, TAGS, tags)
     for kind, extend in ((DIRECT, _extend_direct), (PUSH_RULES, _extend_rules)):
         stored = read_account_data(shard, user_id, GLOBAL, kind)
-        if stored and old.encode() in stored and new.encode() not in stored:
-            extend(content := decode_object(stored), old, new)
+        if stored and (content := extend(decode_object(stored), old, new)) != decode_object(stored):
             write_account_data(shard, user_id, GLOBAL, kind, encode_canonical(content))
 
 
-def _extend_direct(content: JsonObject, old: str, new: str) -> None:
+def _extend_direct(content: JsonObject, old: str, new: str) -> JsonObject:
     for rooms in content.values():
-        if isinstance(rooms, list) and old in rooms:
+        if isinstance(rooms, list) and old in rooms and new not in rooms:
             rooms.append(new)
+    return content
 
 
-def _extend_rules(content: JsonObject, old: str, new: str) -> None:
-    """Clients name a rule for one room after that room."""
-    for rules in content["global"].values():
-        for index, rule in enumerate(rules):
-            if rule["rule_id"] == old:
-                copy = rule | {"rule_id": new}
-                if "conditions" in rule:
-                    copy["conditions"] = [
-                        condition | {"pattern": new}
-                        if condition.get("pattern") == old
-                        else condition
-                        for condition in rule["conditions"]
-                    ]
-                rules.insert(index + 1, copy)
-                break
+def _extend_rules(content: JsonObject, old: str, new: str) -> JsonObject:
+    """A copy follows its original, unless the user has a rule for just the same events."""
+    for kind, rules in content["global"].items():
+        taken = {rule["rule_id"] for rule in rules}
+        covered = {encode_canonical(rule["conditions"]) for rule in rules if "conditions" in rule}
+        extended = content["global"][kind] = []
+        for rule in rules:
+            extended.append(rule)
+            copy = _for_successor(rule, old, new)
+            is_new = copy["rule_id"] not in taken
+            if is_new and encode_canonical(copy.get("conditions")) not in covered:
+                extended.append(copy)
+    return content
+
+
+def _for_successor(rule: JsonObject, old: str, new: str) -> JsonObject:
+    """The rule itself, if it does not pick out the old room."""
+    name, conditions = rule["rule_id"], rule.get("conditions")
+    if conditions is None:
+        return rule | {"rule_id": new} if name == old and "pattern" not in rule else rule
+    moved = [
+        each | {field: new for field in ("pattern", "value") if each.get(field) == old}
+        if each.get("key") == "room_id"
+        else each
+        for each in conditions
+    ]
+    if moved == conditions:
+        return rule
+    # A rule's ID is a part of a path, so it may have no slash.
+    renamed = name.replace(old, new) if old in name else f"{name}-{new.replace('/', '_')}"
+    return rule | {"rule_id": renamed, "conditions": moved}

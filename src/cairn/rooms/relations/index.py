@@ -13,9 +13,10 @@ from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Retention, Table
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import fits_identifier, server_of
 from cairn.rooms.hooks import Hook
-from cairn.rooms.model import END, START, Checkpoint, Cursor, Entry, Found
+from cairn.rooms.model import END, START, Checkpoint, Compacted, Cursor, Entry, Found
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import PREFIX_BYTES
+from cairn.rooms.write.redactions import has_effect
 
 THREAD, REPLACE, REFERENCE, ANNOTATION = "m.thread", "m.replace", "m.reference", "m.annotation"
 MAX_REFERENCES = 50
@@ -43,6 +44,8 @@ class Bundle(msgspec.Struct, array_like=True, gc=False):
     last_reply: Cursor = START
     local_repliers: list[str] = []
     references: list[str] = []
+    is_redacted: bool = False
+    """The event was redacted after it was compacted, so its own record does not say so."""
 
 
 def _is_behind_cut(cuts: dict[bytes, int], key: bytes, value: bytes) -> bool:
@@ -130,6 +133,8 @@ def is_valid_edit(edit: Event, original: Event) -> bool:
 
 def add_relation(room: Room, entry: Entry) -> None:
     event = entry.event
+    if event.redacts:
+        _note_redaction(room, entry, event.redacts)
     if entry.cursor is None or (relation := relation_of(event)) is None:
         return
     number = entry.number.to_bytes(_NUMBER_BYTES)
@@ -191,6 +196,13 @@ def remove_relation(room: Room, target: Entry, redaction: Entry) -> None:
 
 def note_cut(room: Room, checkpoint: Checkpoint) -> None:
     CUTS.put(room.shard, room.prefix, checkpoint.cut.to_bytes(_NUMBER_BYTES))
+
+
+def _note_redaction(room: Room, redaction: Entry, target_id: str) -> None:
+    if isinstance(room.lookup(target_id), Compacted) and has_effect(room, redaction):
+        bundle = bundle_of(room, target_id) or Bundle()
+        bundle.is_redacted = True
+        _store(room, target_id, bundle, bundle.last_reply)
 
 
 def _take_child(room: Room, entry: Entry, relation: Relation) -> bytes | None:

@@ -18,6 +18,7 @@ from cairn.rooms.model import END, START, Checkpoint, Compacted, Cursor, Entry, 
 from cairn.rooms.relations import index
 from cairn.rooms.relations.index import ANNOTATION, REPLACE, THREAD, Bundle, children_of
 from cairn.rooms.room import Room
+from cairn.rooms.store.record import REDACTED
 
 RECURSION_DEPTH = 3
 MAX_DESCENDANTS = 20_000
@@ -74,7 +75,7 @@ def read_relations(
         if query.rel_type not in (None, child.rel_type) or query.type not in (None, child.type):
             continue
         entry = None if child.sender in viewer.ignored else room.entry(number)
-        if entry is not None and sight.sees(entry):
+        if entry is not None and sight.sees(entry) and not sight.is_erased(entry):
             if len(listed.events) == query.limit or size > MAX_PAGE_BYTES:
                 listed.next = cursor_token(entry.after if query.backwards else cursor)
                 break
@@ -120,7 +121,7 @@ def _bundle(sight: Sight, entry: Entry, unsigned: JsonObject) -> None:
         return
     shown: JsonObject = {}
     edit = room.entry(bundle.edit) if bundle.edit and not entry.redacted_by else None
-    if edit is not None and not edit.redacted_by and sight.sees(edit):
+    if edit is not None and not edit.redacted_by and sight.sees(edit) and not sight.is_erased(edit):
         shown["m.replace"] = msgspec.Raw(sight.render(edit))
     if references := [each for each in bundle.references if _shows_reference(sight, each)]:
         shown["m.reference"] = {"chunk": [{"event_id": each} for each in references]}
@@ -160,13 +161,19 @@ def _thread(sight: Sight, root_id: str, sender: str | None, bundle: Bundle) -> J
 def _children(
     room: Room, event_id: str, low: Cursor, high: Cursor, backwards: bool
 ) -> Iterator[tuple[Cursor, int, index.Child]]:
-    """Behind the cut the index has gone, and only the latest edit is kept."""
-    kept, bundle = [], index.bundle_of(room, event_id)
+    """Behind the cut the index has gone, and only the latest edit is kept.
+
+    A redacted event has no edits, as they would give its text.
+    """
+    listed = children_of(room, event_id, max(low, room.cut), high, backwards)
+    bundle, record = index.bundle_of(room, event_id), room.events.find(event_id)
+    if (bundle and bundle.is_redacted) or (record and record.flags & REDACTED):
+        return (row for row in listed if row[2].rel_type != REPLACE)
+    kept = []
     edit = room.entry(bundle.edit) if bundle and bundle.edit else None
     if edit and edit.cursor and not edit.redacted_by and low <= edit.cursor < min(high, room.cut):
         child = index.Child(REPLACE, edit.event.type, edit.event.sender)
         kept.append((edit.cursor, edit.number, child))
-    listed = children_of(room, event_id, max(low, room.cut), high, backwards)
     return chain(listed, kept) if backwards else chain(kept, listed)
 
 

@@ -10,15 +10,17 @@ from itertools import chain, islice
 
 import msgspec
 
+from cairn.accounts.erasures import has_erasures
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.events import Event, redact_event
 from cairn.protocol.identifiers import server_of
-from cairn.protocol.names import AUTH_TYPES, HISTORY_VISIBILITY, MEMBER, SERVER_ACL
+from cairn.protocol.names import AUTH_TYPES, HISTORY_VISIBILITY, MEMBER
 from cairn.protocol.visibility import server_may_see
 from cairn.rooms.answers import compacted_answer
 from cairn.rooms.client.dates import nearest_event
+from cairn.rooms.erased import erasure_over, is_needed_whole
 from cairn.rooms.model import (
     REJECTED,
     Checkpoint,
@@ -38,7 +40,6 @@ from cairn.rooms.store import checkpoints
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.write.past_states import PastState
 from cairn.rooms.write.precautions import visibility_in
-from cairn.rooms.write.redactions import is_plain_member_event
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
@@ -81,15 +82,22 @@ class Viewer:
 
     def show(self, entry: Entry) -> Event:
         is_seen = self._sees_outlier(entry) if entry.state_before is None else self.may_see(entry)
+        is_seen = is_seen and not self.is_erased(entry)
         return entry.event if is_seen else redact_event(entry.event, self._room.version)
 
     def show_state(self, entry: Entry) -> Event:
         """A server keeps the copy that it gets, so what it will need or judge by stays whole."""
-        event = entry.event
-        is_plain = event.type == MEMBER and is_plain_member_event(event)
-        is_needed = event.type in (*AUTH_TYPES, HISTORY_VISIBILITY, SERVER_ACL) and not is_plain
-        is_current = self._room.state_number(event.key) == entry.number
-        return event if is_needed or is_current else self.show(entry)
+        return entry.event if is_needed_whole(self._room, entry) else self.show(entry)
+
+    def is_erased(self, entry: Entry) -> bool:
+        """An erased member's event stays whole for the servers that it was sent to."""
+        room = self._room
+        if erasure_over(room, entry) is None:
+            return False
+        if entry.state_before is None:
+            return True
+        state = PastState.at_event(room, entry.state_before, entry.number)
+        return all(state.membership(room, user) != "join" for user in self._users(state.version))
 
     def or_copy(self, event_id: str, found: Lookup) -> Lookup:
         """What is compacted may have been kept for the server while it was away."""
@@ -330,10 +338,15 @@ def read_bodies(
     """
     room, bodies, size = require_room(shard, room_id), [], 0
     viewer = Viewer(room, hidden_from) if hidden_from else None
+    may_be_erased, ours = has_erasures(shard), f':{shard.server_name}"'.encode()
     with shard.in_background():
         for number, event_id, json in chain.from_iterable(room.events.read_many(numbers)):
-            entry = room.entry(number) if viewer else None
-            bodies.append((event_id, viewer.show_state(entry).json if viewer and entry else json))
+            entry = room.entry(number) if viewer or (may_be_erased and ours in json) else None
+            if entry and erasure_over(room, entry):
+                json = redact_event(entry.event, room.version).json
+            elif entry and viewer:
+                json = viewer.show_state(entry).json
+            bodies.append((event_id, json))
             if (size := size + len(json)) > MAX_LIST_BYTES:
                 break
     return bodies

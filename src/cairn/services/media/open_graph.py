@@ -1,6 +1,6 @@
 """What a web page says of itself: https://ogp.me
 
-Python's HTML parser and libxml2 both take quadratic time over broken markup, so the page is only
+The HTML parsers that Python can use all take quadratic time over broken markup, so the page is only
 split into tags. Every pattern here ends at the end of the page if it is not closed, and never
 gives back what it has matched, so the page is read once.
 """

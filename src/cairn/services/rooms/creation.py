@@ -1,19 +1,22 @@
 """Creating a room."""
 
+import asyncio
+import logging
 import secrets
 from collections.abc import Sequence
 from typing import Literal
 
 from msgspec import Struct
 
+from cairn.accounts.users import read_account
 from cairn.cluster.front import Front
 from cairn.protocol import names
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.building import build_event
 from cairn.protocol.canonical import JsonObject, encode_canonical
-from cairn.protocol.errors import MatrixError, bad_json, invalid_param
+from cairn.protocol.errors import MatrixError, bad_json, forbidden, invalid_param, not_found
 from cairn.protocol.events import Event
-from cairn.protocol.identifiers import is_user_id
+from cairn.protocol.identifiers import is_user_id, server_of
 from cairn.protocol.local_checks import check_local_event
 from cairn.protocol.names import StateKey
 from cairn.protocol.versions import RoomVersion, room_version
@@ -38,6 +41,8 @@ from cairn.services.accounts.profiles import member_profile
 from cairn.services.rooms.aliases import check_first_aliases, checked_alias
 from cairn.services.rooms.membership import change_membership, note_join
 from cairn.services.rooms.settings import RoomSettings
+
+logger = logging.getLogger(__name__)
 
 MAX_INITIAL_STATE = 500
 MAX_INITIAL_INVITES = 500
@@ -87,13 +92,36 @@ async def create_room(front: Front, creator: str, wish: NewRoom) -> str:
             content["additional_creators"] = listed + [p for p in peers if p not in listed]
     state = _initial_state(wish, version, [creator, *peers], alias)
     check_first_aliases(state.get((CANONICAL_ALIAS, ""), {}), alias)
-    room_id = await start_room(front, creator, version, content, state, alias)
+    invitees = list(dict.fromkeys(wish.invite))
+    await asyncio.gather(*[_check_invitee(front, creator, invitee) for invitee in invitees])
+    room_id = await start_room(front, creator, version, content, state, alias, invitees)
     if wish.visibility == "public":
         await front.cluster.call(set_published, room_id, True)
-    for invitee in dict.fromkeys(wish.invite):
-        direct = {"is_direct": True} if wish.is_direct else {}
-        await change_membership(front, creator, room_id, invitee, "invite", direct)
+    await _invite_all(front, creator, room_id, invitees, wish.is_direct)
     return room_id
+
+
+async def _check_invitee(front: Front, creator: str, invitee: str) -> None:
+    if invitee == creator:
+        raise forbidden("You cannot invite yourself")
+    if front.is_local(invitee) and await front.cluster.call(read_account, invitee) is None:
+        raise not_found(f"There is no user {invitee}")
+
+
+async def _invite_all(
+    front: Front, creator: str, room_id: str, invitees: list[str], is_direct: bool
+) -> None:
+    """The room exists by now, so its creator must get its ID whichever invites fail."""
+    direct = {"is_direct": True} if is_direct else {}
+
+    async def invite_users_of(server: str) -> None:
+        for invitee in (each for each in invitees if server_of(each) == server):
+            try:
+                await change_membership(front, creator, room_id, invitee, "invite", direct)
+            except MatrixError as error:
+                logger.info("%s was made without an invite of %r: %r", room_id, invitee, error)
+
+    await asyncio.gather(*map(invite_users_of, dict.fromkeys(map(server_of, invitees))))
 
 
 async def start_room(
@@ -103,13 +131,15 @@ async def start_room(
     create_content: JsonObject,
     state: InitialState,
     alias: str | None = None,
+    invitees: Sequence[str] = (),
 ) -> str:
     """Make a room with the creator joined and this state, in order; or refuse and make none."""
     join = await member_profile(front, creator) | {"membership": "join"}
     await front.service(Allowances).count(creator, len(encode_canonical(join)))
     state = {(names.MEMBER, creator): join} | state
     create = _create_event(front, creator, version, create_content, now_ms())
-    _rehearse(create, version, state)
+    invites: InitialState = {(names.MEMBER, user): {"membership": "invite"} for user in invitees}
+    _rehearse(create, version, state | invites)
     while not await front.cluster.call(found_room, create.room_id, create, version.identifier):
         later = create.origin_server_ts + 1
         create = _create_event(front, creator, version, create_content, later)
