@@ -4,8 +4,8 @@ from cairn.cluster.budget.classes import FLOOR, HISTORY, WORKING, shared_classes
 from cairn.cluster.budget.reservations import DELETERS
 from cairn.cluster.shard.tables import TABLES, Keep
 
-OURS = [table for number, table in TABLES.items() if not 16 <= number <= 19 and number < 253]
-"""The other numbers are those of tables that tests declare."""
+OF_TESTS = {*range(16, 20), 253, 254, *range(65_000, 1 << 16)}
+OURS = [table for number, table in TABLES.items() if number not in OF_TESTS]
 
 
 def test_every_table_has_a_class_and_a_bound():

@@ -46,7 +46,7 @@ class Signature(Generic[R]):
     @cached_property
     def decode_arguments(self) -> Callable[[Raw | bytes], tuple[Any, ...]]:
         """Missing last arguments take their defaults, so that a stored call may gain some."""
-        types = {f"argument_{at}": kind for at, kind in enumerate(self.parameter_types[1:])}
+        types = dict(list(zip(self._signature.parameters, self.parameter_types, strict=True))[1:])
         arguments = namedtuple("arguments", types, defaults=self.function.__defaults__)  # type: ignore[misc]
         arguments.__annotations__ = types
         return msgspec.msgpack.Decoder(arguments).decode

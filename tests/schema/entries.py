@@ -1,0 +1,75 @@
+"""Lists everything that Cairn sends or stores under a name or a number. See scripts/pin-schema."""
+
+from pathlib import Path
+from pkgutil import resolve_name, walk_packages
+
+import cairn
+from cairn.cluster.budget.classes import CLASSES
+from cairn.cluster.shard.migrating import MIGRATIONS
+from cairn.cluster.shard.tables import TABLES
+from cairn.cluster.subscriptions.hints import _KINDS as HINTS
+from cairn.cluster.subscriptions.topics import TOPICS
+from cairn.net.rpc.signature import CALLS
+from cairn.services.accounts.errands import _RUNNERS as ERRANDS
+from tests.schema.shapes import shape_of
+
+FOLDER = Path(__file__).parents[2] / "schema"
+CURRENT = FOLDER / "current.txt"
+
+VALUES = {
+    "auth graph node": "rooms.store.auth_graph:Node",
+    "backup point": "backup.store:Point",
+    "checkpoint": "rooms.store.checkpoints:Checkpoint",
+    "ledger entry": "storage.ledger:Entry",
+    "log ensemble": "cluster.commit.ensembles:Ensemble",
+    "log head": "cluster.ownership.directory:Head",
+    "log key rotation": "federation.own_keys:Rotation",
+    "log manifest": "cluster.ownership.directory:Manifest",
+    "log move arrival": "move.state:Arrival",
+    "log move departure": "move.state:Departure",
+    "log roster": "cluster.deployment.roster:Roster",
+    "log tenure": "cluster.ownership.directory:Tenure",
+    "redaction claim": "rooms.write.redactions:Claim",
+    "relation bundle": "rooms.relations.index:Bundle",
+    "relation child": "rooms.relations.index:Child",
+    "room gist": "rooms.client.gists:_Row",
+    "room head": "rooms.store.head:Head",
+    "room tally": "rooms.client.tallies:_Row",
+    "sealed block": "cluster.sealed.blocks:_Stored",
+    "sealed drop": "cluster.sealed.manifest:Drop",
+    "sealed event pack": "rooms.packs.codec:Pack",
+    "sealed index": "cluster.sealed.index:Index",
+    "sealed part": "cluster.sealed.manifest:Part",
+    "sync token": "services.sync.tokens:Token",
+}
+"""Stored structs that are not the rows of a `Records` table, and where each is defined."""
+
+
+def entries():
+    """Each entry's shape, by its kind and name."""
+    found = {f"value {name}": shape_of(resolve_name(f"cairn.{at}")) for name, at in VALUES.items()}
+    for name, call in CALLS.items():
+        arguments = shape_of(call.decode_arguments.__self__.type)
+        found[f"call {name}"] = f"{arguments} -> {shape_of(call.decode_result.__self__.type)}"
+        if getattr(call, "is_postable", False):
+            found[f"message {name}"] = arguments
+    for number, table in TABLES.items():
+        rows = "raw" if table.row_type is None else shape_of(table.row_type)
+        found[f"table {number:05} {table.name}"] = rows
+    for kind, declared in (("hint", HINTS), ("topic", TOPICS)):
+        for name, each in declared.items():
+            found[f"{kind} {name}"] = shape_of(each.decode.__self__.type)
+    found |= {f"budget-class {name}": "none" for name in CLASSES}
+    found |= {f"errand {name}": "raw" for name in ERRANDS}
+    return found | {f"migration {number:03}": "none" for number in MIGRATIONS}
+
+
+def parse(text):
+    return dict(line.split(": ", 1) for line in text.splitlines())
+
+
+if __name__ == "__main__":
+    for module in walk_packages(cairn.__path__, "cairn."):  # Supervisors have calls too.
+        resolve_name(f"{module.name}:")
+    for key, shape in sorted(entries().items()):
+        print(f"{key}: {shape}")
