@@ -1,6 +1,5 @@
 """The governor, over scripted nodes and shards."""
 
-import asyncio
 from types import SimpleNamespace
 
 import msgspec
@@ -12,7 +11,7 @@ from cairn.cluster.ownership.directory import DIVIDED_KEY, View
 from cairn.cluster.settings import Settings
 from cairn.protocol.errors import MatrixError
 from cairn.services.budget import freeing, governor, meter
-from cairn.services.budget.holdings import Survey
+from cairn.services.budget.owned import Rows, Survey
 
 GB = 10**9
 
@@ -21,6 +20,8 @@ class Charter(msgspec.Struct):
     budget_bytes: int
     roster: object
     has_etcd: bool = True
+    engine: str = "rocksdb"
+    shard_count: int = 1
 
 
 class Log:
@@ -37,7 +38,7 @@ class Log:
 def cluster(monkeypatch):
     """Three nodes with 45 GB of lasting data, a little under what 100 GB has room for."""
     reports = {name: report(vault=12, engines=3) for name in ("n1", "n2", "n3")}
-    surveys, time = [Survey(0, 24 * GB, GB, 0, {})], SimpleNamespace(now_s=0)
+    surveys = [Survey(sealed_bytes=23 * GB, rows=Rows(3 * GB, 2 * GB))]
 
     async def gather_reports(access):
         return reports
@@ -45,14 +46,9 @@ def cluster(monkeypatch):
     async def call_all(operation):
         return surveys
 
-    async def is_repacked_already(_):
-        return False
-
-    monkeypatch.setattr(governor.Governor, "_repack", is_repacked_already)
     monkeypatch.setattr(meter, "gather_reports", gather_reports)
     monkeypatch.setattr(meter, "allowances", lambda charter: SimpleNamespace(process_logs=0))
     monkeypatch.setattr(meter, "log_reserve", lambda charter, size: size)
-    monkeypatch.setattr(meter, "clock", SimpleNamespace(monotonic_s=lambda: time.now_s))
     monkeypatch.setattr(View, "is_settled", lambda view: True)
     nodes = [SimpleNamespace(name=name) for name in reports]
     access = SimpleNamespace(
@@ -67,7 +63,7 @@ def cluster(monkeypatch):
             view=View(budget_bytes=100 * GB, is_divided=True), call_all=call_all
         ),
     )
-    return SimpleNamespace(front=front, reports=reports, surveys=surveys, time=time, access=access)
+    return SimpleNamespace(front=front, reports=reports, surveys=surveys, access=access)
 
 
 def report(**parts):
@@ -95,7 +91,7 @@ async def test_a_node_that_answers_late_is_not_taken_for_growth(cluster):
     gauge = await read(disk)
     assert (gauge.data, gauge.excess()) == (45 * GB, 0)
     cluster.reports["n3"] = report(vault=42, engines=3)
-    cluster.surveys[0].blob_bytes += 20 * GB
+    cluster.surveys[0].sealed_bytes += 20 * GB
     assert (await read(disk)).excess() > 0
 
 
@@ -114,10 +110,17 @@ async def test_a_frozen_workers_engines_are_not_counted_beside_their_copies(clus
     await read(disk)
     cluster.reports.update(n1=report(vault=12, engines=4.5), n2=report(vault=12, engines=4.5))
     cluster.reports["n3"].shard_workers = ["not in the view"]
-    for _ in range(3):
-        cluster.time.now_s += 3600
-        gauge = await read(disk)
-        assert (gauge.lasting(), gauge.excess()) == (45 * GB, 0)
+    gauge = await read(disk)
+    assert (gauge.lasting(), gauge.excess()) == (45 * GB, 0)
+
+
+async def test_no_garbage_or_queue_takes_room_from_history(cluster):
+    disk, (shard,) = meter.Meter.of(cluster.front), cluster.surveys
+    calm = await read(disk)
+    cluster.reports.update(dict.fromkeys(cluster.reports, report(vault=15, engines=9, log=3)))
+    shard.snapshot_bytes, shard.hot_bytes, shard.reserved = 5 * GB, GB, {"inbox": GB // 2}
+    swollen = await read(disk)
+    assert (swollen.lasting(), swollen.room()) == (calm.lasting(), calm.room())
 
 
 async def test_a_lowered_budget_is_not_charged_the_overhead_of_the_old_one(cluster, monkeypatch):
@@ -128,47 +131,38 @@ async def test_a_lowered_budget_is_not_charged_the_overhead_of_the_old_one(clust
     assert before.space == (await read(meter.Meter.of(cluster.front))).space == 9.1 * GB
 
 
-async def test_swollen_logs_slow_writes_at_once_and_cost_history_only_if_they_last(cluster):
+async def test_swollen_logs_slow_writes_at_once_and_cost_no_history(cluster):
     disk = meter.Meter.of(cluster.front)
     await read(disk)
     cluster.reports.update(dict.fromkeys(cluster.reports, report(vault=12, engines=3, log=17)))
     gauge = await read(disk)
     assert (gauge.excess(), gauge.pace((1, 1, 1), False)) == (0, (0, 0, 0))
-    cluster.time.now_s += 3600
-    assert (await read(disk)).excess() > 0
 
 
 @pytest.mark.parametrize(
-    ("engines", "vault", "blobs", "fits"),
-    [(3, 12, 24, True), (9, 12, 24, False), (3, 8, 36, False)],
+    ("rows", "sealed", "hot", "fits"),
+    [(2, 22, 0, True), (6, 22, 0, False), (2, 36, 0, False), (2, 22, 9, False)],
 )
 async def test_shares_are_set_aside_only_on_a_reading_that_cannot_be_too_low(
-    cluster, engines, vault, blobs, fits
+    cluster, rows, sealed, hot, fits
 ):
-    """Engines count for nothing just after a start, and a replaced node's vault is empty."""
+    """Engines are small just after a start, and a replaced node's vault is empty."""
     front, disk = cluster.front, meter.Meter.of(cluster.front)
-    front.cluster.view, cluster.surveys[0].blob_bytes = View(budget_bytes=100 * GB), blobs * GB
-    cluster.reports.update(dict.fromkeys(cluster.reports, report(vault=vault, engines=engines)))
-    disk.distrust_sizes()
-    deciding = governor_of(cluster, disk)
-    for expected in None, [(DIVIDED_KEY, b"1")] if fits else None:
-        await read(disk)
-        await deciding._divide_if_harmless()
-        assert cluster.access.log.rows == expected
-        cluster.time.now_s += 3600
+    front.cluster.view = View(budget_bytes=100 * GB)
+    cluster.surveys[0] = Survey(sealed * GB, hot_bytes=hot * GB, rows=Rows(rows * GB, rows * GB))
+    cluster.reports.update(dict.fromkeys(cluster.reports, report(vault=8, engines=0)))
+    await read(disk)
+    await governor_of(cluster, disk)._divide_if_harmless()
+    assert cluster.access.log.rows == ([(DIVIDED_KEY, b"1")] if fits else None)
 
 
 @pytest.mark.parametrize("parts", [{"vault": 37}, {"vault": 12, "log": 25}], ids=str)
 async def test_an_outage_that_uses_up_its_space_holds_sends_and_never_costs_history(
     cluster, monkeypatch, parts
 ):
-    async def settle(_):
-        pass
-
     async def cut_history(front, disk, wanted):
         cuts.append(wanted)
 
-    monkeypatch.setattr(governor.Governor, "_settle", settle)
     monkeypatch.setattr(governor, "cut_history", cut_history)
     monkeypatch.setattr(governor.Governor, "_is_survey_due", lambda _: True)
     cuts, disk = [], meter.Meter.of(cluster.front)
@@ -176,8 +170,7 @@ async def test_an_outage_that_uses_up_its_space_holds_sends_and_never_costs_hist
     await read(disk)
     swollen = report(engines=3, **parts)
     cluster.reports.update(n1=swollen, n2=swollen)
-    for rest_s, state in (60, None), (7200, None), (30 * 86_400, None), (1, third):
-        cluster.time.now_s += rest_s
+    for state in None, third:
         cluster.reports["n3"] = state
         gauge = await read(disk)
         await deciding._govern()
@@ -199,7 +192,7 @@ async def test_so_does_one_that_was_in_charge_once_before(cluster):
     await later.read()
     await later.save()
     cluster.reports["n1"] = None
-    earlier.distrust_sizes()
+    earlier.forget_disks()
     assert (await earlier.read()).data == 53 * GB
 
 
@@ -213,35 +206,16 @@ async def test_a_room_that_fails_does_not_stop_the_others():
     assert await freeing._in_rooms(front, ["!a", "!broken", "!b"], cut) == 2
 
 
-async def test_a_round_that_fails_still_waits_for_the_space_to_come_back(cluster, monkeypatch):
-    async def fail(*_):
-        raise RuntimeError("The round failed")
-
-    async def settle(_):
-        settled.set()
-
-    settled, front, disk = asyncio.Event(), cluster.front, meter.Meter.of(cluster.front)
-    monkeypatch.setattr(governor, "cut_history", fail)
-    monkeypatch.setattr(governor.Governor, "_settle", settle)
-    front.cluster.view = View(budget_bytes=50 * GB, is_divided=True)
-    await disk.read()
-    with pytest.raises(RuntimeError):
-        await governor_of(cluster, disk)._govern()
-    assert settled.is_set()
-
-
 @pytest.mark.parametrize(
-    ("shares", "at_once", "when_calm"),
+    ("shares", "expected"),
     [
-        ({"uploads": 0.6}, (0.2, 0.02), (0.2, 0.02)),
-        ({"uploads": 0.201}, (0.2, 0.02), (0.201, 0.02)),
-        ({"uploads": 0.1, "to_device": 0.12}, (0.1, 0.12), (0.1, 0.12)),
-        ({"uploads": 0.1, "to_device": 0.5}, (0.1, 0.02), (0.1, 0.02)),
+        ({"uploads": 0.6}, (0.2, 0.02)),
+        ({"uploads": 0.201}, (0.201, 0.02)),
+        ({"uploads": 0.1, "to_device": 0.12}, (0.1, 0.12)),
+        ({"uploads": 0.1, "to_device": 0.5}, (0.1, 0.02)),
     ],
 )
-async def test_a_raised_share_is_granted_only_where_it_costs_no_history(
-    cluster, shares, at_once, when_calm
-):
+async def test_a_raised_share_is_granted_only_where_it_costs_no_history(cluster, shares, expected):
     front, log = cluster.front, cluster.access.log
 
     async def govern(disk):
@@ -254,8 +228,4 @@ async def test_a_raised_share_is_granted_only_where_it_costs_no_history(
 
     assert await govern(meter.Meter.of(front)) == (0.2, 0.02)
     front.settings = Settings({"shares": shares})
-    disk = meter.Meter.of(front)
-    disk.distrust_sizes()
-    assert await govern(disk) == at_once
-    cluster.time.now_s += 3600
-    assert await govern(disk) == when_calm
+    assert await govern(meter.Meter.of(front)) == expected

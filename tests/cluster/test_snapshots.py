@@ -8,8 +8,9 @@ import pytest
 
 from cairn.cluster.commit import archiver, snapshots
 from cairn.cluster.commit.replica import Replica
+from cairn.cluster.sealed.policy import Limits
 from cairn.runtime.errors import Unavailable
-from cairn.services.budget.repacking import has_new_snapshot, repack_shard
+from cairn.services.budget.owned import shed_garbage
 from cairn.storage.engines import open_engine
 from cairn.storage.engines.rocksdb import RocksFiles
 from tests.cluster import ledger
@@ -134,7 +135,7 @@ async def test_a_wanted_snapshot_lacks_rows_whose_deletion_was_not_yet_committed
 
 async def test_a_wanted_snapshot_that_fails_is_taken_again(scene, monkeypatch):
     async def fail(*_):
-        assert not has_new_snapshot(scene.holding.shard, 0, -1)
+        assert scene.holding.shard.local(archiver.Archived).is_shrinking
         raise Unavailable("The vault is away")
 
     await scene.write()
@@ -147,9 +148,16 @@ async def test_a_wanted_snapshot_that_fails_is_taken_again(scene, monkeypatch):
     assert scene.archiver.manifest.snapshot_bytes < 2000
 
 
-async def test_a_repacking_asks_a_new_owner_again(scene):
+async def test_a_new_owner_is_asked_to_replace_a_snapshot_of_rows_that_are_gone(scene, monkeypatch):
+    async def is_wanted():
+        scene.holding.shard.wants_snapshot = False  # As on a new owner.
+        await scene.local.call(shed_garbage, 0)
+        return scene.holding.shard.wants_snapshot
+
+    monkeypatch.setattr("cairn.services.budget.owned.REST_FACTOR", 0)
+    monkeypatch.setattr("cairn.services.budget.owned.limits_of", lambda _: Limits(0, 0, 0))
     await scene.write()
-    after = await scene.local.on_shard(0, lambda shard: repack_shard(shard, 0))
-    scene.holding.shard.wants_snapshot = False  # As on a new owner.
-    assert not await scene.local.on_shard(0, lambda shard: has_new_snapshot(shard, 0, after))
-    assert scene.holding.shard.wants_snapshot
+    await scene.archiver._snapshot()
+    assert not await is_wanted()
+    await scene.local.on_shard(0, delete_notes)
+    assert await is_wanted()

@@ -14,9 +14,9 @@ from cairn.cluster.site import Site
 from cairn.move.pairing import Size
 from cairn.move.source import Source
 from cairn.net.rpc.peers import remote
-from cairn.services.budget.holdings import Survey
 from cairn.services.budget.loss import least_budget, measured
 from cairn.services.budget.meter import Meter
+from cairn.services.budget.owned import Survey
 from cairn.storage.log import Change, read_key
 
 TOLERANCE = 1.1
@@ -57,8 +57,7 @@ async def shortage(front: Front, size: Size, old_capacity: int) -> str | None:
     meter = Meter.of(front)
     # The shares that an earlier attempt brought may have been raised since.
     meter = meter.with_shares(meter.configured_shares())
-    stored = size.archived_bytes + size.blob_bytes
-    meter.surveys = [Survey(0, stored, size.archived_bytes // 2, 0, size.reserved)]
+    meter.surveys = [Survey.of_copy(size.archived_bytes, size.blob_bytes, size.reserved)]
     gauge, parity = await meter.read(), front.service(Site).access.vault.parity_cost()
     kept = min(gauge.lasting(), int(old_capacity * parity))
     if kept <= TOLERANCE * gauge.room():

@@ -1,10 +1,12 @@
 """Giving back the vault space of dropped rows, and erasing their bytes in good time."""
 
+from collections import Counter
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from cairn.cluster.sealed.manifest import Drop, Part
 from cairn.cluster.sealed.rewriting import merge
-from cairn.cluster.sealed.tree import Tree
+from cairn.cluster.sealed.tree import PartReplaced, Tree
 from cairn.runtime.clock import now_ms
 
 WORTH_REWRITING = 0.15
@@ -18,6 +20,7 @@ class _Damage:
 
     drops: set[Drop] = field(default_factory=set)
     dead_rows: float = 0.0
+    dead_bytes: float = 0.0
     is_total: bool = False
 
 
@@ -54,21 +57,42 @@ def reclaim(tree: Tree, is_thorough: bool, spare_bytes: int) -> bool:
     return is_put_off
 
 
+def live_size(tree: Tree) -> int:
+    """The bytes that the table's parts will take once they are rid of their dropped rows."""
+    manifest, sizes = tree.manifest, {}
+    for part in manifest.parts():
+        drops = manifest.drops_over(part, part.lower, part.end)
+        key = part, max((drop.counter for drop in drops), default=0)
+        with suppress(PartReplaced):
+            if (size := tree.live_sizes.get(key)) is None:
+                dead_bytes = _assess(tree, part).dead_bytes + tree.merged_bytes.get(part.blob, 0)
+                size = max(0, part.size - int(dead_bytes))
+            sizes[key] = size
+        tree.shard.pause()
+    tree.live_sizes = sizes
+    # A part that was rewritten meanwhile may have lost its drops before we looked at them.
+    return sum(size for (part, _), size in sizes.items() if manifest.has_blob(part.blob))
+
+
 def _assess(tree: Tree, part: Part) -> _Damage:
     damage = _Damage()
     if not any(tree.manifest.drops_over(part, part.lower, part.end)):
         return damage
     index = tree.index(part)
+    block_rows: Counter[int] = Counter()
+    for block, rows in zip(index.blocks, index.rows, strict=True):
+        block_rows[block] += rows
     dead_extents = 0
     for drop in tree.manifest.drops_over(part, part.lower, part.end):
         for extent in index.extents_in(max(drop.start, part.lower), drop.end):
             first, last = max(index.firsts[extent], part.lower), index.lasts[extent]
+            is_dead, block = drop.start <= first and last < drop.end, index.blocks[extent]
+            dead_rows = index.rows[extent] * (1 if is_dead else _share(drop, first, last))
+            block_bytes = index.offsets[block + 1] - index.offsets[block]
+            dead_extents += is_dead
             damage.drops.add(drop)
-            if drop.start <= first and last < drop.end:
-                dead_extents += 1
-                damage.dead_rows += index.rows[extent]
-            else:
-                damage.dead_rows += index.rows[extent] * _share(drop, first, last)
+            damage.dead_rows += dead_rows
+            damage.dead_bytes += block_bytes * dead_rows / block_rows[block]
     damage.is_total = dead_extents == len(index.extents_in(part.lower, None))
     return damage
 

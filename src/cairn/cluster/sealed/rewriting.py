@@ -94,6 +94,7 @@ def merge(tree: Tree, runs: list[Run]) -> None:
             for run in runs
         ]
         added += [replace(part, lower=stop) for part in touched if part.last >= stop]
+        tree.merged_bytes.update((span.part.blob, span.end) for span in spans)
         tree.change_parts(added, [part for part in touched if part.last < stop])
         tree.shard.pause()
 

@@ -70,6 +70,10 @@ class Tree:
         self.reclaim_at = 0.0
         """Zero if a range may have been dropped since the last look."""
         self.writes_at_reclaim = 0
+        self.merged_bytes: dict[str, int] = {}
+        """By blob: how much of its start a merge has copied into other parts."""
+        self.live_sizes: dict[tuple[Part, int], int] = {}
+        """As last worked out, by part and the counter of the newest drop over it."""
         self.unmerged_runs = min(len(self.manifest.runs), 1)
         """Sealed since the merge policy last had nothing to do."""
         self._cold_filters = self.manifest.parts() if shape.is_filtered else []
@@ -181,6 +185,7 @@ class Tree:
         self.manifest.change(added, removed)
         for part in removed:
             INDEXES.pop((self._number, part.blob, part.index_offset))
+            self.merged_bytes.pop(part.blob, None)
             NEW_BLOBS.pop((self._number, part.blob))
 
     def prime(self, part: Part, data: bytes) -> None:

@@ -5,7 +5,7 @@ import math
 import msgspec
 
 from cairn.cluster.sealed.policy import MAX_HOT_WRITES
-from cairn.cluster.sealed.reclaiming import reclaim
+from cairn.cluster.sealed.reclaiming import live_size, reclaim
 from cairn.cluster.sealed.rewriting import limits_of, merge_due_runs, seal
 from cairn.cluster.sealed.table import SEALED_TABLES
 from cairn.cluster.sealed.tree import Tree
@@ -33,6 +33,7 @@ class Usage(msgspec.Struct, frozen=True):
     sealed_bytes: int
     sealed_rows: int
     """Including those that are hidden but not yet rewritten."""
+    parts: int
 
 
 def usage(shard: Shard) -> dict[str, Usage]:
@@ -42,9 +43,14 @@ def usage(shard: Shard) -> dict[str, Usage]:
         tree = table.tree(shard)
         parts = tree.manifest.parts()
         found[table.name] = Usage(
-            tree.hot_bytes, sum(p.size for p in parts), sum(p.rows for p in parts)
+            tree.hot_bytes, sum(p.size for p in parts), sum(p.rows for p in parts), len(parts)
         )
     return found
+
+
+def live_bytes(shard: Shard) -> dict[str, int]:
+    """Sealed bytes by table name, without the rows that have been dropped. It may suspend."""
+    return {table.name: live_size(table.tree(shard)) for table in SEALED_TABLES}
 
 
 def settle(shard: Shard, least_bytes: int = 0) -> None:

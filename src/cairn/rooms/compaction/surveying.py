@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from msgspec import Struct
 
 from cairn.cluster.sealed import usage
+from cairn.cluster.sealed.upkeep import live_bytes
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.rooms.compaction.retention import retention_of
@@ -55,10 +56,12 @@ class Ages(Struct, array_like=True):
 @operation("compaction.stored_layers")
 def stored_layers(shard: Shard, index: int) -> dict[str, Stored]:
     layers: dict[str, Stored] = {}
+    with shard.in_background():
+        sealed = live_bytes(shard)
     for table, used in usage(shard).items():
         layer = layers.setdefault(_LAYER_OF.get(table, "state history and indexes"), Stored())
         layer.hot += used.hot_bytes
-        layer.sealed += used.sealed_bytes
+        layer.sealed += sealed[table]
     return layers
 
 

@@ -10,8 +10,8 @@ from cairn.runtime import clock
 from cairn.services.budget import forecast
 from cairn.services.budget.freeing import cut_history, evict_cache, free_anchors
 from cairn.services.budget.meter import MIN_SETTLING_S, Meter, floor_of
+from cairn.services.budget.owned import shed_garbage
 from cairn.services.budget.policy import ANCHOR_SHARE, Gauge
-from cairn.services.budget.repacking import repack
 from cairn.services.budget.report import budget_report
 from cairn.storage.log import Change
 
@@ -22,8 +22,6 @@ REVIEW_INTERVAL_S = 600.0
 STILL_FALLING = 0.01
 NOTICEABLE_SHARE = 0.005
 """Of the space. A smaller change on the disks is no reason to ask every shard what it holds."""
-SUSPECT_EXCESS = 0.1
-"""Of the room. A server that has grown to its line seldom passes it by this much."""
 ROUNDING = 8
 """Each share is rounded down to a byte."""
 LONGEST_REST = 20
@@ -36,7 +34,7 @@ class Throttle:
     def __init__(self, front: Front) -> None:
         self.meter = Meter.of(front)
         self.is_shrinking = False
-        """The server was found over its budget, and there is still history to free."""
+        """The server was found over its budget, and is still getting smaller."""
         self.budget_bytes = 0
         """As of the last tick. Zero on a front that is not in charge."""
         self._front = front
@@ -50,7 +48,7 @@ class Throttle:
             self.budget_bytes = 0
             return
         if not self.budget_bytes:
-            meter.distrust_sizes()
+            meter.forget_disks()
         gauge, view = await meter.read(), front.cluster.view
         if view.budget_bytes != self.budget_bytes:
             self.budget_bytes = view.budget_bytes
@@ -73,10 +71,11 @@ class Governor:
         self._front = front
         self._throttle = front.service(Throttle)
         self._meter = self._throttle.meter
+        self._cutting = asyncio.Lock()
         self._surveyed_at = 0.0
         self._surveyed = Gauge(0, 0)
-        self._repacked_for = 0
         front.tasks.repeat(self._govern, TICK_S)
+        front.tasks.repeat(self._shed, TICK_S)
         front.tasks.repeat(self._review, REVIEW_INTERVAL_S)
 
     def _is_in_charge(self) -> bool:
@@ -92,25 +91,27 @@ class Governor:
         # Apart, as a trickle of remote media must not put off a cut, nor stand in for one.
         if gauge.cache_excess():
             await evict_cache(self._front, gauge.cache_excess())
-        if not (wanted := gauge.excess()):
-            self._throttle.is_shrinking = False
-            return
-        try:
-            if wanted > SUSPECT_EXCESS * gauge.room() and await self._repack():
-                return
-            if not (await cut_history(self._front, self._meter, wanted) or await self._repack()):
-                self._throttle.is_shrinking = False
-        finally:
-            await self._settle()
+        if wanted := gauge.excess():
+            async with self._cutting:
+                await cut_history(self._front, self._meter, wanted)
+                await self._survey()
 
-    async def _repack(self) -> bool:
-        """False if that was done already. Snapshots that were taken under a larger budget hold
-        rows which no cut frees, and they would be paid for in messages."""
-        if self._repacked_for == (budget_bytes := self._throttle.budget_bytes):
-            return False
-        await repack(self._front.cluster, LONGEST_REST * self._meter.settling_s())
-        self._repacked_for = budget_bytes
-        return True
+    async def _shed(self) -> None:
+        """Has crowded disks catch up with what the shards own."""
+        meter, throttle = self._meter, self._throttle
+        if not self._is_in_charge():
+            return
+        if not meter.gauge().is_crowded():
+            throttle.is_shrinking = False
+            return
+        before, budget_bytes = meter.gauge(), throttle.budget_bytes
+        await self._front.cluster.call_all(shed_garbage)
+        await asyncio.sleep(meter.settling_s())
+        async with self._cutting:
+            now = meter.gauge()
+        fallen = max(before.data - now.data, before.lasting() - now.lasting())
+        if fallen < STILL_FALLING * before.data and budget_bytes == throttle.budget_bytes:
+            throttle.is_shrinking = False
 
     async def _divide_if_harmless(self) -> None:
         if self._surely_has_room(self._meter):
@@ -130,17 +131,15 @@ class Governor:
             await self._front.service(Site).access.log.commit([change])
 
     def _surely_has_room(self, meter: Meter) -> bool:
-        """What is set aside stays so, so a reading that may be too low, as after a start, does not
-        count."""
-        is_steady = self._front.cluster.view.is_settled() and meter.is_calm()
-        return is_steady and meter.has_room_to_divide()
+        """What is set aside stays so, and a shard that has just opened may count too little."""
+        return self._front.cluster.view.is_settled() and meter.has_room_to_divide()
 
     def _is_survey_due(self) -> bool:
         """Often while the disks change, and seldom at rest."""
         now, before = self._meter.gauge(), self._surveyed
         rests = (clock.monotonic_s() - self._surveyed_at) / self._meter.settling_s()
         change = abs(now.data - before.data) + abs(now.space - before.space)
-        is_short = now.excess() or now.cache_excess()
+        is_short = now.excess() or now.is_crowded()
         return rests > (
             1 / 3 if is_short or change > NOTICEABLE_SHARE * now.space else LONGEST_REST
         )

@@ -7,28 +7,14 @@ from msgspec import Struct
 from cairn.cluster.budget.classes import CLASSES, SCRATCH, UPLOADS, ShareSettings, shared_classes
 from cairn.cluster.budget.lending import LENDER, capacity
 from cairn.cluster.budget.reservations import DELETERS, held, holders
-from cairn.cluster.commit.archiver import Archived
 from cairn.cluster.front import Front
 from cairn.cluster.shard.ages import stamp_ms
-from cairn.cluster.shard.blobs import listed_blobs
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import invalid_param
 
 LISTED_OWNERS = 10
 OWNERS_PER_SHARD = 100
-
-
-class Survey(Struct, array_like=True):
-    """One shard, before copies and parity."""
-
-    blobs: int
-    blob_bytes: int
-    """Of every live blob. Those being written or waiting to be deleted are left out."""
-    snapshot_bytes: int
-    segment_bytes: int
-    reserved: dict[str, int]
-    """By class."""
 
 
 class ClassReport(Struct):
@@ -43,20 +29,6 @@ class ClassReport(Struct):
 def held_by_class(shard: Shard) -> dict[str, int]:
     """Scratch space is left out, as it has no owner."""
     return {each.name: sum(holders(shard, each).values()) for each in shared_classes()}
-
-
-@operation("budget.survey")
-def survey(shard: Shard, index: int) -> Survey:
-    with shard.in_background():
-        listed = listed_blobs(shard)
-    manifest = shard.local(Archived).manifest
-    return Survey(
-        blobs=len(listed) + len(manifest.blobs()),
-        blob_bytes=sum(listed.values()) + manifest.snapshot_bytes + manifest.segment_bytes(),
-        snapshot_bytes=manifest.snapshot_bytes,
-        segment_bytes=manifest.segment_bytes(),
-        reserved=held_by_class(shard),
-    )
 
 
 @operation("budget.share_settings")

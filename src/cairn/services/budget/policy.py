@@ -42,11 +42,11 @@ class Gauge:
     data: int
     """Measured, with what silent nodes last held, and what logs take beyond that for now."""
     normal: int = 0
-    """What `data` would be with every node up, and nothing half written or awaiting deletion."""
+    """What the shards own, at its usual cost on disk. No reading of a disk enters into it."""
     reserved: int = 0
     """The part of `normal` that is held in classes with a share."""
-    unproven: int = 0
-    """The part of `normal` that may not last: recent growth of the engines, and long segments."""
+    working: int = 0
+    """Set aside for the newest rows of history, until they are sealed."""
     cached: int = 0
     """The part of `reserved` that can be fetched or made again."""
     shares: int = 0
@@ -58,25 +58,33 @@ class Gauge:
     stranded: int = 0
     """The part of the cache that could then not be evicted."""
     largest_snapshot: int = 0
+    """Of the rows that last."""
+    swollen_snapshot: int = 0
+    """The largest as it is now, with queues and hot rows."""
     is_borrowing: bool = False
     """History lies in space that the shares would have, so whatever they gain it must lose."""
 
     def lasting(self) -> int:
         """History and the floor. Nothing else can cause a cut."""
-        return max(0, self.normal - self.reserved - self.unproven)
+        return max(0, self.normal - self.reserved)
 
     def room(self) -> int:
         """For lasting data. Uploads get no other class's share, or its use would cause a cut."""
         classes = max(self.shares + self.overdraft, self.reserved - self.cached)
-        taken = classes + self.outage + self._snapshot_overhang()
+        taken = classes + self.working + self.outage + self._overhang(self.largest_snapshot)
         return max(0, int(ALL_FULL * self.space) - taken)
 
     def undivided(self) -> "Gauge":
         """With nothing set aside: the classes count for what they hold."""
         shares = self.reserved - self.cached + int((ALL_FULL - UNDIVIDED_FULL) * self.space)
-        shares, is_borrowing = min(shares, self.shares + self.outage), self.lasting() > self.room()
         return replace(
-            self, shares=shares, overdraft=0, outage=0, stranded=0, is_borrowing=is_borrowing
+            self,
+            shares=min(shares, self.shares + self.working + self.outage),
+            working=0,
+            overdraft=0,
+            outage=0,
+            stranded=0,
+            is_borrowing=self.lasting() > self.room(),
         )
 
     def excess(self) -> int:
@@ -86,9 +94,13 @@ class Gauge:
 
     def cache_excess(self) -> int:
         """The cache lives in whatever the others leave unused."""
-        if self._use() <= EVICT_ABOVE * self.space:
+        if not self.is_crowded():
             return 0
         return min(self.cached, int(self._use() - EVICT_DOWN_TO * self.space))
+
+    def is_crowded(self) -> bool:
+        """Whether garbage is about to slow writes."""
+        return self._use() > EVICT_ABOVE * self.space
 
     def pace(self, costs: Sequence[float], is_shrinking: bool) -> tuple[int, ...]:
         """Bytes a second for each lane, given what one of its bytes costs on disk at first.
@@ -110,10 +122,11 @@ class Gauge:
 
     def _use(self) -> int:
         """With what is set aside for an outage, unless an outage is using it."""
-        return max(self.data, self.normal + self.outage + self.stranded) + self._snapshot_overhang()
+        snapshot = self._overhang(max(self.largest_snapshot, self.swollen_snapshot))
+        return max(self.data, self.normal + self.outage + self.stranded) + snapshot
 
-    def _snapshot_overhang(self) -> int:
-        return max(0, self.largest_snapshot - int(MARGIN_FOR_ONE_SNAPSHOT * self.space))
+    def _overhang(self, snapshot: int) -> int:
+        return max(0, snapshot - int(MARGIN_FOR_ONE_SNAPSHOT * self.space))
 
 
 Cut = dict[str, int]

@@ -1,0 +1,116 @@
+"""What a shard owns: its live bytes, which no fault, burst or garbage changes."""
+
+from collections.abc import Iterator
+
+from msgspec import Struct
+
+from cairn.cluster.budget.classes import CLASSES
+from cairn.cluster.commit.archiver import Archived
+from cairn.cluster.commit.records import encode_record
+from cairn.cluster.sealed import SealedTable, usage
+from cairn.cluster.sealed.rewriting import limits_of
+from cairn.cluster.sealed.upkeep import free_dropped, live_bytes, seal_due_tables
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.overlay import Writes
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import TABLES, Table
+from cairn.runtime.clock import monotonic_s
+from cairn.services.budget.holdings import held_by_class
+
+REST_FACTOR = 100
+"""Rows are counted again no sooner than this many times the length of the last count."""
+BATCH_BYTES = 64 << 10
+
+
+class Rows(Struct, array_like=True, frozen=True):
+    """The bytes in tables that are never sealed, and that no class with a share pays for."""
+
+    plain: int = 0
+    compressed: int = 0
+
+
+class Survey(Struct, array_like=True):
+    """One shard, before copies and parity."""
+
+    sealed_bytes: int = 0
+    """Without the rows that a cut has dropped, though their space may have yet to come back."""
+    parts: int = 0
+    hot_bytes: int = 0
+    rows: Rows = Rows()
+    snapshot_bytes: int = 0
+    reserved: dict[str, int] = {}
+    """By class."""
+
+    @classmethod
+    def of_copy(cls, archived_bytes: int, blob_bytes: int, reserved: dict[str, int]) -> "Survey":
+        """An estimate, for shards that nobody has opened yet. Half an archive is its snapshot."""
+        files = sum(size for name, size in reserved.items() if CLASSES[name].is_in_vault)
+        rows = max(0, archived_bytes // 2 - (sum(reserved.values()) - files))
+        return cls(max(0, blob_bytes - files), rows=Rows(rows, rows), reserved=reserved)
+
+
+class RowCount:
+    """Keeping a count at each write would cost a read of the row that the write replaces."""
+
+    def __init__(self, shard: Shard) -> None:
+        self._shard = shard
+        self._rows = Rows()
+        self._writes = -1
+        self._due_at = 0.0
+
+    def read(self) -> Rows:
+        shard = self._shard
+        with shard.lock(RowCount):
+            began, writes = monotonic_s(), shard.store.write_count
+            if writes != self._writes and began >= self._due_at:
+                sizes = [(size, len(encode_record(rows))) for size, rows in self._batches()]
+                self._rows, self._writes = Rows(*map(sum, zip(*sizes, strict=True))), writes
+                self._due_at = began + REST_FACTOR * (monotonic_s() - began)
+        return self._rows
+
+    def _batches(self) -> Iterator[tuple[int, Writes]]:
+        rows: Writes = {}
+        size = 0
+        for table in list(filter(_is_counted, TABLES.values())):
+            for key, value in table.under(self._shard):
+                rows[table.prefix + key] = value
+                size += len(table.prefix) + len(key) + len(value)
+                if size > BATCH_BYTES:
+                    yield size, rows
+                    rows, size = {}, 0
+                    self._shard.pause()
+        yield size, rows
+
+
+def _is_counted(table: Table) -> bool:
+    is_reserved = any(each.share for each in table.retention.classes())
+    return not (is_reserved or isinstance(table, SealedTable))
+
+
+@operation("budget.survey")
+def survey(shard: Shard, index: int) -> Survey:
+    with shard.in_background():
+        rows, sealed = shard.local(RowCount).read(), live_bytes(shard)
+    tables = usage(shard).values()
+    return Survey(
+        sealed_bytes=sum(sealed.values()),
+        parts=sum(table.parts for table in tables),
+        hot_bytes=sum(table.hot_bytes for table in tables),
+        rows=rows,
+        snapshot_bytes=shard.local(Archived).manifest.snapshot_bytes,
+        reserved=held_by_class(shard),
+    )
+
+
+@operation("budget.shed_garbage")
+def shed_garbage(shard: Shard, index: int) -> None:
+    """Hurry what costs no message: hot rows, dead rows, and a snapshot of rows that are gone."""
+    with shard.in_background():
+        seal_due_tables(shard)
+        free_dropped(shard)
+        live = shard.local(RowCount).read().compressed + limits_of(shard).hot_bytes
+    live += sum(n for name, n in held_by_class(shard).items() if not CLASSES[name].is_in_vault)
+    archived = shard.local(Archived)
+    if archived.manifest.snapshot_bytes > 2 * live and not archived.is_shrinking:
+        shard.next_position()  # A shard that has written nothing takes no snapshot.
+        shard.wants_snapshot = True
