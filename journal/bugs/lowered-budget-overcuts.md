@@ -6,8 +6,8 @@
 
 **Cause.** Snapshots from the larger budget still held the hot rows. They counted as lasting, no cut freed them, and so each round cut again.
 
-**Fix.** Before it cuts for an excess of over a tenth, the governor has every shard pack its rows and take a new snapshot, once for each budget.
+**Fix.** The governor [counts live bytes](../cutting-by-what-is-owned.md), so a stale snapshot causes no cut. While the disks are crowded, a shard replaces a snapshot that is over twice its live rows.
 
-**Cost.** The first cut waits for that, for up to 20 settling times if a move or a backup pins a snapshot. After that wait it can still cut for a pinned snapshot.
+**The first fix** had every shard pack its rows and take a snapshot before any large cut. The cut waited for that, and could still pay for a snapshot that a move had pinned.
 
 **Test.** `test_a_lowered_budget_keeps_the_messages_that_fit` in `tests/budget/test_no_unasked_cuts.py`.

@@ -29,8 +29,7 @@ async def test_its_growth_counts_and_a_dead_ones_last_size_stays(monkeypatch):
     view = SimpleNamespace(workers={"w": SimpleNamespace(name="w", node="far")})
     cluster = SimpleNamespace(view=view, address_of=str, dialer=SimpleNamespace(call=ask_worker))
     monkeypatch.setattr(meter, "gather_reports", gather_reports)
-    for name in ("_note_sizes", "gauge"):
-        monkeypatch.setattr(meter.Meter, name, lambda *_: None)
+    monkeypatch.setattr(meter.Meter, "gauge", lambda *_: None)
     measuring = meter.Meter(cluster, None, None)
     await measuring.read()
     state.size, state.is_cut = 500, True
