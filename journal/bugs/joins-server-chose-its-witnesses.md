@@ -26,3 +26,12 @@ If every server that we can ask was chosen by the forger, two runs look the same
 Only a party that the host did not choose can help, such as a notary.
 
 **Tests.** `test_another_server_that_the_member_named_has_no_veto` in `tests/federation/test_keys_from_the_room.py` fails with that attempt. The expected failure is `tests/known_bugs/limits/test_joins_server_forges_a_dead_servers_event.py`.
+
+## With and without a notary
+
+In 0.6.0 a server that has a notary takes no key from a room, and a public name has a notary by default. The price is that a room whose create event or power levels need a key that the notary lacks cannot be joined.
+The default notary is not asked about a server that answers, so a key that a running server has dropped needs a notary that the operator has listed.
+
+**Without a notary the forgery cannot be detected.** Take two worlds. In the first, a server G signed a topic with key K and vanished, and the room's server H holds K. In the second, H made up K and the topic.
+We never heard from G. H lists the room's servers, and any accomplices answer as H does. Every byte that reaches us is the same in both worlds, so we must act the same in both.
+We can refuse in both, and never join an honest room whose founder is gone, or accept in both. An operator who prefers to refuse lists a notary. `tests/federation/test_notaries.py` has both outcomes.

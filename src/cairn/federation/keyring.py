@@ -76,6 +76,7 @@ class Keyring:
     def __init__(self, front: Front) -> None:
         self._front = front
         self._settings = front.settings.of(FederationSettings)
+        self.notaries = self._settings.notaries_of(front.server_name)
         self._signer = front.service(Signer)
         self._keys: Cache[str, Keys] = Cache(SERVER_KEYS)
         self._silent: Cache[str, bool] = Cache(SERVER_KEYS)
@@ -126,7 +127,7 @@ class Keyring:
             return is_known()
 
         async def from_notaries() -> bool:
-            for notary in self._settings.notaries:
+            for notary in self.notaries:
                 if not is_known():
                     await self._ask_notary(notary, server, (key_ids, valid_at_ms))
             return is_known()
@@ -137,7 +138,9 @@ class Keyring:
         if is_known():
             return True
         was_asked = await self._fetches.run(server, from_owner, patience_s) is not None
-        if self._settings.notaries and server not in self._settings.notaries and not is_known():
+        # A notary that the operator did not choose has no say while the owner answers.
+        may_vouch = self._settings.notaries or (self.notaries and self.is_silent(server))
+        if may_vouch and server not in self.notaries and not is_known():
             outcome = await self._notary_queries.run(server, from_notaries, patience_s)
             was_asked &= outcome is not None
         return is_known() or (was_asked and not self.is_silent(server))

@@ -15,6 +15,13 @@ from cairn.protocol.signing import decode_base64
 _MINUTE, _HOLD = Seconds(60), Seconds(1.5)
 _EARLIEST_MS = 10**11
 """1973. Any date of today in seconds is less."""
+DEFAULT_NOTARY = "matrix.org"
+_RESERVED = (
+    *(".test", ".example", ".invalid", ".localhost", ".local", ".onion", ".alt", ".arpa"),
+    *(".example.com", ".example.net", ".example.org"),
+    *(".internal", ".intranet", ".private", ".corp", ".home", ".lan", ".localdomain"),
+)
+"""IANA's special-use names, and those that private networks use (RFC 6762, appendix G)."""
 
 
 class OldKey(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -46,8 +53,8 @@ class FederationSettings(Section, frozen=True):
     """Server name to `host:port`, in place of discovery. The certificate must match the name."""
     old_keys: dict[str, OldKey] = msgspec.field(default_factory=dict)
     """Signing keys that this server once used, by key ID."""
-    notaries: list[str] = msgspec.field(default_factory=list)
-    """Servers trusted to vouch for the keys of a server that does not answer."""
+    notaries: list[str] | None = None
+    """Servers trusted to vouch for keys that their owner does not supply. See `notaries_of`."""
     patience: Seconds = _MINUTE
     """How long a server may fail before it is written off, and is owed only the rooms' tips."""
     longest_hold: Seconds = _HOLD
@@ -57,10 +64,18 @@ class FederationSettings(Section, frozen=True):
 
     def __post_init__(self) -> None:
         self.allowed_networks()
-        for name in (*self.hosts, *self.hosts.values(), *self.notaries):
+        for name in (*self.hosts, *self.hosts.values(), *(self.notaries or ())):
             split_server_name(name)
         if not all(re.fullmatch(r"ed25519:\w+", name, re.ASCII) for name in self.old_keys):
             raise ValueError('Each of old_keys is named by its key ID, such as "ed25519:a"')
+
+    def notaries_of(self, server_name: str) -> list[str]:
+        """Only a server that is on the public network has one by default."""
+        if self.notaries is not None:
+            return self.notaries
+        host = split_server_name(server_name)[0].lower().rstrip(".")
+        is_domain = re.search(r"\.[a-z][a-z0-9-]*$", host)
+        return [DEFAULT_NOTARY] if is_domain and not f".{host}".endswith(_RESERVED) else []
 
     def allowed_networks(self) -> list[Network]:
         return parse_networks(self.allow_networks)

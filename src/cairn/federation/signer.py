@@ -34,7 +34,7 @@ class Signer:
         self._cluster = front.cluster
         self._server_name = front.server_name
         self._first: SigningKey | None = SigningKey.from_text(
-            front.server_name, front.key_file.read_text()
+            front.server_name, front.key_file.read_text("utf-8-sig")
         )
         self._mark = encode_canonical(front.server_name) + b":{"
         """In the JSON of any event that has a signature in our name."""

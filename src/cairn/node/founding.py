@@ -10,7 +10,8 @@ from msgspec.structs import replace
 
 from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.certificates import create_authority
-from cairn.cluster.deployment.home import Charter, Home, SetupError, digest_key, write_whole
+from cairn.cluster.deployment.home import Charter, Home, SetupError, write_whole
+from cairn.cluster.deployment.key_file import digest_key
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.cluster.quantities import parse_size
 from cairn.node.etcd.binary import find_etcd
@@ -56,7 +57,7 @@ def found(home: Home, founding: Founding, settings: dict[str, Any]) -> Charter:
     if settings or not home.settings_file.exists():
         write_whole(home.settings_file, (_SETTINGS_HEADING + tomli_w.dumps(settings)).encode())
     if not founding.is_standby:
-        charter = replace(charter, key_digest=digest_key(home.key_file.read_bytes()))
+        charter = replace(charter, key_digest=digest_key(home.parse_key()))
     home.write_charter(charter)
     return charter
 

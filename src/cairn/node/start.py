@@ -33,8 +33,6 @@ def _run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> N
     cluster_id = home.read_charter().cluster_id
     check_authority(home, cluster_id)
     directory.check_belonging(cluster_id)
-    with contextlib.suppress(FileNotFoundError):
-        home.read_key()
     home.stamp()
 
     async def supervise() -> None:

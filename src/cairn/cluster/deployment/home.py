@@ -15,14 +15,14 @@ import json
 import logging
 import os
 import time
-from collections.abc import Iterator
-from hashlib import sha256
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 from zlib import crc32
 
 import msgspec
 
+from cairn.cluster.deployment.key_file import digest_key, digest_to_keep, key_line
 from cairn.cluster.deployment.roster import Roster
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
@@ -186,37 +186,64 @@ class Home:
                 self.write_charter(new)
 
     def stamp(self) -> None:
-        """Call before storing anything, so that no earlier release opens what it would misread."""
-        while (found := self.read_charter()) != self._stamped(found):
+        """Call before storing anything, so that no earlier release opens what it would misread.
+
+        Secrets that cannot be used are refused first, and the format is then left as it was.
+        """
+        self._amend(self._with_key_digest)
+        with contextlib.suppress(FileNotFoundError):
+            self.read_key()
+        with contextlib.suppress(FileNotFoundError):
+            self.admin_secret()
+        self._amend(self._stamped)
+
+    def _with_key_digest(self, charter: Charter) -> Charter:
+        if charter.is_standby:
+            return charter
+        with contextlib.suppress(FileNotFoundError):
+            digest = digest_to_keep(self.key_file.read_bytes(), charter.key_digest)
+            return msgspec.structs.replace(charter, key_digest=digest)
+        return charter
+
+    def _amend(self, amended: Callable[[Charter], Charter]) -> None:
+        while (found := self.read_charter()) != amended(found):
             try:
                 with self._lock():
-                    self.write_charter(self._stamped(self.read_charter()))
+                    self.write_charter(amended(self.read_charter()))
             except BlockingIOError:
                 time.sleep(LOCK_RETRY_S)
 
     def _stamped(self, charter: Charter) -> Charter:
-        digest = charter.key_digest
-        if not (digest or charter.is_standby):
-            with contextlib.suppress(FileNotFoundError):
-                digest = digest_key(self.key_file.read_bytes())
         # An earlier release left no mark, and empty nodes may be mounts that are missing.
         has_run = charter.has_run or charter.format < FIRST_FORMAT_WITH_MARK
-        return msgspec.structs.replace(
-            charter, format=FORMAT_VERSION, key_digest=digest, has_run=has_run
-        )
+        return msgspec.structs.replace(charter, format=FORMAT_VERSION, has_run=has_run)
 
     def read_key(self) -> bytes:
-        """The signing key's file. `FileNotFoundError` means a standby, or one that has moved."""
-        content = self.key_file.read_bytes()
-        if self.read_charter().key_digest not in ("", digest_key(content)):
+        """The signing key's line. `FileNotFoundError` means a standby, or one that has moved."""
+        line, recorded = self.parse_key(), self.read_charter().key_digest
+        if digest_to_keep(self.key_file.read_bytes(), recorded) != digest_key(line):
             raise SetupError(
                 f"{self.key_file} is damaged, or is not this server's key. "
                 "Copy it from another node, or from a backup."
             )
-        return content
+        return line
+
+    def parse_key(self) -> bytes:
+        try:
+            return key_line(self.key_file.read_bytes())
+        except ValueError:
+            raise SetupError(
+                f"{self.key_file} is damaged, or is not a signing key. It must be one line of "
+                "UTF-8 text: ed25519, a version and a base64 seed. Copy it from another node, or "
+                "from a backup. Of several keys keep the first, and list the rest in "
+                "federation.old_keys."
+            ) from None
 
     def admin_secret(self) -> str:
-        return self.admin_secret_file.read_text().strip()
+        secret = self.admin_secret_file.read_text("utf-8-sig", "surrogateescape").strip()
+        if not secret.isprintable():
+            raise SetupError(f"{self.admin_secret_file} must be one line of UTF-8 text.")
+        return secret
 
     def watcher_secret(self) -> str:
         """A token that can read the dashboard and the metrics, and nothing else.
@@ -235,10 +262,6 @@ class Home:
             yield
         finally:
             os.close(descriptor)
-
-
-def digest_key(content: bytes) -> str:
-    return sha256(b" ".join(content.split())).hexdigest()[:16]
 
 
 def _checksum(fields: dict[str, Any]) -> str:

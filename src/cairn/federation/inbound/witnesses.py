@@ -1,8 +1,9 @@
 """Taking a room's own servers' word for a key that its owner no longer supplies.
 
-Whoever can name a key can sign as its owner. So such a key is taken only for an event in the state
-at our join, whose sender decides that state anyway, and never against the word of its owner. It
-proves that state and the history before it, and nothing that reaches us in any other way.
+Whoever can name a key can sign as its owner. So a server that has a notary takes no such key.
+Others take it only for an event in the state at our join, whose sender decides that state anyway,
+and never against the word of its owner. It proves that state and the history before it, and nothing
+that reaches us in any other way.
 `journal/keys-of-dead-servers.md` says what this trusts.
 """
 
@@ -100,7 +101,8 @@ class Witnesses:
         patience_s: float | None,
     ) -> bool:
         """Look for the keys of these events. False if the search is unfinished, or is resting."""
-
+        if self._keyring.notaries:
+            return True
         standing = await self._front.cluster.call(standing_in, room_id)
         control_id = provenance.join.event_id if provenance.join else standing.create_id
         inquiry = Inquiry(self._front, room_id, control_id, provenance.join)
