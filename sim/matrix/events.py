@@ -1,4 +1,7 @@
-"""Hashing, redacting and signing events of room versions 6 to 12."""
+"""Hashing, redacting and signing events of room versions 6 to 12.
+
+`redact` and `event_id_of` also know the earlier versions.
+"""
 
 import base64
 import hashlib
@@ -54,12 +57,12 @@ class Event:
 
     @classmethod
     def parse(cls, pdu: Json, version: int) -> Self:
-        return cls._of(pdu, _identify(signed_bytes(redact(pdu, version))))
+        return cls._of(pdu, event_id_of(pdu, version))
 
     @classmethod
     def sign(cls, fields: Json, version: int, signer: Signer) -> Self:
         """Hash and sign `fields`, which are not checked: tests may build invalid events."""
-        pdu = fields | {"hashes": {"sha256": _hash(fields)}}
+        pdu = with_hash(fields)
         essence = canonical(redact(pdu, version))
         pdu["signatures"] = signer.signatures(essence)
         return cls._of(pdu, _identify(essence))
@@ -89,6 +92,17 @@ def redact(pdu: Json, version: int) -> Json:
     return redacted
 
 
+def with_hash(fields: Json) -> Json:
+    return fields | {"hashes": {"sha256": _hash(fields)}}
+
+
+def event_id_of(pdu: Json, version: int) -> str:
+    if version <= 2:
+        return str(pdu["event_id"])
+    url_safe = _identify(signed_bytes(redact(pdu, version)))
+    return url_safe if version > 3 else url_safe.replace("-", "+").replace("_", "/")
+
+
 def countersign(pdu: Json, version: int, signer: Signer) -> Json:
     """Add a signature to another server's event, as an invited user's server does."""
     return pdu | {"signatures": signer.sign(redact(pdu, version))["signatures"]}
@@ -110,7 +124,7 @@ def server_of(user_id: str) -> str:
 
 
 def _redact_content(kind: str, content: Json, version: int) -> Json:
-    rules = _KEPT_CONTENT.get(kind)
+    rules = {"aliases": 1} if kind == "m.room.aliases" and version <= 5 else _KEPT_CONTENT.get(kind)
     if rules is None:
         return {}
     if version >= 11 and kind == "m.room.create":

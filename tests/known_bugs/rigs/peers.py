@@ -1,13 +1,10 @@
 """Scripted remote servers, for room versions 1 to 12. They sign whatever a test tells them to."""
 
-import hashlib
 import json
 import time
 from urllib.parse import unquote
 
-from nacl.signing import SigningKey
-
-from sim.matrix.events import Event, redact
+from sim.matrix.events import Event, countersign, event_id_of, redact, with_hash
 from sim.matrix.signing import Signer, canonical
 from sim.remote.room import Room
 from tests.known_bugs.rigs.basics import b64, canon, count, need, now_ms, q
@@ -17,22 +14,11 @@ NOT_FOUND = 404, {"errcode": "M_NOT_FOUND"}
 
 
 def redacted(pdu, version):
-    """What a signature and an ID cover."""
-    short = {key: value for key, value in redact(pdu, version).items() if key != "signatures"}
-    if version <= 5 and pdu["type"] == "m.room.aliases":
-        short["content"] = {k: v for k, v in pdu["content"].items() if k == "aliases"}
-    return short
+    """What a signature covers."""
+    return {key: value for key, value in redact(pdu, version).items() if key != "signatures"}
 
 
-def hashed(pdu):
-    return pdu | {"hashes": {"sha256": b64(hashlib.sha256(canon(pdu)).digest())}}
-
-
-def id_of(pdu, version):
-    if version <= 2:
-        return pdu["event_id"]
-    essence = hashlib.sha256(canon(redacted(pdu, version))).digest()
-    return "$" + b64(essence, b"-_" if version > 3 else None)
+hashed, id_of = with_hash, event_id_of
 
 
 def ids(references):
@@ -44,8 +30,10 @@ class Peer(Listener):
 
     def __init__(self, world, home, host="127.0.0.1"):
         self.home, self.is_down, self.published = home, False, ["a"]
-        self.keys = {each: SigningKey.generate() for each in "ab"}
         super().__init__(world, host=host)
+        self.signers = {each: Signer(self.name, seed) for seed, each in enumerate("ab")}
+        for each, signer in self.signers.items():
+            signer.key_id = f"ed25519:{each}"
 
     def respond(self, request):
         if self.is_down:
@@ -60,21 +48,21 @@ class Peer(Listener):
         return None
 
     def sign(self, value, *key_ids):
-        made = {each: self.keys[each].sign(canon(value)).signature for each in key_ids or "a"}
-        return {self.name: {f"ed25519:{each}": b64(signed) for each, signed in made.items()}}
+        signers = [self.signers[each] for each in key_ids or "a"]
+        return {self.name: {each.key_id: each.signature(canon(value)) for each in signers}}
 
     def key_document(self, *key_ids):
-        public = {f"ed25519:{k}": {"key": b64(bytes(self.keys[k].verify_key))} for k in key_ids}
+        signers = [self.signers[each] for each in key_ids]
+        public = {each.key_id: {"key": b64(each.public_key)} for each in signers}
         keys = {"server_name": self.name, "verify_keys": public, "old_verify_keys": {}}
         keys["valid_until_ts"] = int(time.time() + 6e5) * 1000
         return keys | {"signatures": self.sign(keys, *key_ids)}
 
     def ask(self, method, path, body=None, at=None):
         path, to = "/_matrix/federation" + path, self.home.server_name
-        request = {"method": method, "uri": path, "origin": self.name, "destination": to}
-        signed = self.sign(request | ({} if body is None else {"content": body}))
-        header = f'X-Matrix origin="{self.name}",destination="{to}",key="ed25519:a"'
-        header += f',sig="{signed[self.name]["ed25519:a"]}"'
+        header = self.signers["a"].authorization(
+            method, path, to, b"" if body is None else canon(body)
+        )
         return call((at or self.home).address, method, path, body, header)
 
     def transaction(self, pdus=(), edus=(), number=None, at=None):
@@ -107,8 +95,7 @@ class Guest(Peer):
             return self.status, {"pdus": {}}
         if "/v2/invite/" in request.path:
             self.pdus.append(event := body["event"])
-            ours = self.sign(redacted(event, int(body["room_version"])))
-            return 200, {"event": event | {"signatures": event["signatures"] | ours}}
+            return 200, {"event": countersign(event, int(body["room_version"]), self.signers["a"])}
         return super().reply_to(request)
 
     def finish(self, draft, version, event_id=None):
