@@ -34,12 +34,18 @@ def test_alerts_are_the_same_without_the_bodies_of_joins_and_leaves(on_shard):
                 room, branch.say(user), branch.member(user, "leave", ADA if number % 2 else user)
             )
         expected = [alert_of(room, entry) for entry in whole_timeline(room, limit=200)[0]]
-        read, entry = set(), room.entry
-        room.entry = lambda number: read.add(number) or entry(number)
+        read, entry, own_call = set(), room.entry, shard.call
+
+        def watched(number):
+            if shard.call is own_call:  # Messages that the joins posted may run in any pause.
+                read.add(number)
+            return entry(number)
+
+        room.entry = watched
         for after in (0, expected[-31].position, expected[-30].position, expected[-4].position):
             later = [alert for alert in expected if alert.position > after]
             assert alerts_after(room, after, 30) == later[-30:]
-        assert read.isdisjoint(plain)
+        assert read and read.isdisjoint(plain)
 
     on_shard(work)
 

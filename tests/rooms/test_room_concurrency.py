@@ -50,7 +50,8 @@ async def test_readers_get_exact_answers_throughout(tmp_path, monkeypatch):
             return local.on_shard(0, lambda shard: work(require_room(shard, room_id)))
 
         async def repeat(work):
-            while len(known) < 400:
+            # Cuts run in the background, so on a busy machine 400 writes can outrun the first.
+            while len(known) < (400 if Compacted in reads else 2000):
                 await on_room(work)
 
         branches = [await on_room(Branch), await on_room(Branch)]
