@@ -52,6 +52,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [stripes-without-a-catalogue](stripes-without-a-catalogue.md) | Mending blobs with no lock and no record of their layout |
 | [engines-without-a-journal](engines-without-a-journal.md) | Why neither engine has a write-ahead log |
 | [sealed-tables](sealed-tables.md) | One merge tree in the vault for everything that grows |
+| [one-schema](one-schema.md) | Explicit names for calls, longer table numbers, one home for migrations, and counts of durations, jobs and lines |
 | [hot-rows](hot-rows.md) | What unsealed rows cost, and why keeping them in memory lost to RocksDB |
 | [rewriting-what-was-about-to-die](rewriting-what-was-about-to-die.md) | Why repeated compaction packed each row three times over |
 | [budget-governor](budget-governor.md) | Measuring the disks, and not cutting too much |
@@ -148,6 +149,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [runs-of-the-scenarios](runs-of-the-scenarios.md) | Each run of the scenarios at full size |
 | [runs-of-the-endpoints](runs-of-the-endpoints.md) | The CPU of every endpoint, on a server and on one ten times its size |
 | [runs-of-the-move](runs-of-the-move.md) | Each timed move up to 0.3.1 |
+| [tests-by-cost](tests-by-cost.md) | Planning the suite from each test's measured time and cores, and two flakes |
 
 ## Alternatives
 

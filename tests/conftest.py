@@ -4,8 +4,14 @@ import pytest
 
 from cairn.node.features import load_features
 from sim.servers.authority import Authority
+from tests.known_bugs.rigs.servers import World
 
-pytest_plugins = ["tests.known_bugs.rigs.marks", "tests.rigs.cairn", "tests.rigs.synapse"]
+pytest_plugins = [
+    "tests.known_bugs.rigs.marks",
+    "tests.rigs.cairn",
+    "tests.rigs.synapse",
+    "tests.runner.plugin",
+]
 
 load_features()
 
@@ -14,6 +20,14 @@ load_features()
 def authority(tmp_path_factory):
     """The certificate authority that every server in the tests trusts."""
     return Authority(tmp_path_factory.mktemp("authority"))
+
+
+@pytest.fixture
+def world(tmp_path_factory, authority):
+    """Starts servers and listeners that end with the test."""
+    world = World(tmp_path_factory.mktemp("bug"), authority)
+    with world.cleanups:
+        yield world
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)

@@ -112,9 +112,9 @@ class Programs:
 
 
 def environment() -> dict[str, str]:
-    """Ours, with this interpreter's programs first on the PATH and no proxy."""
+    """Ours, with this interpreter's programs last on the PATH and no proxy."""
     kept = {name: value for name, value in os.environ.items() if "_proxy" not in name.lower()}
-    kept["PATH"] = os.pathsep.join([str(Path(sys.executable).parent), kept.get("PATH", "")])
+    kept["PATH"] = os.pathsep.join([*os.get_exec_path(), str(Path(sys.executable).parent)])
     return kept
 
 
