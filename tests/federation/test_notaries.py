@@ -73,7 +73,6 @@ async def test_a_forged_key_is_believed_only_where_nobody_can_gainsay_it(
                 await room_with_a_forgery(peers, honest, accomplices),
                 await new_user(cairn),
             )
-            notary.known_keys.append(old.gone.signer)
             (await old.join(alice)).ok()
             assert (TOPIC in await alice.state(old.room.id)) == is_believed
 
