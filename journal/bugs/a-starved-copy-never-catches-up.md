@@ -1,6 +1,6 @@
 # A starved copy never catches up
 
-K36, seen in [eleven seeds](../runs-under-faults.md), and reproduced by a developer, a model. **It is open for a copy that is slower than the writes.**
+K36, seen in [eleven seeds](../runs-under-faults.md), and reproduced by a developer, a model. The hold that is described here has since been [replaced by a refusal](../refusing-a-slow-cutover.md), with its tests.
 
 `python -m sim.promises local --seed 40 --nodes 3 --everyday 50 --no-write-off --fault move+processes` ran on four cores, which an overloaded cluster shared. `cairn move start` had not returned after 300 s.
 This time its status was read in the last minute and a half. The copy was not stuck: it followed the old cluster from 17 to 27 MB, between 4 and 30 s behind, with 46 to 48 of 48 shards verified.

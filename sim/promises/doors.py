@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
-from urllib.parse import quote, urlencode
+from urllib.parse import parse_qs, quote, urlencode
 
 import orjson
 
@@ -21,6 +21,7 @@ PATIENCE_SECONDS = 240.0
 _HASTY_SECONDS = 2.0
 _LONGEST_WAIT_SECONDS = 70.0
 _LATER_WAIT_SECONDS = 30.0
+_NOTABLE_SECONDS = 1.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,6 +50,15 @@ class WrongAnswerError(Exception):
 def path_of(*segments: str, **query: str | int | list[str] | None) -> str:
     given = urlencode({name: value for name, value in query.items() if value is not None}, True)
     return "".join(f"/{quote(part, safe='')}" for part in segments) + (f"?{given}" if given else "")
+
+
+def notable_wait(method: str, path: str, began: float) -> Json | None:
+    """For the record, of a request that has just ended. A long poll waits from its timeout on."""
+    bare, _, query = path.partition("?")
+    due = began + int(parse_qs(query).get("timeout", ["0"])[0]) / 1000
+    if now() < due + _NOTABLE_SECONDS:
+        return None
+    return {"request": f"{method} {bare}", "began": due, "ended": now()}
 
 
 class Doors:
@@ -158,6 +168,8 @@ class Doors:
             attempts += 1
             await asyncio.sleep(min(0.02 * 2 ** min(attempts, 6), 1.0))
         answer = Answer(status, body, began, now(), attempts)
+        if waited := notable_wait(method, path, began):
+            self._recorder.note("waited", **waited)
         if not status:
             # The run has failed, and need not wait as long again for each remaining request.
             self.patience_seconds = _HASTY_SECONDS

@@ -14,6 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+import orjson
+
 from sim.matrix.signing import Json
 from sim.promises import doors
 from sim.promises.record import Recorder, now
@@ -61,6 +63,11 @@ class RoamingTarget(Target):
     signpost: Path
     """Lists the URLs that are in use now, for all processes."""
 
+    @property
+    def waits(self) -> Path:
+        """Has a line for each request, of any process, that waited long."""
+        return self.signpost.with_name("waits")
+
     def connect(self, first: int = 0) -> HttpClient:
         return _RoamingClient(self, first)
 
@@ -73,6 +80,7 @@ class RoamingTarget(Target):
 class _RoamingClient(HttpClient):
     def __init__(self, target: RoamingTarget, first: int) -> None:
         self._signpost = target.signpost
+        self._waits = target.waits
         super().__init__(self._read_signpost(), trusting(target.ca_certificate), first)
 
     async def request(
@@ -102,7 +110,13 @@ class _RoamingClient(HttpClient):
             note_attempt(node, began, response.status)
             return response
 
-        return await persist(attempt, doors.PATIENCE_SECONDS)
+        asked = now()
+        try:
+            return await persist(attempt, doors.PATIENCE_SECONDS)
+        finally:
+            if waited := doors.notable_wait(method, path, asked):
+                with self._waits.open("ab") as file:
+                    file.write(orjson.dumps(waited) + b"\n")
 
     def _read_signpost(self) -> list[str]:
         return self._signpost.read_text().split()
@@ -134,6 +148,8 @@ class Crowd:
         self._spec = Spec("everyday", seed, everyday.census)
         self._site = Site(target, tuple(names), identity, bind, trails)
         self._until = target.signpost.with_name("until")
+        self._waits = target.waits
+        self._waits.touch()
 
     @contextlib.asynccontextmanager
     async def running(self, recorder: Recorder) -> AsyncIterator[None]:
@@ -146,16 +162,28 @@ class Crowd:
             await loop.run_in_executor(thread, fleet.set_up)
             outcome = loop.run_in_executor(thread, self._offer, fleet)
             yield
-            recorder.note("everyday", **await outcome)
+            summary, late_replies = await outcome
+            recorder.note("everyday", **summary)
+            for waited in (
+                *late_replies,
+                *map(orjson.loads, self._waits.read_bytes().split(b"\n")[:-1]),
+            ):
+                recorder.note("waited", **waited)
 
     def stop(self) -> None:
         self._until.touch()
 
-    def _offer(self, fleet: Fleet) -> Json:
+    def _offer(self, fleet: Fleet) -> tuple[Json, list[Json]]:
+        """Gives the report, and each second's longest wait for a reply, from when it was due."""
         rate, began = self._everyday.rate, time.time()
         fleet.offer(Stage(1, rate, _LONGEST_STAGE_SECONDS, began, str(self._until)))
         seconds, ended = round(time.time() - began), now()
         while not is_complete(fleet.tally()) and now() < ended + DRAIN_SECONDS:
             time.sleep(2.0)
         drained = {"drained_after_s": round(now() - ended, 1)}
-        return report(Stage(1, rate, seconds, began), fleet.finish()) | drained
+        tally = fleet.finish()
+        late_replies = [
+            {"request": "an event of the load", "began": began + due, "ended": began + due + lag}
+            for due, lag in tally.longest_reply_by_second.items()
+        ]
+        return report(Stage(1, rate, seconds, began), tally) | drained, late_replies

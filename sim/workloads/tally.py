@@ -107,6 +107,8 @@ class Tally(msgspec.Struct):
     """The longest, in seconds."""
     late: dict[str, dict[int, int]] = {}
     """For each limit, how many were over it, by the second in which their event was due."""
+    longest_reply_by_second: dict[int, float] = {}
+    """Of those that were late, by the second in which their event was due."""
     counts: dict[str, int] = {}
     wrong: Incidents = msgspec.field(default_factory=Incidents)
     """Answers that no load or fault excuses."""
@@ -125,6 +127,8 @@ class Tally(msgspec.Struct):
         histogram.record(lag := elapsed - due)
         if lag > P99_LIMITS_SECONDS[limit]:
             _add_counts(self.late.setdefault(limit, {}), {int(due): 1})
+            if limit == "reply":
+                _keep_longest(self.longest_reply_by_second, {int(due): lag})
         return lag
 
     def note_sync_lag(self, minute: int, seconds: float) -> None:
@@ -137,6 +141,7 @@ class Tally(msgspec.Struct):
             self.note_sync_lag(minute, seconds)
         for limit, seconds_late in other.late.items():
             _add_counts(self.late.setdefault(limit, {}), seconds_late)
+        _keep_longest(self.longest_reply_by_second, other.longest_reply_by_second)
         self.wrong.add(other.wrong)
         self.trouble.add(other.trouble)
         _add_counts(self.counts, other.counts)
@@ -159,3 +164,8 @@ def combine(tallies: Iterable[Tally]) -> Tally:
 def _add_counts(total: dict[_Key, int], more: dict[_Key, int]) -> None:
     for key, count in more.items():
         total[key] = total.get(key, 0) + count
+
+
+def _keep_longest(longest: dict[int, float], more: dict[int, float]) -> None:
+    for key, seconds in more.items():
+        longest[key] = max(seconds, longest.get(key, 0.0))

@@ -241,6 +241,12 @@ def keep_one_send_waiting_through_a_cutover(record):
     record["fault"].append({"name": "cutover", "limit_s": 60, **window})
 
 
+def keep_the_load_waiting_through_a_cutover(record):
+    at = first(record, "sent")["ended"]
+    record["waited"].append({"request": "an event of the load", "began": at - 61, "ended": at})
+    record["fault"].append({"name": "cutover", "limit_s": 60, "began": at - 2, "ended": at - 1})
+
+
 def altered(kind, **fields):
     def doctor(record):
         first(record, kind).update(fields)
@@ -383,6 +389,7 @@ DOCTORINGS = {
         outlast_a_limit,
         stall_from_the_end_of_a_cutover,
         keep_one_send_waiting_through_a_cutover,
+        keep_the_load_waiting_through_a_cutover,
         fill_the_share_with_nothing,
         understate_the_share,
     ],

@@ -7,18 +7,18 @@ import pytest
 from cairn.move import follower
 from cairn.move.cutover import Phase
 from cairn.move.mirror import Progress
-from cairn.move.operator import _status
 from cairn.move.pairing import Size
+from cairn.move.status import STALL_PATIENCE_S, CopyWait, Status, status_of
 from cairn.move.target import CopyProgress
 
 
 def status(**progress):
     departure = SimpleNamespace(phase=Phase.COPYING, sealed_s=0.0)
-    return _status(departure, CopyProgress(False, 900, 100.0, **progress), Size(1000, 0), 48, [])
+    return status_of(departure, CopyProgress(False, 900, 100.0, **progress), Size(1000, 0), 48, [])
 
 
 def test_only_a_copy_that_lags_is_named():
-    lagging = status(lag_s=12.0, verified_shards=48)
+    lagging = status(lag_s=12.0, drain_s=8.0, verified_shards=48)
     assert lagging.seconds_left is None
     (problem,) = lagging.problems
     assert "12 s behind" in problem
@@ -39,3 +39,19 @@ async def test_so_is_a_first_pass_that_crawls(monkeypatch, age_s, carried, lag_s
     monkeypatch.setattr(follower, "monotonic_s", lambda: age_s)
     report = await follower.report_progress.function(worker)
     assert bool(status(is_crawling=report.is_crawling).problems) is is_named
+
+
+@pytest.mark.parametrize(
+    ("at", "gives_up"),
+    [
+        (lambda n: {"copied_bytes": n, "total_bytes": 10**6}, False),
+        (lambda n: {"copied_bytes": 9, "total_bytes": 9, "verified_pages": n}, False),
+        (lambda n: {"copied_bytes": n, "total_bytes": 10**6 + 2 * n}, True),
+        (lambda n: {"lag_s": 40.0 + n % 7, "verified_shards": 46 + n % 3}, True),
+        (lambda n: {}, True),
+    ],
+    ids=["copying", "verifying", "outrun", "hovering", "silent"],
+)
+def test_a_command_waits_only_while_the_copy_gains(at, gives_up):
+    wait, seconds = CopyWait(0.0), range(3 * int(STALL_PATIENCE_S))
+    assert any(wait.has_stalled(Status("copying", **at(n)), n) for n in seconds) is gives_up

@@ -70,3 +70,12 @@ async def test_nor_does_the_move_that_brought_the_server_here(start_cairn):
     await replace_secrets(new)
     await Client(target_of(new, old)).register("bob")
     assert not await tunnel_opens(*door)
+
+
+async def test_a_key_that_was_put_into_a_standby_does_not_make_it_a_server(start_cairn):
+    old, new = await start_pair(start_cairn, {"shards": 1})
+    await move(old, "start", "--to", new.data)
+    await in_thread(new.stop)
+    Home(new.data).key_file.write_bytes(Home(old.data).read_key())
+    result = await in_thread(new.run, "key", "replace-secrets", check=False)
+    assert "This is a standby" in result.stderr

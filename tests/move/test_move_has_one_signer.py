@@ -112,3 +112,30 @@ async def test_commands_on_the_wrong_cluster_are_refused(start_cairn):
             assert "is a standby" in await refusal(new, command)
     await move(old, "cutover")
     assert "No move is under way" in await refusal(new, "cutover")
+
+
+LOSING_ENQUIRIES = """
+from cairn.move.usher import Usher
+
+Usher.handover = None
+"""
+
+
+async def test_clusters_that_are_cut_apart_wait_for_the_operator(start_cairn, tmp_path):
+    """The old one cannot know that its handover was lost, so it must not serve again."""
+    program = patched_program(tmp_path / "bin", LOSING_HANDOVERS + LOSING_ENQUIRIES)
+    old, new = await start_pair(start_cairn, {"shards": 1, "program": program})
+    alice = await Client(Target.of(old)).register("alice")
+    room_id, farewell = await alice.create_room(), old.data / "secrets/moved.json"
+    await move(old, "start", "--to", new.data)
+    with subprocess.Popen([program, "move", "cutover", "--dir", old.data]) as command:
+        try:
+            await eventually(lambda: not (old.data / "secrets/signing.key").exists(), 60)
+        finally:
+            command.kill()
+    assert "has been handed over" in await refusal(old, "abort")
+    assert (await move(new, "status"))["phase"] == "standing by"
+    assert not (new.data / "secrets/signing.key").exists()
+
+    await in_thread(new.run, "move", "activate", str(farewell))
+    await same_device(alice, target_of(new, old)).send(room_id, {"msgtype": "m.text", "body": "1"})

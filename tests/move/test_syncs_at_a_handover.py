@@ -3,8 +3,12 @@ in it. matrix-js-sdk then hides what came before that one."""
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
 
 from cairn.api import gate
+from cairn.api.http import ROUTES
 from cairn.move.usher import Stage
 from cairn.runtime.clock import monotonic_s
 
@@ -40,3 +44,32 @@ async def test_a_sync_is_passed_on_no_later_than_a_send(monkeypatch):
         retired.answer(request("PUT", "/_matrix/client/v3/rooms/!a/send/m.room.message/1")),
     )
     assert passed_on == ["GET", "PUT"]
+
+
+async def test_a_parked_sliding_sync_follows_the_server_at_once(monkeypatch):
+    parked = asyncio.Event()
+
+    async def park(*_):
+        parked.set()
+        await asyncio.Event().wait()
+
+    async def forward(*_):
+        return 200, [], b"from the new cluster"
+
+    monkeypatch.setattr(gate, "dispatch", park)
+    monkeypatch.setattr(gate.Gate, "_forward", forward)
+    tasks = SimpleNamespace(spawn=lambda work: work.close())
+    usher = Mock(stage=Stage.SERVING, on_retirement=[], tasks=tasks)
+    path = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync"
+    answer = asyncio.create_task(
+        gate.Gate(Mock(), None, usher).answer(Mock(method="POST", path=path))
+    )
+    await parked.wait()
+    usher.stage = Stage.RETIRED
+    usher.on_retirement[0]()
+    assert (await asyncio.wait_for(answer, 10))[2] == b"from the new cluster"
+
+
+@pytest.mark.parametrize("start", gate.READS_BY_POST)
+def test_each_read_by_post_is_one_route(start):
+    assert sum(method == "POST" and path.startswith(start) for method, path, _ in ROUTES) == 1

@@ -13,7 +13,8 @@ _NOT_SHOWN = ("kind", "at", "began", "ended")
 def time_faults(record: Record) -> list[Json]:
     """A window with no end runs to the start of the next, to include the return of the nodes.
 
-    Under a limit, each send's own wait counts as an outage, as does each room's silence.
+    Under a limit, each room's silence counts as an outage, and so does the wait of any request,
+    the load's included.
     """
     began, ended = record["load_began"][0]["at"], record["load_ended"][0]["at"]
     faults = [{"name": "none", "began": began}, *sorted(record["fault"], key=lambda f: f["began"])]
@@ -36,6 +37,7 @@ def time_faults(record: Record) -> list[Json]:
             spans = [span for each in acknowledged for span in pairwise([*each, ended])]
             spans += [(entry["began"], entry["ended"]) for entry in record["sent"]]
             spans += [(entry["due"], entry["at"]) for entry in record["pushed"] if entry["due"]]
+            spans += [(entry["began"], entry["ended"]) for entry in record["waited"]]
             gaps = [_longest_overlap(spans, start, end)]
         else:
             gaps = [_longest_gap(each, start, end) for each in acknowledged]

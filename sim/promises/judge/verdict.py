@@ -40,7 +40,7 @@ def judge(record: Record) -> Json:
     for fault in faults:
         if "limit_s" in fault:
             in_time = fault["outage_s"] <= fault["limit_s"]
-            findings.require("answers", in_time, "sends waited too long", fault)
+            findings.require("answers", in_time, "requests waited too long", fault)
     return findings.summary() | {
         "events": len(record["event"]),
         "rejected": sum(len(graph.oracle.rejected) for graph in graphs.values()),

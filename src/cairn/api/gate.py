@@ -7,7 +7,7 @@ end, with their calls relayed under the same IDs, so that each command still hap
 import asyncio
 import contextlib
 import math
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from contextvars import ContextVar
 
 from msgspec import Raw
@@ -31,13 +31,21 @@ from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 
 RETRY_S = 0.1
-HELD_RETRY_S = 1.0
-"""Writes are held when CPU is short, and there may be thousands."""
 SIGNING_GRACE_S = 10.0
 """After a handover. A write that needs the key later is asked again of the new cluster."""
 MAX_FORWARDED_BYTES = 16 << 20
 """For a body that is not an upload. Uploads are streamed."""
 _READS = ("GET", "HEAD")
+READS_BY_POST = (
+    "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync",
+    "/_matrix/client/v3/keys/query",
+    "/_matrix/client/v3/publicRooms",
+    "/_matrix/client/v3/user_directory/search",
+    "/_matrix/federation/v1/get_missing_events/",
+    "/_matrix/federation/v1/publicRooms",
+    "/_matrix/federation/v1/user/keys/query",
+    "/_matrix/key/v2/query",
+)
 _UPLOADS = "/_matrix/media/"
 _RETRY_LATER, _FAILED = 429, 500
 _HEADERS = ("authorization", "content-type", "content-length", "user-agent", "host", "range")
@@ -54,7 +62,7 @@ class _Forwarded(Request):
         self.query_string = envelope.query_string
         query = f"?{self.query_string}" if self.query_string else ""
         self.target = envelope.target or self.path + query
-        self.deadline_s = monotonic_s() + PATIENCE_S
+        self.deadline_s = monotonic_s() + PATIENCE_S - envelope.waited_s
         self._envelope = envelope
         self._body = body
 
@@ -82,14 +90,7 @@ class _Forwarded(Request):
 
 
 class Gate:
-    def __init__(
-        self,
-        front: Front,
-        router: Router,
-        usher: Usher,
-        holds_writes: Callable[[], bool] = lambda: False,
-    ) -> None:
-        self._holds_writes = holds_writes
+    def __init__(self, front: Front, router: Router, usher: Usher) -> None:
         self._front = front
         self._router = router
         self._usher = usher
@@ -104,12 +105,12 @@ class Gate:
 
     async def answer(self, request: Request) -> Answer:
         usher = self._usher
-        if self._may_serve(request) and (answer := await self._serve(request)):
+        if usher.stage is Stage.SERVING and (answer := await self._serve(request)):
             return answer
         if request.path == HEALTH:
             return await dispatch(self._router, request)
         while monotonic_s() < request.deadline_s and not is_abandoned():
-            if self._may_serve(request):
+            if usher.stage is Stage.SERVING:
                 answer = await self._serve(request)
             elif usher.stage in (Stage.STANDING_BY, Stage.RETIRED):
                 answer = await self._forward(request)
@@ -117,12 +118,8 @@ class Gate:
                 answer = None
             if answer:
                 return answer
-            await usher.changed(HELD_RETRY_S if self._holds_writes() else RETRY_S)
+            await usher.changed(RETRY_S)
         return _come_back()
-
-    def _may_serve(self, request: Request) -> bool:
-        is_held = self._holds_writes() and request.method not in (*_READS, "OPTIONS")
-        return self._usher.stage is Stage.SERVING and not is_held
 
     async def _serve(self, request: Request) -> Answer | None:
         """None if the server moved meanwhile, and the request should follow it."""
@@ -130,7 +127,7 @@ class Gate:
         if task is None:
             raise RuntimeError("A request needs a task")
         write = object()
-        if request.method in _READS:
+        if _is_read(request):
             self._reads.add(task)
         else:
             self._writes.add(write)
@@ -169,6 +166,7 @@ class Gate:
                 headers,
                 request.peer_address(),
                 request.target,
+                max(0.0, PATIENCE_S - (request.deadline_s - monotonic_s())),
             )
             is_sent = True
             return await tunnel.send(peer.dialer, address, envelope, body)
@@ -231,6 +229,11 @@ def _come_back() -> Answer:
     return refusal(retry_later("The server is moving", UNAVAILABLE_RETRY_MS))
 
 
+def _is_read(request: Request) -> bool:
+    method = request.method
+    return method in _READS or (method == "POST" and request.path.startswith(READS_BY_POST))
+
+
 def _is_upload(request: Request) -> bool:
     return request.method not in _READS and request.path.startswith(_UPLOADS)
 
@@ -238,7 +241,7 @@ def _is_upload(request: Request) -> bool:
 def _is_repeatable(request: Request) -> bool:
     """Reads, and the writes that carry a transaction ID."""
     has_transaction = any(part in request.path for part in ("/send/", "/sendToDevice/", "/redact/"))
-    return request.method in _READS or (request.method == "PUT" and has_transaction)
+    return _is_read(request) or (request.method == "PUT" and has_transaction)
 
 
 async def _body_of(request: Request) -> Body:

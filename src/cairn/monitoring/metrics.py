@@ -15,7 +15,7 @@ from prometheus_client.registry import Collector
 from cairn.monitoring.activity import BOUNDS_S, Counts
 from cairn.monitoring.overview import NodeRow, Observation, Overview
 from cairn.monitoring.survey import Survey
-from cairn.move.operator import Status
+from cairn.move.status import Status
 
 _BOUNDS = [*map(str, BOUNDS_S), "+Inf"]
 

@@ -20,7 +20,8 @@ from cairn.monitoring.activity import NodeActivity
 from cairn.monitoring.flaws import Flaws, find_flaws_within
 from cairn.monitoring.survey import LISTED, PATIENCE_S, Survey, Surveyor
 from cairn.monitoring.traffic import Point, gather_activity, plot
-from cairn.move.operator import Operator, Status
+from cairn.move.operator import Operator
+from cairn.move.status import Status
 from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable
 

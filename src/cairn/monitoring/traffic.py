@@ -65,3 +65,13 @@ def _point(slot: int, row: list[int]) -> Point:
         send_p99_s=quantile(sends, 0.99),
         transaction_p99_s=quantile(transactions, 0.99),
     )
+
+
+async def share_of_late_sends(access: Access, late_s: float) -> float:
+    """Of sends and transactions, in the cluster's last few seconds. `late_s` is in `BOUNDS_S`."""
+    width, first_late, late, total = len(BOUNDS_S) + 1, BOUNDS_S.index(late_s) + 1, 0, 0
+    for node in filter(None, (await ask_every_node(access, read_activity, True)).values()):
+        for row in list(node.rows.values())[-2:]:
+            for buckets in row[-2 * width : -width], row[-width:]:
+                late, total = late + sum(buckets[first_late:]), total + sum(buckets)
+    return late / max(1, total)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.front import Front
@@ -22,10 +21,6 @@ HELP_AFTER_S = {Phase.READYING: 4.0, Phase.SEALED: 1.5}
 """One front drives. If a phase lasts this long, it may be dead, and all the others join in."""
 HELPER_REST_S = 0.25
 ANSWER_PATIENCE_S = 4.0
-HOLD_AFTER_S = 4.0
-"""A copy that has not caught up by then, with no limit on its rate, needs the writes to stop."""
-HOLD_LEASE_S, HOLD_REST_S = 8.0, 1.0
-"""Writes go on again if the new cluster is silent for the first, or its copy is stuck."""
 
 
 class Driver:
@@ -35,30 +30,13 @@ class Driver:
         self._watch = watch
         self._peer = peer
         self._source = Source(access, front.cluster)
-        self._hold_until = -math.inf
         self.tasks = Tasks()
-        self.tasks.repeat(self._hold_if_it_helps, HOLD_REST_S)
         self.tasks.repeat(self._advance, HURRIED_POLL_S)
         # On its own, so that no wait for the other cluster can prolong a seal.
         self.tasks.repeat(self._give_up_if_overdue, HELPER_REST_S)
 
     def _waited_s(self) -> float:
         return monotonic_s() - self._watch.since
-
-    def holds_writes(self) -> bool:
-        """Whether new writes wait at this front for the copy. Safety does not depend on it."""
-        return self._is_slow_to_ready() and monotonic_s() < self._hold_until
-
-    def _is_slow_to_ready(self) -> bool:
-        is_readying = self._watch.standing.phase is Phase.READYING
-        return is_readying and HOLD_AFTER_S < self._waited_s() < cutover.READYING_PATIENCE_S
-
-    async def _hold_if_it_helps(self) -> None:
-        if self._is_slow_to_ready():
-            progress = await self._peer.call(target.copy_progress)
-            is_needed = self.holds_writes() or not progress.is_caught_up
-            if is_needed and progress.is_within_reach() and not progress.obstacle:
-                self._hold_until = monotonic_s() + HOLD_LEASE_S
 
     async def _give_up_if_overdue(self) -> None:
         if departure := self._watch.standing.departure:

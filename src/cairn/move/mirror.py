@@ -44,6 +44,10 @@ class Progress(msgspec.Struct, frozen=True):
     mismatches: int = 0
     obstacle: str = ""
     """A lack of space, or why the last try at following the old cluster's log failed."""
+    drain_s: float = 0.0
+    """How long the rest would take if writes stopped now. That is one more round of copying, which
+    is taken to last as long as the last one did, or as the present one has so far."""
+    verified_pages: int = 0
 
 
 def _marks(head: Head, manifest: Manifest) -> tuple[int, ...]:
@@ -72,6 +76,8 @@ class Mirror:
         self._catalogued_erasures = -1
         self._applied_at: float | None = None
         self._whole_at: float | None = None
+        self._round_s = 0.0
+        """From `_whole_at`, when the old cluster was asked, until all that it then had was here."""
         self._mismatches = 0
         self._obstacle = ""
         self._compared_under: str | None = None
@@ -98,7 +104,9 @@ class Mirror:
         is_verified = self._verifier.start is None and is_sound
         obstacle = self._obstacle or ("" if is_sound or not self._is_loaded else MENDING)
         obstacle = FULL if self._pipe.space.is_full() else obstacle
-        return Progress(held, lag_s, is_verified, self._mismatches, obstacle)
+        drain_s = max(self._round_s, (lag_s or 0.0) - self._round_s)
+        pages = self._verifier.first_pages
+        return Progress(held, lag_s, is_verified, self._mismatches, obstacle, drain_s, pages)
 
     def prove(self, sequence: int) -> asyncio.Task[tuple[int, int]]:
         """Make the shard durable here through this record, and return its running digest.
@@ -263,6 +271,8 @@ class Mirror:
         applied_at, names = self._applied_at, set(self._owed)
         await self._shelf.fetch(names, self._pipe.needed_lane)
         self._owed -= names & self._shelf.sizes.keys()
+        if applied_at is not None and applied_at != self._whole_at:
+            self._round_s = monotonic_s() - applied_at
         self._whole_at, self._shelf.gives_way = applied_at, applied_at is None
 
     async def _prefetch(self) -> None:

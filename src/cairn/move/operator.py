@@ -2,12 +2,11 @@
 
 import asyncio
 import contextlib
-import math
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from functools import partial
 from typing import TypeVar
 
-import msgspec
 from msgspec.structs import replace
 
 from cairn.cluster.client import Cluster
@@ -23,6 +22,7 @@ from cairn.move.comparison import Comparison, compare
 from cairn.move.cutover import Departure, Phase, Refused, Swap
 from cairn.move.pairing import Farewell, Invitation, Size
 from cairn.move.state import TENURES, carry_out, read_standing
+from cairn.move.status import SLOW_ADVICE, STALL_PATIENCE_S, CopyWait, Status, status_of
 from cairn.move.target import CopyProgress
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
@@ -36,46 +36,30 @@ PATIENCE_S = 30.0
 """How long a command waits for a cluster that does not answer."""
 PAIRING_PATIENCE_S = 5.0
 ERASURE_PATIENCE_S = 15.0
-TRAILING_PATIENCE_S = 30.0
-"""How long a copy that is within reach is given to catch up by itself."""
-SLOW_ADVICE = "If new writes outrun it, it never ends: free CPU in both clusters, check the link"
-HOLD_ADVICE = (
-    f"A cutover would hold writes until it has caught up, for up to {cutover.READYING_PATIENCE_S:g}"
-    " s. To avoid that, free CPU in both clusters, check the link, or raise --rate"
-)
+VERIFYING_PATIENCE_S = 60.0
+"""How long a cutover waits for a copy that is not yet within reach."""
+READING_PATIENCE_S, SLOWEST_READ_BYTES_PER_S = 60.0, 2_000_000
+"""The new cluster has that long to read its copy, and what the copy's size takes at that rate."""
 
 
-class Status(msgspec.Struct, frozen=True):
-    phase: str
-    copied_bytes: int = 0
-    total_bytes: int = 0
-    bytes_per_s: int = 0
-    seconds_left: float | None = None
-    lag_s: float | None = None
-    verified_shards: int = 0
-    shards: int = 0
-    is_caught_up: bool = False
-    is_within_reach: bool = False
-    """It is verified, and near enough for a cutover to close the gap by holding writes."""
-    is_active: bool = False
-    """The new cluster is serving."""
-    pause_s: float | None = None
-    """How long the last cutover or rehearsal stayed sealed."""
-    problems: list[str] = []
-    hazards: list[str] = []
-    """What a cutover would be refused over. Only `review` fills this and the next."""
-    differences: list[str] = []
+async def _promptly(step: Awaitable[T]) -> T:
+    """A cluster that is short of CPU can keep a connection alive, and yet not answer on it."""
+    try:
+        async with asyncio.timeout(PATIENCE_S):
+            return await step
+    except TimeoutError:
+        raise Unavailable(f"no answer in {PATIENCE_S:g} s") from None
 
 
 async def _persist(step: Callable[[], Awaitable[T]], patience_s: float = PATIENCE_S) -> T:
-    return await persist(step, POLL_S, patience_s)
+    return await persist(lambda: _promptly(step()), POLL_S, patience_s)
 
 
 class Operator:
     """Acts on the old cluster."""
 
     def __init__(self, access: Access) -> None:
-        self._access = access
+        self.access = access
         self._log = access.log
         self._peers: dict[str, Peer] = {}
 
@@ -85,8 +69,8 @@ class Operator:
 
     async def start(self, invitation: Invitation, bytes_per_s: int) -> None:
         cutover.start(await self._departure(), invitation.cluster_id)
-        await _persist(self._access.catch_up)
-        await _persist(lambda: pairing.adopt_terms(self._access))
+        await _persist(self.access.catch_up)
+        await _persist(lambda: pairing.adopt_terms(self.access))
         terms, size = await self._terms(bytes_per_s), await _persist(self._measure)
         try:
             peer = self._peer(invitation)
@@ -97,23 +81,25 @@ class Operator:
                 f"another pairing secret ({error})."
             ) from error
         rows = [(pairing.INVITATION_KEY, directory.encode(invitation))]
-        if mark := replacement_mark(self._access.home):
+        if mark := replacement_mark(self.access.home):
             rows.append((pairing.MARK_KEY, mark))
         await self._request(lambda now: cutover.start(now, invitation.cluster_id), rows)
 
     async def abort(self) -> None:
         await self._request(cutover.abort)
 
-    async def cut_over(
-        self, is_rehearsal: bool, is_forced: bool, tell: Callable[[str], None]
-    ) -> None:
-        """Return once the attempt has succeeded. After a real one, the new cluster is serving."""
+    async def check_before_cutover(self, is_forced: bool, tell: Callable[[str], None]) -> int:
+        """Returns the latest attempt that the new cluster has been told of."""
         if not is_forced:
             await self._refuse_hazards()
         if shortage := await self._shortage_before_cutover():
             raise Refused(f"{shortage}\nThe old cluster is still serving.")
-        told = await self._have_copy_read(tell)
+        return await self._have_copy_read(tell)
+
+    async def cut_over(self, is_rehearsal: bool, told: int) -> None:
+        """Return once the attempt has succeeded. After a real one, the new cluster is serving."""
         asked = await self._request(lambda now: cutover.begin(now, is_rehearsal, told))
+        seen, since_s = asked, clock.monotonic_s()
         while True:
             now = await self._departure()
             if asked is None or now is None or now.phase is Phase.ABORTED:
@@ -123,32 +109,40 @@ class Operator:
                 await activate(Farewell(invitation, now.handover))
                 return
             if now.attempt == asked.attempt and now.failure:
-                raise Refused(f"{now.failure} The old cluster is still serving.")
+                reasons = dict.fromkeys([now.failure, *(await self.status()).problems])
+                raise Refused(" ".join([*reasons, "The old cluster is still serving."]))
             if now.phase is Phase.COPYING or now.attempt != asked.attempt:
                 if is_rehearsal and now.attempt == asked.attempt:
                     return
                 raise Refused("Another attempt has taken this one's place. See cairn move status.")
+            if now != seen:
+                seen, since_s = now, clock.monotonic_s()
+            # The fronts do this too, unless they are all down or keep restarting.
+            for swap in cutover.on_waiting(now, clock.monotonic_s() - since_s):
+                await _persist(partial(carry_out, self._log, swap))
             await asyncio.sleep(POLL_S / 5)
 
-    async def watch(self) -> AsyncIterator[Status]:
-        """Statuses until the copy has caught up, or is seen to trail at a distance that it keeps.
-
-        Where CPU is short, one look at the old cluster can take longer than a copy may lag.
-        """
-        enough_at = math.inf
+    async def watch(self, is_for_cutover: bool) -> AsyncIterator[Status]:
+        """Statuses, until the copy is as near as it will come. Refuses one that stays too far."""
+        wait = CopyWait(began_s := clock.monotonic_s())
         while True:
+            asked_s = clock.monotonic_s()
             if (departure := await self._departure()) is None or departure.phase is Phase.ABORTED:
                 raise Refused("No move is under way. Begin one with: cairn move start --to NEW")
             yield (status := await self.status())
-            if status.is_caught_up or status.phase == Phase.HANDED_OVER.value:
+            now_s = clock.monotonic_s()
+            if wait.is_over(status, now_s) or status.phase == Phase.HANDED_OVER.value:
                 return
-            if status.is_within_reach:
-                if clock.monotonic_s() > enough_at:
-                    return
-                enough_at = min(enough_at, clock.monotonic_s() + TRAILING_PATIENCE_S)
+            if is_for_cutover and status.is_within_reach:
+                return
             if shortage := [each for each in status.problems if each.endswith(space.ADVICE)]:
                 raise Refused(shortage[0])
-            await asyncio.sleep(POLL_S)
+            if is_for_cutover and now_s > began_s + VERIFYING_PATIENCE_S:
+                raise _too_far("The copy is not ready for a cutover.", status)
+            if wait.has_stalled(status, now_s):
+                raise _too_far(f"The copy has gained nothing in {STALL_PATIENCE_S:g} s.", status)
+            # A status costs every shard of both clusters some work.
+            await asyncio.sleep(max(POLL_S, now_s - asked_s))
 
     async def status(self) -> Status:
         standing = await _persist(lambda: read_standing(self._log))
@@ -156,30 +150,30 @@ class Operator:
             if standing.arrival and not standing.is_arriving:
                 (rows,) = await _persist(lambda: self._log.read([directory.VIEW_SPAN]))
                 return Status("moved in", is_active=directory.parse_view(rows).is_served())
-            return Status("standing by" if self._access.charter.is_standby else "none")
+            return Status("standing by" if self.access.charter.is_standby else "none")
         if departure.phase is Phase.ABORTED:
             return Status(departure.phase.value)
-        await _persist(lambda: pairing.adopt_terms(self._access))
+        await _persist(lambda: pairing.adopt_terms(self.access))
         problems = [departure.failure] if departure.failure else []
         progress, size = CopyProgress(), Size(0, 0)
         try:
             peer = self._peer(await pairing.stored_invitation(self._log))
-            progress = await peer.call(target.copy_progress)
+            progress = await _promptly(peer.call(target.copy_progress))
         except Unavailable as error:
             problems.append(f"No word from the new cluster: {error}.")
         if not departure.is_sealed:
             with contextlib.suppress(Unavailable):
-                size = await self._measure()
-                if shortage := await self._shortage(size):
+                size = await _promptly(self._measure())
+                if shortage := await _promptly(self._shortage(size)):
                     problems.append(shortage)
-        return _status(departure, progress, size, self._access.charter.shard_count, problems)
+        return status_of(departure, progress, size, self.access.charter.shard_count, problems)
 
     async def review(self, status: Status | None = None) -> Status:
         """This status or the current one, with a comparison of the clusters while it can help."""
         status = status or await self.status()
         if status.phase == Phase.COPYING.value:
             with contextlib.suppress(Unavailable):
-                found = await self.compare()
+                found = await _promptly(self.compare())
                 return replace(status, hazards=found.hazards, differences=found.differences)
         return status
 
@@ -187,12 +181,12 @@ class Operator:
         """The settings and certificates that the two clusters are running with."""
         peer = self._peer(await pairing.stored_invitation(self._log))
         ours, theirs = await asyncio.gather(
-            ask_every_node(self._access, node_profile), peer.call(target.node_profiles)
+            ask_every_node(self.access, node_profile), peer.call(target.node_profiles)
         )
         old = next(filter(None, ours.values()), None)
         if old is None or not any(theirs.values()):
             raise Unavailable("No node gave its settings")
-        found = compare(self._access.charter.server_name, old, theirs, clock.now_ms())
+        found = compare(self.access.charter.server_name, old, theirs, clock.now_ms())
         unknown = [
             f"The settings of the new {node} are not known. Start that node, or remove it."
             for node, profile in theirs.items()
@@ -203,7 +197,7 @@ class Operator:
     async def await_erasure(self) -> list[str]:
         """Each old node erases the key when it sees the handover. Gives those not seen to."""
         deadline = clock.monotonic_s() + ERASURE_PATIENCE_S
-        while any((holds := await ask_every_node(self._access, custody.holds_key)).values()):
+        while any((holds := await ask_every_node(self.access, custody.holds_key)).values()):
             if clock.monotonic_s() > deadline:
                 break
             await asyncio.sleep(POLL_S / 5)
@@ -238,7 +232,16 @@ class Operator:
             return await peer.call(target.latest_attempt)
 
         try:
+            began_s = clock.monotonic_s()
+            size: Size | None = None
             while (told := await _persist(ask)) is None:
+                if (overtime_s := clock.monotonic_s() - began_s - READING_PATIENCE_S) > 0:
+                    size = size or await _persist(self._measure)
+                    if (
+                        overtime_s * SLOWEST_READ_BYTES_PER_S
+                        > size.archived_bytes + size.blob_bytes
+                    ):
+                        raise Unavailable("it is too slow, or a worker is silent")
                 await asyncio.sleep(POLL_S)
             return told
         except Unavailable as error:
@@ -251,9 +254,9 @@ class Operator:
         async def check() -> str | None:
             if (await read_standing(self._log)).phase is not Phase.COPYING:
                 return None
-            await pairing.adopt_terms(self._access)
+            await pairing.adopt_terms(self.access)
             peer = self._peer(await pairing.stored_invitation(self._log))
-            await peer.call(target.adopt_shares, *await space.granted_shares(self._access))
+            await peer.call(target.adopt_shares, *await space.granted_shares(self.access))
             return await self._shortage(await self._measure())
 
         try:
@@ -263,12 +266,12 @@ class Operator:
 
     async def _shortage(self, size: Size) -> str | None:
         peer = self._peer(await pairing.stored_invitation(self._log))
-        return await peer.call(target.space_shortage, size, await space.capacity(self._access))
+        return await peer.call(target.space_shortage, size, await space.capacity(self.access))
 
     async def _departure(self) -> Departure | None:
         """Every command that acts on a move asks this, and so refuses the wrong cluster."""
         standing = await _persist(lambda: read_standing(self._log))
-        if self._access.charter.is_standby and (standing.is_arriving or not standing.arrival):
+        if self.access.charter.is_standby and (standing.is_arriving or not standing.arrival):
             raise Refused("This cluster is a standby. Give the old cluster as --dir.")
         return standing.departure
 
@@ -276,15 +279,18 @@ class Operator:
         self, decide: Callable[[Departure | None], list[Swap[Departure]]], also: Sequence[Row] = ()
     ) -> Departure | None:
         """Try until the request has taken effect, and return the state that it led to."""
+        deadline_s = clock.monotonic_s() + PATIENCE_S
         while swaps := decide(departure := await self._departure()):
             with contextlib.suppress(Unavailable):
                 if await carry_out(self._log, swaps[0], also):
                     return swaps[0].new
+            if clock.monotonic_s() > deadline_s:
+                raise Refused("The old cluster's log takes no writes. See cairn move status.")
             await asyncio.sleep(POLL_S)
         return departure
 
     async def _terms(self, bytes_per_s: int) -> pairing.Terms:
-        charter = self._access.charter
+        charter = self.access.charter
         (tenures,) = await _persist(lambda: self._log.read([TENURES]))
         epoch = max((directory.decode(v, type=Tenure).epoch for _, v in tenures), default=0)
         return pairing.Terms(
@@ -298,7 +304,7 @@ class Operator:
         )
 
     async def _measure(self) -> Size:
-        cluster = Cluster("", self._access.charter.shard_count, self._access.dialer)
+        cluster = Cluster("", self.access.charter.shard_count, self.access.dialer)
         cluster.adopt(directory.parse_view((await self._log.read([directory.VIEW_SPAN]))[0]))
         return await source.measure(cluster)
 
@@ -328,39 +334,9 @@ async def activate(farewell: Farewell) -> None:
         peer.close()
 
 
-def _status(
-    departure: Departure, progress: CopyProgress, size: Size, shards: int, problems: list[str]
-) -> Status:
-    total = max(size.archived_bytes + size.blob_bytes, progress.held_bytes)
-    seconds_left = None
-    if progress.is_caught_up:
-        seconds_left = 0.0
-    elif progress.bytes_per_s:
-        seconds_left = round((total - progress.held_bytes) / progress.bytes_per_s, 1)
-    is_verified = progress.verified_shards == shards
-    is_within_reach = is_verified and progress.is_within_reach() and not progress.obstacle
-    if progress.obstacle and not progress.is_caught_up:
-        problems.append(f"The copy is waiting: {progress.obstacle}.")
-    elif progress.lag_s is not None and progress.lag_s >= target.CLOSE_S:
-        seconds_left = None  # It depends on new writes, and not on the bytes that are left.
-        advice = HOLD_ADVICE if is_within_reach else f"{SLOW_ADVICE}, or raise --rate"
-        problems.append(f"The copy is {progress.lag_s:.0f} s behind. {advice}.")
-    elif progress.is_crawling:
-        problems.append(f"The copy runs at under a tenth of its rate. {SLOW_ADVICE}.")
-    if progress.mismatches:
-        problems.append(f"Shards rebuilt after failing verification: {progress.mismatches}.")
-    return Status(
-        phase=departure.phase.value,
-        copied_bytes=total if progress.is_caught_up else progress.held_bytes,
-        total_bytes=total,
-        bytes_per_s=round(progress.bytes_per_s),
-        seconds_left=seconds_left,
-        lag_s=None if progress.lag_s is None else round(progress.lag_s, 2),
-        verified_shards=progress.verified_shards,
-        shards=shards,
-        is_caught_up=progress.is_caught_up,
-        is_within_reach=is_within_reach or progress.is_caught_up,
-        is_active=progress.is_active,
-        pause_s=round(departure.sealed_s, 3) or None,
-        problems=problems,
+def _too_far(finding: str, status: Status) -> Refused:
+    verified = f"{status.verified_shards} of {status.shards} shards are verified."
+    remedy = (
+        "The old cluster is still serving, and the copy goes on. To wait for it: cairn move start"
     )
+    return Refused(" ".join([finding, verified, *(status.problems or [f"{SLOW_ADVICE}."]), remedy]))

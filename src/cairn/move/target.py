@@ -27,8 +27,8 @@ from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, read_key
 
-CLOSE_S = 3.0
-"""A copy that lags by more than this is not asked for a proof."""
+MAX_DRAIN_S = 2.0
+"""The old cluster is sealed only if the rest of the copy should take less than this."""
 RELAY_WINDOW_MS = 3600 * 1000
 """After this the old cluster can do no more here than any client. Its calls last a minute."""
 _ACTIVATED_KEY = b"v/activated"
@@ -46,10 +46,8 @@ class CopyProgress(msgspec.Struct, frozen=True):
     obstacle: str = ""
     is_crawling: bool = False
     """Some shard has never caught up, and its worker copies far below its rate."""
-
-    def is_within_reach(self) -> bool:
-        """Whether it would catch up before a cutover gives up, if the old cluster held writes."""
-        return self.lag_s is not None and self.lag_s < cutover.READYING_PATIENCE_S
+    drain_s: float = 0.0
+    verified_pages: int = 0
 
 
 class Target:
@@ -107,6 +105,7 @@ async def copy_progress(target: Target) -> CopyProgress:
     shards = [found.get(index, Progress()) for index in range(cluster.shard_count)]
     lags = [shard.lag_s for shard in shards if shard.lag_s is not None]
     lag_s = max(lags) if len(lags) == len(shards) else None
+    drain_s = max(shard.drain_s for shard in shards)
     verified = sum(shard.is_verified for shard in shards)
     return CopyProgress(
         held_bytes=sum(shard.held_bytes for shard in shards),
@@ -114,9 +113,11 @@ async def copy_progress(target: Target) -> CopyProgress:
         lag_s=lag_s,
         verified_shards=verified,
         mismatches=sum(shard.mismatches for shard in shards),
-        is_caught_up=lag_s is not None and lag_s < CLOSE_S and verified == len(shards),
+        is_caught_up=lag_s is not None and drain_s < MAX_DRAIN_S and verified == len(shards),
         obstacle=max(shard.obstacle for shard in shards),
         is_crawling=any(report.is_crawling for report in reports),
+        drain_s=drain_s,
+        verified_pages=sum(shard.verified_pages for shard in shards),
     )
 
 

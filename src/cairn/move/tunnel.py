@@ -25,6 +25,8 @@ class Envelope(msgspec.Struct, array_like=True, frozen=True):
     peer_address: str
     target: str = ""
     """As sent, with any `?` that has no query after it. Releases before 0.4 leave it out."""
+    waited_s: float = 0.0
+    """How much of its patience the request has spent, so that two clusters' holds do not add up."""
 
 
 Serve = Callable[[Envelope, Body], Awaitable[Answer]]

@@ -85,9 +85,6 @@ class Usher:
         """The one that this cluster has committed."""
         return self._farewell.handover if self._farewell else None
 
-    def holds_writes(self) -> bool:
-        return self._driver is not None and self._driver.holds_writes()
-
     async def changed(self, timeout_s: float) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):

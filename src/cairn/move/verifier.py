@@ -19,6 +19,9 @@ class Verifier:
         self._replica = replica
         self._erasures = replica.erasures
         self._start: bytes | None = FIRST_KEY
+        self._has_finished = False
+        self.first_pages = 0
+        """How many have matched, up to the first time that all had."""
 
     @property
     def start(self) -> bytes | None:
@@ -41,4 +44,6 @@ class Verifier:
             if digest != page.digest:
                 raise Mismatch(f"Table {expected[0]} or a later one differs")
             expected = self._start = following
+            self.first_pages += not self._has_finished
+            self._has_finished |= following is None
             await asyncio.sleep(0)

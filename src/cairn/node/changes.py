@@ -135,7 +135,7 @@ async def replace_secrets(access: Access) -> None:
     and a log whose members trust different authorities would lose its quorum.
     """
     home, charter = access.home, access.charter
-    if home.pairing_file.exists() and not (charter.is_adopted and home.key_file.exists()):
+    if home.pairing_file.exists() and not (charter.is_adopted and charter.key_digest):
         # Only its log, which is stopped, knows whether that secret already locks the signing key.
         raise SetupError(
             "This is a standby, and its pairing secret cannot be replaced. Abort any move to it, "

@@ -59,7 +59,7 @@ async def serve(assignment: Assignment) -> None:
     front = Front(name, charter.server_name, access.home.key_file, settings, cluster)
     front.service(Site).access = access
     front.service(Scratch)  # Clears what an earlier run left.
-    server = http_server(front, Gate(front, Router(ROUTES), usher, usher.holds_writes).answer)
+    server = http_server(front, Gate(front, Router(ROUTES), usher).answer)
     follower = ViewFollower(cluster, name, _seeds(assignment, access))
 
     # Until it can answer, a front leaves new connections to the others.

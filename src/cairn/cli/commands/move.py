@@ -1,5 +1,6 @@
 """`cairn move`."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
@@ -16,15 +17,20 @@ from cairn.cli.progress import show_progress
 from cairn.cli.rates import rate_option
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, write_whole
+from cairn.monitoring.activity import POST_INTERVAL_S
+from cairn.monitoring.traffic import share_of_late_sends
 from cairn.move import pairing
 from cairn.move.cutover import Phase, Refused
-from cairn.move.operator import Operator, Status, activate
+from cairn.move.operator import Operator, activate
+from cairn.move.state import read_standing
+from cairn.move.status import Status
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import monotonic_s
 
 T = TypeVar("T")
 
 PLAIN_PROGRESS_INTERVAL_S = 10.0
+LATE_S, MAX_LATE_SHARE, LATE_REPLIES_PATIENCE_S = 5.0, 0.1, 30.0
 _SUMMARIES = {
     "none": "No move is under way.",
     "standing by": "This cluster is standing by. Ask the old cluster for the state of a move.",
@@ -83,7 +89,7 @@ def start(to: Path, rate: int, directory: Path, as_json: bool) -> None:
 
     async def work(operator: Operator) -> Status:
         await operator.start(invitation, rate)
-        return await operator.review(await _await_copy(operator))
+        return await operator.review(await _await_copy(operator, False))
 
     _report(_operate(directory, work), as_json)
 
@@ -98,16 +104,21 @@ def status(directory: Path, as_json: bool) -> None:
 
 @command.command()
 @click.option("--rehearse", is_flag=True, help="Do all but the handover, and report the pause.")
-@click.option("--force", is_flag=True, help="Go on over a missing certificate or setting.")
+@click.option(
+    "--force", is_flag=True, help="Go on over late replies, or a missing certificate or setting."
+)
 @options.directory_option
 @options.json_option
 def cutover(rehearse: bool, force: bool, directory: Path, as_json: bool) -> None:
     """Hand the server over to the new cluster. Requests wait for a moment, and none fails."""
 
     async def work(operator: Operator) -> Status:
-        await _await_copy(operator)
+        await _await_copy(operator, True)
         with show_progress() as progress:
-            await operator.cut_over(rehearse, force, progress)
+            told = await operator.check_before_cutover(force, progress)
+            if not force:
+                await _await_timely_replies(operator.access, progress)
+            await operator.cut_over(rehearse, told)
         if not rehearse and (left := await operator.await_erasure()):
             names = ", ".join(left)
             click.echo(f"The signing key may still be on {names}. Start or wipe each.", err=True)
@@ -135,7 +146,23 @@ def activate_by_hand(file: Path, directory: Path) -> None:
     click.echo("This cluster is serving.")
 
 
-async def _await_copy(operator: Operator) -> Status:
+async def _await_timely_replies(access: Access, tell: Callable[[str], None]) -> None:
+    """A cutover's pause would be added to whatever backlog there is."""
+    deadline_s = monotonic_s() + LATE_REPLIES_PATIENCE_S
+    while (share := await share_of_late_sends(access, LATE_S)) > MAX_LATE_SHARE:
+        if (await read_standing(access.log)).phase is not Phase.COPYING:
+            return
+        finding = f"{share:.0%} of the old cluster's sends already take over {LATE_S:g} s."
+        if monotonic_s() > deadline_s:
+            raise Refused(
+                f"{finding} A cutover would add to that. Wait for a quieter hour, or add --force. "
+                "The old cluster is still serving."
+            )
+        tell(finding)
+        await asyncio.sleep(POST_INTERVAL_S)
+
+
+async def _await_copy(operator: Operator, is_for_cutover: bool) -> Status:
     console = Console(stderr=True)
     columns = BarColumn(), TextColumn("{task.description}", markup=False)
     tell_at = monotonic_s() + PLAIN_PROGRESS_INTERVAL_S
@@ -143,7 +170,7 @@ async def _await_copy(operator: Operator) -> Status:
         *columns, console=console, transient=True, disable=not console.is_terminal
     ) as bar:
         row = bar.add_task("")
-        async for now in operator.watch():
+        async for now in operator.watch(is_for_cutover):
             text = " ".join([_describe_copy(now), *now.problems])
             bar.update(row, completed=now.copied_bytes, total=now.total_bytes, description=text)
             if not console.is_terminal and monotonic_s() > tell_at:

@@ -1,0 +1,89 @@
+"""A cutover that would keep requests waiting is refused with its reason, and holds nothing."""
+
+from tests.move.moving_rig import (
+    chatting,
+    in_thread,
+    move,
+    patched_program,
+    refusal,
+    start_pair,
+    target_of,
+    tracebacks,
+)
+from tests.rigs.waiting import eventually
+
+SLOW_WHILE_A_FILE_EXISTS = """
+import asyncio, os
+from cairn.cli.commands import move
+from cairn.monitoring.activity import Timing
+from cairn.move import cutover, inspection, source, status
+
+cutover.READYING_PATIENCE_S, move.LATE_REPLIES_PATIENCE_S = 12.0, 0.0
+if os.path.exists({digests!r}):
+    status.STALL_PATIENCE_S = 1.0
+read, note, digest = source._recently_trimmed, Timing.note, inspection.digest_page
+
+def digest_unless_starved(*arguments):
+    if os.path.exists({digests!r}):
+        raise source.Unavailable("Too busy")
+    return digest(*arguments)
+
+async def read_slowly(*arguments):
+    await asyncio.sleep(3.5 * os.path.exists({copy!r}))
+    return await read(*arguments)
+
+source._recently_trimmed, inspection.digest_page = read_slowly, digest_unless_starved
+Timing.note = lambda self, s, code: note(self, s + 9 * os.path.exists({replies!r}), code)
+"""
+
+
+async def slowable_pair(start_cairn, tmp_path):
+    switches = {name: str(tmp_path / name) for name in ("copy", "digests", "replies")}
+    program = patched_program(tmp_path / "slow", SLOW_WHILE_A_FILE_EXISTS.format(**switches))
+    options = {"program": program, "shards": 1, "settings": {"processes.fronts": "1"}}
+    return await start_pair(start_cairn, options)
+
+
+async def test_a_trailing_copy_is_never_sealed_until_it_catches_up(start_cairn, tmp_path):
+    old, new = await slowable_pair(start_cairn, tmp_path)
+
+    async def trails():
+        return not (await move(old, "status"))["is_caught_up"]
+
+    async with chatting(old, rooms=1) as chatter:
+        await move(old, "start", "--to", new.data)
+        (tmp_path / "copy").touch()
+        await eventually(trails)
+        said = await refusal(old, "cutover")
+        assert "of the 2 that a cutover allows" in said
+        assert "did not become ready" in said
+        assert "still serving" in said
+        assert chatter.retries == []
+
+        (tmp_path / "copy").unlink()
+        await move(old, "start", "--to", new.data)
+        assert (await move(old, "cutover"))["is_active"]
+        await chatter.stop()
+        assert chatter.longest_wait() < 60
+        await in_thread(old.stop)
+        assert await chatter.faults(target_of(new, old)) == []
+    assert not tracebacks(old, new)
+
+
+async def test_a_copy_that_gains_nothing_ends_the_command_and_goes_on(start_cairn, tmp_path):
+    old, new = await slowable_pair(start_cairn, tmp_path)
+    async with chatting(old, rooms=1) as chatter:
+        (tmp_path / "digests").touch()
+        assert "has gained nothing" in await refusal(old, "start", "--to", new.data)
+        (tmp_path / "digests").unlink()
+        assert (await move(old, "start", "--to", new.data))["is_within_reach"]
+        assert chatter.retries == []
+
+
+async def test_a_pause_is_added_to_late_replies_only_by_force(start_cairn, tmp_path):
+    (tmp_path / "replies").touch()
+    old, new = await slowable_pair(start_cairn, tmp_path)
+    async with chatting(old, rooms=1):
+        await move(old, "start", "--to", new.data)
+        assert "sends already take over 5 s" in await refusal(old, "cutover")
+        assert (await move(old, "cutover", "--force"))["is_active"]
