@@ -10,7 +10,7 @@
 
 **A twin** (`review/fast_clock_keeps_retired_key`): a backup that was dated ahead kept its key valid until that date. The new key is now dated by the clock alone.
 
-**What stays** (`review/first_start_after_restore_ends_key`). If the clock is still behind at that first start, the key still ends early, and by reading, one that is ahead ends it late. Moving the end at later starts lost: every
-restart would make a retired key valid again. Waiting until the clock has agreed for a day, as ages do, might mend it, and was not built. The expected failure is `tests/known_bugs/backup/test_slow_first_start_ends_key.py`.
+**A clock that is still behind at the first start** (`review/first_start_after_restore_ends_key`). For the first day that the server runs, the end is now moved up to the present time less the time for which it has run.
+A stop in that day counts as a slow clock, so the old keys can end late by its length. That gives their holder little, who could always backdate an event. The backup's own date is not used as a floor, because of the twin above.
 
-**Test.** The first two in `tests/backup/test_restores_and_wrong_clocks.py`, seen to fail without the fix.
+**Test.** In `tests/backup/test_restores_and_wrong_clocks.py`, seen to fail without the fix.

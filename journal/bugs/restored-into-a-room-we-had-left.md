@@ -1,6 +1,6 @@
 # A restore puts members back into a room that they had all left
 
-**Found by** a developer, a model, while making [restored rooms ask again](a-restored-room-asked-only-once.md). **Open**, as `restored-rooms`.
+**Found by** a developer, a model, while making [restored rooms ask again](a-restored-room-asked-only-once.md). It is [inherent](../what-a-restore-cannot-know.md), and the members are now told.
 
 **How it shows.** The room stays in `/joined_rooms`, and what members send there reaches nobody.
 
@@ -15,4 +15,4 @@
 
 Each might be patched, but a refusal never proves a leave, and a stale room does less harm than a lost one.
 
-**Tests.** `tests/backup/test_rooms_left_since_the_backup.py` has both cases, which fail with that attempt. The expected failure is `tests/known_bugs/backup/test_room_that_all_members_left_stays.py`.
+**Tests.** `tests/backup/test_rooms_left_since_the_backup.py` has both cases, which fail with that attempt.

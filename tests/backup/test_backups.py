@@ -56,7 +56,7 @@ async def test_a_backup_under_load_is_one_instant_on_any_cluster(start_cairn, tm
     writer.cancel()
     await in_thread(old.stop)
 
-    await in_thread(new.run, "restore", "--from", str(tmp_path / "backups"))
+    await in_thread(new.run, "restore", "--from", str(tmp_path / "backups"), "--keep-sessions")
     reader, present = Client(Target.of(new)), []
     for reader.access_token, path in written:
         present.append((await reader.request("GET", path)).status == 200)

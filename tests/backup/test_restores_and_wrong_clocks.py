@@ -7,10 +7,11 @@ from cairn.accounts.lifecycle import create_account
 from cairn.accounts.users import Account, read_account
 from cairn.cluster.ownership.directory import ROTATIONS_KEY, encode
 from cairn.cluster.shard.restores import LAST_RESTORE, Restore
-from cairn.federation.own_keys import OVERLAP_MS, after_restore
+from cairn.federation.own_keys import OVERLAP_MS, after_restore, own_keys, parse_rotations
+from cairn.move.taking_up_keys import date_restored_key
 from cairn.protocol.signing import SigningKey
 from cairn.runtime.clock import now_ms
-from cairn.storage.log import Change
+from cairn.storage.log import Change, read_key
 from sim.clients import Client
 from sim.servers.cairn import Cairn
 from sim.target import Target
@@ -72,3 +73,23 @@ async def test_a_join_that_is_dated_before_the_restore_locks_nobody(tmp_path, mo
         await local.on_shard(0, lambda shard: new_room(shard).room_id)
         account = await local.call(read_account, ADA)
     assert account.taken_after_ms and not account.is_locked
+
+
+async def test_a_clock_that_is_put_right_on_the_first_day_moves_the_keys_end(tmp_path, monkeypatch):
+    first, started_ms, day_s = SigningKey.generate("cairn.test"), now_ms(), 86_400
+
+    async def end_after(ran_s, clock_s):
+        set_wall_clock(monkeypatch, clock_s)
+        await date_restored_key(local.log, ran_s)
+        return own_keys(first, parse_rotations(await read_key(local.log, ROTATIONS_KEY)))[
+            0
+        ].expires_ms
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        rotations = after_restore(first, [], started_ms - 3_600_000)
+        await local.log.commit([Change(put=[(ROTATIONS_KEY, encode(rotations))])])
+        assert await end_after(0, -3600) < started_ms
+        end_ms = await end_after(7200, 7200)
+        assert started_ms + OVERLAP_MS <= end_ms < started_ms + 2 * OVERLAP_MS
+        assert await end_after(day_s, 7200 + day_s) == end_ms
+        assert await end_after(0, 30 * day_s) == end_ms

@@ -1,4 +1,4 @@
-"""A peer's refusals take no member out of a restored room."""
+"""A peer's refusals take no member out of a restored room, but members and operator are told."""
 
 import pytest
 
@@ -8,8 +8,9 @@ from sim.remote.federation import Federation
 from sim.remote.room import Room
 from sim.target import Target
 from sim.wire.client import Response
-from tests.backup.backup_rig import back_up, restored, say
+from tests.backup.backup_rig import back_up, notices_to, restored, say
 from tests.backup.test_names_that_a_restore_lost import let_in
+from tests.federation.scenes import text
 from tests.move.moving_rig import in_thread, tracebacks
 from tests.rigs.waiting import eventually
 
@@ -62,6 +63,19 @@ async def test_a_refusal_is_not_taken_for_a_leave(start_cairn, tmp_path, cause):
         await in_thread(old.stop)
         ada.close()
         peers._listeners[host.name].handler = refuse
-        async with restored(old, tmp_path / "backups", tmp_path / "new"):
+        async with restored(old, tmp_path / "backups", tmp_path / "new") as new:
             await say(ada, room.id, "still here")
             assert (await ada.call("GET", "joined_rooms"))["joined_rooms"] == [room.id]
+            (notice,) = await eventually(lambda: notices_to(ada))
+            assert f"still in the room {room.id}" in notice
+            status = await in_thread(new.status)
+            assert room.id in str(status["warnings"])
+
+            if cause == "an ACL":
+                peers._listeners[host.name].handler = host.answer
+                hello = room.add(host.signer, host.user("bob"), "m.room.message", text("hello"))
+                await peers.link(host).send([hello])
+                await ada.wait_for_event(room.id, hello.id)
+            else:
+                await ada.call("POST", "rooms", room.id, "leave", body={})
+            assert room.id not in str((await in_thread(new.status))["warnings"])

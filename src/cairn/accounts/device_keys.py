@@ -3,10 +3,12 @@
 from typing import ClassVar
 
 from cairn.accounts.device_lists import device_changed
-from cairn.accounts.one_time_keys import Keys, add_keys
+from cairn.accounts.errands import Errand, add_errand
+from cairn.accounts.one_time_keys import STOCKS, Keys, add_keys
 from cairn.accounts.sessions import DEVICES, require_device
 from cairn.cluster.settings import Section
 from cairn.cluster.shard.operations import command
+from cairn.cluster.shard.restores import last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
@@ -25,6 +27,11 @@ class DeviceSettings(Section, frozen=True):
 
 
 DEVICE_KEYS = Records(105, "device keys", bytes, Retention(Keep.FLOOR, "Until logout, 8 KiB each."))
+HIDDEN_KEYS = Records(
+    239, "hidden device keys", bytes, Retention(Keep.FLOOR, "Until the device signs in or out.")
+)
+"""A client uploads its keys only once, so those of a suspended device must be kept."""
+TELL_KEYLESS = "tell a member of a device without keys"
 
 
 @command("accounts.upload_keys")
@@ -33,7 +40,10 @@ def upload_keys(
 ) -> dict[str, int]:
     """Store what a device uploaded, and return its one-time key counts."""
     require_device(shard, user_id, device_id)
+    is_keyless = identity is None and _has_lost_its_keys(shard, user_id, device_id)
     stock = add_keys(shard, user_id, device_id, once, fallback)
+    if is_keyless and (once or fallback):
+        add_errand(shard, Errand(TELL_KEYLESS, user_id, device_id.encode()))
     if identity is not None:
         old = device_keys_of(shard, user_id, device_id)
         keys = keep_signatures(decode_object(identity), old, user_id)
@@ -74,3 +84,24 @@ def keep_signatures(new: JsonObject, old: JsonObject | None, user_id: str) -> Js
 
 def forget_device_keys(shard: Shard, user_id: str, device_id: str) -> None:
     DEVICE_KEYS.delete(shard, user_id, device_id)
+    HIDDEN_KEYS.delete(shard, user_id, device_id)
+
+
+def hide_device_keys(shard: Shard, user_id: str, device_id: str) -> None:
+    if stored := DEVICE_KEYS.get(shard, user_id, device_id):
+        HIDDEN_KEYS.put(shard, user_id, device_id, value=stored)
+        DEVICE_KEYS.delete(shard, user_id, device_id)
+        device_changed(shard, user_id, device_id, {"deleted": True})
+
+
+def show_device_keys(shard: Shard, user_id: str, device_id: str) -> None:
+    if stored := HIDDEN_KEYS.get(shard, user_id, device_id):
+        HIDDEN_KEYS.delete(shard, user_id, device_id)
+        put_device_keys(shard, user_id, device_id, decode_object(stored))
+
+
+def _has_lost_its_keys(shard: Shard, user_id: str, device_id: str) -> bool:
+    """For an upload without identity keys: whether it is the first that a restored server has."""
+    return last_restore(shard) is not None and not (
+        STOCKS.get(shard, user_id, device_id) or DEVICE_KEYS.get(shard, user_id, device_id)
+    )

@@ -9,12 +9,18 @@ from collections.abc import Callable
 import msgspec
 
 from cairn.accounts.cross_signing import is_signing_key
-from cairn.accounts.device_keys import device_details, forget_device_keys
+from cairn.accounts.device_keys import (
+    device_details,
+    forget_device_keys,
+    hide_device_keys,
+    show_device_keys,
+)
 from cairn.accounts.device_lists import device_changed
 from cairn.accounts.one_time_keys import forget_keys
 from cairn.accounts.quotas import limit_reached
 from cairn.accounts.sessions import (
     DEVICES,
+    ENDED,
     MAX_DEVICES,
     SESSIONS,
     Device,
@@ -26,6 +32,7 @@ from cairn.accounts.to_device import empty_inbox
 from cairn.accounts.users import require_account
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import command, job, operation
+from cairn.cluster.shard.restores import session_generation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import forbidden, not_found
@@ -65,8 +72,11 @@ def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | Non
                 "one of them, sign in with the ID of one, or ask an admin to remove some"
             )
         name = old.name if old else new.name
-        device = Device(new.token_hash, name, now_ms(), new.address, new.renewal)
+        generation = session_generation(shard)
+        device = Device(new.token_hash, name, now_ms(), new.address, new.renewal, generation)
         DEVICES.put(shard, user_id, new.device_id, value=device)
+        if old and old.generation == ENDED:
+            show_device_keys(shard, user_id, new.device_id)
         started = [device.started(new.device_id)]
         update = Sessions(account.is_admin, started, [old.token_hash] if old else [])
         SESSIONS.publish(shard, user_id, update, urgent=True)
@@ -84,11 +94,7 @@ def remove_devices(shard: Shard, user_id: str, device_ids: list[str]) -> None:
             DEVICES.delete(shard, user_id, device_id)
             SIGNED_OUT.put(shard, user_id, device_id, value=True)
             ended.append(device.token_hash)
-    if ended:
-        update = Sessions(require_account(shard, user_id).is_admin, ended=ended)
-        SESSIONS.publish(shard, user_id, update, urgent=True)
-        for end in ON_SIGN_OUT:
-            end(shard, user_id)
+    _end_sessions(shard, user_id, ended)
     clear_signed_out(shard, user_id)
     # A run that was cut short may have left its urgent update still on its way.
     shard.await_effects()
@@ -97,6 +103,25 @@ def remove_devices(shard: Shard, user_id: str, device_ids: list[str]) -> None:
 @command("accounts.remove_other_devices")
 def remove_other_devices(shard: Shard, user_id: str, keep: str | None) -> None:
     remove_devices(shard, user_id, [d for d in list_devices(shard, user_id) if d != keep])
+
+
+def suspend_devices(shard: Shard, user_id: str) -> None:
+    """Give each a soft logout, and hide its keys from others until it signs in again."""
+    devices = list_devices(shard, user_id)
+    for device_id, device in devices.items():
+        device.generation = ENDED
+        DEVICES.put(shard, user_id, device_id, value=device)
+        hide_device_keys(shard, user_id, device_id)
+    _end_sessions(shard, user_id, [device.token_hash for device in devices.values()])
+    shard.await_effects()
+
+
+def _end_sessions(shard: Shard, user_id: str, token_hashes: list[bytes]) -> None:
+    if token_hashes:
+        update = Sessions(require_account(shard, user_id).is_admin, ended=token_hashes)
+        SESSIONS.publish(shard, user_id, update, urgent=True)
+        for end in ON_SIGN_OUT:
+            end(shard, user_id)
 
 
 def clear_signed_out(shard: Shard, user_id: str) -> None:

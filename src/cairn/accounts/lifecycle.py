@@ -83,7 +83,8 @@ def set_password(
     if keep_device is not None:
         require_device(shard, user_id, keep_device)
     elif account.is_locked:
-        account.is_locked, account.taken_after_ms = False, 0
+        # The lock has ended every session, and removing the devices would cost them their keys.
+        account.is_locked, account.taken_after_ms, sign_out = False, 0, False
     account.password_hash = password_hash
     ACCOUNTS.put(shard, user_id, value=account)
     if sign_out:
@@ -144,6 +145,7 @@ def _clear_for_owner(shard: Shard, user_id: str, keep_data: bool | None) -> None
             "which deletes its account data, key backups and profile"
         )
     if not keep_data:
+        remove_other_devices(shard, user_id, None)
         put_profile(shard, user_id, {"displayname": localpart_of(user_id)})
         add_errand(shard, Errand(SPREAD_PROFILE, user_id))
         CLOSING.put(shard, user_id, value=True)

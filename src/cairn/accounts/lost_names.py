@@ -1,8 +1,9 @@
 """The names of accounts that a restore has lost, which rooms still list as members.
 
-Whoever registered one would get its rooms. A room can show one at any time: when it catches up, or
-when a member joins it again. So a name is refused once it is known, and an account that took it
-earlier is locked. Only an admin can give such a name out again.
+Whoever registered one would get its rooms, so registration is closed until the operator opens it.
+They may not know every name. A room can show one at any time: when it catches up, or when a member
+joins it again. So a name is refused once it is known, and an account that took it earlier is
+locked. Only an admin can give such a name out again.
 
 Whoever took it may be the owner. So the lock destroys nothing that is theirs: their devices get a
 soft logout, and what they stored stays until the admin has said whether to trust it.
@@ -11,15 +12,15 @@ soft logout, and what they stored stays until the admin has said whether to trus
 import logging
 
 from cairn.accounts.cross_signing import forget_signing_keys
-from cairn.accounts.devices import remove_other_devices
+from cairn.accounts.devices import suspend_devices
 from cairn.accounts.memberships import memberships_of
-from cairn.accounts.sessions import list_devices
+from cairn.accounts.sessions import ENDED, list_devices
 from cairn.accounts.users import ACCOUNTS
 from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.restores import last_restore
+from cairn.cluster.shard.restores import Restore, last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
-from cairn.protocol.errors import MatrixError
+from cairn.protocol.errors import MatrixError, forbidden
 
 logger = logging.getLogger(__name__)
 
@@ -29,6 +30,8 @@ LOST_NAMES = Records(
 LOCKED_OUT = Records(
     247, "tokens ended by a lock", bool, Retention(Keep.FLOOR, "Those of a locked account, once.")
 )
+"""Only 0.5.0 wrote these. Its lock deleted the devices."""
+REOPENED = Records(240, "reopened registration", Restore, Retention(Keep.FLOOR, "One row a shard."))
 
 
 @operation("accounts.lost_names.note_acted", is_postable=True)
@@ -53,22 +56,30 @@ def note_acted(shard: Shard, user_id: str, at_ms: int) -> None:
         )
         # Their private halves may be a stranger's, and the owner's devices would be judged by them.
         forget_signing_keys(shard, user_id)
-        _note_tokens(shard, user_id)
-        remove_other_devices(shard, user_id, None)
+        suspend_devices(shard, user_id)
 
 
-@operation("accounts.was_locked_out")
-def was_locked_out(shard: Shard, user_id: str, token_hash: bytes) -> bool:
-    return LOCKED_OUT.get(shard, user_id, token_hash.hex()) is not None
+@operation("accounts.soft_logout_reason")
+def soft_logout_reason(shard: Shard, user_id: str, token_hash: bytes) -> str | None:
+    """If a restore or a lock has ended this token."""
+    devices = list_devices(shard, user_id).values()
+    device = next((each for each in devices if token_hash in each.token_hashes()), None)
+    if (device and device.generation == ENDED) or LOCKED_OUT.get(shard, user_id, token_hash.hex()):
+        return "This account was locked, as a restore lost one of the same name. Ask an admin"
+    if device and not device.is_signed_in(shard):
+        return "The server was restored from a backup. Sign in again"
+    return None
 
 
-def _note_tokens(shard: Shard, user_id: str) -> None:
-    for device in list_devices(shard, user_id).values():
-        hashes = [device.token_hash]
-        if renewal := device.renewal:
-            hashes += [renewal.token_hash, renewal.earlier_hash, *renewal.replaced_hashes]
-        for token_hash in filter(None, hashes):
-            LOCKED_OUT.put(shard, user_id, token_hash.hex(), value=True)
+def is_registration_closed(shard: Shard) -> bool:
+    restore = last_restore(shard)
+    return restore is not None and restore.closes_registration and REOPENED.get(shard) != restore
+
+
+@operation("accounts.reopen_registration")
+def reopen_registration(shard: Shard, index: int) -> None:
+    if restore := last_restore(shard):
+        REOPENED.put(shard, value=restore)
 
 
 def refuse_if_lost(shard: Shard, user_id: str) -> None:
@@ -79,6 +90,11 @@ def refuse_if_lost(shard: Shard, user_id: str) -> None:
         shard.pause()
     if LOST_NAMES.get(shard, user_id):
         raise _lost_name()
+    if is_registration_closed(shard):
+        raise forbidden(
+            "Registration is closed, as this server was restored from a backup. "
+            "Ask an admin to create the account"
+        )
 
 
 def _lost_name() -> MatrixError:

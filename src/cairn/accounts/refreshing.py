@@ -13,7 +13,8 @@ def refresh_session(
 ) -> bool:
     """False if no device has that refresh token. It works until its replacement is used."""
     for key, device in DEVICES.under(shard, user_id):
-        if (old := device.renewal) and presented in (old.token_hash, old.earlier_hash):
+        old = device.renewal if device.is_signed_in(shard) else None
+        if old and presented in (old.token_hash, old.earlier_hash):
             device_id, ended = parts_of(key, str)[0], device.token_hash
             device.token_hash = token_hash
             # After a repeat, the client may still hold the token from before its first try.
@@ -31,6 +32,7 @@ def refresh_session(
 def refreshed_device(shard: Shard, user_id: str, token_hash: bytes) -> tuple[str, bool] | None:
     """The device of a token that was only replaced, and whether its new one is still unused."""
     for key, device in DEVICES.under(shard, user_id):
-        if device.renewal and token_hash in device.renewal.replaced_hashes:
-            return parts_of(key, str)[0], bool(device.renewal.earlier_hash)
+        renewal = device.renewal if device.is_signed_in(shard) else None
+        if renewal and token_hash in renewal.replaced_hashes:
+            return parts_of(key, str)[0], bool(renewal.earlier_hash)
     return None

@@ -4,7 +4,7 @@ import msgspec
 
 from cairn.accounts.users import ACCOUNTS
 from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.restores import Restore, last_restore
+from cairn.cluster.shard.restores import Restore, last_restore, session_generation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import Topic
@@ -13,6 +13,8 @@ from cairn.protocol.errors import forbidden
 from cairn.runtime.clock import now_ms
 
 MAX_DEVICES = 500
+ENDED = -1
+"""A generation of sessions that is never the present one."""
 
 
 Started = tuple[bytes, str, int, int]
@@ -37,6 +39,18 @@ class Device(msgspec.Struct, array_like=True):
     seen_ms: int
     seen_address: str
     renewal: Renewal | None = None
+    generation: int = 0
+    """The shard's `session_generation` when the device signed in."""
+
+    def is_signed_in(self, shard: Shard) -> bool:
+        """Otherwise its tokens get a soft logout. It keeps its keys and its inbox."""
+        return self.generation == session_generation(shard)
+
+    def token_hashes(self) -> list[bytes]:
+        """Of every token that its client may hold."""
+        if (renewal := self.renewal) is None:
+            return [self.token_hash]
+        return [self.token_hash, renewal.token_hash, renewal.earlier_hash, *renewal.replaced_hashes]
 
     def started(self, device_id: str) -> Started:
         """A refreshed token counts as never seen, so that a front reports its first use."""
@@ -72,16 +86,21 @@ def list_devices(shard: Shard, user_id: str) -> dict[str, Device]:
     return {parts_of(key, str)[0]: device for key, device in DEVICES.under(shard, user_id)}
 
 
+def is_signed_in(shard: Shard, user_id: str, device_id: str) -> bool:
+    device = DEVICES.get(shard, user_id, device_id)
+    return device is not None and device.is_signed_in(shard)
+
+
 def require_device(shard: Shard, user_id: str, device_id: str) -> None:
     """For a write whose request was authenticated before its device was signed out."""
-    if DEVICES.get(shard, user_id, device_id) is None:
+    if not is_signed_in(shard, user_id, device_id):
         raise forbidden("This device has been signed out")
 
 
 def _all_sessions(shard: Shard, user_id: str) -> Sessions:
     account = ACCOUNTS.get(shard, user_id)
     devices = list_devices(shard, user_id).items()
-    started = [device.started(device_id) for device_id, device in devices]
+    started = [each.started(device_id) for device_id, each in devices if each.is_signed_in(shard)]
     return Sessions(account is not None and account.is_admin, started, [], last_restore(shard))
 
 

@@ -1,15 +1,24 @@
-"""Whether a backup fits a budget whole."""
+"""Whether a backup fits a budget whole, and the disks."""
+
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 
 from humanfriendly import format_size
 from msgspec.structs import replace
 
 from cairn.backup.store import Point
+from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, log_reserve
-from cairn.cluster.deployment.home import Charter
+from cairn.cluster.deployment.health import LOW_FREE_BYTES
+from cairn.cluster.deployment.home import Charter, SetupError
+from cairn.cluster.deployment.reports import gather_reports
 from cairn.move.pairing import Size, data_bytes
+from cairn.runtime.errors import Unavailable
 from cairn.services.budget.loss import least_budget
 from cairn.services.budget.policy import Gauge
 from cairn.storage.vault.placement import DISK_BLOCK_BYTES, spares
+
+_REMEDY = "Free some space, without deleting any of Cairn's files, and run this again."
 
 
 def loss_on_restore(point: Point, charter: Charter) -> str | None:
@@ -32,3 +41,33 @@ def loss_on_restore(point: Point, charter: Charter) -> str | None:
         f"of the backup, so the oldest would be dropped. Keeping them takes "
         f"{least_budget(is_enough)}."
     )
+
+
+async def refuse_small_disks(access: Access, point: Point) -> None:
+    """It counts only what is certain to be written, so that no restore which fits is refused."""
+    charter, reports = access.charter, await gather_reports(access)
+    nodes = charter.roster.storage()
+    each = (point.archived_bytes() + point.catalogued_bytes()) // (len(nodes) - spares(len(nodes)))
+    each += point.archived_bytes() // len(nodes)
+    for node in nodes:
+        if report := reports.get(node.name):
+            needed = (each - report.disk.get("vault", 0)) * (len(nodes) if charter.is_local else 1)
+            if needed > report.free_bytes:
+                raise SetupError(
+                    f"The disk of {node.name} has {format_size(report.free_bytes)} free, and the "
+                    f"restore needs at least {format_size(needed)} there. {_REMEDY}"
+                )
+
+
+@asynccontextmanager
+async def explaining_full_disks(access: Access, point: Point) -> AsyncIterator[None]:
+    """A write that fails gives its space back, so a full disk can have room for most of a blob."""
+    try:
+        yield
+    except Unavailable as error:
+        sizes = [size for shard in point.shards for size in shard.catalogue.values()]
+        enough = max(LOW_FREE_BYTES, *sizes, *point.archived_by_shard())
+        reports = await gather_reports(access)
+        if full := [name for name, each in reports.items() if each and each.free_bytes < enough]:
+            raise SetupError(f"The disk of {', '.join(full)} is full. {_REMEDY}") from error
+        raise

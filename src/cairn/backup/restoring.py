@@ -9,8 +9,10 @@ from pathlib import Path
 from humanfriendly import format_size
 from msgspec.structs import replace
 
+from cairn.backup.files import Damaged
+from cairn.backup.fitting import explaining_full_disks, refuse_small_disks
 from cairn.backup.shards import Tell, add_segment, for_each, log_rows, patiently, rebuild
-from cairn.backup.store import BlobFiles, Damaged, Point, ShardCopy
+from cairn.backup.store import BlobFiles, Point, ShardCopy
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.commit.replica import extend_digest
 from cairn.cluster.deployment.access import Access
@@ -69,10 +71,22 @@ async def has_served(access: Access) -> bool:
 
 
 async def restore_backup(
-    access: Access, point: Point, files: BlobFiles, tell: Tell, budget_bytes: int | None = None
+    access: Access,
+    point: Point,
+    files: BlobFiles,
+    tell: Tell,
+    budget_bytes: int | None,
+    keeps_sessions: bool,
 ) -> Restore:
     restored_ms = max(clock.now_ms(), point.taken_ms + 1)
-    restore = Restore(point.taken_ms, restored_ms, point.data_format >= DATED_TOKENS_FORMAT)
+    restore = Restore(
+        point.taken_ms,
+        restored_ms,
+        has_dated_tokens=point.data_format >= DATED_TOKENS_FORMAT,
+        ends_sessions=not keeps_sessions,
+        closes_registration=True,
+    )
+    await refuse_small_disks(access, point)
     size = pairing.Size(point.archived_bytes(), point.catalogued_bytes())
     try:
         terms = _terms(point, restore)
@@ -82,9 +96,10 @@ async def restore_backup(
     await patiently(lambda: pairing.adopt_terms(access))
     total = format_size(size.archived_bytes + size.blob_bytes)
     heads = []
-    for index, copy in enumerate(point.shards):
-        tell(f"Restoring {total}: {index * 10 // len(point.shards) * 10}%")
-        heads.append(await _restore_shard(access, index, copy, files, restore))
+    async with explaining_full_disks(access, point):
+        for index, copy in enumerate(point.shards):
+            tell(f"Restoring {total}: {index * 10 // len(point.shards) * 10}%")
+            heads.append(await _restore_shard(access, index, copy, files, restore))
     # The governor sets the shares aside again, if this budget holds them without a cut.
     undivide = Change(delete=[(directory.DIVIDED_KEY, directory.DIVIDED_KEY + b"\0")])
     await patiently(lambda: access.log.commit([undivide]))

@@ -8,7 +8,8 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from cairn.backup.store import Damaged, ShardCopy
+from cairn.backup.files import Damaged
+from cairn.backup.store import ShardCopy
 from cairn.cluster.commit.records import encode_segment
 from cairn.cluster.commit.replica import Replica
 from cairn.cluster.ownership import directory

@@ -1,6 +1,6 @@
 """A directory of backups of one server.
 
-backup.json           the format, and which server this is
+backup.json           the format, which server this is, and the salt of any recovery key
 points/TIME           one backup: each shard's head and blobs, the signing key and the settings
 points/.order         their names in the order of writing, since a clock may have been wrong
 blobs/CLUSTER/NAME    shared by all backups of a cluster, since a blob never changes
@@ -8,28 +8,39 @@ blobs/CLUSTER/NAME    shared by all backups of a cluster, since a blob never cha
 A sound file is never replaced. If a cluster that was put back from a copy has other bytes under a
 name, its backups go on in `blobs/CLUSTER+1`, and so on.
 
-A point is written last, so one that is there is complete. Every file ends with a checksum.
+A point is written last, so one that is there is complete. Only `backup.json` is never encrypted.
 """
 
 import asyncio
 import contextlib
 import fcntl
 import os
+import secrets
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 from hashlib import blake2b
 from pathlib import Path
 
 import msgspec
+from nacl.exceptions import CryptoError
+from nacl.secret import Aead
 
+from cairn.backup.files import (
+    KEY_VARIABLE,
+    SALT_BYTES,
+    Damaged,
+    cipher_for,
+    read_checked,
+    write_checked,
+)
 from cairn.cluster.deployment.home import SetupError, write_whole
 from cairn.cluster.ownership.directory import Head, Manifest
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
 from cairn.storage.vault import BlobMissing
 
-FORMAT_VERSION = 1
-CHECKSUM_BYTES = 32
+FORMAT_VERSION = 2
+"""Format 1 is the same, and never encrypted."""
 _FOREIGN_NAMES = {"lost+found"}
 """What a new file system starts with."""
 
@@ -83,27 +94,27 @@ class _Label(msgspec.Struct, frozen=True):
     format: int
     server_name: str = ""
     key_digest: str = ""
-
-
-class Damaged(SetupError):
-    """A file of a backup is not as it was written."""
+    salt: bytes = b""
+    key_check: bytes = b""
+    """An empty message under the recovery key, which tells a wrong key from damage."""
 
 
 class BlobFiles:
     """One cluster's blobs as plain files: a `Vault`, so that the usual restore path reads it."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, cipher: Aead | None) -> None:
         self._path = path
+        self._cipher = cipher
 
     def parity_cost(self) -> float:
         return 1.0
 
     async def put(self, name: str, data: bytes) -> None:
-        await asyncio.to_thread(_write_checked, self._path / name, data)
+        await asyncio.to_thread(write_checked, self._path / name, data, self._cipher)
 
     async def read(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
         try:
-            data = await asyncio.to_thread(_read_checked, self._path / name)
+            data = await asyncio.to_thread(read_checked, self._path / name, self._cipher)
         except FileNotFoundError:
             raise BlobMissing(str(self._path / name)) from None
         return data[offset : None if length is None else offset + length]
@@ -124,15 +135,22 @@ class BlobFiles:
 
 
 class Store:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, recovery_key: bytes | None = None) -> None:
         self.path = path.resolve()
+        self._recovery_key = recovery_key
+        self._cipher: Aead | None = None
         self._label_file = self.path / "backup.json"
         self._points = self.path / "points"
         self._order_file = self._points / ".order"
         self._blobs = self.path / "blobs"
 
+    @property
+    def is_encrypted(self) -> bool:
+        """Known once `reading` or `writing` has begun."""
+        return self._cipher is not None
+
     def blobs_of(self, cluster_id: str) -> BlobFiles:
-        return BlobFiles(self._blobs / cluster_id)
+        return BlobFiles(self._blobs / cluster_id, self._cipher)
 
     def latest_branch(self, cluster_id: str, *, is_new: bool = False) -> str:
         """The name under which a cluster's blobs are being kept, or the one after that."""
@@ -147,23 +165,33 @@ class Store:
     @contextlib.contextmanager
     def writing(self, server_name: str, signing_key: bytes) -> Iterator[None]:
         """Hold the directory, which is made if need be, for a backup of this server."""
-        own = _Label(FORMAT_VERSION, server_name, blake2b(signing_key.strip()).hexdigest()[:32])
+        key_digest = blake2b(signing_key.strip()).hexdigest()[:32]
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         with self._locked(fcntl.LOCK_EX):
             if not self._label_file.exists():
                 if {path.name for path in self.path.glob("[!.]*")} - _FOREIGN_NAMES:
                     raise SetupError(f"{self.path} holds other files. Give an empty directory.")
-                write_whole(self._label_file, msgspec.json.encode(own) + b"\n")
-            if (label := self._read_label()) != own:
+                self._write_label(server_name, key_digest)
+            label = self._read_label()
+            if (label.server_name, label.key_digest) != (server_name, key_digest):
                 whose = label.server_name + ", with another key" * (
                     label.server_name == server_name
                 )
                 raise SetupError(f"{self.path} holds backups of {whose}. Give another directory.")
+            if self._recovery_key and not label.salt:
+                raise SetupError(
+                    f"{KEY_VARIABLE} is set, but {self.path} holds backups that are not encrypted. "
+                    "Give an empty directory, and delete this one once that has a backup."
+                )
+            self._unlock(label)
+            # The root of a mount may belong to another user. All that is in it is private anyway.
+            with contextlib.suppress(OSError):
+                self.path.chmod(0o700)
             yield
 
     @contextlib.contextmanager
     def reading(self) -> Iterator[None]:
-        self._read_label()
+        self._unlock(self._read_label())
         with self._locked(fcntl.LOCK_SH):
             yield
 
@@ -171,7 +199,7 @@ class Store:
         """The oldest first. Those of earlier releases are in no order but that of their names."""
         places: dict[str, int] = {}
         with contextlib.suppress(FileNotFoundError, Damaged):
-            names = _read_checked(self._order_file).decode().split()
+            names = read_checked(self._order_file, self._cipher).decode().split()
             places = {name: place for place, name in enumerate(names)}
         found = (path.name for path in self._points.glob("[!.]*"))
         return sorted(found, key=lambda name: (places.get(name, -1), name))
@@ -185,8 +213,9 @@ class Store:
         return self._read_point(matching[-1])
 
     def add(self, point: Point) -> None:
-        _write_checked(self._order_file, "\n".join([*self.point_names(), point.name]).encode())
-        _write_checked(self._points / point.name, msgspec.msgpack.encode(point))
+        order = "\n".join([*self.point_names(), point.name])
+        write_checked(self._order_file, order.encode(), self._cipher)
+        write_checked(self._points / point.name, msgspec.msgpack.encode(point), self._cipher)
 
     def prune(self, keep: int, newest: Point) -> None:
         """Delete the oldest backups, and every file that no other one needs."""
@@ -209,7 +238,29 @@ class Store:
         return None
 
     def _read_point(self, name: str) -> Point:
-        return msgspec.msgpack.decode(_read_checked(self._points / name), type=Point)
+        return msgspec.msgpack.decode(read_checked(self._points / name, self._cipher), type=Point)
+
+    def _write_label(self, server_name: str, key_digest: str) -> None:
+        salt = key_check = b""
+        if self._recovery_key:
+            salt = secrets.token_bytes(SALT_BYTES)
+            key_check = bytes(cipher_for(self._recovery_key, salt).encrypt(b""))
+        label = _Label(FORMAT_VERSION, server_name, key_digest, salt, key_check)
+        write_whole(self._label_file, msgspec.json.encode(label) + b"\n")
+
+    def _unlock(self, label: _Label) -> None:
+        if not label.salt:
+            return
+        if not self._recovery_key:
+            raise SetupError(f"The backups in {self.path} are encrypted. Set {KEY_VARIABLE}.")
+        try:
+            self._cipher = cipher_for(self._recovery_key, label.salt)
+            self._cipher.decrypt(label.key_check)
+        except CryptoError:
+            raise SetupError(
+                f"{KEY_VARIABLE} is not the key of the backups in {self.path}, "
+                f"or {self._label_file.name} there is damaged."
+            ) from None
 
     def _read_label(self) -> _Label:
         try:
@@ -218,7 +269,7 @@ class Store:
             raise SetupError(f"{self.path} is not a directory that cairn backup made.") from None
         except msgspec.DecodeError as error:
             raise Damaged(f"{self._label_file} is damaged ({error}).") from error
-        if label.format != FORMAT_VERSION:
+        if label.format > FORMAT_VERSION:
             raise UnknownFormat(self.path, label.format, FORMAT_VERSION)
         return label
 
@@ -233,25 +284,3 @@ class Store:
             yield
         finally:
             os.close(descriptor)
-
-
-def _checksum(path: Path, content: bytes) -> bytes:
-    """It covers the name, so that a file in another's place is noticed."""
-    digest = blake2b(f"{path.parent.name}/{path.name}\0".encode(), digest_size=CHECKSUM_BYTES)
-    digest.update(content)
-    return digest.digest()
-
-
-def _write_checked(path: Path, content: bytes) -> None:
-    for folder in reversed([each for each in path.parents if not each.exists()]):
-        folder.mkdir(mode=0o700, exist_ok=True)
-        sync_directory(folder.parent)
-    write_whole(path, content + _checksum(path, content))
-
-
-def _read_checked(path: Path) -> bytes:
-    stored = path.read_bytes()
-    content = stored[:-CHECKSUM_BYTES]
-    if stored[-CHECKSUM_BYTES:] != _checksum(path, content):
-        raise Damaged(f"{path} is damaged: it does not match its checksum.")
-    return content

@@ -16,8 +16,9 @@ from typing import TypeVar
 from humanfriendly import format_size
 from msgspec.structs import replace
 
+from cairn.backup.files import Damaged
 from cairn.backup.shards import RETRY_S, Tell, add_segment, for_each, patiently, rebuild
-from cairn.backup.store import BlobFiles, Damaged, Point, ShardCopy, Store
+from cairn.backup.store import BlobFiles, Point, ShardCopy, Store
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
@@ -144,9 +145,9 @@ class _Backup:
             self._held |= manifest.blobs()
             self._copied_bytes += sum(map(len, tail))
             copies.append(replace(copy, manifest=manifest))
-        point = replace(
-            point, shards=await rebuild(copies, self._files, self._store.path, self._tell)
-        )
+        # An opened shard is in the clear, so it stays off the disk of an encrypted backup.
+        scratch = None if self._store.is_encrypted else self._store.path
+        point = replace(point, shards=await rebuild(copies, self._files, scratch, self._tell))
         # The owners' catalogues were read just after the instant. These are the exact ones.
         await self._copy(point.blobs())
         return point

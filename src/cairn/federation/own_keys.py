@@ -36,7 +36,7 @@ class Rotation(msgspec.Struct, frozen=True):
     """None while the key is only announced, so that every front publishes it before any signs."""
     follows_restore: bool = False
     has_served: bool = False
-    """After a restore: `began_ms` has been checked against the clock of the server itself."""
+    """After a restore: the server has run so long that `began_ms` is final."""
     retires: dict[str, tuple[bytes, int]] = {}
     """Keys that did not come of the first one: each public half, and the end of its validity."""
 

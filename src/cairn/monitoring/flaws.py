@@ -12,6 +12,7 @@ from cairn.federation.inbound.unverified_report import (
     merge_unverified,
     unverified_state,
 )
+from cairn.monitoring.after_restore import restore_warnings
 from cairn.rooms.repair.operations import MAX_ROOMS_NAMED, DamagedRooms, damaged_rooms
 from cairn.runtime.errors import Unavailable
 
@@ -19,6 +20,8 @@ from cairn.runtime.errors import Unavailable
 class Flaws(NamedTuple):
     unverified: Unverified
     damaged: DamagedRooms
+    restore_warnings: tuple[str, ...] = ()
+    """These leave the server healthy."""
 
     @property
     def is_sound(self) -> bool:
@@ -32,17 +35,19 @@ class Flaws(NamedTuple):
                 f"{', '.join(self.damaged.first)}. "
                 "cairn verify --room ID says what is wrong, and clears this once the room passes."
             )
-        return warnings
+        return [*warnings, *self.restore_warnings]
 
 
 async def find_flaws(cluster: Cluster) -> Flaws:
     """Quick, as it opens no sound room."""
-    unverified, damaged = await asyncio.gather(
-        cluster.call_all(unverified_state), cluster.call_all(damaged_rooms)
+    unverified, damaged, warnings = await asyncio.gather(
+        cluster.call_all(unverified_state),
+        cluster.call_all(damaged_rooms),
+        restore_warnings(cluster),
     )
     first = [room_id for share in damaged for room_id in share.first][:MAX_ROOMS_NAMED]
     count = sum(share.count for share in damaged)
-    return Flaws(merge_unverified(unverified), DamagedRooms(count, first))
+    return Flaws(merge_unverified(unverified), DamagedRooms(count, first), warnings)
 
 
 async def find_flaws_within(cluster: Cluster, patience_s: float) -> Flaws | None:

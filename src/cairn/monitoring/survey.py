@@ -13,7 +13,7 @@ from cairn.cluster.shard.tables import parts_of
 from cairn.federation.inbound.unverified_report import Unverified
 from cairn.federation.outbound.absences import ABSENCES
 from cairn.monitoring.flaws import find_flaws
-from cairn.rooms.actions.summaries import state_text
+from cairn.rooms.actions.summaries import name_of
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.repair.operations import DamagedRooms
 from cairn.rooms.room import Room
@@ -21,7 +21,6 @@ from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.services.budget.report import BudgetReport, budget_report
 
 LISTED = 10
-MAX_NAME_CHARACTERS = 200
 PATIENCE_S = 1.5
 MIN_REST_S, REST_FACTOR, MAX_REST_S = 2.0, 20, 120.0
 """A survey is reused for this many times as long as it took, which bounds what watching costs."""
@@ -62,6 +61,7 @@ class Survey(Struct):
     contents: Share
     unverified: Unverified
     damaged: DamagedRooms
+    restore_warnings: tuple[str, ...]
     restore: Restore | None
     """The last from a backup."""
 
@@ -83,16 +83,6 @@ def survey_shard(shard: Shard, index: int) -> Share:
         absent.append(Absentee(parts_of(key, str)[0], absence.since_ms, absence.retry_at_ms))
         shard.pause()
     return _merge([Share(len(rooms), rooms, rooms, len(absent), absent)])
-
-
-@operation("monitoring.name_of")
-def name_of(shard: Shard, room_id: str) -> str | None:
-    """Only for the few rooms that are listed, as it may unpack a block."""
-    if (room := open_room(shard, room_id)) is None:
-        return None
-    name = state_text(room, "m.room.name", "name")
-    name = name or state_text(room, "m.room.canonical_alias", "alias")
-    return name and name[:MAX_NAME_CHARACTERS]
 
 
 @operation("monitoring.last_restore_of")

@@ -6,16 +6,21 @@ from msgspec.structs import replace
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.ownership import directory
-from cairn.federation.own_keys import Rotation, new_rotation, own_keys, parse_rotations
+from cairn.federation.own_keys import OVERLAP_MS, Rotation, new_rotation, own_keys, parse_rotations
 from cairn.move import custody
 from cairn.move.cutover import Arrival
 from cairn.move.pairing import COMPARES_KEY
 from cairn.protocol.signing import SigningKey
 from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable
-from cairn.storage.log import Change, Log, read_key, read_keys
+from cairn.storage.log import Change, Log, read_keys
 
 logger = logging.getLogger(__name__)
+
+DATING_INTERVAL_S = 60.0
+PROVISIONAL_MS = 86_400_000
+SLACK_MS = OVERLAP_MS // 2
+_SERVED_KEY = b"v/served since the restore"
 
 
 async def retire_stray_keys(access: Access, arrival: Arrival | None) -> None:
@@ -47,12 +52,23 @@ async def retire_stray_keys(access: Access, arrival: Arrival | None) -> None:
     logger.warning("This server has signed with a stray key. A new key takes over.")
 
 
-async def date_restored_key(log: Log) -> None:
-    """It ends every earlier key, and the clock of the machine that restored may have been slow."""
-    rotations = parse_rotations(stored := await read_key(log, directory.ROTATIONS_KEY))
-    if rotations and (last := rotations[-1]).follows_restore and not last.has_served:
-        dated = replace(last, began_ms=max(last.began_ms or 0, now_ms()), has_served=True)
-        await _swap(log, stored, [*rotations[:-1], dated])
+async def date_restored_key(log: Log, ran_s: float = 0.0) -> None:
+    """It ends every earlier key, and the clocks may have been slow at the restore and since.
+
+    So for the first day that the server runs, the key begins no earlier than the present time less
+    the time for which it has run. `ran_s` is what that has grown by.
+    """
+    stored, served = await read_keys(log, directory.ROTATIONS_KEY, _SERVED_KEY)
+    rotations, served_ms = parse_rotations(stored), int(served or 0) + int(ran_s * 1000)
+    key = next((each for each in reversed(rotations) if each.follows_restore), None)
+    if key is None or key.has_served:
+        return
+    dated = replace(key, has_served=served_ms >= PROVISIONAL_MS)
+    if (began_ms := now_ms() - served_ms) > (key.began_ms or 0) + (SLACK_MS if served else 0):
+        dated = replace(dated, began_ms=began_ms)
+    if dated != key:
+        await _swap(log, stored, [dated if each is key else each for each in rotations])
+    await log.commit([Change([(_SERVED_KEY, served)], [(_SERVED_KEY, b"%d" % served_ms)])])
 
 
 async def _swap(log: Log, stored: bytes | None, rotations: list[Rotation]) -> None:

@@ -16,7 +16,7 @@ from cairn.move.cutover import Arrival, Departure, Handover, Phase
 from cairn.move.driver import Driver
 from cairn.move.pairing import ARRIVAL_PORT, DEPARTURE_PORT, Farewell, Invitation
 from cairn.move.state import HURRIED_POLL_S, Watch, carry_out
-from cairn.move.taking_up_keys import date_restored_key, retire_stray_keys
+from cairn.move.taking_up_keys import DATING_INTERVAL_S, date_restored_key, retire_stray_keys
 from cairn.move.waking import wake_peers
 from cairn.net.rpc.peers import remote
 from cairn.runtime.errors import Unavailable
@@ -139,8 +139,17 @@ class Usher:
             self.tasks.spawn(custody.guard(self._access.home, key))
         self._has_started = True
         self._front.start()
+        if arrival is not None:
+            self._front.tasks.spawn(self._keep_dating_key())
         if self.stage is Stage.STANDING_BY:
             self._front.tasks.spawn(wake_peers(self._front))
+
+    async def _keep_dating_key(self) -> None:
+        while self.stage is not Stage.RETIRED:
+            await asyncio.sleep(DATING_INTERVAL_S)
+            if self._front.is_in_charge():
+                with contextlib.suppress(Unavailable):
+                    await date_restored_key(self._access.log, DATING_INTERVAL_S)
 
     async def _match_departure(self, departure: Departure | None) -> None:
         """The gateway is open only to the last move's secret, and gives data only while it lasts.

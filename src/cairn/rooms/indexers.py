@@ -32,6 +32,7 @@ from cairn.rooms.relations import index as relations
 from cairn.rooms.remote import publishing, undelivered
 from cairn.rooms.room import Room
 from cairn.rooms.store.indexing import INDEXERS, Indexers
+from cairn.rooms.write import unconfirmed
 
 _indexers: Indexers[Room] = INDEXERS
 
@@ -56,6 +57,7 @@ _indexers.event_added.indexers[:0] = [
     spans.note_event,
     read_marks.note_speech,
     loud.note_event,
+    unconfirmed.follow_event,
     live.publish_event,
     live.publish_late_redaction,
     undelivered.follow_redaction,

@@ -1,4 +1,4 @@
-"""After a restore, revoked tokens, a replaced password and a deactivated account work again.
+"""After a restore, a replaced password and a deactivated account work again.
 
 In the control the changes come before the backup.
 """
@@ -36,4 +36,5 @@ def test_k46_restore_revives_credentials(world):
     tokens = [each.ask("GET", "/account/whoami")[0] for each in (ada, zoe, eve)]
     passwords = [sign_in(new, name, PASSWORD)[0] for name in ("zoe", "eve")]
     print(f"The revoked tokens: {tokens}. The replaced and the closed passwords: {passwords}")
-    bug_if(200 in tokens + passwords)
+    assert tokens == [401] * 3
+    bug_if(200 in passwords)

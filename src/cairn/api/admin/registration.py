@@ -1,4 +1,4 @@
-"""Registration by shared secret, and registration tokens, at Synapse's paths."""
+"""Registration by shared secret, and registration tokens, at Synapse's paths, and reopening it."""
 
 import secrets
 from typing import Annotated
@@ -7,8 +7,10 @@ import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
 from cairn.accounts import registration_tokens as tokens
+from cairn.accounts.lost_names import reopen_registration
 from cairn.accounts.registration_tokens import HOME, RegistrationToken
 from cairn.api.admin.auth import require_admin
+from cairn.api.admin.budget import ADMIN
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
 from cairn.services.accounts.login import Login
@@ -103,3 +105,10 @@ async def delete_token(request: Request, token: str) -> Reply:
 def _shown(token: RegistrationToken) -> JsonObject:
     """Registration has one step, so no use is ever pending."""
     return msgspec.structs.asdict(token) | {"pending": 0}
+
+
+@route("POST", f"{ADMIN}/registration/reopen")
+async def post_reopen(request: Request) -> Reply:
+    await require_admin(request)
+    await request.front.cluster.call_all(reopen_registration)
+    return {}

@@ -5,9 +5,11 @@ from pathlib import Path
 import click
 from humanfriendly import format_size
 
+from cairn.backup.files import KEY_VARIABLE, recovery_key
 from cairn.backup.store import Store
 from cairn.backup.taking import take_backup
 from cairn.cli import options
+from cairn.cli.backup_directory import local_directory
 from cairn.cli.connect import with_access
 from cairn.cli.progress import show_progress
 from cairn.cli.rates import rate_option
@@ -17,7 +19,7 @@ from cairn.cli.rates import rate_option
 @click.option(
     "--to",
     required=True,
-    type=click.Path(path_type=Path, file_okay=False),
+    callback=local_directory,
     metavar="DIR",
     help="An empty directory, or one with earlier backups of this server.",
 )
@@ -26,8 +28,11 @@ from cairn.cli.rates import rate_option
 @options.directory_option
 @options.json_option
 def command(to: Path, keep: int, rate: int, directory: Path, as_json: bool) -> None:
-    """Back up the running server, with its signing key. Copies only what DIR lacks."""
-    store = Store(to)
+    """Back up the running server, with its signing key. Copies only what DIR lacks.
+
+    The backup is encrypted if CAIRN_RECOVERY_KEY is set.
+    """
+    store = Store(to, recovery_key())
     with show_progress() as tell:
         try:
             done = with_access(directory, lambda at: take_backup(at, store, rate, keep, tell))
@@ -42,11 +47,16 @@ def command(to: Path, keep: int, rate: int, directory: Path, as_json: bool) -> N
                 "total_bytes": size,
                 "copied_bytes": done.copied_bytes,
                 "rounds": done.rounds,
+                "encrypted": store.is_encrypted,
                 "kept": store.point_names(),
             }
         )
     else:
+        secrecy = (
+            "encrypted" if store.is_encrypted else f"not encrypted, as {KEY_VARIABLE} is unset"
+        )
         click.echo(
             f"Backup {done.point.name} is in {store.path}, and has been checked: "
-            f"{format_size(size)}, of which {format_size(min(done.copied_bytes, size))} was new."
+            f"{format_size(size)}, of which {format_size(min(done.copied_bytes, size))} was new. "
+            f"It is {secrecy}."
         )

@@ -7,11 +7,13 @@ import click
 import uvloop
 from msgspec.structs import replace
 
+from cairn.backup.files import KEY_VARIABLE, recovery_key
 from cairn.backup.fitting import loss_on_restore
 from cairn.backup.restoring import check_backup, finish_if_restored, has_served, restore_backup
 from cairn.backup.shards import Tell, patiently
 from cairn.backup.store import BlobFiles, Point, Store
 from cairn.cli import options
+from cairn.cli.backup_directory import local_directory
 from cairn.cli.confirming import confirm_side_effect, yes_option
 from cairn.cli.progress import show_progress
 from cairn.cluster.deployment.access import Access
@@ -25,6 +27,16 @@ from cairn.runtime.errors import Unavailable
 
 UNFINISHED = "restoring"
 """A file with the backup's name, until the command has ended well."""
+PASSWORDS = (
+    "Passwords that were changed since the backup are back to the old ones, and accounts that were "
+    "closed are open again. Repeat those changes, and tell your members."
+)
+ENDED = "Every session has ended. Members sign in again, and keep their encryption keys."
+KEPT = "The backup's sessions are valid, even those that were signed out since."
+REGISTRATION = (
+    "Registration is closed, so that nobody takes the name of an account that is newer than the "
+    "backup. Create those with cairn user add, and then run cairn user reopen-registration."
+)
 
 
 @click.command("restore")
@@ -32,12 +44,17 @@ UNFINISHED = "restoring"
     "--from",
     "origin",
     required=True,
-    type=click.Path(path_type=Path, file_okay=False),
+    callback=local_directory,
     metavar="DIR",
     help="A directory that cairn backup made.",
 )
 @click.option("--at", metavar="BACKUP", help="A backup's name or date.  [default: the newest]")
 @click.option("--dry-run", is_flag=True, help="Only check that the backup is whole.")
+@click.option(
+    "--keep-sessions",
+    is_flag=True,
+    help="Keep the backup's access tokens valid, even those that were revoked since.",
+)
 @click.option("--nodes", type=click.IntRange(1, MAX_STORAGE_NODES), show_default="1")
 @options.engine_option
 @options.budget_option
@@ -48,6 +65,7 @@ def command(
     origin: Path,
     at: str | None,
     dry_run: bool,
+    keep_sessions: bool,
     nodes: int | None,
     engine: str | None,
     budget: str | None,
@@ -58,10 +76,16 @@ def command(
     """Restore a backup into a new directory, or into a cluster made with --standby.
 
     Stop the old server for good first: two that run under one name sign conflicting events.
+    An encrypted backup needs CAIRN_RECOVERY_KEY.
     """
     logging.basicConfig(format="%(message)s")
-    store, home = Store(origin), Home(directory)
+    store, home = Store(origin, recovery_key()), Home(directory)
     with store.reading():
+        if recovery_key() and not store.is_encrypted:
+            raise SetupError(
+                f"{KEY_VARIABLE} is set, but the backups in {store.path} are not encrypted. "
+                "If you made them without it, unset it."
+            )
         point = store.choose(at)
         files = store.blobs_of(point.cluster_id)
         budget_bytes = None if budget is None else parse_budget(budget)
@@ -79,14 +103,20 @@ def command(
             remedy = "Run this again with a larger --budget"
             confirm_side_effect(yes, lambda: loss_on_restore(point, charter), remedy)
             with show_progress() as tell, explaining_a_full_disk(home.path):
-                next_step = uvloop.run(_fill(home, point, files, budget_bytes, tell))
+                next_step = uvloop.run(_fill(home, point, files, budget_bytes, keep_sessions, tell))
             summary = f"Restored backup {point.name}. {next_step}"
         kept = store.point_names()
+    warnings = [] if dry_run else [PASSWORDS, KEPT if keep_sessions else ENDED, REGISTRATION]
     if as_json:
-        facts = {"backup": point.name, "taken_ms": point.taken_ms, "kept": kept}
+        facts = {
+            "backup": point.name,
+            "taken_ms": point.taken_ms,
+            "kept": kept,
+            "warnings": warnings,
+        }
         options.print_json({**facts, "server_name": point.server_name, "restored": not dry_run})
     else:
-        click.echo(summary)
+        click.echo("\n".join([summary, *warnings]))
 
 
 def _was_interrupted(home: Home, point: Point) -> bool:
@@ -128,7 +158,12 @@ def _create(home: Home, point: Point, nodes: int, engine: str, budget_bytes: int
 
 
 async def _fill(
-    home: Home, point: Point, files: BlobFiles, budget_bytes: int | None, tell: Tell
+    home: Home,
+    point: Point,
+    files: BlobFiles,
+    budget_bytes: int | None,
+    keep_sessions: bool,
+    tell: Tell,
 ) -> str:
     """Gives what the operator does next."""
     note = home.path / UNFINISHED
@@ -152,7 +187,7 @@ async def _fill(
                 click.echo("The interrupted attempt had copied everything.", err=True)
             else:
                 write_whole(note, point.name.encode())
-                await restore_backup(access, point, files, tell, budget_bytes)
+                await restore_backup(access, point, files, tell, budget_bytes, keep_sessions)
             if not is_stopped:
                 tell("Waiting for the shards to open")
                 await _await_service(access)

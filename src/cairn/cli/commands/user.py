@@ -40,6 +40,14 @@ def add(name: str, password: str | None, admin: bool, directory: Path, as_json: 
         click.echo(f"Created {user_id}{ending}")
 
 
+@command.command("reopen-registration")
+@options.directory_option
+def reopen_registration(directory: Path) -> None:
+    """Let people register again after a restore. First create the accounts that it lost."""
+    AdminClient(directory).persist("POST", f"{ADMIN}/registration/reopen", {})
+    click.echo("Registration follows the settings again.")
+
+
 def _read_password() -> str:
     if sys.stdin.isatty():
         return str(click.prompt("Password", hide_input=True, confirmation_prompt=True))

@@ -20,6 +20,8 @@ class Restore(msgspec.Struct, frozen=True, omit_defaults=True):
     """Later than `backup_ms`, and than any earlier restore."""
     has_dated_tokens: bool = True
     """Whether the release that made the backup wrote the time into each token."""
+    ends_sessions: bool = False
+    closes_registration: bool = False
 
 
 class _Rotation(msgspec.Struct, frozen=True):
@@ -45,6 +47,11 @@ def restore_writes(restore: Restore) -> Writes:
 
 def last_restore(shard: Shard) -> Restore | None:
     return shard.local(_read_once)
+
+
+def session_generation(shard: Shard) -> int:
+    """How many restores have ended every session. A count, since their clocks may be wrong."""
+    return shard.local(_count_sign_outs)
 
 
 @operation("cluster.lost_times")
@@ -79,6 +86,10 @@ def unused_from(shard: Shard) -> int:
 
 def _read_once(shard: Shard) -> Restore | None:
     return LAST_RESTORE.get(shard)
+
+
+def _count_sign_outs(shard: Shard) -> int:
+    return sum(each.ends_sessions for _, each in RESTORES.under(shard))
 
 
 def _rotations(shard: Shard) -> list[_Rotation]:

@@ -18,6 +18,7 @@ from cairn.rooms.write.precautions import visibility_in
 
 SPACE_CHILD = "m.space.child"
 MAX_CHILDREN, MAX_CHILDREN_BYTES = 2000, 4 << 20
+MAX_NAME_CHARACTERS = 200
 MAX_TEXT_CHARS, MAX_ALLOWED_ROOMS = 2048, 100
 """Summaries are listed by the hundred, so each must be small whatever its room holds."""
 
@@ -118,3 +119,13 @@ def _children(room: Room) -> list[JsonObject]:
             break
         room.shard.pause()
     return children
+
+
+@operation("rooms.name_of")
+def name_of(shard: Shard, room_id: str) -> str | None:
+    """Only for the few rooms that are listed, as it may unpack a block."""
+    if (room := open_room(shard, room_id)) is None:
+        return None
+    name = state_text(room, "m.room.name", "name")
+    name = name or state_text(room, "m.room.canonical_alias", "alias")
+    return name and name[:MAX_NAME_CHARACTERS]

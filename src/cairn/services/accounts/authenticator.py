@@ -8,7 +8,7 @@ import math
 from collections import OrderedDict
 from dataclasses import dataclass, field, replace
 
-from cairn.accounts.lost_names import was_locked_out
+from cairn.accounts.lost_names import soft_logout_reason
 from cairn.accounts.refreshing import refreshed_device
 from cairn.accounts.sessions import SESSIONS, Sessions, list_devices, note_seen
 from cairn.cluster.front import Front
@@ -63,12 +63,11 @@ def refusal_of(token: str, *restores: Restore) -> MatrixError:
     return MatrixError(401, "M_UNKNOWN_TOKEN", message, {"soft_logout": True})
 
 
-async def refuse_if_locked_out(
+async def refuse_if_suspended(
     front: Front, user_id: str, token_hash: bytes, restore: Restore | None
 ) -> None:
-    """A locked account's devices may be its owner's, so they too must keep their keys."""
-    if restore is not None and await front.cluster.call(was_locked_out, user_id, token_hash):
-        message = "This account was locked, as a restore lost one of the same name. Ask an admin"
+    """The device may be its owner's, so it must keep its encryption keys."""
+    if restore and (message := await front.cluster.call(soft_logout_reason, user_id, token_hash)):
         raise MatrixError(401, "M_UNKNOWN_TOKEN", message, {"soft_logout": True})
 
 
@@ -115,7 +114,7 @@ class Authenticator:
                     raise expired_token()
                 # The answer to its refresh may have been lost, so it counts as expired.
                 return Session(Requester(user_id, device_id), wall_s(), 0.0, hash_token(token))
-            await refuse_if_locked_out(self._front, user_id, hash_token(token), self._restore)
+            await refuse_if_suspended(self._front, user_id, hash_token(token), self._restore)
             restores = await self._front.cluster.call(lost_times, user_id) if self._restore else []
             raise refusal_of(token, *restores)
         raise unknown_token()
@@ -129,7 +128,7 @@ class Authenticator:
         if session.token_hash not in self._sessions and not await self._front.cluster.call(
             refreshed_device, who.user_id, session.token_hash
         ):
-            await refuse_if_locked_out(self._front, who.user_id, session.token_hash, self._restore)
+            await refuse_if_suspended(self._front, who.user_id, session.token_hash, self._restore)
             devices = await self._front.cluster.call(list_devices, who.user_id)
             renewal = devices[who.device_id].renewal if who.device_id in devices else None
             # A second refresh forgets this token, but the client must keep its encryption keys.

@@ -16,7 +16,7 @@ from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden
 from cairn.protocol.identifiers import is_user_id, server_of
 from cairn.runtime.clock import now_ms
-from cairn.services.accounts.authenticator import refusal_of, refuse_if_locked_out, unknown_token
+from cairn.services.accounts.authenticator import refusal_of, refuse_if_suspended, unknown_token
 from cairn.services.accounts.passwords import check_password
 from cairn.services.accounts.tokens import hash_token, new_token, user_named_in
 
@@ -85,7 +85,7 @@ async def refresh(front: Front, refresh_token: str) -> JsonObject:
         refresh_session, user_id, presented, hash_token(token), renewal
     ):
         restores = await front.cluster.call(lost_times, user_id)
-        await refuse_if_locked_out(front, user_id, presented, next(iter(restores), None))
+        await refuse_if_suspended(front, user_id, presented, next(iter(restores), None))
         raise refusal_of(refresh_token, *restores)
     return {"access_token": token, **fields}
 

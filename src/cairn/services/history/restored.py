@@ -14,6 +14,7 @@ import msgspec
 
 from cairn.accounts.device_keys import device_details
 from cairn.accounts.device_lists import device_changed
+from cairn.accounts.devices import ON_SIGN_OUT
 from cairn.accounts.errands import Errand
 from cairn.accounts.sessions import list_devices
 from cairn.accounts.users import ACCOUNTS, is_deactivated
@@ -42,6 +43,7 @@ from cairn.rooms.write.after_restore import (
     expected_servers,
     unsettled_restore,
 )
+from cairn.rooms.write.unconfirmed import UNCONFIRMED, note_unconfirmed
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.accounts.errands import errand
@@ -74,12 +76,15 @@ def settle_restore(shard: Shard) -> None:
     """Every step is harmless to repeat, so a new owner starts again."""
     if (restore := unsettled_restore(shard)) is None:
         return
+    for key, _ in ACCOUNTS.table.under(shard):
+        (user_id,) = parts_of(key, str)
+        for end in ON_SIGN_OUT:
+            end(shard, user_id)
+        _announce_devices(shard, user_id)
+        shard.pause()
     for room_id in room_ids(shard):
         if room := open_room(shard, room_id):
             _settle_room(room)
-        shard.pause()
-    for key, _ in ACCOUNTS.table.under(shard):
-        _announce_devices(shard, *parts_of(key, str))
         shard.pause()
     SETTLED.put(shard, value=restore)
 
@@ -115,7 +120,7 @@ async def catch_up(front: Front, pending: Errand) -> None:
         if monotonic_s() > deadline:
             raise Unavailable(f"{unknown[0]} has yet to be stored")
         await asyncio.sleep(POLL_S)
-    await front.cluster.call(end_catch_up, room_id)
+    await front.cluster.call(end_catch_up, room_id, bool(tips))
 
 
 def _is_final(error: RemoteError) -> bool:
@@ -175,8 +180,14 @@ def members_and_peers(shard: Shard, room_id: str) -> tuple[list[str], list[str]]
 
 
 @operation("history.end_catch_up")
-def end_catch_up(shard: Shard, room_id: str) -> None:
-    BEHIND.delete(shard, room_id)
+def end_catch_up(shard: Shard, room_id: str, is_confirmed: bool) -> None:
+    room = require_room(shard, room_id)
+    with room.writing():
+        if is_confirmed:
+            UNCONFIRMED.delete(shard, room_id)
+        elif BEHIND.get(shard, room_id) is not None:
+            note_unconfirmed(room)
+        BEHIND.delete(shard, room_id)
 
 
 @operation("history.unknown_tips")

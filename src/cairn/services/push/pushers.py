@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import msgspec
 
 from cairn.accounts.devices import ON_SIGN_OUT
-from cairn.accounts.sessions import DEVICES, require_device
+from cairn.accounts.sessions import is_signed_in, require_device
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
@@ -153,7 +153,7 @@ def _store(shard: Shard, user_id: str, pushers: list[Pusher]) -> None:
 
 def drop_signed_out(shard: Shard, user_id: str) -> None:
     pushers = read_pushers(shard, user_id)
-    kept = [pusher for pusher in pushers if DEVICES.get(shard, user_id, pusher.device_id)]
+    kept = [pusher for pusher in pushers if is_signed_in(shard, user_id, pusher.device_id)]
     if len(kept) < len(pushers):
         _store(shard, user_id, kept)
 
