@@ -11,3 +11,7 @@
 **Cost.** Each look at a move's status surveys the old cluster's shards.
 
 **Test.** `test_a_move_to_the_same_budget_with_larger_shares_is_refused` in `tests/budget/test_no_unasked_cuts.py`.
+
+**It then refused an equal cluster.** A tester, a model, saw "room for 131.86 MB, and they take 150.69 MB there", at the budget and under heavy writes.
+The new cluster guessed the holdings from the size of the copy, as one shard with one huge snapshot, and with segments and garbage counted as lasting.
+It is now sent the old shards' own surveys, so equal clusters compute equal figures, and only the share that the old one would keep must fit (`tests/move/test_room_in_the_new_cluster.py`).

@@ -164,7 +164,7 @@ class Operator:
         if not departure.is_sealed:
             with contextlib.suppress(Unavailable):
                 size = await _promptly(self._measure())
-                if shortage := await _promptly(self._shortage(size)):
+                if shortage := await _promptly(self._shortage()):
                     problems.append(shortage)
         return status_of(departure, progress, size, self.access.charter.shard_count, problems)
 
@@ -257,16 +257,16 @@ class Operator:
             await pairing.adopt_terms(self.access)
             peer = self._peer(await pairing.stored_invitation(self._log))
             await peer.call(target.adopt_shares, *await space.granted_shares(self.access))
-            return await self._shortage(await self._measure())
+            return await self._shortage()
 
         try:
             return await _persist(check)
         except Unavailable as error:
             return f"The new cluster's budget could not be checked ({error}). Run this again."
 
-    async def _shortage(self, size: Size) -> str | None:
+    async def _shortage(self) -> str | None:
         peer = self._peer(await pairing.stored_invitation(self._log))
-        return await peer.call(target.space_shortage, size, await space.capacity(self.access))
+        return await peer.call(target.space_shortage, await space.holdings_of(self.access))
 
     async def _departure(self) -> Departure | None:
         """Every command that acts on a move asks this, and so refuses the wrong cluster."""

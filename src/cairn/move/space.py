@@ -1,8 +1,7 @@
 """Keeping what is moving in inside the new cluster's budget."""
 
-import sys
-
 from humanfriendly import format_size
+from msgspec import Struct
 from msgspec.structs import replace
 
 from cairn.cluster.budget.total import present_budget
@@ -10,8 +9,6 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.front import Front
 from cairn.cluster.ownership.directory import SHARES_KEY, decode, encode
 from cairn.cluster.shard.blobs import folder_of
-from cairn.cluster.site import Site
-from cairn.move.pairing import Size
 from cairn.move.source import Source
 from cairn.net.rpc.peers import remote
 from cairn.services.budget.loss import least_budget, measured
@@ -24,16 +21,26 @@ TOLERANCE = 1.1
 ADVICE = "Raise it with: cairn budget set SIZE --dir NEW"
 
 
+class Holdings(Struct, frozen=True):
+    """What the old cluster's governor goes by. The new one's will go by the same."""
+
+    surveys: list[Survey] = []
+    kept_share: float = 1.0
+    """How much of its history and floor the old cluster itself has room for."""
+
+
 @remote("move.read_names")
 async def read_names(source: Source, index: int) -> set[str]:
     """Every blob of a shard that the old cluster still has. No name is ever used again."""
     return await source.access.vault.names(folder_of(index))
 
 
-async def capacity(access: Access) -> int:
-    """The room that a cluster has for history and the floor, before parity."""
+async def holdings_of(access: Access) -> Holdings:
     async with measured(access) as meter:
-        return int(meter.gauge().room() / access.vault.parity_cost()) if meter else sys.maxsize
+        if meter is None:
+            return Holdings()
+        gauge = meter.gauge()
+        return Holdings(meter.surveys, min(1.0, gauge.room() / max(1, gauge.lasting())))
 
 
 async def granted_shares(access: Access) -> tuple[dict[str, float], int]:
@@ -52,14 +59,14 @@ async def adopt_shares(access: Access, shares: dict[str, float], old_budget_byte
         await access.log.commit([Change(put=[(SHARES_KEY, encode(scaled))])])
 
 
-async def shortage(front: Front, size: Size, old_capacity: int) -> str | None:
+async def shortage(front: Front, holdings: Holdings) -> str | None:
     """In words, if the new cluster would cut history that the old one has room for."""
     meter = Meter.of(front)
     # The shares that an earlier attempt brought may have been raised since.
     meter = meter.with_shares(meter.configured_shares())
-    meter.surveys = [Survey.of_copy(size.archived_bytes, size.blob_bytes, size.reserved)]
-    gauge, parity = await meter.read(), front.service(Site).access.vault.parity_cost()
-    kept = min(gauge.lasting(), int(old_capacity * parity))
+    meter.surveys = holdings.surveys
+    gauge = await meter.read()
+    kept = int(gauge.lasting() * holdings.kept_share)
     if kept <= TOLERANCE * gauge.room():
         return None
 

@@ -78,10 +78,10 @@ async def offer(target: Target, terms: pairing.Terms, size: pairing.Size) -> Non
 
 
 @remote("move.space_shortage")
-async def space_shortage(target: Target, size: pairing.Size, old_capacity: int) -> str | None:
+async def space_shortage(target: Target, holdings: space.Holdings) -> str | None:
     if target.front is None:
         raise Unavailable(_NO_WORKERS)
-    return await space.shortage(target.front, size, old_capacity)
+    return await space.shortage(target.front, holdings)
 
 
 @remote("move.adopt_shares")

@@ -41,13 +41,6 @@ class Survey(Struct, array_like=True):
     reserved: dict[str, int] = {}
     """By class."""
 
-    @classmethod
-    def of_copy(cls, archived_bytes: int, blob_bytes: int, reserved: dict[str, int]) -> "Survey":
-        """An estimate, for shards that nobody has opened yet. Half an archive is its snapshot."""
-        files = sum(size for name, size in reserved.items() if CLASSES[name].is_in_vault)
-        rows = max(0, archived_bytes // 2 - (sum(reserved.values()) - files))
-        return cls(max(0, blob_bytes - files), rows=Rows(rows, rows), reserved=reserved)
-
 
 class RowCount:
     """Keeping a count at each write would cost a read of the row that the write replaces."""
