@@ -27,6 +27,7 @@ Take two pasts with the same backup, in which every surviving party answers alik
 - **Names.** In one past Carol registered and was invited, in the other nobody did. The inviter's server answers no question about it, as none of our members is in its room. So a restore refuses the name in both, or in neither.
   Refusing all until someone who knows says otherwise is the best. Matrix has no message that withdraws a cross-signing key.
 - **Device keys.** Only the device can sign them, no request makes it upload them again, and no other server need have fetched them.
+- **Keys.** An Ed25519 signature does not yield its public key, and the largest event has no room for one. If no peer gives it, our own lost event and a forgery look alike. So every peer that has events we lack is asked for our key document (`tests/backup/test_a_key_that_a_restore_lost.py`).
 - **Rooms.** In one past our last member left. In the other they stayed, and the peers refuse us for an ACL or have left themselves. Both give refusals, and leaving loses the room for good in the second.
 
 `tests/backup/test_a_restore_is_safe.py`, `tests/backup/test_rooms_left_since_the_backup.py` and `tests/real_clients/test_devices_after_a_restore.py` assert the best behaviour.

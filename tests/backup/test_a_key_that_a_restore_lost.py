@@ -67,6 +67,26 @@ async def test_its_state_returns_and_no_earlier_key_signs(start_cairn, start_syn
         assert (await eventually(listed))["key"] == lost["public_key"]
 
 
+async def test_so_does_the_largest_event_if_the_key_signed_no_other(
+    start_cairn, start_synapse, tmp_path
+):
+    old, synapse = await asyncio.gather(in_thread(start_cairn, shards=3), in_thread(start_synapse))
+    ada, bob = [await Client(Target.of(s)).register(n) for s, n in ((old, "ada"), (synapse, "bob"))]
+    room_id = await ada.create_room(room_alias_name="hall")
+    await bob.join(f"#hall:{old.server_name}")
+    await back_up(old, tmp_path / "backups")
+    await in_thread(old.run, "key", "rotate")
+    for size in range(65_536, 0, -50):
+        sent = await ada.request("PUT", f"/rooms/{room_id}/state/large/", {"text": "x" * size})
+        if sent.status == 200:
+            break
+    await bob.wait_for_event(room_id, sent.json()["event_id"])
+    await in_thread(old.stop)
+    ada.close()
+    async with restored(old, tmp_path / "backups", tmp_path / "new"):
+        await same_state(room_id, ada, bob, timeout_s=60)
+
+
 async def test_one_from_an_earlier_release_is_reported_and_returns_once_listed(
     start_cairn, start_synapse, tmp_path, monkeypatch
 ):

@@ -86,6 +86,7 @@ async def restore_backup(
         ends_sessions=not keeps_sessions,
         closes_registration=True,
     )
+    await patiently(lambda: read_standing(access.log))  # The nodes may be starting.
     await refuse_small_disks(access, point)
     size = pairing.Size(point.archived_bytes(), point.catalogued_bytes())
     try:

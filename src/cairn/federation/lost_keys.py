@@ -1,25 +1,43 @@
 """Keys of ours that are newer than the backup from which the server was restored.
 
 Other servers hold events that they signed. Each is learned from its ID when such an event comes
-back, and is published from then on, for servers that get those events later.
+back, or from a peer's copy of our key document. It is published from then on, for servers that get
+those events later.
 """
+
+import asyncio
+
+import msgspec
 
 from cairn.cluster.front import Front, standing
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.federation.errors import RemoteError
 from cairn.federation.key_store import Keys, PublicKey
+from cairn.federation.outside import remote
 from cairn.federation.own_keys import OVERLAP_MS, public_key_in
 from cairn.federation.signer import Signer
+from cairn.protocol.canonical import JsonObject
 from cairn.protocol.signing import short_key_id
 
 MAX_PUBLISHED = 256
 """With both names of each, they take a quarter of the largest key document that Cairn reads."""
 SHARE_INTERVAL_S = 2.0
+ASKING_PATIENCE_S, MAX_ANSWER_BYTES = 10.0, 256 << 10
 
 LOST_KEYS = Records(
     217, "keys that a restore lost", list[str], Retention(Keep.FLOOR, "One row, of up to 256 IDs.")
 )
+
+
+class _Document(msgspec.Struct):
+    verify_keys: JsonObject = {}
+    old_verify_keys: JsonObject = {}
+
+
+class _Documents(msgspec.Struct):
+    server_keys: list[_Document] = []
 
 
 @standing
@@ -37,6 +55,33 @@ class LostKeys:
         if found and key_id not in self._seen and len(self._seen) < MAX_PUBLISHED:
             self._seen.append(key_id)
         return found or self.seen()
+
+    async def ask(self, server: str) -> None:
+        """The largest events are signed under a short ID, which does not hold its key.
+
+        Only IDs are taken from the answer, and they prove themselves, so any server may be asked.
+        """
+        try:
+            answer = await remote(self._front).call(
+                server,
+                "POST",
+                "/_matrix/key/v2/query",
+                _Documents,
+                {"server_keys": {self._front.server_name: {}}},
+                timeout_s=ASKING_PATIENCE_S,
+                limit=MAX_ANSWER_BYTES,
+                is_shared=True,
+            )
+        except RemoteError:
+            return
+        known = len(self._seen)
+        for document in answer.server_keys:
+            for key_id in document.verify_keys | document.old_verify_keys:
+                if key_id not in self._signer.public_keys():
+                    self.find(key_id)
+        if len(self._seen) > known:
+            await self._share()
+            await asyncio.sleep(SHARE_INTERVAL_S)  # Any front may be the one to verify the event.
 
     def seen(self) -> Keys:
         """Each under its short ID too, which says nothing by itself."""

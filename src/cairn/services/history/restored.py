@@ -27,6 +27,7 @@ from cairn.federation.client import endpoint
 from cairn.federation.errors import Refused, RemoteError
 from cairn.federation.inbound.gaps import survey_of
 from cairn.federation.inbound.receiver import Receiver
+from cairn.federation.lost_keys import LostKeys
 from cairn.federation.outside import remote
 from cairn.federation.transactions import MAX_PDUS
 from cairn.protocol.canonical import JsonObject
@@ -135,7 +136,9 @@ async def _take_tips(
     ask = remote(front).call
     try:
         tips, pdus = await _tips_at(front, server, room_id, members), []
-        for event_id in await front.cluster.call(unknown_tips, room_id, tips):
+        if unknown := await front.cluster.call(unknown_tips, room_id, tips):
+            await front.service(LostKeys).ask(server)
+        for event_id in unknown:
             pdus += (await ask(server, "GET", endpoint("v1/event/{}", event_id), _Events)).pdus[:1]
     except RemoteError as error:
         logger.info("%s did not say what %s has missed: %s", server, room_id, error.message)
