@@ -18,3 +18,5 @@
 **Cost.** One more lookup for each event that leaves the inbox, mostly in memory. Rows that 0.4.0 stored count as sent.
 
 **Test.** `tests/federation/test_failover_in_a_walk.py`. Five of its six cases fail without the fix, and the sixth is the control.
+
+**Replaced in 0.6.0** by [one rule for sent and fetched events](../shown-before-the-verdict.md).

@@ -41,7 +41,7 @@ An independent tester of the fix, a model, found these. Each has a case in `test
 
 ## What stays
 
-**Still open**, as `missing-parent`: a state event waits unseen, and so does a message from someone whose join is among the missing, or whose readers a waiting event may change. Clients take a state event in a timeline for the room's state,
+[The conditions have since been tightened](../shown-before-the-verdict.md). It is a stated limit that a state event waits unseen, and so does a message from someone whose join is among the missing, or whose readers a waiting event may change. Clients take a state event in a timeline for the room's state,
 so showing one is guessing a state, and showing a stranger's message lets any server write into the room. An event whose key nobody supplies cannot be shown either.
 They are [no longer dropped by age alone](unseen-events-dropped-by-age.md).
 
@@ -49,4 +49,4 @@ They are [no longer dropped by age alone](unseen-events-dropped-by-age.md).
 
 `tests/federation/test_stranded_messages.py`, and `test_also_if_messages_were_shown_before_their_state_was_known` in `tests/rooms/test_gaps_end_as_the_whole_graph.py`, which also passed 240 more rooms in versions 1, 6 and 12.
 Two tests in `tests/federation/test_gaps_and_cuts.py` asserted that such messages stay unseen. They now assert that they are shown, that nothing is built on them, and the same final order.
-The open part has `tests/known_bugs/rooms/test_stranded_state_event.py`.
+The limit has `tests/federation/test_what_waits_unseen.py`.

@@ -21,3 +21,5 @@ Showing an event also takes an event number, and nothing behind a cut moves, so 
 **Cost.** One check for each soft-failed event that moves.
 
 **Tests.** `test_what_came_live_is_judged_again_once_we_fetch_its_way_into_a_gap` and the next two in `tests/rooms/test_bans_hold_across_gaps.py`, and `test_nor_does_a_ban_that_came_after_it` in `test_closing_gaps.py`. Each failed without its fix.
+
+**Replaced in 0.6.0** by [one rule for sent and fetched events](../shown-before-the-verdict.md).

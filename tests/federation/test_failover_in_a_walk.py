@@ -37,7 +37,7 @@ async def fail_over(scene):  # noqa: F811
 
 
 @pytest.mark.parametrize("is_fetched", [True, False])
-async def test_the_inbox_remembers_what_was_fetched(scene, is_fetched):  # noqa: F811
+async def test_it_is_shown_whether_it_was_sent_or_fetched(scene, is_fetched):  # noqa: F811
     said, link, _ = await gap_with_a_leaver(scene, MOD)
     await scene.push("a.test", link)
     if is_fetched:
@@ -47,8 +47,7 @@ async def test_the_inbox_remembers_what_was_fetched(scene, is_fetched):  # noqa:
     await fail_over(scene)
     assert await scene.pull("a.test", said[0], said[0])
     await eventually(lambda: is_drained(scene))
-    later = Verdict.ACCEPTED if is_fetched else Verdict.SOFT_FAILED
-    assert await verdicts(scene, *said) == [Verdict.ACCEPTED, later, later]
+    assert await verdicts(scene, *said) == [Verdict.ACCEPTED] * 3
 
 
 @pytest.mark.parametrize("stop", range(4))

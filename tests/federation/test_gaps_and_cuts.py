@@ -75,6 +75,8 @@ async def test_a_room_goes_on_from_the_first_event_whose_state_is_known(scene, p
 
     await eventually(is_judged)
     assert await link.send([scene.say("later")]) == {}
+    at_once = await bodies(scene.alice, scene.room.id)
+    assert at_once in ([*"01234"[:shown], *"5678", "later"] for shown in range(6))
     await scene.alice.wait_for_event(scene.room.id, said[4].id)
     pages = [page async for page in scene.alice.pages(scene.room.id)]
     assert [gap["reason"] for gap in pages[0]["coop.kettleworth.gaps"]] == ["missing"]

@@ -10,15 +10,16 @@ from cairn.federation.inbound.inbox import DEAD_END, EVENTS, Inbox
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.sight import Sight
+from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room
 from cairn.runtime import clock
 from tests.federation.test_inbox_trays import NOBODY, Scene, errors, topic_by, verdicts
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
-from tests.rooms.room_rig import ADA, BEN, Branch, new_room, receive, state_ids, whole_timeline
+from tests.rooms.room_rig import ADA, BEN, Branch, new_room, receive, say, state_ids, whole_timeline
 
-CAROL = "@carol:a.test"
+CAROL, LEVELS = "@carol:a.test", "m.room.power_levels"
 
 
 @pytest.fixture
@@ -234,3 +235,147 @@ async def test_what_nobody_has_seen_outlasts_its_lifetime_unless_space_is_short(
     await scene.push("a.test", missing)
     if not is_crowded:
         await is_shown(scene, name)
+
+
+async def stays_unseen(scene, *events):
+    """After a whole pass over what waits."""
+
+    def offer(shard):
+        backlog = shard.local(Inbox).backlogs[scene.room_id]
+        for hole in backlog.holes.values():
+            backlog.note_overdue(hole)
+        stranding.show_stranded(shard, scene.room_id)
+
+    await scene.run(offer)
+    return await verdicts(scene, *events) == [None] * len(events)
+
+
+@pytest.mark.parametrize("cited", ["unknown", "another room's", "waiting, and not allowed"])
+async def test_none_is_shown_unless_all_its_auth_events_are_held_and_sound(scene, cited):
+    other = await branch_in(scene, name="other")
+    branch = await branch_in(scene)
+    _, levels = branch.say(CAROL), branch.event(CAROL, LEVELS, {"users": {}}, "")
+    branch.say(CAROL)
+    if cited == "another room's":
+        branch.state[levels.key] = other.state[levels.key]
+    await scene.push("a.test", *[levels] * cited.startswith("waiting"), said := branch.say(CAROL))
+    assert await stays_unseen(scene, said)
+
+
+@pytest.mark.parametrize("change", ["a ban", "a leave", "muting levels", "harmless levels"])
+async def test_none_is_shown_past_a_waiting_event_that_could_forbid_it(scene, change):
+    branch = await branch_in(scene)
+    _, allowed = branch.say(CAROL), dict(branch.state)
+    if change.endswith("levels"):
+        needed = 50 if change == "muting levels" else 0
+        waiting = branch.event(ADA, LEVELS, {"events_default": needed}, "")
+    else:
+        waiting = branch.member(CAROL, *(("ban", ADA) if change == "a ban" else ("leave",)))
+    branch.state = allowed
+    await scene.push("a.test", waiting, others := branch.say(ADA), said := branch.say(CAROL))
+    assert await stays_unseen(scene, said) == (change != "harmless levels")
+    await is_shown(scene, others)
+
+
+async def test_one_whose_parents_are_all_here_is_held_to_their_state(scene):
+    def mute_for_a_while(room):
+        with room.writing():
+            muted = Branch(room, room.send(ADA, LEVELS, {"events_default": 50}, ""))
+            room.send(ADA, LEVELS, {}, "")
+        return muted
+
+    fork = await branch_in(scene)
+    muted = await in_room(scene, mute_for_a_while)
+    _, name = fork.say(CAROL), fork.member(CAROL, displayname="new")
+    muted.state = fork.state
+    await scene.push("a.test", name, *(said := [muted.say(CAROL), muted.say(CAROL)]))
+    assert await stays_unseen(scene, *said)
+
+
+@pytest.mark.parametrize("is_allowed", [True, False])
+async def test_a_redaction_does_nothing_before_its_verdict(scene, is_allowed):
+    def content(room):
+        return room.lookup(target.event_id).entry.event.content
+
+    branch = await branch_in(scene)
+    await scene.push("a.test", target := branch.say(CAROL))
+    allowed = dict(branch.state)
+    missing, branch.state = branch.member(CAROL, "join" if is_allowed else "leave"), allowed
+    redaction = branch.event(CAROL, "m.room.redaction", {"redacts": target.event_id})
+    await scene.push("a.test", redaction)
+    assert await stays_unseen(scene, redaction)
+    await scene.push("a.test", missing)
+    await scene.reaches(redaction if is_allowed else missing)
+    assert await in_room(scene, content) == ({} if is_allowed else target.content)
+
+
+async def test_but_what_a_waiting_redaction_could_erase_is_not_shown(scene):
+    branch = await branch_in(scene)
+    _, regret = branch.say(CAROL), branch.say(CAROL)
+    redaction = branch.event(CAROL, "m.room.redaction", {"redacts": regret.event_id})
+    await scene.push("a.test", redaction, regret)
+    assert await stays_unseen(scene, regret)
+
+
+@pytest.mark.parametrize("way", ["an ACL", "age", "space"])
+async def test_they_are_judged_however_they_left_the_inbox(scene, monkeypatch, way):
+    def deny(room):
+        with room.writing():
+            room.send(ADA, "m.room.server_acl", {"allow": ["*"], "deny": ["a.test"]}, "")
+
+    branch = await branch_in(scene)
+    allowed = dict(branch.state)
+    missing, branch.state = branch.member(CAROL, "ban", ADA), allowed
+    await scene.push("a.test", *(said := [branch.say(CAROL) for _ in range(3)]))
+    await is_shown(scene, said[-1])
+    if way == "an ACL":
+        await in_room(scene, deny)
+    elif way == "age":
+        monkeypatch.setattr(inbox, "LIFETIME_MS", -3_600_000)
+        await scene.run(inbox.expire_inbox)
+    else:
+        await scene.run(lambda shard: shard.local(Inbox)._drop_shown(scene.room_id))
+    await scene.local.reopen(0)
+    await scene.push("b.test", missing)
+
+    async def are_rejected():
+        return await verdicts(scene, *said) == [Verdict.REJECTED] * 3
+
+    await eventually(are_rejected)
+
+
+@pytest.mark.parametrize("kept", [0, 1])
+async def test_the_parent_of_one_that_a_cut_has_passed_is_shown(scene, kept):
+    branch = await branch_in(scene)
+    missing, name, said = branch.say(CAROL), branch.member(CAROL, x=1), branch.say(CAROL)
+    await scene.push("a.test", name, said)
+    await is_shown(scene, said)
+    ours = await in_room(scene, lambda room: say(room).event)
+    await scene.run(lambda shard: compact_room(shard, scene.room_id, kept))
+    await scene.push("a.test", missing)
+    await is_shown(scene, name)
+    assert await last_events(scene, 9) == ([missing, name, *[ours] * kept], [])
+
+
+@pytest.mark.parametrize("link", ["waits too", "never comes"])
+@pytest.mark.parametrize("parent", ["comes", "never comes"])
+async def test_going_past_a_waiting_message_does_not_hide_it(scene, link, parent):
+    def go_past(room):
+        with room.writing():
+            room.add_outliers([kick])
+            room.receive(later, {kick.event_id: room.state_from_ids(branch.state.values())})
+
+    branch = await branch_in(scene, None)
+    missing, said = branch.say(CAROL), branch.say(CAROL)
+    kick, later = branch.member(CAROL, "leave", ADA), branch.say(ADA)
+    await scene.push("a.test", said, *[kick] * (link == "waits too"))
+    await in_room(scene, go_past)
+    if parent == "comes":
+        await scene.local.reopen(0)
+        await scene.attend()
+        await scene.push("a.test", missing)
+    else:
+        assert not await stays_unseen(scene, said)
+    await is_shown(scene, said)
+    if link == "waits too" and parent == "never comes":
+        assert (await last_events(scene, 2))[0] == [said, later]

@@ -82,6 +82,9 @@ class Oracle:
         """Whether a state allows an event. If the current state does not, it is soft-failed."""
         return self._allowed(self.events[event_id], state)
 
+    def passes_own_auth(self, event_id):
+        return self._passes_own_auth(self.events[event_id])
+
     def auth_difference(self, state_sets):
         chains = [set().union(*(self.auth_chains[each] for each in ids)) for ids in state_sets]
         return set.union(*chains) - set.intersection(*chains)

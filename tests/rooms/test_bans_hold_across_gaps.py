@@ -5,9 +5,7 @@ import pytest
 from cairn.federation.inbound.gaps import cross
 from cairn.federation.inbound.receiving import receive_events
 from cairn.federation.inbound.releasing import verdict_on
-from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.model import Verdict
-from cairn.rooms.store.schema import FETCHED_REFUSED
 from cairn.rooms.write.arrival import WHOLE
 from tests.rooms.room_rig import ADA, Branch, receive, say, state_ids
 from tests.rooms.test_closing_gaps import EVE, MOD, TOPIC, TROLL, across, ban, fill, peopled
@@ -119,9 +117,7 @@ def test_an_earlier_gap_excuses_only_what_proves_to_lie_in_it(on_shard, is_older
 
 @pytest.mark.parametrize("way", ["pushed", "scrollback", "a walk"])
 @pytest.mark.parametrize("who", ["a leaver", "one who came and left", "one banned before"])
-def test_what_came_live_is_judged_again_once_we_fetch_its_way_into_a_gap(on_shard, way, who):
-    """If all of it is sent to us, the specification's soft failure stands."""
-
+def test_what_came_live_is_judged_again_once_it_proves_to_lie_in_a_gap(on_shard, way, who):
     def check(shard):
         room = peopled(shard)
         branch, user = Branch(room), "@new:evil.test" if who == "one who came and left" else TROLL
@@ -141,7 +137,7 @@ def test_what_came_live_is_judged_again_once_we_fetch_its_way_into_a_gap(on_shar
                 verdict_on(room, "evil.test", link, leads_to=[link.event_id])
         else:
             fill(room, way, link)
-        is_heard = way != "pushed" and who != "one banned before"
+        is_heard = who != "one banned before"
         verdicts = {verdict_of(room, event) for event in (early[1], link)}
         assert verdicts == {Verdict.ACCEPTED if is_heard else Verdict.SOFT_FAILED}
 
@@ -163,8 +159,6 @@ def test_so_is_what_we_fetched_though_the_link_is_sent_to_us(on_shard):
         assert verdict_of(room, said) is Verdict.SOFT_FAILED
         receive(room, link)
         assert verdict_of(room, said) is Verdict.ACCEPTED
-        compact_room(shard, room.room_id, 0)
-        assert not list(FETCHED_REFUSED.under(shard))
 
     on_shard(check)
 

@@ -13,7 +13,7 @@ from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Missing, Verdict
 from cairn.rooms.repair import filled_gaps
 from cairn.rooms.store.record import PLACED
-from cairn.rooms.write import closing, current, parking
+from cairn.rooms.write import closing, current, parking, stranded
 from cairn.rooms.write.local_events import choose_parents
 from tests.oracle import graphs
 from tests.oracle.graphs import Author
@@ -81,7 +81,8 @@ class Story:
 
     def strand(self, event, shard):
         with (room := room_of(shard, self.graph)).writing():
-            if isinstance(room.receive(event), Missing) and room.show_stranded(event, "a.test"):
+            alone = stranded.Waiting(room, lambda _: None), stranded.Candidate(event, "a.test")
+            if isinstance(room.receive(event), Missing) and stranded.show(*alone):
                 self.shown[event.event_id] = room.events.require(event.event_id)
 
     def scroll_back(self, shard):

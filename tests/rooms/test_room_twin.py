@@ -29,11 +29,15 @@ PLAIN, COMPACTING = 0, 1
 
 
 class Expected:
-    """Verdicts by Synapse's rules. An extremity is accepted, and no known descendant of it is."""
+    """Verdicts by Synapse's rules. An extremity is accepted, and no known descendant of it is.
+
+    Unlike in Synapse, an event in the current state is not soft-failed, and one that proves to be
+    an ancestor of an earlier arrival may be shown after all. That pardon changes no extremity.
+    """
 
     def __init__(self, graph, events):
         self.oracle, self.events = graph.oracle, events
-        self.verdicts, self.tips = {}, set()
+        self.verdicts, self.tips, self.pardonable = {}, set(), set()
 
     def has_parents_of(self, event):
         return self.verdicts.keys() >= set(event.prev_events)
@@ -49,6 +53,17 @@ class Expected:
             if each in accepted or (each in behind and each in self.verdicts):
                 behind.update(self.events[each].prev_events)
         self.tips = accepted - behind
+        ranks = {each: rank for rank, each in enumerate(self.verdicts)}
+        earliest = dict(ranks)
+        for each in filter(ranks.__contains__, reversed(self.events)):
+            for parent in ranks.keys() & self.events[each].prev_events:
+                earliest[parent] = min(earliest[parent], earliest[each])
+            if earliest[each] < ranks[each] and each in behind:
+                self.pardonable.add(each)
+
+    def unpardoned(self, name, verdict):
+        is_due = name in self.pardonable and self.verdicts[name] is Verdict.SOFT_FAILED
+        return Verdict.SOFT_FAILED if is_due and verdict is Verdict.ACCEPTED else verdict
 
     def _verdict(self, event):
         oracle, name = self.oracle, event.event_id
@@ -58,6 +73,7 @@ class Expected:
         if not self.has_parents_of(event):
             states.append(oracle.state_before[name])
         is_allowed = not event.prev_events or oracle.allowed_by(name, oracle.resolve_states(states))
+        is_allowed = is_allowed or name in oracle.resolve(self.tips).values()
         return Verdict.ACCEPTED if is_allowed else Verdict.SOFT_FAILED
 
 
@@ -83,10 +99,10 @@ def deliver(graph, expected, event, crosses, shard):
         assert not expected.has_parents_of(event) or outcome.auth_events
         return outcome
     expected.add(event)
-    assert outcome.verdict is expected.verdicts[name]
+    assert expected.unpardoned(name, outcome.verdict) is expected.verdicts[name]
     assert set(room.extremities) == expected.tips
     assert state_ids(room) == graph.oracle.resolve(expected.tips)
-    return outcome
+    return outcome.reason, outcome.is_duplicate, bool(outcome.number)
 
 
 def compact(graph, keep_newest, shard):
@@ -102,7 +118,9 @@ def audit(graph, expected, shard):
     """Gives how many events are compacted."""
     room, oracle = room_of(shard, graph), graph.oracle
     for name, verdict in expected.verdicts.items():
-        assert facts(room, name) == (verdict, oracle.state_before[name], oracle.state_after[name])
+        found, *states = facts(room, name)
+        assert expected.unpardoned(name, found) is verdict
+        assert states == [oracle.state_before[name], oracle.state_after[name]]
     assert verify_room(shard, graph.room_id, every_digest=True).problems == []
     return sum(isinstance(room.lookup(name), Compacted) for name in expected.verdicts)
 

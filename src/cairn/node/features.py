@@ -94,6 +94,7 @@ FEATURES = {
         "migrations.m05_previews",
         "migrations.m06_unfinished_sign_outs",
         "migrations.m07_extremities",
+        "migrations.m30_fetched_marks",
         "migrations.m45_directory_words",
         "migrations.m46_erasures",
     ),

@@ -23,7 +23,7 @@ from cairn.rooms.model import (
     StateVersion,
 )
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import expired, importing, ingest, local_events, stranded
+from cairn.rooms.write import expired, importing, ingest, local_events
 from cairn.rooms.write.settling import Writing, settle
 
 _NO_STATES: Mapping[str, StateVersion] = {}
@@ -51,12 +51,11 @@ class Room(StoredRoom):
         event: Event,
         parent_states: Mapping[str, StateVersion] = _NO_STATES,
         delivery: Delivery | None = None,
-        is_fetched: bool = False,
     ) -> Received | Missing:
         """Like `receive`, but other writers may have the room while a long fork is resolved."""
         settle(self)
         return self.resolvers.letting_others_write(
-            lambda: ingest.receive(self, event, parent_states, False, delivery, is_fetched)
+            lambda: ingest.receive(self, event, parent_states, False, delivery)
         )
 
     def backfill(
@@ -73,10 +72,6 @@ class Room(StoredRoom):
         `unproven` events only link their children to their parents. Each stays a gap.
         """
         return ingest.backfill(self, events, parent_states, unproven)
-
-    def show_stranded(self, event: Event, origin: str) -> bool:
-        """Let members read a message that `receive` cannot judge yet. Whether they can now."""
-        return stranded.show(self, event, origin)
 
     def note_fetched(self, events: Iterable[Event]) -> None:
         """Say that these were asked for and not sent, before they come to `receive`."""

@@ -26,8 +26,8 @@ class Waiter:
     """As a way past a dead end."""
     was_offered: bool = False
     """To be shown without a verdict."""
-    shuts_out: bool | None = None
-    """Whether it may keep some reader of ours from what follows it. None until it has been read."""
+    is_inert: bool = False
+    """It has been read, and with what it lacks now it keeps no message from being shown."""
 
 
 @dataclass(slots=True, eq=False)
@@ -115,6 +115,7 @@ class Backlog:
         """Say all that a waiter lacks. Gives the holes that this opens."""
         stale, waiter.lacks = waiter.lacks, list(dict.fromkeys(lacks))
         self.links += len(waiter.lacks) - len(stale)
+        waiter.is_inert = False
         if (self.dead_ends or self._overdue) and waiter.lacks:
             self._on_stuck()
         opened = []

@@ -308,6 +308,8 @@ class _Run:
                     return None
                 if (states := await _parent_states(source, blocked)) is None:
                     refusals += 1
+                    if not is_bypass:  # A message needs them to be shown without a state.
+                        await source.store_auth_chain(blocked.event_id, blocked.missing.auth_events)
                     continue
                 await source.store_auth_chain(blocked.event_id, blocked.missing.auth_events)
                 if self._awaits_keys(blocked, source):

@@ -92,7 +92,7 @@ def stash(
     try:
         # Oldest first, so that the next step of the walk sets out while these are being stored.
         for event, lacks in sorted(needed, key=lambda new: new[0].depth):
-            waiter = inbox.add(origin, event, is_fetched=True)
+            waiter = inbox.add(origin, event, room.current)
             for hole in inbox.backlogs[room_id].note(waiter, lacks, origin):
                 hole.stride, hole.is_stock = step.stride, step.is_stock
             if not lacks:

@@ -6,6 +6,7 @@ them, and `fetch_requests` has the rest fetched.
 """
 
 import asyncio
+import logging
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -44,6 +45,8 @@ from cairn.runtime import clock
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
+logger = logging.getLogger(__name__)
+
 LIFETIME_MS = 30 * DAY_MS
 SMALL_TRAY_BYTES = 128 << 10
 """A tray this small may add links to a backlog that others have filled."""
@@ -71,11 +74,15 @@ EVENTS = Table(150, "inbox", _UNTIL_JUDGED)
 UNVERIFIED = Table(151, "inbox, awaiting keys", _UNTIL_JUDGED)
 TRAY_BYTES = Records(152, "inbox trays", int, _UNTIL_JUDGED)
 
-# A row is a stamp and then MessagePack. The stamp is a byte for its class, with a bit if we fetched
-# it, and the time of storing. Rows from format 3 have none, and begin with another byte.
-_FETCHED = 4
-_CLASSES = {1: INBOX, 2: STRANGERS, 1 | _FETCHED: INBOX, 2 | _FETCHED: STRANGERS}
+# A row is a stamp and then MessagePack. The stamp is a byte for its class, the time of storing and,
+# if that byte has `_WITH_STATE`, the room's current state at that time. Format 5 set another bit,
+# which means nothing now. Rows from format 3 have no stamp, and begin with another byte.
+_WITH_STATE = 8
+_CLASSES = {
+    n | bit: each for n, each in ((1, INBOX), (2, STRANGERS)) for bit in (0, 4, _WITH_STATE)
+}
 _STAMP_BYTES = 7
+_STATE_BYTES = 8
 _decode_event = msgspec.msgpack.Decoder(Event).decode
 _decode_json = msgspec.msgpack.Decoder(bytes).decode
 
@@ -174,17 +181,17 @@ class Inbox:
             return "The sending server is not in the room, and there is no space for its events"
         raise retry_later("Too many of this server's events await their parents or keys", 5000)
 
-    def add(self, origin: str, event: Event, is_fetched: bool = False) -> Waiter:
+    def add(self, origin: str, event: Event, current: StateVersion = 0) -> Waiter:
         """The caller must go on to note what it lacks, or else to judge it."""
-        self.store(origin, event, is_fetched)
+        self.store(origin, event, current)
         return self.backlogs[event.room_id].add(event.event_id, origin, event.depth)
 
-    def store(self, origin: str, event: Event, is_fetched: bool = False) -> None:
+    def store(self, origin: str, event: Event, current: StateVersion = 0) -> None:
         """Leaves it out of the backlog, so the caller must go on to have it sorted."""
         key = _key(*(place := (event.room_id, origin, event.depth, event.event_id)))
         if EVENTS.get(self._shard, key) is None:
             contents = msgspec.msgpack.encode(event)
-            row = self._put(EVENTS, key, event.room_id, origin, contents, is_fetched)
+            row = self._put(EVENTS, key, event.room_id, origin, contents, current)
             self._resize(event.room_id, origin, len(event.json))
             self._at_hand.put(place, (event, key, row), 1200 + 3 * len(event.json))
 
@@ -199,14 +206,14 @@ class Inbox:
         row = EVENTS.get(self._shard, _key(*place))
         return None if row is None else _decode_event(_contents(row))
 
-    def was_fetched(self, room_id: str, waiter: Waiter) -> bool:
-        """Whether we asked for it, rather than being sent it."""
+    def state_at_receipt(self, room_id: str, waiter: Waiter) -> StateVersion:
+        """What was current when it began to wait, or 0 if that is unknown."""
         for origin, depth in list(waiter.copies):
             at_hand = self._at_hand.get(place := (room_id, origin, depth, waiter.event_id))
             row = at_hand[2] if at_hand else EVENTS.get(self._shard, _key(*place))
-            if row and row[0] in _CLASSES and row[0] & _FETCHED:
-                return True
-        return False
+            if row and row[0] in _CLASSES and row[0] & _WITH_STATE:
+                return int.from_bytes(row[_STAMP_BYTES : _STAMP_BYTES + _STATE_BYTES])
+        return 0
 
     def events(self, room_id: str, origin: str) -> Iterator[Event]:
         """By depth. One may have been removed since its page was read."""
@@ -262,6 +269,7 @@ class Inbox:
         not be kept. Pauses."""
         trays = [(r, o) for r, of_room in self._trays.items() for o in of_room]
         for room_id, origin in (tray for tray in trays if only is None or tray[1] == only[1]):
+            dropped = 0
             for table in (EVENTS, UNVERIFIED):
                 for key, _ in table.under(self._shard, key_of(room_id, origin)):
                     row = self._stamped(table, key, room_id, origin)
@@ -274,7 +282,15 @@ class Inbox:
                             else not self._is_kept(table, key, budget_class)
                         ):
                             self._drop(table, key)
+                            dropped += 1
                     self._shard.pause()
+            if dropped:
+                logger.warning(
+                    "Dropped %d events from %s in %s that still lacked a parent or a key",
+                    dropped,
+                    origin,
+                    room_id,
+                )
 
     def note_heard(self, room_id: str, origin: str) -> None:
         tray, now = self._tray(room_id, origin), clock.monotonic_s()
@@ -356,10 +372,11 @@ class Inbox:
         room_id: str,
         origin: str,
         contents: bytes,
-        is_fetched: bool = False,
+        current: StateVersion = 0,
     ) -> bytes:
         mark = 1 if class_for(self._shard, room_id, origin) is INBOX else 2
-        mark |= _FETCHED if is_fetched else 0
+        if current:
+            mark, contents = mark | _WITH_STATE, current.to_bytes(_STATE_BYTES) + contents
         row = bytes([mark]) + stamp_ms(self._shard).to_bytes(_STAMP_BYTES - 1) + contents
         charge(self._shard, _CLASSES[mark], origin, len(key) + len(row))
         table.put(self._shard, key, row)
@@ -411,7 +428,9 @@ class Inbox:
 
 
 def _contents(row: bytes) -> bytes:
-    return row[_STAMP_BYTES:] if row[0] in _CLASSES else row
+    if row[0] not in _CLASSES:
+        return row
+    return row[_STAMP_BYTES + (_STATE_BYTES if row[0] & _WITH_STATE else 0) :]
 
 
 @job(3600.0)

@@ -250,7 +250,7 @@ def hold(
         return None
     if not is_acknowledged and (refusal := inbox.refusal(room.room_id, origin, len(event.json))):
         return refusal
-    waiter = inbox.add(origin, event)
+    waiter = inbox.add(origin, event, room.current)
     inbox.backlogs[room.room_id].note(waiter, first_needs(missing), origin)
     inbox.note_heard(room.room_id, origin)
     if not waiter.lacks:

@@ -22,7 +22,7 @@ from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.remote.outsiders import spend
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import PLACED
-from cairn.rooms.write import failures
+from cairn.rooms.write import failures, unjudged
 from cairn.runtime import clock
 from cairn.runtime.backoff import Backoff
 
@@ -44,6 +44,7 @@ class _Delivery(Struct, gc=False):
     leads_to: Sequence[str]
     hidden_parents: tuple[str, ...] = ()
     follows_unstored: bool = False
+    state_at_receipt: StateVersion = 0
 
     def keeps_refused(self, is_void: bool) -> bool:
         # Once one is passed over, so are its refused descendants, which could open a gap to it.
@@ -68,8 +69,8 @@ def verdict_on(
     states, delivery = parent_states or {}, _Delivery(room, origin, event, leads_to)
     inbox = room.shard.local(Inbox)
     passed_over, backlog = inbox.passed_over, inbox.backlogs.get(room.room_id)
-    waiter = backlog.waiters.get(event.event_id) if backlog else None
-    is_fetched = inbox.was_fetched(room.room_id, waiter) if waiter else bool(leads_to)
+    if backlog and (waiter := backlog.waiters.get(event.event_id)):
+        delivery.state_at_receipt = inbox.state_at_receipt(room.room_id, waiter)
     if passed_over.used_bytes:
         for parent in absent_parents(room, event):
             if known := passed_over.get((room.room_id, parent)):
@@ -81,7 +82,7 @@ def verdict_on(
         restore(room, event.auth_events)
     writes = room.shard.store.write_count
     try:
-        outcome = room.receive_in_turn(event, states, delivery, is_fetched)
+        outcome = room.receive_in_turn(event, states, delivery)
     except MatrixError as refusal:
         if is_passing(refusal):
             raise
@@ -94,6 +95,9 @@ def verdict_on(
     if isinstance(outcome, Received) and outcome.state_after is not None:
         is_whole = set(absent_parents(room, event)).issubset(delivery.hidden_parents)
         passed_over[room.room_id, event.event_id] = outcome.state_after, is_whole
+        if room.head.stranded_needs:
+            unjudged.note_arrival(room, room.events.fingerprint(event.event_id))
+            room.save_head()
     if room.head.has_left_out:
         restore(room, [event.event_id])
     return outcome

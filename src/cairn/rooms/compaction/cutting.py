@@ -22,7 +22,7 @@ from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import KEPT, KIND, MARK, UNSETTLED
 from cairn.rooms.store.schema import NUMBER_BYTES, unpack_numbers
 from cairn.rooms.store.timeline import MAX_PAGE
-from cairn.rooms.write import last_heard
+from cairn.rooms.write import last_heard, unjudged
 from cairn.runtime.clock import now_ms
 
 UNSWEPT = Table(
@@ -109,11 +109,7 @@ def sweep(room: Room) -> None:
         if int.from_bytes(schema.FAR_CHILDREN.get(shard, parent) or b"") <= cut:
             schema.FAR_CHILDREN.delete(shard, parent)
         shard.pause()
-    for row, _ in schema.FETCHED_REFUSED.under(shard, prefix):
-        if row > key(cut):
-            break
-        schema.FETCHED_REFUSED.delete(shard, row)
-        shard.pause()
+    unjudged.forget_through(room, cut)
     head.swept = cut
     UNSWEPT.delete(shard, prefix)
     save_head(shard, prefix, head)

@@ -139,6 +139,8 @@ class Head(Struct, array_like=True):
     """Those that this has accepted after all, until the extremities show it."""
     heirs: dict[int, int] = {}
     """Where IDs are chosen: for events that lack a parent, an extremity that descends from each."""
+    stranded_needs: int = 0
+    """How many rows the room has in `write.unjudged.AWAITED`."""
 
     def tip_states(self) -> set[StateVersion]:
         """The states whose resolution is the current one."""

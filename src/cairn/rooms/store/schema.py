@@ -84,10 +84,6 @@ MOVES = Table(53, "moves in the timeline", _HORIZON)
 """By event number: for each move, how many the room had had before it, and the cursor it left."""
 PARKED = Table(57, "parked extremities", Retention(Keep.FLOOR, "Until an event descends from it."))
 """By event number: the ID of its group in the room's head."""
-FETCHED_REFUSED = Table(
-    168, "fetched events that were soft-failed", Retention(Keep.COMPACTED, "Until a cut passes it.")
-)
-"""By event number. Each is judged again if it proves to lie in a gap. See `write.latecomers`."""
 FETCHED_AGAIN = Table(58, "old messages that were fetched", _HORIZON)
 """By fingerprint: the room's last event number at the time. See `write.expired`."""
 

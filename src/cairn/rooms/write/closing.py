@@ -19,7 +19,7 @@ from cairn.rooms.store.head import Tip
 from cairn.rooms.store.record import PLACED, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import extremities, parking, provisional, restating
+from cairn.rooms.write import extremities, latecomers, parking, provisional, restating
 from cairn.rooms.write.amended_states import amended_after
 from cairn.rooms.write.provisional import Given, Word
 
@@ -34,7 +34,13 @@ def check_next(room: StoredRoom) -> None:
         skip_next(room)
     elif _may_be_own_ancestor(room, number, given):
         _keep_apart(room, number, given, arrived, None)
-    elif given.word is Word.JOIN or _agrees(room, number, given, arrived):
+    else:
+        latecomers.pardon_ancestors(room, number, arrived)
+        _compare(room, number, given, arrived)
+
+
+def _compare(room: StoredRoom, number: int, given: Given, arrived: dict[str, Record]) -> None:
+    if given.word is Word.JOIN or _agrees(room, number, given, arrived):
         _join_up(room, arrived, restating.Restated())
     elif not restating.is_possible(room, number):
         _keep_apart(room, number, given, arrived, None)
@@ -123,7 +129,8 @@ def _join_up(room: StoredRoom, arrived: dict[str, Record], restated: restating.R
         provisional.list_behind(room, number, covered)
         heir = 0 if restated.covered else room.head.heirs.get(number, 0)
         _forget_word(room, number, given, arrived)
-        provisional.note_counting(room, counting, heir)
+        since = given.counts_from if given.counts and not restated.covered else None
+        provisional.note_counting(room, counting, heir, since)
         skip_next(room)
 
     tips = [tip for tip in restated.tips if tip.number not in covered]

@@ -1,15 +1,16 @@
 """Taking in other servers' events: live ones, ancestors for gaps, and outliers."""
 
 import heapq
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
+from functools import partial
 
-from cairn.protocol.auth import check_against_state
 from cairn.protocol.building import MAX_PREV_EVENTS, TOO_MANY_PARENTS
 from cairn.protocol.events import Event
 from cairn.protocol.names import ALIASES
 from cairn.protocol.visibility import visible
 from cairn.rooms.model import (
     ACCEPTED,
+    END,
     REJECTED,
     SOFT_FAILED,
     START,
@@ -20,13 +21,22 @@ from cairn.rooms.model import (
     StateVersion,
 )
 from cairn.rooms.resolution.lag import Lag
+from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import PLACED, Record
+from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import blank_copies, expired, failures, latecomers, precautions, restating
+from cairn.rooms.write import (
+    blank_copies,
+    expired,
+    failures,
+    latecomers,
+    precautions,
+    provisional,
+    restating,
+)
 from cairn.rooms.write.arrival import (
     Arrival,
-    authorities,
     check_auth_events,
     check_state,
     find_parents,
@@ -51,20 +61,14 @@ def receive(
     supplied: States,
     is_own: bool = False,
     delivery: Delivery | None = None,
-    is_fetched: bool = False,
 ) -> Received | Missing:
-    """A refused event is not stored if it is our own, or if `delivery` says no.
-
-    One that we fetched, and that fills a gap, is judged as scrollback would judge it.
-    """
+    """A refused event is not stored if it is our own, or if `delivery` says no."""
     if room.head.target is not None or room.head.closing:
         settle(room)
     if len(event.prev_events) > MAX_PREV_EVENTS:
         return Received(REJECTED, 0, TOO_MANY_PARENTS)
     arrival = _judge(room, event, supplied, is_own)
     if not isinstance(arrival, Arrival):
-        if is_fetched and isinstance(arrival, Received) and arrival.verdict is SOFT_FAILED:
-            latecomers.pardon(room, arrival.number)  # A failover came just after it was stored.
         return arrival
     if arrival.record is not None and arrival.record.is_stranded:
         return _admit_shown(room, arrival, arrival.record, True)
@@ -75,8 +79,8 @@ def receive(
         if origin and expired.is_replayed(room, arrival, origin):
             return Received(SOFT_FAILED, 0, expired.REPLAYED, state_after=arrival.before)
     if arrival.before != room.head.current:
-        if arrival.absent_parents or not arrival.cites_current:
-            check_state(room, arrival, _state_for_soft_failure(room, arrival), SOFT_FAILED)
+        if arrival.verdict is ACCEPTED and (arrival.absent_parents or not arrival.cites_current):
+            _check_current_state(room, arrival, delivery.state_at_receipt if delivery else 0)
         if arrival.lag is None:
             room.resolvers.note_state_before(arrival.before)
     if room.head.precautions and arrival.verdict is ACCEPTED:
@@ -92,11 +96,8 @@ def receive(
         # They would leave a gap, and a reader's backfill would then show what had been refused.
         arrival.absent_parents = _without(arrival.absent_parents, delivery.hidden_parents)
     if arrival.children:
-        take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None, is_fetched)
+        take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
     record = admit(room, arrival, True, is_own)
-    if is_fetched and arrival.verdict is SOFT_FAILED:
-        latecomers.note_fetched(room, record)
-        latecomers.pardon(room, record.number)
     if room.head.precautions and arrival.verdict is ACCEPTED:
         precautions.note_accepted(room, event)
     if arrival.children:
@@ -145,9 +146,8 @@ def backfill(
                 continue
             if not (room.head.horizon and _has_expired(room, arrival)):
                 _check_latecomer(room, arrival, places[event.event_id], depth)
-                take_place(room, arrival, filler, places[event.event_id], is_fetched=True)
+                take_place(room, arrival, filler, places[event.event_id])
             record = admit(room, arrival, moves_tips=False)
-            latecomers.note_fetched(room, record)
             note_passed_over(room, record, arrival.children)
             results[event.event_id] = Received(arrival.verdict, record.number, arrival.reason)
         else:
@@ -262,18 +262,18 @@ def _resolve_parents(room: StoredRoom, arrival: Arrival, states: set[StateVersio
     return arrival.lag
 
 
-def _state_for_soft_failure(room: StoredRoom, arrival: Arrival) -> StateVersion:
+def _check_current_state(room: StoredRoom, arrival: Arrival, at_receipt: StateVersion) -> None:
     """Across a gap our own state may be the stale one, so the sender's counts too."""
-    is_across_gap = arrival.absent_parents and arrival.verdict is ACCEPTED
-    if not is_across_gap or latecomers.ignores_removal(room, arrival, room.head.current):
-        return room.head.current
-    return state_before(room, {arrival.before, *room.head.tip_states()})
+    state = room.head.current
+    if arrival.absent_parents and not latecomers.ignores_removal(room, arrival, state):
+        state = state_before(room, {arrival.before, *room.head.tip_states()})
+    check_state(room, arrival, state, SOFT_FAILED)
+    if arrival.verdict is SOFT_FAILED and latecomers.came_in_time(room, arrival, at_receipt):
+        arrival.verdict, arrival.reason = ACCEPTED, None
 
 
 def _check_latecomer(room: StoredRoom, arrival: Arrival, place: Cursor, depth: int) -> None:
-    def allows(state: StateVersion) -> bool:
-        return check_against_state(arrival.event, room.version, authorities(room, state)) is None
-
+    allows = partial(latecomers.allows, room, arrival.event)
     if arrival.verdict is not ACCEPTED:
         return
     then = latecomers.state_before_gap(room, place)
@@ -294,20 +294,37 @@ def _has_expired(room: StoredRoom, arrival: Arrival) -> bool:
     return place is not None
 
 
+def ceiling_of(room: StoredRoom, children: Iterable[int]) -> Cursor | None:
+    """The place ahead of which their parent belongs. None for the end of the timeline.
+
+    A parent follows its child behind the cut only if the checkpoint stands for both. A cut also
+    passes stranded and refused events. Their parents go ahead of all that the cut has left.
+    """
+    order, places = room.order, list[Cursor]()
+    for child in children:
+        place = order.cursor_of(child)
+        came_expired = child > order.horizon >= int.from_bytes(place[:NUMBER_BYTES])
+        if order.is_behind_cut(place) and not (
+            came_expired or provisional.is_in_checkpoint(room, child)
+        ):
+            places += (cursor for cursor, _ in order.rows(order.cut, END, 1, backwards=False))
+        else:
+            places.append(place)
+    return min(places, default=None)
+
+
 def take_place(
-    room: StoredRoom,
-    arrival: Arrival,
-    filler: GapFiller,
-    planned: Cursor | None,
-    is_fetched: bool = False,
+    room: StoredRoom, arrival: Arrival, filler: GapFiller, planned: Cursor | None
 ) -> None:
-    child = min(map(room.order.cursor_of, arrival.children), default=None)
+    child = ceiling_of(room, arrival.children)
     if child is not None and (planned is None or planned > child):
         planned = filler.reserve(filler.latest_of(arrival.event.prev_events), child)
     arrival.cursor = planned
     if planned is not None:
         for number in filler.late_ancestors(arrival.event, planned):
-            latecomers.pull(room, filler, number, planned, is_fetched)
+            filler.pull(number, planned)
+            if (entry := room.entry(number)) is not None:
+                INDEXERS.moved.run(room, entry)
             room.shard.pause()
 
 
@@ -325,9 +342,8 @@ def _plan_places(room: StoredRoom, ordered: list[Event], filler: GapFiller) -> d
         if (record := room.events.find(event_id)) and record.flags & PLACED:
             continue
         waiting = room.order.waiting_children(room.events.fingerprint(event_id))
-        child = min(
-            [*map(room.order.cursor_of, waiting), *ceilings.get(event_id, ())], default=None
-        )
+        above = [ceiling_of(room, waiting), *ceilings.get(event_id, ())]
+        child = min(filter(None, above), default=None)
         if child is not None and not room.order.is_behind_cut(child):
             own = record and room.events.cursor(record)
             places[event_id] = min(own, child) if own else filler.reserve(floors[event_id], child)

@@ -1,23 +1,26 @@
-"""Soft-failing events that are backfilled into a gap, after their descendants.
+"""Soft-failing events that are judged after their descendants.
 
-The current state is no test for them: their sender may have left since. Nor is no test at all,
-which would let a banned user speak through any gap. They are judged by the state that was current
-when the gap opened, which is when they would have come.
+The current state is no test for them: it may have their sender's later leave. Nor is no test at
+all, which would let a banned user speak through any gap. So they are judged by the state that was
+current when they would have come:
+
+- One that scrollback puts into a gap, by the state when the gap opened.
+- One that was soft-failed and then proves to have had a descendant here, by the state before the
+  room went on from that descendant. It makes no difference whether it was sent or fetched.
+- One that waited while the room crossed a gap, by the state when it began to wait.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
-from cairn.protocol.names import MEMBER
-from cairn.rooms.model import ACCEPTED, EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
+from cairn.protocol.names import MEMBER, StateKey
+from cairn.rooms.model import EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
 from cairn.rooms.store.event_store import LIVE
-from cairn.rooms.store.indexing import INDEXERS
-from cairn.rooms.store.record import VERDICT, Record
-from cairn.rooms.store.schema import FETCHED_REFUSED, NUMBER_BYTES
-from cairn.rooms.store.timeline import GapFiller
+from cairn.rooms.store.record import DISPLACED, PLACED, VERDICT, Record
+from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import precautions
+from cairn.rooms.write import precautions, provisional
 from cairn.rooms.write.arrival import Arrival, authorities, check_auth_events, state_before
 from cairn.rooms.write.revising import announce
 
@@ -72,72 +75,119 @@ def has_lost_its_ban(room: StoredRoom, event: Event, then: StateVersion) -> bool
     return bool(now) and ban not in room.auth_chain([room.event(now)])
 
 
-def pull(room: StoredRoom, filler: GapFiller, number: int, place: Cursor, is_fetched: bool) -> None:
-    """Move an ancestor ahead of the event that takes this place. Pauses.
+def allows(room: StoredRoom, event: Event, state: StateVersion) -> bool:
+    return check_against_state(event, room.version, authorities(room, state)) is None
 
-    It is history if we fetched either. What was all sent to us keeps its verdict. It is shown in
-    the step that moves it, since after a failover it would not be moved again.
+
+def is_only_overtaken(
+    room: StoredRoom, event: Event, then: StateVersion, own: StateVersion
+) -> bool:
+    """Whether the current state would allow an event, but for changes that may descend from it.
+
+    Those are the changes since `then` that came through a gap, and its sender's own leave. The
+    event's `own` state stands in for them. A ban that came in the ordinary way still counts.
     """
+
+    def lookup(key: StateKey) -> Event | None:
+        number, state = room.state_number(key), room.current
+        if number and number != room.state_number(key, then):
+            is_from_gap = room.events.kept_record(number).flags & (PLACED | DISPLACED) != PLACED
+            if is_from_gap or room.event(number).sender == key[1] == event.sender:
+                state = own
+        return authorities(room, state)(key)
+
+    return check_against_state(event, room.version, lookup) is None
+
+
+def came_in_time(room: StoredRoom, arrival: Arrival, then: StateVersion) -> bool:
+    """For an event that the current state forbids: whether we had it before that was so. Pauses.
+
+    `then` was current when it began to wait, or is zero.
+    """
+    event, record = arrival.event, arrival.record
+    if record and event.state_key is not None and room.state_number(event.key) == record.number:
+        return True  # A peer's state brought this very event.
+    if not then or not is_only_overtaken(room, event, then, arrival.before):
+        return False
+    return _passes_across_gap(room, arrival, then)
+
+
+def overtaken_at(room: StoredRoom, child: int) -> int:
+    """The event number at which the room went on from a child without its parent, or 0."""
+    if (given := provisional.given_for(room, child)) is None or not given.counts:
+        return 0
+    return given.counts_from or int.from_bytes(room.order.cursor_of(child)[:NUMBER_BYTES])
+
+
+def pardon_ancestors(room: StoredRoom, child: int, parents: Iterable[str]) -> None:
+    """Show those that were soft-failed only because they came after the child. Pauses.
+
+    Each lies behind an extremity, so the extremities and the state stay as they are.
+    """
+    if not (since := overtaken_at(room, child)):
+        return
+    then, informed = room.events.current_at(since - 1), set[int]()
+    for number, parent_numbers in _late_ancestors(room, parents, since):
+        record = room.events.kept_record(number)
+        if overtaken_at(room, number) > since:
+            provisional.note_counted_earlier(room, number, since)
+        if record.before == then or not informed.isdisjoint(parent_numbers):
+            informed.add(number)  # It follows all that we knew then, so its own state is the newer.
+        if then is not None and record.verdict is SOFT_FAILED and _came_after(room, number, since):
+            state = record.before if number in informed else then
+            if is_excused(room, room.event(number), record, state):
+                room.shard.atomically(_show, room, number)
+        room.shard.pause()
+
+
+def _late_ancestors(
+    room: StoredRoom, start: Iterable[str], since: int
+) -> list[tuple[int, list[int]]]:
+    """Those that may have been judged after an event number, oldest first, with their parents."""
+    found: dict[int, tuple[Cursor, list[int]]] = {}
+    pending = list(filter(None, map(room.events.find, start)))
+    while pending:
+        room.shard.pause()
+        record = pending.pop()
+        # What is judged later than it was stored is displaced. Behind a refused event, a gap may
+        # have closed before anything was known to descend from it.
+        if record.number in found or not (
+            record.number > since or record.flags & (DISPLACED | VERDICT)
+        ):
+            continue
+        if (entry := room.entry(record.number)) and entry.cursor and entry.cursor >= room.cut:
+            pending += (
+                parents := list(filter(None, map(room.events.find, entry.event.prev_events)))
+            )
+            found[record.number] = entry.cursor, [parent.number for parent in parents]
+    return [(number, found[number][1]) for number in sorted(found, key=found.__getitem__)]
+
+
+def _came_after(room: StoredRoom, number: int, since: int) -> bool:
+    """Whether it was judged after that event number. It may have been an outlier before."""
     moves = room.order.moves_of(number)
-    was_live = (moves[0][1] if moves else room.order.cursor_of(number))[NUMBER_BYTES:] == LIVE
-    is_history = is_fetched or FETCHED_REFUSED.get(room.shard, room.events.key(number))
-    is_pardoned = is_history and _deserves_pardon(room, number, place, was_live)
-    filler.pull(number, place)
-    if (entry := room.entry(number)) is not None:
-        INDEXERS.moved.run(room, entry)
-    if is_pardoned:
-        room.shard.atomically(_show, room, number)
-
-
-def note_fetched(room: StoredRoom, record: Record) -> None:
-    """For an event that we fetched, and have just stored."""
-    if record.verdict is SOFT_FAILED and room.head.gaps:
-        FETCHED_REFUSED.put(room.shard, room.events.key(record.number), b"\1")
-
-
-def pardon(room: StoredRoom, number: int) -> None:
-    """Show an event that a walk fetched into a gap, if it was allowed then. Pauses."""
-    place = room.order.cursor_of(number)
-    if place[NUMBER_BYTES:] != LIVE and _deserves_pardon(room, number, place, was_live=True):
-        room.shard.atomically(_show, room, number)
-
-
-def _deserves_pardon(room: StoredRoom, number: int, place: Cursor, was_live: bool) -> bool:
-    entry = room.entry(number)
-    if entry is None or entry.verdict is not SOFT_FAILED or room.order.is_behind_cut(place):
-        return False
-    # One that came live must lie behind an extremity, and this makes none.
-    if was_live and not _leads_to_accepted(room, place):
-        return False
-    record = room.events.kept_record(number)
-    return is_excused(room, entry.event, record, state_before_gap(room, place))
-
-
-def _leads_to_accepted(room: StoredRoom, place: Cursor) -> bool:
-    """Whether the event that opened the gap was accepted."""
-    end = place[:NUMBER_BYTES] + LIVE
-    rows = room.order.rows(end, end + b"\0", 1, backwards=False)
-    record = room.events.record(rows[0][1]) if rows and rows[0][1] else None
-    return record is not None and record.verdict is ACCEPTED
+    first_place = moves[0][1] if moves else room.order.cursor_of(number)
+    is_in_gap = first_place[NUMBER_BYTES:] != LIVE
+    return is_in_gap or int.from_bytes(first_place[:NUMBER_BYTES]) > since
 
 
 def is_excused(room: StoredRoom, event: Event, record: Record, state: StateVersion) -> bool:
     """Whether a soft-failed event would have been taken across a gap, in that state. Pauses."""
-
-    def allows(state: StateVersion) -> bool:
-        return check_against_state(event, room.version, authorities(room, state)) is None
-
     arrival = Arrival(event, room.events.fingerprint(event.event_id), record, before=record.before)
     if event.state_key is not None and record.after == record.before:
         return False
-    if check_auth_events(room, arrival) or arrival.reason or not allows(record.before):
+    if check_auth_events(room, arrival) or arrival.reason or not allows(room, event, record.before):
         return False
     if room.head.precautions and precautions.objection(room, event):
         return False
-    if not state or allows(state):
+    return not state or _passes_across_gap(room, arrival, state)
+
+
+def _passes_across_gap(room: StoredRoom, arrival: Arrival, state: StateVersion) -> bool:
+    if allows(room, arrival.event, state):
         return True
     is_out = ignores_removal(room, arrival, state)
-    return not is_out and allows(state_before(room, {state, record.before}))
+    return not is_out and allows(room, arrival.event, state_before(room, {state, arrival.before}))
 
 
 def _show(room: StoredRoom, number: int) -> None:

@@ -44,6 +44,8 @@ class Given(Struct, array_like=True):
     """Parents that would have become extremities but for this event."""
     blocked: list[int] = []
     """Descendants that cannot be corrected while this event's own state is a peer's word."""
+    counts_from: int = 0
+    """If it counts, the event number from which it has. Zero before format 6."""
 
 
 GIVEN = Records(
@@ -90,6 +92,14 @@ def judged(room: StoredRoom, children: Iterable[int]) -> list[int]:
     return [number for number, record in records if record is None or not record.is_stranded]
 
 
+def is_in_checkpoint(room: StoredRoom, number: int) -> bool:
+    """For an event that lacks a parent: whether the last cut's extremities lead to it."""
+    if (given := given_for(room, number)) is not None:
+        return given.counts and given.counts_from <= room.head.cut
+    record = room.events.record(number)
+    return record is not None and not record.is_stranded and record.verdict is ACCEPTED
+
+
 def covered_by(room: StoredRoom, parents: Iterable[Record]) -> set[int]:
     """These events, and all that they have listed."""
     covered, pending = set(), []
@@ -126,16 +136,27 @@ def add_behind(room: StoredRoom, number: int, behind: Collection[int]) -> None:
         COVERED.put(room.shard, key, pack_numbers(sorted(listed)))
 
 
-def note_counting(room: StoredRoom, covered: Collection[int], heir: int) -> None:
-    """An extremity descends from these: `heir`, or if that is 0, an unknown one."""
+def note_counting(
+    room: StoredRoom, covered: Collection[int], heir: int, since: int | None = None
+) -> None:
+    """An extremity descends from these: `heir`, or if that is 0, an unknown one.
+
+    `since` is the event number from which that has been so, if it is no news.
+    """
     for number, old in room.head.heirs.items():
         if old in covered:
             room.head.heirs[number] = heir
     for number in covered:
         if (given := given_for(room, number)) and not given.counts:
-            given.counts = True
+            given.counts, given.counts_from = True, room.head.last if since is None else since
             save(room, number, given)
             note_heir(room, number, heir)
+
+
+def note_counted_earlier(room: StoredRoom, number: int, since: int) -> None:
+    if (given := given_for(room, number)) is not None:
+        given.counts_from = since
+        save(room, number, given)
 
 
 def note_heir(room: StoredRoom, number: int, heir: int) -> None:

@@ -35,7 +35,7 @@ from cairn.rooms.store.record import (
 )
 from cairn.rooms.store.schema import FAR_CHILDREN, pack_numbers
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import after_restore, current, parking, provisional, redactions
+from cairn.rooms.write import after_restore, current, parking, provisional, redactions, unjudged
 from cairn.rooms.write.arrival import WHOLE, Arrival
 from cairn.rooms.write.provisional import Given, Word
 
@@ -90,15 +90,17 @@ def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
         record = store(room, arrival)
         if outcome.changes:
             changes = current.apply(room, outcome.changes, room.event_id)
+    slot = record
+    if record.number != head.last or record.number <= head.cut or was_stranded:
+        slot = events.new_record(MARK)
     if outcome.tips is None:
         provisional.list_behind(room, record.number, outcome.covered)
     else:
         _move_tips(room, arrival, record.number, outcome, outcome.tips)
     if arrival.absent_parents or arrival.children or outcome.is_import:
         _note_gaps(room, arrival, record.number, outcome)
-    slot = record
-    if record.number != head.last or record.number <= head.cut or was_stranded:
-        slot = events.new_record(MARK)
+    if head.stranded_needs:
+        unjudged.note_arrival(room, arrival.fingerprint)
     slot.current, slot.position = head.current, head.position
     if outcome.target is not None:
         slot.flags |= UNSETTLED
@@ -116,7 +118,7 @@ def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
     if changes:
         INDEXERS.state_changed.run(room, changes)
     if was_stranded:
-        _revise(room, record, cursor, outcome)
+        _revise(room, record, cursor)
     elif is_shown:
         _index(room, arrival, record, cursor)
     if is_news and not (is_shown and arrival.cursor is None):
@@ -128,6 +130,8 @@ def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
 def commit_outlier(room: StoredRoom, arrival: Arrival) -> Record:
     record = store(room, arrival)
     room.events.save(record)
+    if room.head.stranded_needs:
+        unjudged.note_arrival(room, arrival.fingerprint)
     room.save_head()
     return record
 
@@ -147,6 +151,7 @@ def commit_stranded(room: StoredRoom, arrival: Arrival) -> Record:
     if arrival.absent_parents:
         order.open_gap(record.number, arrival.event.depth, cursor, arrival.absent_parents)
     room.events.save(record)
+    unjudged.note_needs(room, arrival.event, record.number)
     _index(room, arrival, record, cursor)
     if arrival.cursor is not None:
         INDEXERS.gap_hidden.run(room)
@@ -154,11 +159,10 @@ def commit_stranded(room: StoredRoom, arrival: Arrival) -> Record:
     return record
 
 
-def _revise(room: StoredRoom, record: Record, cursor: Cursor, outcome: Outcome) -> None:
+def _revise(room: StoredRoom, record: Record, cursor: Cursor) -> None:
     """For an event that was shown before it had its verdict."""
-    if not outcome.is_tip:  # Only then do its children read what it has listed.
-        room.order.place(record, cursor, is_displaced=True)
-        room.events.save(record)
+    room.order.place(record, cursor, is_displaced=True)  # Like any that is judged late.
+    room.events.save(record)
     room.order.insertions += 1  # Cached pages hold the old states.
     if record.verdict is not ACCEPTED and (entry := room.entry(record.number)) is not None:
         INDEXERS.redacted.run(room, entry, entry)
@@ -219,8 +223,11 @@ def _note_gaps(room: StoredRoom, arrival: Arrival, number: int, outcome: Outcome
     states = {parent: supplied.get(parent, arrival.before) for parent in arrival.absent_parents}
     if outcome.is_tip:
         provisional.note_heir(room, number, number)
-    provisional.save(room, number, Given(arrival.event.prev_events, states, outcome.is_tip, word))
+    own = Given(arrival.event.prev_events, states, outcome.is_tip, word, counts_from=room.head.last)
+    provisional.save(room, number, own)
     children = provisional.judged(room, arrival.children)
+    # Format 5 noted no needs of a stranded message but its gap.
+    unjudged.queue(room, set(arrival.children).difference(children))
     for child in children:
         given = provisional.awaiting(room, child, event_id)
         if outcome.is_pushed and not outcome.is_tip:

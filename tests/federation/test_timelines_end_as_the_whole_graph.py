@@ -1,0 +1,214 @@
+"""However a room's events came through the inbox, its timeline holds what Synapse's code accepts.
+
+Events are withheld, so that others wait for parents and auth events, and messages are shown before
+their verdicts. Meanwhile the room goes past what waits, is cut, gets ACLs, loses shown messages
+from its inbox, and restarts. In the end everything arrives.
+"""
+
+from collections import Counter, deque
+from functools import partial
+
+import pytest
+
+from cairn.federation.inbound import built_on, gaps, receiving, releasing, stranding
+from cairn.federation.inbound.inbox import Inbox
+from cairn.protocol.identifiers import server_of
+from cairn.rooms.compaction.operations import compact_room, verify_room
+from cairn.rooms.model import Verdict
+from cairn.rooms.store.record import PLACED, REDACTED
+from tests.oracle import graphs
+from tests.oracle.graphs import LEVELS, MEMBER, Author
+from tests.rigs.local import LocalCluster
+from tests.rooms.room_rig import facts, room_of, state_ids, whole_timeline
+from tests.rooms.test_gaps_end_as_the_whole_graph import Story, contested_graph
+
+RELAY = "relay.test"
+"""A server that no ACL denies."""
+
+
+class Delivery(Story):
+    def __init__(self, author, seed, denied):
+        super().__init__(author, seed, lies=False)
+        self.denied, self.counts = denied, Counter()
+        self.listed, self.stranded = set(), set()
+        self.judged_at, self.forked_state = {}, {}
+        """If an event was judged while the room had several extremities, the state until then."""
+
+    def steps(self):
+        (create, *events), chance, withheld = self.events.values(), self.chance, []
+        yield lambda room: room.receive(create)
+        for event in events:
+            if event.depth > 4 and chance.random() < 0.15:
+                withheld.append(event)
+            else:
+                yield partial(self.send, server_of(event.sender), event)
+            if withheld and chance.random() < 0.1:
+                yield partial(self.send, RELAY, withheld.pop(chance.randrange(len(withheld))))
+            odds = {
+                self.show: 0.5,
+                self.bypass: 0.1,
+                self.cut: 0.05,
+                self.deny: 0.05,
+                self.drop: 0.05,
+            }
+            yield from (step for step, odd in odds.items() if chance.random() < odd)
+        chance.shuffle(withheld)
+        yield from (partial(self.send, RELAY, event) for event in [*withheld, *events])
+
+    def waiters(self, room):
+        backlog = room.shard.local(Inbox).backlogs.get(room.room_id)
+        return backlog.waiters if backlog else {}
+
+    def send(self, origin, event, room):
+        receiving.receive_events(room.shard, 0, origin, [event])
+
+    def show(self, room):
+        if waiting := set(self.waiters(room)):
+            backlog = room.shard.local(Inbox).backlogs[room.room_id]
+            for hole in backlog.holes.values():
+                backlog.note_overdue(hole)
+            stranding.show_stranded(room.shard, room.room_id)
+            for name in waiting - self.stranded:
+                if (record := room.events.find(name)) and record.is_stranded:
+                    self.stranded.add(name)
+                    self.check_shown_early(room, self.events[name], waiting)
+
+    def bypass(self, room):
+        if waiting := sorted(self.waiters(room)):
+            event = self.events[self.chance.choice(waiting)]
+            if self.oracle.rejected.isdisjoint(event.auth_events):
+                states = self.word_for(room, [event])
+                gaps.cross(room.shard, room.room_id, event.event_id, states, {}, True)
+                self.counts["bypasses"] += 1
+
+    def cut(self, room):
+        compact_room(room.shard, room.room_id, self.chance.choice([0, 3, 10]))
+
+    def deny(self, room):
+        self.denied ^= {self.chance.choice(graphs.SERVERS)}
+
+    def drop(self, room):
+        """As for space or for age."""
+        inbox = room.shard.local(Inbox)
+        for name in sorted(self.stranded & self.waiters(room).keys()):
+            for origin, depth in list(self.waiters(room)[name].copies):
+                inbox.backlogs[room.room_id].drop(name, origin, depth)
+                inbox.delete(room.room_id, origin, depth, name)
+                self.counts["drops"] += 1
+
+    def take(self, step, shard):
+        with (room := room_of(shard, self.graph)).writing():
+            forked = len(room.extremities) > 1 and state_ids(room)
+            step(room)
+        stranding.judge_stranded(shard)
+        self.check_timeline(room)
+        self.forked_state = dict.fromkeys(self.judged_at, forked) | self.forked_state
+
+    def check_shown_early(self, room, event, waiting):
+        oracle, name = self.oracle, event.event_id
+        assert event.state_key is None and event.redacts is None
+        assert set(room.unknown_among(event.auth_events)) <= waiting
+        assert oracle.passes_own_auth(name)
+        ancestors, pending = set(), [name]
+        while pending:
+            pending += (new := waiting & {*self.events[pending.pop()].prev_events} - ancestors)
+            ancestors |= new
+        cited = {self.events[each].key: each for each in event.auth_events}
+        for other in (self.events[each] for each in ancestors - oracle.rejected):
+            if other.state_key is not None and other.key in (LEVELS, (MEMBER, event.sender)):
+                assert oracle.allowed_by(name, cited | {other.key: other.event_id})
+
+    def check_timeline(self, room):
+        entries, _ = whole_timeline(room, limit=100)
+        shown = [entry.event.event_id for entry in entries if entry.verdict is Verdict.ACCEPTED]
+        assert len(shown) == len(set(shown))
+        self.listed.update(shown)
+        self.check_marks(room.shard)
+        tips = room.checkpoint.extremities if room.checkpoint else ()
+        covered = self.behind(*tips).union(tips)
+        for name, event in self.events.items():
+            if (record := room.events.find(name)) is None or not record.has_place:
+                continue
+            if record.flags & PLACED:
+                self.judged_at.setdefault(name, room.last_number)
+            if record.verdict is Verdict.ACCEPTED:
+                assert name in self.listed or name in covered
+            if record.is_stranded and record.number > room.head.cut:
+                missing = room.missing_for([event])
+                assert missing.parents or missing.auth_events
+            elif record.flags & PLACED and name in self.oracle.rejected:
+                assert record.verdict is not Verdict.ACCEPTED
+            if record.flags & REDACTED:
+                redaction = room.events.record(room.events.redacted_by(record.number))
+                assert redaction.flags & PLACED and redaction.verdict is Verdict.ACCEPTED
+
+    def may_be_soft_failed(self, room, name):
+        """Not if a descendant overtook it, unless a fork has state or a cut has taken the link."""
+        earlier, is_overtaken = self.behind(name), False
+        for each, other in self.events.items():
+            if each == name or name in self.behind(each):
+                is_accepted = room.events.find(each).verdict is Verdict.ACCEPTED
+                if is_accepted and self.judged_at[each] < self.judged_at[name]:
+                    is_overtaken, state = True, self.forked_state[each]
+                    if state and not self.oracle.allowed_by(name, state):
+                        return True
+                if room.order.is_behind_cut(room.order.cursor_of(room.events.require(each))):
+                    return True
+            elif other.state_key is not None and each not in earlier | self.oracle.rejected:
+                return True
+        return not is_overtaken
+
+    def audit(self, shard):
+        room, oracle = room_of(shard, self.graph), self.oracle
+        assert not self.waiters(room)
+        for name in self.events:
+            verdict, *states = facts(room, name)
+            assert states == [oracle.state_before[name], oracle.state_after[name]]
+            assert verdict is not Verdict.REJECTED or name in oracle.rejected
+            if verdict is Verdict.SOFT_FAILED and name not in oracle.rejected:
+                assert self.may_be_soft_failed(room, name), name
+        assert state_ids(room) == oracle.resolve(room.extremities)
+        assert room.head.stranded_needs == 0
+        assert verify_room(shard, room.room_id, every_digest=True).problems == []
+        self.counts["shown early"] = len(self.stranded)
+        self.counts["then rejected"] = len(self.stranded & oracle.rejected)
+
+
+async def run_seeds(tmp_path, monkeypatch, version, seeds, forks=True):
+    """Gives how often each case came up."""
+    denied, counts = set(), Counter()
+    monkeypatch.setitem(graphs._ACTIONS, Author._say, 90)
+    monkeypatch.setitem(graphs._ACTIONS, Author._redact, 10)
+    if not forks:
+        monkeypatch.setattr(Author, "_choose_parents", lambda author: author.tips)
+    for module in (built_on, receiving):
+        monkeypatch.setattr(module, "is_allowed", lambda _, server: server not in denied)
+    # No member of ours is in these rooms. Events are released at once, so that a seed repeats.
+    monkeypatch.setattr("cairn.rooms.room.Room.is_joined", True)
+    monkeypatch.setattr(releasing, "release_later", release_now)
+    authors = {(a := contested_graph(seed, version)).graph.room_id: (a, seed) for seed in seeds}
+    async with LocalCluster(tmp_path, shards=1) as local:
+        for author, seed in authors.values():
+            denied.clear()
+            story = Delivery(author, seed, denied)
+            for step in story.steps():
+                await local.on_shard(0, partial(story.take, step))
+                if story.chance.random() < 0.003:
+                    await local.reopen(0)
+                    await local.on_shard(
+                        0, partial(releasing.sort_trays, room_id=story.graph.room_id)
+                    )
+            await local.on_shard(0, story.audit)
+            counts += story.counts
+    return counts
+
+
+def release_now(shard, room_id, waiters):
+    releasing._release_all(shard, room_id, deque(waiters))
+
+
+@pytest.mark.parametrize("forks", [True, False], ids=["forks", "a line"])
+@pytest.mark.parametrize("version", ["6", "11"])
+async def test_a_timeline_ends_as_if_nothing_had_been_late(tmp_path, monkeypatch, version, forks):
+    counts = await run_seeds(tmp_path, monkeypatch, version, range(10), forks)
+    assert min(counts[case] for case in ("shown early", "bypasses", "drops")) > 2
