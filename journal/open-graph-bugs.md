@@ -6,8 +6,8 @@ A developer, a model, tried each on a real server or shard. The expected failure
 
 | Issue | Test | Why it stays |
 |---|---|---|
-| `late-ancestor` (K22) | `known/test_k22_ancestor_after_descendant.py` | Until the link comes, an ancestor and a late fork are the same bytes. Putting each in the gap would keep a returning server's whole queue out of `/sync` and notifications, in any room with a gap. A `limited` sync alone would pass the test and leave the order wrong. Such an event is [now marked](bugs/late-ancestor-had-no-mark.md) |
-| `repeated-event` (K20) | `rooms/test_moved_event_comes_twice.py` | It takes a false date and a false depth, or over 1,000 late events. [The choice](moved-events.md#which-events-may-move) is between a repeat, a loss, and a write for every sync. The last was tried, by taking every event as movable while a gap is open. That ends the repeat in the test, but marks live messages as late and fails `test_paging_on_from_a_sync_repeats_nothing_that_it_showed`. And a room that we joined from elsewhere has an open gap until all its history is fetched, so fronts would serve none of those |
+| `late-ancestor` (K22) | Now a stated limit | Until the link comes, an ancestor and a late fork are the same bytes. Putting each in the gap would keep a returning server's whole queue out of `/sync` and notifications, in any room with a gap. A `limited` sync alone would pass the test and leave the order wrong. [The proof](bugs/late-ancestor-had-no-mark.md) |
+| `repeated-event` (K20) | Now a stated limit | It takes a false date and a false depth. [The choice](moved-events.md#which-events-may-move) is between a repeat, a loss, and a write for every sync. The last was tried, by taking every event as movable while a gap is open. That ends the repeat in the test, but marks live messages as late and fails `test_paging_on_from_a_sync_repeats_nothing_that_it_showed`. And a room that we joined from elsewhere has an open gap until all its history is fetched, so fronts would serve none of those |
 | `gap-resolved-twice` | `rooms/test_state_at_a_merge_is_resolved_twice.py` | The true state at a merge, and a lie that drops what the known parent holds, differ only in the parent that never comes. [Believing it](bugs/state-across-gap-resolved-twice.md) gives any member the room. An administrator's server is now asked too |
 | `false-state-in-gap` | `rooms/test_false_state_drops_a_ban.py` | The same choice from the other side: the specification's resolution drops the ban. Putting bans back would part us from every other server when the state is true. Refusing such a state was only reasoned about: once honest servers have taken the lie, every later state has it, and the room would wait for good. Nor can the lie be recognised: a fork on which the moderator is kicked and rejoins resolves to the very same state, as `test_an_honest_fork_gives_that_very_state` shows. Asking an administrator's server was not built, as it too has only the liar's word for a withheld parent |
 | `folded-forks` (K19) | `rooms/test_folded_forks_change_state.py` | Exactness was built, and [let one remote admin exhaust a worker](bugs/unmergeable-forks-exhaust-memory.md) |

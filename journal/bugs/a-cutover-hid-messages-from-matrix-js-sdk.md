@@ -11,11 +11,27 @@ the SDK drops all before that.
 
 **Cost.** In the [measurements](../cutover-holds-and-relays.md) that chose the delay, the longest send was 0.4 to 0.5 s longer without it.
 
-**What remains.** The SDK's own fault, which it has with Synapse too: a device that speaks before it has synced past a real gap, as after a restore. So the test
-of a restore now has the client read a message before it speaks. Starting such a timeline after the device's message would leave a stuck echo in clients that
-use the other ordering, as Element does. `tests/known_bugs/clients/test_js_sdk_hides_messages.py` shows it.
-
-The SDK drops all before any event that it already holds, and holds its own message from the send's reply. So a server can only keep that message out of a `limited` timeline.
-Ending the reply before it would break the promise that `timeout=0` shows every acknowledged write, and sending the whole gap would pass the filter's `limit` without bound. The fix belongs in the SDK.
-
 **Test.** `tests/move/test_syncs_at_a_handover.py`.
+
+## Any device that speaks while it is behind
+
+The SDK holds its own message from the send's reply, and drops all before any event of a `limited` timeline that it holds. It does so with Synapse too. `services/sync/echoes.py` now keeps it from that.
+
+| Option | Result |
+|---|---|
+| Start the timeline after the device's message (reasoned) | Leaves a stuck echo in clients with the other ordering, such as Element |
+| End the reply before the message (run) | The SDK believes the gap. But with `timelineSupport` its message stays in the old timeline, and paging later raised "timeline already has a neighbouring timeline". And `timeout=0` must not stop early |
+| Send the whole gap (run) | Right in every round. It would pass the filter's `limit`, but the SDK names none after its first sync, so the 10 was our own default |
+
+So the gap is sent whole where no limit is named, up to 1,000 events. Otherwise a long-poll stops early, in that room alone, and a sync with `timeout=0` is followed by an empty `limited` timeline.
+A device that has missed only its own messages needs none of this.
+
+**A wrong guess.** We first took the front's tail to have the device's message. It can be a few milliseconds behind the send's reply, and the SDK then failed as in the second row.
+So a front asks the shard for its newest pushes before it gives a `limited` timeline that could grow. That costs a round trip for each such reply, which has not been measured under load.
+
+## What no server can do
+
+Where history is truly missing, or is more than a reply can hold, the timeline must be `limited`. The SDK put its message at the end of its old timeline when it sent it, before any reply of ours.
+If it believes the gap and keeps old timelines, the message stays on the wrong side. If it does not believe the gap, it hides messages. No field of a sync moves an event that a client holds. We choose the first.
+
+**Tests.** `tests/real_clients/test_speaking_while_behind.py` and `tests/client/test_own_message_after_a_gap.py`.

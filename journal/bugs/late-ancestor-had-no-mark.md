@@ -1,16 +1,26 @@
 # An ancestor followed its descendant with no mark
 
-Known bug K22, shown by an independent tester of the known bugs, a model. **Marked, not fixed.**
+Known bugs K22 and K20, shown by an independent tester of the known bugs, a model. **The order is inherent, and so is one kind of repeat.**
 
 **How it showed.** Of `first ← withheld ← last`, `last` came across a gap, and then `first`. A sync appended it like any new message.
 
-**Cause.** Until the link comes, [an ancestor and a late fork are the same bytes](../moved-events.md#what-cannot-be-had).
+**The mark.** 0.5.0 put `coop.kettleworth.late` on such an event. No client read it, and it went by date and depth, so events in their right place had it too. 0.6.0 has none.
 
-**Change.** A sync puts `coop.kettleworth.late` in the `unsigned` of an event that follows an open gap, and that its depth or date lets lie in one (`Stretch._is_late`). The order is as before, so `late-ancestor` stays open.
+**An option that lost.** A `limited` timeline before the link comes makes stock clients drop what they show, and paging back then gives them the same order.
 
-**An option that lost.** A `limited` timeline makes stock clients drop what they show, and paging back then gives them the same order.
+## Why the order cannot be known
 
-**Cost.** One more read for each such event. Late forks are marked too. So can be an event in its right place just after the gap, as an independent tester of fixes, a model, saw: the mark goes by date and depth, not by descent.
-Clearing it needs proof that the event descends from the event after every open gap, which is a walk through the graph in each sync. `tests/known_bugs/rooms/test_event_in_its_place_is_marked_late.py` shows it.
+Let `withheld` stay unseen. In one run it cites `first`. In another it does not, and `first` is a fork that a returning server sends late. We have received the same two events in both, apart from a hash that we cannot invert.
+The second run's `first` is acknowledged and must be shown, and `withheld` may never come, so no wait is long enough. `last` was shown before `first` came, and a sync cannot insert.
+Putting every such event before `last` and marking a gap fails in a third run, in which `first` descends from `last` through another unseen event.
 
-**Test.** `tests/client/test_late_marks.py`, which fails without the change.
+## Why an event can come twice
+
+A page's token is the same for a device that has synced `first` and for one that has not, so the server must remember which syncs showed it. It [does so](../moved-events.md) for events whose date or depth lets them lie in a gap.
+If both are false, the event looks like any live message. Even a record of every sync would not settle it: the last reply may have been lost, and the server sees the same requests either way.
+The page must then repeat the event for one device or withhold it from the other. Cairn repeats it. A record of every sync would narrow this to devices that page before their next sync, at a write for each sync in any room with an open gap.
+
+**The repeat after 1,000 late events is fixed.** A device's record was one row of at most 1,000 stretches. It is now a row for each block of 64 event numbers, so it is bounded by the history that it describes, and a page reads only the rows of events that moved.
+Storing each stretch with its filter lost: a filter can be 64 KiB, and 1,001 syncs with a late event each would still have overflowed.
+
+**Tests.** `tests/federation/test_links_that_come_late.py` and `test_many_late_events_come_once.py`.

@@ -6,16 +6,26 @@ Part of known bug K25, shown by a developer, a model. **Fixed up to the anchor h
 
 **Cause.** A redaction goes like any message, and it is the only way to tell a client to drop a text.
 
-**Fix.** Each redaction that applies leaves its target's ID until the anchor horizon passes it. A sync from before the cut starts with a stand-in for each that it can no longer be shown,
-if the target had come by then (`rooms/client/missed_redactions.py`). A member who has left gets none from after their departure.
+**Fix.** Each redaction that applies leaves its target's ID until the anchor horizon passes it. A sync starts with a stand-in for each one in its stretch that its timeline does not show, if the target had come before
+(`rooms/client/missed_redactions.py`, and `services/sync/excerpts.py` on a front). A member who has left gets none from after their departure.
 
-**Cost.** About 80 bytes for each redaction. Such a timeline can exceed its `limit`, by up to 1,000 events. They cannot wait for a later page, since clients need not page back.
+0.5.0 did that only for compacted redactions, which left these cases:
 
-**An option that lost.** Keeping the redactions themselves takes ten times the space, lets a flood of them make history that no cut frees, and holds back the horizon.
+| Case | Now |
+|---|---|
+| The redaction lay in a gap that the device never filled, or its sender was ignored | The one rule above |
+| Over 1,000 were missed | The token keeps a second position for the shard, and the next replies go on from it |
+| A room returned to a sliding window, or was asked for in more detail | The stored window has the position at which each room left |
+| The redaction was fetched into a gap that syncs had passed | It takes a position of its own, unless its target is in the same gap |
 
-**What stays open**, as `horizon-redactions`. Keeping the IDs for ever is unbounded. A page that reaches the cut has no stand-ins, since its token does not say what the device holds.
-So a device that left the redaction in a `limited` sync's gap, and pages back only after a cut, keeps the text.
-A room that returns to a sliding window is sent whole, with no position to start from, so it gets no stand-ins. That would need a stored position for each room that has left each window.
+**Cost.** About 80 bytes for each redaction, and one more range read for each room of a sync that a shard answers. A timeline can exceed its `limit` by up to 1,000 events. A device that fills the gap gets the real redaction as well.
 
-**Tests.** `tests/client/test_missed_redactions.py`, which fails without the fix, and `tests/known_bugs/rooms/test_offline_device_misses_compacted_redaction.py` for the horizon.
-The other open cases are in `tests/known_bugs/` too, under `horizon-redactions`.
+**Options that lost.** Keeping the redactions themselves takes ten times the space, lets a flood of them make history that no cut frees, and holds back the horizon.
+Ending the whole reply at the thousandth would hold back new messages and state, even with `timeout=0`, and does nothing for a room that is sent whole.
+
+## Past the horizon
+
+The only way to make a stock client drop a text is an event that names its ID. IDs are hashes, so naming any n of them takes space in proportion to n, and members can redact without end.
+A device can stay away for any length of time, and the server cannot know which texts it holds. So every bounded server has a device that stayed away too long. Ours keeps the IDs as long as it keeps anchors.
+
+**Tests.** `tests/client/test_missed_redactions.py` and `test_returning_room_has_its_redactions.py`.

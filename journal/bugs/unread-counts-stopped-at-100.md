@@ -14,10 +14,24 @@ And each row says who sent each message, as a 32-bit hash for each sender and a 
 
 **Cost.** The senders add one to six bytes an event, until it is compacted. One more small row is rewritten for each such message. A count in a room with 100 unread events or more reads up to 2,048 rows, and no more events than before.
 
-**What remains.** The bits say nothing for a member with a rule that bears on the room and silences events. Each unread event must then be judged: either at each count, without bound in a busy room,
-or as it arrives, once for each local member. Neither was built, and those counts still stop at 100. Highlights behind the newest 200 events are the last 20 of each kind, and a keyword's are not found there.
+**Members' own rules, in 0.6.0.** The bits say nothing of what a member's rule silences or adds, so those counts stopped at 100 or missed keywords. Now the events behind the newest are judged once for each distinct set of rules
+(`rooms/client/verdicts.py`). A set is first reduced to what bears on the room, without the two rules that name the member, so members with equal settings share verdicts, and a muted or mentions-only room needs none.
+Mentions are judged for each member. One that drops out of their last 20 leaves a bit until the cut (`mentions.py`).
+
+A call judges at most 4,096 events, and a worker 2,000 a second. The front asks again for an unfinished count, and sends the room when it changes.
+
+| Option that lost (reasoned) | Why |
+|---|---|
+| Judge each event for each member as it arrives | Work and writes for members who never look |
+| Store the verdicts | Any member could fill the disk by changing rules. In memory, they cost a new scan after a failover |
+| Scan in a task of the shard's | It needs a queue, a bound, and a way to tell one member's devices. Asking again uses the admission queue's turns, and ends when nobody syncs |
+| A row for each mention | Every mention would write a new row. Few members have over 20 unread |
+
+`loud.py` stays. Counts no longer need it, but pushers and `/notifications` find a message behind silent events with it.
+
+**What remains.** Mentions that 0.5.0 had already dropped from the last 20 count as plain messages.
 A sender whose hash equals an ignored one's is left out with them.
 A member with marks in 100 threads may have lost older marks, so only their main thread is counted from the bits. Messages from before the upgrade have none.
 
-**Test.** `tests/rooms/test_large_unread_counts.py`, and the last two in `tests/client/test_unread_counts.py`. They were seen to fail without the fix, but for the cases of silencing rules, which guard its limit.
+**Test.** `tests/rooms/test_counts_by_own_rules.py` compares thirteen sets of rules with judging every event. Before it came `tests/rooms/test_large_unread_counts.py`, and the last two in `tests/client/test_unread_counts.py`. They were seen to fail without the fix, but for the cases of silencing rules, which guard its limit.
 `test_a_mention_outlasts_the_newest_events` asserted the cap, and now asserts the true count.

@@ -30,7 +30,7 @@ class SlowShard:
         front = SimpleNamespace(
             tasks=SimpleNamespace(spawn=asyncio.create_task),
             feeds=SimpleNamespace(is_leased=lambda _: self.is_leased),
-            cluster=None,
+            cluster=SimpleNamespace(shard_of=lambda _: 0),
         )
         hub = SimpleNamespace(
             front=front,

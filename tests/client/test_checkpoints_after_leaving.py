@@ -3,6 +3,15 @@
 from urllib.parse import quote
 
 from cairn.rooms.answers import COMPACTED_KEY
+from cairn.rooms.client.news import Viewer
+from cairn.rooms.client.pages import find_visible
+from cairn.rooms.client.sight import Sight
+from cairn.rooms.model import Unknown
+from tests.client.test_missed_redactions import bury
+from tests.rooms.conftest import on_shard  # noqa: F401
+from tests.rooms.room_rig import ADA, BEN, Branch, new_room, receive, say
+
+MOD = "@mod:b.test"
 
 
 async def test_a_banned_user_gets_only_the_number_and_hash_of_a_later_one(cairn, ada, bob):
@@ -39,3 +48,25 @@ async def test_a_banned_user_gets_only_the_number_and_hash_of_a_later_one(cairn,
     for reply in replies:
         assert "checkpoint" not in reply[COMPACTED_KEY]
         assert reply[COMPACTED_KEY]["checkpoint_ref"] == {"number": 2, "hash": chain[2]["previous"]}
+
+
+def test_one_whose_join_is_dropped_by_resolution_left_at_that_point(on_shard):  # noqa: F811
+    def check(shard):
+        room = new_room(shard, "10")
+        with room.writing():
+            room.send(ADA, "m.room.power_levels", {"users": {ADA: 100, MOD: 90}}, "")
+        receive(room, Branch(room).member(MOD))
+        closing = Branch(room).event(MOD, "m.room.join_rules", {"join_rule": "invite"}, "")
+        with room.writing():
+            room.send(BEN, "m.room.member", {"membership": "join"}, BEN)
+        early = say(room).event.event_id
+        bury(room)
+        receive(room, closing)
+        assert room.membership(BEN) is None
+        late = say(room).event.event_id
+        bury(room)
+        sight = Sight(room, Viewer(BEN))
+        assert not find_visible(sight, early).checkpoint.is_withheld
+        assert find_visible(sight, late) == Unknown()
+
+    on_shard(check)

@@ -1,19 +1,22 @@
-"""A device that is offline until a redaction is compacted is still told to drop the text."""
+"""A device whose timelines leave a redaction out is still told to drop the text."""
 
-from msgspec.json import decode
+import asyncio
+
+import pytest
 
 from cairn.rooms.client.catch_up import Question, Want, catch_up
-from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import View, Viewer
 from cairn.rooms.client.standing import standing_of
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
 from cairn.rooms.store.schema import REDACTION_TARGETS
-from tests.client.readers import SLIDING, section
+from tests.client.readers import SLIDING, room_filter, section, timeline
 from tests.federation.scenes import crash
 from tests.rooms.conftest import on_shard  # noqa: F401
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
+from tests.rooms.test_closing_gaps import across
 
 EVE, REDACTION = "@eve:a.test", "m.room.redaction"
+RENAMED = {"membership": "join", "displayname": "Robert"}
 
 
 def redact(room, entry):
@@ -31,7 +34,7 @@ def told(room, since, view=None, user=ADA, has_left=False):
     want = Want(room.room_id, standing_of(room, user).position, has_left)
     answer = catch_up(room.shard, 0, Question(Viewer(user), [view or View(1)], [want], since))
     (news,) = answer.left if has_left else answer.joined
-    return [decode(each)["content"]["redacts"] for each in news.redactions]
+    return [each.target_id for each in news.redactions]
 
 
 def test_only_of_those_that_applied_were_missed_and_are_gone(on_shard):  # noqa: F811
@@ -48,7 +51,6 @@ def test_only_of_those_that_applied_were_missed_and_are_gone(on_shard):  # noqa:
         bury(room)
         redact(room, recent)
         assert told(room, since) == [secret.event.event_id]
-        assert told(room, since, View(1, EventFilter(types=("m.room.message",)))) == []
         assert told(room, None) == []
 
     on_shard(check)
@@ -73,6 +75,70 @@ def test_one_who_has_left_hears_of_none_that_came_later(on_shard):  # noqa: F811
         assert not list(REDACTION_TARGETS.under(shard))
 
     on_shard(check)
+
+
+def test_one_that_is_fetched_into_a_gap_which_the_device_has_passed(on_shard):  # noqa: F811
+    def check(shard):
+        room = new_room(shard)
+        branch = Branch(room)
+        receive(room, branch.member(EVE), secret := branch.say(EVE))
+        redaction = branch.event(EVE, REDACTION, {"redacts": secret.event_id})
+        across(room, branch.say(EVE), room.current)
+        since = shard.position
+        with room.writing():
+            room.backfill([redaction])
+        assert told(room, since) == [secret.event_id]
+
+    on_shard(check)
+
+
+def test_past_the_horizon_the_device_is_told_of_the_cut(on_shard):  # noqa: F811
+    def check(shard):
+        room = new_room(shard)
+        secret, since = say(room, "my address"), shard.position
+        redact(room, secret)
+        bury(room)
+        expire_anchors(shard, room.room_id, 2**50)
+        wants = [Want(room.room_id, standing_of(room, ADA).position)]
+        (news,) = catch_up(shard, 0, Question(Viewer(ADA), [View(100)], wants, since)).joined
+        assert news.is_limited and news.cut
+
+    on_shard(check)
+
+
+def targets(reply, room):
+    return [event["redacts"] for event in timeline(reply, room) if event["type"] == REDACTION]
+
+
+@pytest.mark.parametrize("is_from_shard", [False, True])
+async def test_one_in_a_gap_has_a_stand_in_unless_filtered_out(ada, bob, is_from_shard):
+    await bob.join(room := await ada.create_room())
+    (secret,) = await ada.say(room, "my address")
+    since = (await bob.now())["next_batch"]
+    await ada.call("PUT", "rooms", room, "redact", secret, "1", body={})
+    await ada.say(room, *"abcdefghijk")
+    if is_from_shard:
+        await bob.call("PUT", "rooms", room, "state", "m.room.member", bob.user_id, body=RENAMED)
+    assert targets(await bob.now(), room) == [secret]
+    assert targets(await bob.now(), room) == []
+    bob.since = since
+    assert targets(await bob.now(room_filter(timeline={"types": ["m.room.message"]})), room) == []
+
+
+async def test_more_than_a_reply_takes_come_in_the_next(ada, bob):
+    await bob.join(room := await ada.create_room())
+    parts = await asyncio.gather(*[ada.say(room, *"x" * 77) for _ in range(13)])
+    await bob.now()
+
+    async def redact_all(secrets):
+        for secret in secrets:
+            await ada.call("PUT", "rooms", room, "redact", secret, "1", body={})
+
+    await asyncio.gather(*map(redact_all, parts))
+    await ada.say(room, *"abcdefghijk")
+    replies = [targets(await bob.now(), room) for _ in range(3)]
+    assert list(map(len, replies)) == [1000, 1, 0]
+    assert set().union(*replies) == set().union(*parts)
 
 
 async def test_both_syncs_give_the_stand_in_ahead_of_the_notice(start_cairn, enrol):

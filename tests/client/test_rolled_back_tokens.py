@@ -105,4 +105,5 @@ async def test_a_restart_is_not_taken_for_a_rollback(start_cairn, enrol):
 
 def test_a_token_from_before_eras_were_kept_is_read_as_era_zero():
     text = PREFIX + to_text([5, {"a": 7}, {2: 9}, {}])
-    assert msgspec.structs.astuple(parse_token(text, 4)) == (5, {"a": 7}, {2: 9}, {}, {}, [])
+    fields = msgspec.structs.astuple(parse_token(text, 4))
+    assert fields == (5, {"a": 7}, {2: 9}, {}, {}, [], {}, [], {})

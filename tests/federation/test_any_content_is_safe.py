@@ -186,12 +186,13 @@ async def test_every_reader_takes_any_accepted_content(
     (await member.request("POST", f"/join/{quote(odd.room.id)}?via={odd.host.name}", {})).ok()
     (await add_pusher(member, gateway[0], "phone")).ok()
     await member.sync(0)
-    for _ in range(ROUNDS):
+    for number in range(ROUNDS):
         await odd.send_odd_events(member)
         assert len(odd.accepted) > 15
         await read_everything(odd, member, outsider)
+        if not number:  # Before the member's own message marks everything as read.
+            await asyncio.wait_for(gateway[1].get(), 30)
         await act(odd, member, outsider)
-    await asyncio.wait_for(gateway[1].get(), 30)
     upgrade = await member.request(
         "POST", f"/rooms/{quote(odd.room.id)}/upgrade", {"new_version": "12"}
     )

@@ -155,17 +155,32 @@ async def test_so_can_a_remote_member(cairn, peers, new_user):
 async def test_also_if_their_server_fails_to_give_it_at_first(cairn, peers, new_user):
     story = await expired_story(cairn, peers, new_user)
     redaction, listener = await plain_members_redaction(story), peers._listeners[story.host.name]
-    usual, refusals = listener.handler, []
+    usual = listener.handler
 
-    async def fail_until_refused(request):
-        is_failing = "/v1/event/" in request.path and not refusals
-        return Response(503, b"{}") if is_failing else await usual(request)
+    async def fail(request):
+        return Response(503, b"{}") if "/v1/event/" in request.path else await usual(request)
 
-    listener.handler, story.link.on_retry = fail_until_refused, lambda *_: refusals.append(True)
+    async def redacted():
+        reply = await story.alice.sync(0, EVERYTHING)
+        return [event["redacts"] for event in timeline_of(reply, story.room.id)]
+
+    listener.handler = fail
     assert await story.link.send([redaction]) == {}
-    assert [
-        e["event_id"] for e in timeline_of(await story.alice.sync(0, EVERYTHING), story.room.id)
-    ] == [redaction.id]
+    assert await redacted() == []
+    listener.handler = usual
+    async with asyncio.timeout(60):
+        while not (told := timeline_of(await story.alice.sync(30_000), story.room.id)):
+            pass
+    assert [event["redacts"] for event in told] == [story.old[0].id]
+    assert await redacted() == []
+
+
+async def test_but_not_if_no_server_has_it(cairn, peers, new_user):
+    story = await expired_story(cairn, peers, new_user)
+    redaction = await plain_members_redaction(story)
+    story.host.lacks.add(story.old[0].id)
+    assert await story.link.send([redaction]) == {}
+    assert timeline_of(await story.alice.sync(0), story.room.id) == []
 
 
 async def test_or_hangs_while_another_has_it(cairn, peers, new_user):

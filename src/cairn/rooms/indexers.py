@@ -15,6 +15,7 @@ from cairn.rooms.client import (
     listing,
     live,
     loud,
+    mentions,
     missed_redactions,
     presence,
     previews,
@@ -26,6 +27,7 @@ from cairn.rooms.client import (
     tallies,
     typists,
     unread,
+    verdicts,
 )
 from cairn.rooms.compaction import lapsing
 from cairn.rooms.relations import index as relations
@@ -70,7 +72,7 @@ _indexers.gap_filled.indexers[:0] = [
     spans.forget_span,
     live.publish_late_redaction,
     undelivered.follow_redaction,
-    missed_redactions.note_redaction,
+    missed_redactions.note_redaction_in_gap,
 ]
 _indexers.moved.indexers[:0] = [
     relations.follow_move,
@@ -80,6 +82,7 @@ _indexers.redacted.indexers[:0] = [
     leaves.forget_redacted,
     unread.forget_redacted,
     tallies.forget_redacted,
+    verdicts.forget_redacted,
     previews.note_redaction,
     listings.doubt_redacted_listing,
     gists.forget_redacted,
@@ -93,6 +96,7 @@ _indexers.cut.indexers[:0] = [
     spans.drop_spans,
     loud.drop_blocks,
     tallies.drop_blocks,
+    mentions.drop_blocks,
     live.publish_cut,
 ]
 _indexers.gap_hidden.indexers[:0] = [

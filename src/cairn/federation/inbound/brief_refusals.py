@@ -46,10 +46,3 @@ class BriefRefusals:
         for spells in self._spells.values():
             if (spell := spells.get(origin)) and spell.ends_s is None:
                 spell.ends_s = spell.since_s + REST_S
-
-    def forget(self, origin: str, reason: str) -> None:
-        """The fault has passed, so the next is worth waiting for too.
-
-        Call it only for progress that a retry cannot make again, or the refusals never end.
-        """
-        self._spells.get(reason, {}).pop(origin, None)

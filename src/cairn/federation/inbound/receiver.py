@@ -269,7 +269,7 @@ class Receiver:
         events, receipts = await self._verify(share.pdus, delivery), share.receipts
         if not events and not receipts:
             return
-        await recover_targets(self._front, events, origin)
+        await recover_targets(self._front, events)
         if ahead and assumed:
             await ahead.stored
         elif ahead and events:

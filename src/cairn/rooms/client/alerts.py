@@ -10,6 +10,7 @@ from cairn.rooms.client.push_rules import (
     HIGHLIGHT,
     NOTIFY,
     SILENT,
+    Actions,
     Occasion,
     level_of,
     rules_of,
@@ -22,7 +23,7 @@ from cairn.rooms.write.past_states import levels_before
 MAX_MENTIONS = 200
 MENTIONS = b'"m.mentions":{"'
 _PLAIN_LEVELS = {"m.room.message": NOTIFY, "m.room.encrypted": NOTIFY, names.MEMBER: SILENT}
-_NOBODY = "@"
+NOBODY = "@"
 
 
 def alert_of(room: Room, entry: Entry, rendered: bytes = b"") -> Alert:
@@ -48,7 +49,7 @@ def alert_of(room: Room, entry: Entry, rendered: bytes = b"") -> Alert:
         suffix = ":" + room.shard.server_name
         local = [user for user in user_ids if isinstance(user, str) and user.endswith(suffix)]
         alert.mentions = tuple(local[:MAX_MENTIONS])
-    alert.level = level_of(rules_of(_NOBODY, b"").actions(occasion_of(alert, form)))
+    alert.level = level_of(rules_of(NOBODY, b"").actions(occasion_of(alert, form)))
     alert.thread = _thread_of(room, form["content"])
     return alert
 
@@ -66,8 +67,11 @@ def has_stock_rules(viewer: Viewer, room_id: str) -> bool:
     return not viewer.rules or rules_of(viewer.user_id, viewer.rules).is_stock_in(room_id)
 
 
-def may_silence(viewer: Viewer, room_id: str) -> bool:
-    return bool(viewer.rules) and rules_of(viewer.user_id, viewer.rules).may_silence_in(room_id)
+def actions_for(viewer: Viewer, entry: Entry, alert: Alert) -> Actions:
+    if entry.redacted_by:
+        return []
+    occasion = occasion_of(alert, client_event(entry.event))
+    return rules_of(viewer.user_id, viewer.rules).actions(occasion)
 
 
 def level_in_line(viewer: Viewer, room_id: str, line: Line) -> int:

@@ -14,6 +14,7 @@ from cairn.protocol.names import MEMBER
 from cairn.rooms.client.companions import device_changes, everyone_tracked
 from cairn.rooms.client.failures import contained
 from cairn.rooms.client.gists import own_gists
+from cairn.rooms.client.missed_redactions import MAX_AT_DEPARTURE, MAX_STAND_INS, Owed, add_missed
 from cairn.rooms.client.news import COUNTS_ONLY, QUIET, News, Unread, View, Viewer
 from cairn.rooms.client.presence import presence_in, withdrawals_in
 from cairn.rooms.client.receipts import receipts_after, receipts_for
@@ -23,6 +24,7 @@ from cairn.rooms.client.summary import summary_of
 from cairn.rooms.client.typists import Typists
 from cairn.rooms.client.unread import unread_in
 from cairn.rooms.client.updates import DeviceChange
+from cairn.rooms.client.verdicts import Allowance
 from cairn.rooms.registry import in_storage_order, open_room
 from cairn.runtime.clock import monotonic_s
 
@@ -46,6 +48,10 @@ class Want(msgspec.Struct, array_like=True, gc=False):
     """Give the room's unread counts even if it has no news."""
     is_outside: bool = False
     """The reader's own shard tells of their membership. Give only a departure that it replaced."""
+    since: int | None = None
+    """Replaces the question's, if the last reply stopped early in this room."""
+    owed: Owed | None = None
+    """Set if the reader may lack redactions from before this question's stretch."""
 
 
 class Question(msgspec.Struct, array_like=True):
@@ -74,6 +80,14 @@ class Answer(msgspec.Struct, array_like=True):
     was_rolled_back: bool = False
     """The question's position is not in this shard's history, so every room is sent whole."""
 
+    def end_redactions_alike(self) -> int:
+        """If some room has more to tell of, end every room's at one position, and return that."""
+        ends = [news.redactions[-1].position for news in self.joined if news.has_more_redactions]
+        end = min(ends, default=0)
+        for news in self.joined if ends else ():
+            news.redactions = [each for each in news.redactions if each.position <= end]
+        return end
+
 
 @operation("rooms.catch_up")
 def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
@@ -84,9 +98,9 @@ def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
     if question.since and not eras.has(question.era, question.since):
         answer.was_rolled_back, question.since = True, 0
         for want in question.wants:
-            want.is_new = True
+            want.is_new, want.since, want.owed = True, None, None
     wants = in_storage_order(shard, question.wants, lambda want: want.room_id)
-    size, deadline = 0, monotonic_s() + PART_S
+    size, deadline, allowance = 0, monotonic_s() + PART_S, Allowance()
     for done, want in enumerate(wants):
         if size > FULL_ANSWER_BYTES or (done and monotonic_s() > deadline):
             answer.unanswered.append(want)
@@ -95,7 +109,7 @@ def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
         count = len(told)
         answer.failed.append(want.room_id)
         with contained(shard, want.room_id):
-            if not _add_room(shard, question, want, answer):
+            if not _add_room(shard, question, want, answer, allowance):
                 return None
             if len(told) > count:
                 size += (room_bytes := _size(told[-1]))
@@ -112,11 +126,11 @@ def count_unread(
     shard: Shard, index: int, viewer: Viewer, room_ids: list[str]
 ) -> dict[str, Unread]:
     """For rooms whose news a front has. One that the viewer is not in is left out."""
-    counts, through = {}, shard.position
+    counts, through, allowance = {}, shard.position, Allowance()
     for room_id in room_ids:
         with contained(shard, room_id):
             if (room := open_room(shard, room_id)) and (sight := Sight(room, viewer)).is_joined:
-                counts[room_id] = unread_in(sight, through)
+                counts[room_id] = unread_in(sight, through, allowance)
         shard.pause()
     return counts
 
@@ -125,10 +139,14 @@ def _size(news: News) -> int:
     return sum(map(len, chain(news.timeline, news.state, news.members.values())))
 
 
-def _add_room(shard: Shard, question: Question, want: Want, answer: Answer) -> bool:
+def _add_room(
+    shard: Shard, question: Question, want: Want, answer: Answer, allowance: Allowance
+) -> bool:
     if (room := open_room(shard, want.room_id)) is None:
         return True
     sight = Sight(room, question.viewer)
+    if want.since is not None:
+        question = replace(question, since=want.since)
     if want.is_outside:
         if (left_at := sight.standing.left_position) <= (question.since or 0):
             return True
@@ -143,7 +161,7 @@ def _add_room(shard: Shard, question: Question, want: Want, answer: Answer) -> b
     if (news or want.needs_count) and question.views[want.view] != QUIET:
         answer.unread[room.room_id] = Unread(answer.position)
         with contained(shard, room.room_id):
-            answer.unread[room.room_id] = unread_in(sight, answer.position)
+            answer.unread[room.room_id] = unread_in(sight, answer.position, allowance)
     return True
 
 
@@ -167,15 +185,20 @@ def _joined(
     held_to, was_joined = _held_before_joining(sight, question, want)
     since = None if (want.is_new and not was_joined) or want.is_unsent else question.since
     news = News(room.room_id, is_snapshot=since is None or question.full_state)
+    start, shown = held_to if since is None else since, set[int]()
     if since is None or room.position > since or question.full_state:
-        start = held_to if since is None else since
         stretch = Stretch(sight, question.views[want.view], news, start, through)
         stretch.add_timeline()
         # One who rejoins may still hold a timeline, which this one does not continue.
         news.is_limited |= want.is_new and since is None and question.since is not None
+        if news.is_limited and question.since is not None:
+            stretch.add_echo(may_close_gap=since is not None)
         if stretch.add_state(full=question.full_state or want.is_new):
             news.summary = summary_of(room)
             stretch.add_heroes(news.summary)
+        shown = stretch.shown_redactions()
+    if owed := _owed(question, want, start):
+        add_missed(room, news, owed, through, shown, MAX_STAND_INS)
     known_to = None if question.since is None else since or 0
     # One who gets the room whole may have had it before, and been told of typists.
     if (typing := typists.since(room.room_id, known_to)) is not None:
@@ -184,7 +207,13 @@ def _joined(
     news.devices = _devices(sight, question, want, through)
     news.presence = presence_in(room.shard, room.room_id, known_to)
     has_news = news.prev_batch or news.receipts or news.devices or news.presence
-    return news if has_news or news.typing is not None else None
+    return news if has_news or news.redactions or news.typing is not None else None
+
+
+def _owed(question: Question, want: Want, start: int | None) -> Owed | None:
+    if not question.views[want.view].limit or (start is None and not want.is_unsent):
+        return None
+    return want.owed or (None if start is None else Owed(start, start))
 
 
 def _held_before_joining(sight: Sight, question: Question, want: Want) -> tuple[int | None, bool]:
@@ -240,6 +269,9 @@ def _departure(sight: Sight, question: Question, want: Want) -> News:
     stretch.end_at_departure(was_in)
     stretch.add_timeline()
     news.is_limited |= is_whole and since is not None
+    if owed := _owed(question, want, since):
+        through = min(want.moved_at, standing.left_position)
+        add_missed(room, news, owed, through, stretch.shown_redactions(), MAX_AT_DEPARTURE)
     stretch.add_state(full=question.full_state or is_whole)
     if question.since is not None and standing.left_position > question.since:
         news.devices = everyone_tracked(room, has_left=True)

@@ -15,6 +15,7 @@ from cairn.protocol.visibility import visibility_of
 from cairn.rooms.client.alerts import MENTIONS, alert_of, may_highlight
 from cairn.rooms.client.cards import card_of
 from cairn.rooms.client.gists import OPEN_HISTORY, note_arrival
+from cairn.rooms.client.mentions import remember_mentions
 from cairn.rooms.client.own_events import Transaction, claim_transaction
 from cairn.rooms.client.rendering import (
     has_url,
@@ -25,7 +26,6 @@ from cairn.rooms.client.rendering import (
 from cairn.rooms.client.sight import is_withheld, visibility_at
 from cairn.rooms.client.stand_ins import stand_in
 from cairn.rooms.client.summary import SUMMARY_TYPES, summary_of
-from cairn.rooms.client.unread import remember_mentions
 from cairn.rooms.client.updates import ANYWHERE, ROOM, Alert, Correction, Cut, Line, Stale, Start
 from cairn.rooms.model import ACCEPTED, Checkpoint, Entry, StateChange, StateVersion
 from cairn.rooms.relations.index import on_bundle_change

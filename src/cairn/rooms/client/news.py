@@ -20,8 +20,6 @@ from cairn.rooms.model import Checkpoint
 ANY = "*"
 OWN_MEMBER = (names.MEMBER, "$ME")
 """Left so in a view, which members can then share: only the shard ever tells of that key."""
-MAX_UNREAD = 100
-"""Where counts stop if each event must be read. Clients show it as "99+"."""
 MAX_UNREAD_THREADS = 100
 
 
@@ -36,6 +34,8 @@ class View(msgspec.Struct, array_like=True, frozen=True, cache_hash=True):
     """Give the state at the end of the timeline, and not at its start."""
     keys: frozenset[StateKey] | None = None
     """The only state wanted, apart from lazily loaded members. Either half may be `ANY`."""
+    may_grow: bool = False
+    """The client named no limit, so a timeline may pass it to avoid an `Echo`."""
 
     def of(self, user_id: str) -> "View":
         if self.keys is None or OWN_MEMBER not in self.keys:
@@ -78,7 +78,8 @@ class Unread(msgspec.Struct, array_like=True):
     """Everything up to this position is counted."""
     counts: dict[str, list[int]] = {}
     """For each thread: notifications, highlights, and the position of the newest."""
-    is_capped: bool = True
+    unjudged: int = 0
+    """Events that may add to the counts, if the shard is asked again."""
 
     def add(self, alert: Alert, level: int) -> None:
         if level != SILENT:
@@ -87,8 +88,6 @@ class Unread(msgspec.Struct, array_like=True):
     def add_many(self, thread: str, notifications: int, highlights: int, newest: int) -> None:
         count = self.counts.setdefault(thread, [0, 0, 0])
         count[:] = count[0] + notifications, count[1] + highlights, max(count[2], newest)
-        if self.is_capped:
-            count[:2] = min(count[0], MAX_UNREAD), min(count[1], MAX_UNREAD)
         if len(self.counts) > MAX_UNREAD_THREADS:
             threads = self.counts.keys() - {MAIN_THREAD}
             del self.counts[min(threads, key=lambda each: self.counts[each][2])]
@@ -102,6 +101,23 @@ class Unread(msgspec.Struct, array_like=True):
 
     def latest(self) -> int:
         return max((count[2] for count in self.counts.values()), default=0)
+
+
+class Missed(msgspec.Struct, array_like=True, gc=False):
+    """A redaction that the reader's timelines leave out."""
+
+    position: int
+    target_id: str
+    ts: int
+
+
+class Echo(msgspec.Struct, array_like=True, gc=False):
+    """The first event of a timeline that the reader's own device sent."""
+
+    index: int
+    position: int
+    last_position: int
+    """Of the whole timeline."""
 
 
 class News(msgspec.Struct, array_like=True):
@@ -125,5 +141,8 @@ class News(msgspec.Struct, array_like=True):
     """It stands alone, and does not build on what the reader had."""
     shown: tuple[int, int] | None = None
     """From a shard: the positions of the timeline's first and last events."""
-    redactions: list[bytes] = []
-    """Stand-ins for those that were compacted unseen. They go ahead of the timeline."""
+    redactions: list[Missed] = []
+    """Their stand-ins go ahead of the timeline."""
+    has_more_redactions: bool = False
+    echo: Echo | None = None
+    """Set if the timeline is `limited`, and the device lacks an event before one of its own."""

@@ -13,8 +13,8 @@ def gap_notice_id(room_id: str, cursor: bytes) -> str:
     return _notice_id(room_id, b"gap " + cursor)
 
 
-def redaction_notice_id(room_id: str, target_id: str) -> str:
-    return _notice_id(room_id, b"redaction " + target_id.encode())
+def redaction_notice_id(room_id: str, position: int, target_id: str) -> str:
+    return _notice_id(room_id, b"redaction %d %b" % (position, target_id.encode()))
 
 
 def _notice_id(room_id: str, place: bytes) -> str:

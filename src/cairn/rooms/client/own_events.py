@@ -60,6 +60,11 @@ def transaction_id_of(room: Room, entry: Entry, device_id: str) -> str | None:
     return found[1] if found and found[0] == device_id else None
 
 
+def is_device_forgotten(room: Room, entry: Entry) -> bool:
+    """For an event of a local member's."""
+    return entry.event.origin_server_ts <= aged_ms(room.shard) - LIFETIME_MS
+
+
 @job(60.0)
 def expire_echoes(shard: Shard) -> None:
     for key, (sent_ms, _, _) in SENT.under(shard):

@@ -12,7 +12,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.rooms.client.cursors import cursor_from, cursor_token
 from cairn.rooms.client.filters import EventFilter
-from cairn.rooms.client.handed import Handed, handed_to, note_handed
+from cairn.rooms.client.handed import Handed, note_handed
 from cairn.rooms.client.leaves import LEAF_SLOTS, Print, print_of, shared_page
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.rendering import StateEvent, render_member, with_room_id
@@ -205,7 +205,7 @@ def _walk_back(
         is_delivered and entries and stop is not None and trail.stretches
     ):  # It fills a limited sync.
         stretch = Handed(entries[-1].cursor, start, moves)
-        movable = [each.cursor for each in entries if sight.room.order.may_move(each)]
+        movable = {each.number: each.cursor for each in entries if sight.room.order.may_move(each)}
         note_handed(sight.room, sight.viewer, walk.wanted, stretch, movable)
     if chunk.end is not None:
         chunk.end += trail.suffix(moves, has_gone_on=chunk.end != chunk.start)
@@ -226,8 +226,7 @@ def _walk(
         chunk.gap, chunk.crosses_gap = gaps[0], walk.crosses_gap
         if not walk.crosses_gap:
             return _finish(chunk, shown, start), shown
-    at, handed = start, handed_to(room, sight.viewer) if trail else []
-    scanned = size = 0
+    at, scanned, size = start, 0, 0
     while scanned < MAX_SCANNED and size < MAX_PAGE_BYTES:
         batch = min(max(walk.limit - len(shown), scanned, 1), LEAF_SLOTS)
         items, page = _page(sight, at, batch, stop, walk)
@@ -242,7 +241,7 @@ def _walk(
             at = cursor if walk.backwards else cursor + b"\0"
             if isinstance(item, Print):
                 shown.append(item)
-            elif (trail and trail.has_shown(room, item, handed)) or not _is_wanted(
+            elif (trail and trail.has_shown(room, item, sight.viewer)) or not _is_wanted(
                 sight, item, walk
             ):
                 continue

@@ -13,6 +13,8 @@ from cairn.rooms.client.companions import device_changes
 from cairn.rooms.client.failures import contained
 from cairn.rooms.client.gists import replaced_by
 from cairn.rooms.client.live import MAX_CORRECTIONS, correction_of, is_seen_alike, line_of
+from cairn.rooms.client.missed_redactions import Owed, add_missed
+from cairn.rooms.client.news import News
 from cairn.rooms.client.own_events import transaction_of
 from cairn.rooms.client.presence import presence_in
 from cairn.rooms.client.receipts import MAX_KEPT, receipts_after
@@ -56,12 +58,22 @@ def read_past(shard: Shard, index: int, spans: list[Span]) -> dict[str, Chunk]:
             room = open_room(shard, span.room_id)
             if room is not None and shard.local(Eras).has(span.era, span.since):
                 try:
-                    updates = _timeline(room, span, allowance) + _ephemeral(room, span)
+                    updates = _timeline(room, span, allowance)
+                    _require_every_redaction(room, span, updates)
+                    updates += _ephemeral(room, span)
                 except _IrregularError:
                     continue
                 chunks[span.room_id] = merge(shard, updates)
         shard.pause()
     return chunks
+
+
+def _require_every_redaction(room: Room, span: Span, updates: list[Update]) -> None:
+    news = News(room.room_id)
+    shown = {line.alert.number for line in updates if isinstance(line, Line) and line.redacts}
+    add_missed(room, news, Owed(span.since, span.through), span.through, shown, 1)
+    if news.redactions:
+        raise _IrregularError
 
 
 def _ephemeral(room: Room, span: Span) -> list[Update]:

@@ -6,6 +6,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
+from msgspec import json
+
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.globs import Glob, Text
 from cairn.rooms.client.default_rules import KINDS, RuleSet, default_rules
@@ -23,6 +25,10 @@ part is not in the text costs next to nothing."""
 LIST_SEARCH_CHARACTERS = 100
 """What looking through a list counts as."""
 
+_PERSONAL = (".m.rule.invite_for_me", ".m.rule.is_user_mention")
+_FOR_ALL = (".m.rule.is_room_mention", ".m.rule.tombstone")
+_AHEAD_OF_MENTIONS = {".m.rule.suppress_notices", ".m.rule.member_event"}
+"""An event is stored as a mention of everyone if it matches none of these, and one `_FOR_ALL`."""
 _ABSENT = object()
 _PATH_PART = re.compile(r"(?:\\[.\\]|[^.])+")
 _MEMBER_COUNT = re.compile(r"(==|<=|>=|<|>|)([0-9]{1,18})")
@@ -67,6 +73,12 @@ class Rules:
             for rule in rules[kind]
             if rule["enabled"]
         ]
+        self._impersonal = [
+            (kind, rule, _room_of(kind, rule))
+            for kind in KINDS
+            for rule in rules[kind]
+            if rule["enabled"] and not (rule["default"] and rule["rule_id"] in _PERSONAL)
+        ]
         changed = [(kind, rule) for kind in KINDS for rule in rules[kind] if _is_changed(rule)]
         self._changed_rooms = {_room_of(kind, rule) for kind, rule in changed}
         self._quieter_rooms = {_room_of(kind, rule) for kind, rule in changed if _silences(rule)}
@@ -79,6 +91,31 @@ class Rules:
         """If not, whatever notifies there by the predefined rules notifies by these too."""
         return None in self._quieter_rooms or room_id in self._quieter_rooms
 
+    def for_anyone_in(self, room_id: str, member_count: int) -> bytes:
+        """Rules that judge the room's events as these do, unless an event names the user.
+
+        They are empty if nothing but a mention can notify.
+        """
+        rules: RuleSet = {kind: [] for kind in KINDS}
+        occasion, may_notify = Occasion({}, member_count, False), False
+        passed = set()
+        for kind, rule, only_in in self._impersonal:
+            if only_in not in (None, room_id):
+                continue
+            conditions = _conditions(kind, rule)
+            by_size = [each for each in conditions if each["kind"] == "room_member_count"]
+            if not all(_compile(each, 0)(occasion) for each in by_size):
+                continue
+            settled = [*by_size, {"kind": "event_match", "key": "room_id", "pattern": room_id}]
+            rest = [each for each in conditions if each not in settled]
+            rules["override"].append(rule | {"conditions": rest})
+            passed.add(name := rule["default"] and rule["rule_id"])
+            is_for_all = name in _FOR_ALL and passed >= _AHEAD_OF_MENTIONS
+            may_notify |= level_of(rule["actions"]) != SILENT and not is_for_all
+            if not rest:
+                break
+        return json.encode({"global": rules}, order="sorted") if may_notify else b""
+
     def actions(self, occasion: Occasion) -> Actions:
         room_id, occasion.left = occasion.event["room_id"], MAX_SEARCH_CHARACTERS
         for conditions, actions, only_in in self._rules:
@@ -89,8 +126,8 @@ class Rules:
 
 
 def _compiled_bytes(arguments: tuple[str, bytes], _: Rules) -> int:
-    """The predefined rules take 21 KiB."""
-    return 22_000 + 8 * len(arguments[1])
+    """The predefined rules take about 36 KiB."""
+    return 36_000 + 16 * len(arguments[1])
 
 
 @cached(MemoryClass("push rules", 64 * MIB), _compiled_bytes)

@@ -36,8 +36,12 @@ def alerts_after(room: Room, position: int, limit: int, whole: float = inf) -> l
 def loud_alerts_before(room: Room, end: int, limit: int) -> list[Alert]:
     """Of the last `limit` events before this number that notified when they came, oldest first."""
     numbers = list(islice(loud_before(room, end), limit))
-    alerts = (_alert_at(room, n.to_bytes(NUMBER_BYTES) + LIVE, n) for n in reversed(numbers))
-    return list(filter(None, alerts))
+    return list(filter(None, (live_alert(room, number) for number in reversed(numbers))))
+
+
+def live_alert(room: Room, number: int) -> Alert | None:
+    """None unless the event joined the end of the timeline, and is still shown there."""
+    return _alert_at(room, number.to_bytes(NUMBER_BYTES) + LIVE, number)
 
 
 def has_more_after(room: Room, position: int, count: int) -> bool:

@@ -24,7 +24,7 @@ from cairn.rooms.client.rendering import (
     render_state,
     with_replaced,
 )
-from cairn.rooms.client.standing import standing_of
+from cairn.rooms.client.standing import last_before_leaving, standing_of
 from cairn.rooms.client.sync_rules import is_wanted
 from cairn.rooms.erased import erasure_over
 from cairn.rooms.hooks import Hook
@@ -41,8 +41,6 @@ FILLER = "org.matrix.dummy_event"
 
 annotate: "Hook[Callable[[Sight, Entry, JsonObject], None]]" = Hook()
 """Adds to the `unsigned` of an event that a user reads from the past. Live events skip it."""
-LATE_KEY = "coop.kettleworth.late"
-"""On an event that a sync appends, though a missing link may prove it older than the last."""
 
 
 def not_in_room() -> MatrixError:
@@ -141,7 +139,7 @@ class Sight:
         passes = is_wanted(wanted, self.viewer, event.type, event.sender, is_state, with_url)
         return passes and self.sees(entry)
 
-    def render(self, entry: Entry, *, with_room_id: bool = True, is_late: bool = False) -> bytes:
+    def render(self, entry: Entry, *, with_room_id: bool = True) -> bytes:
         event, viewer = entry.event, self.viewer
         if event.type == names.MEMBER and event.state_key == viewer.user_id:
             membership = event.membership
@@ -152,8 +150,6 @@ class Sight:
                 1
             ]
         unsigned: JsonObject = {"membership": membership or "leave"}
-        if is_late:
-            unsigned[LATE_KEY] = True
         if event.sender == viewer.user_id and (
             transaction_id := transaction_id_of(self.room, entry, viewer.device_id)
         ):
@@ -189,12 +185,14 @@ class Sight:
         if self.is_joined or visible(*self._at(PastState(room.current)), joined_later=False):
             return room.last_number
         key = (names.MEMBER, self.viewer.user_id)
-        return room.state_number(key, standing.left_state) if standing.left_position else 0
+        return max(room.state_number(key, standing.left_state), last_before_leaving(room, standing))
 
     def _left_after(self, gone: Compacted) -> bool:
-        """An event came before a departure if the state around it has an earlier member event."""
+        """An event that came later lies before a departure if it has an earlier member event."""
         if not self.standing.left_position:
             return False
+        if gone.number <= last_before_leaving(self.room, self.standing):
+            return True
         key = (names.MEMBER, self.viewer.user_id)
         departure = self.room.state_number(key, self.standing.left_state)
         return self.room.state_number(key, gone.state_before) < departure

@@ -23,6 +23,8 @@ class Standing(msgspec.Struct, array_like=True, gc=False):
     left_position: int = 0
     """Where the user last stopped being joined, or 0."""
     left_state: StateVersion = EMPTY_STATE
+    left_number: int = 0
+    """The room's last event number at that point. Rows from before format 6 have 0."""
 
 
 STANDINGS = Records(
@@ -32,6 +34,14 @@ STANDINGS = Records(
 
 def standing_of(room: Room, user_id: str) -> Standing:
     return STANDINGS.get(room.shard, room.room_id, user_id) or Standing()
+
+
+def last_before_leaving(room: Room, standing: Standing) -> int:
+    """The room's last event number when the membership ended, whatever ended it. 0 if unknown."""
+    if standing.left_number or not standing.left_position:
+        return standing.left_number
+    number = room.events.last_at_position(standing.left_position)
+    return number if number > room.head.horizon else 0
 
 
 def track_local_members(room: Room, changes: list[StateChange]) -> None:
@@ -52,6 +62,7 @@ def _move(room: Room, user_id: str, change: StateChange) -> None:
     standing = standing_of(room, user_id)
     if standing.membership == "join":
         standing.left_position, standing.left_state = room.position, room.current
+        standing.left_number = room.last_number
     standing.membership, standing.position = change.new_membership or "leave", room.position
     STANDINGS.put(room.shard, room.room_id, user_id, value=standing)
     event = room.event(change.new or change.old)

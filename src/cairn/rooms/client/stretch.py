@@ -13,12 +13,14 @@ from msgspec.structs import replace
 from cairn.protocol import names
 from cairn.protocol.client_format import state_fields
 from cairn.protocol.names import StateKey
-from cairn.rooms.client import missed_redactions
 from cairn.rooms.client.companions import PRESENT
 from cairn.rooms.client.cursors import cursor_token
+from cairn.rooms.client.filters import MAX_LIMIT
 from cairn.rooms.client.handed import Handed, note_handed, take_back
 from cairn.rooms.client.listing import listed_events
-from cairn.rooms.client.news import ANY, News, View
+from cairn.rooms.client.news import ANY, Echo, News, View
+from cairn.rooms.client.own_events import is_device_forgotten, transaction_id_of
+from cairn.rooms.client.recent import has_more_after
 from cairn.rooms.client.rendering import render_member
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.stand_ins import stand_in
@@ -98,15 +100,7 @@ class Stretch:
             self._stop_at_loser(newest_first)
         farewell = self._unplaced_farewell(newest_first)
         entries = self._entries = newest_first[::-1]
-        if self._since is not None and self._view.limit and (stop or START) < room.cut:
-            missed = missed_redactions.stand_ins(
-                room, self._view.timeline, self._since, self._through
-            )
-            self._news.redactions = missed
-        self._news.timeline = [
-            self._sight.render(entry, with_room_id=False, is_late=self._is_late(entry))
-            for entry in entries
-        ]
+        self._news.timeline = [self._sight.render(entry, with_room_id=False) for entry in entries]
         if farewell:
             self._news.timeline.append(self._sight.render(farewell, with_room_id=False))
             self._last_senders.append(farewell.event.sender)
@@ -116,8 +110,43 @@ class Stretch:
         self._news.prev_batch = cursor_token(low) + Trail(self._end).suffix(moves, has_gone_on=True)
         if stop is not None:
             take_back(room, viewer, stop)
-            movable = [e.cursor for e in entries if e.cursor and room.order.may_move(e.event)]
+            movable = {
+                e.number: e.cursor for e in entries if e.cursor and room.order.may_move(e.event)
+            }
             note_handed(room, viewer, self._view.timeline, Handed(low, self._end, moves), movable)
+
+    def shown_redactions(self) -> set[int]:
+        return {entry.number for entry in self._entries if entry.event.redacts}
+
+    def add_echo(self, *, may_close_gap: bool) -> None:
+        """For a `limited` timeline, before its state is added. It may read the timeline anew."""
+        news, view = self._news, self._view
+        news.echo = self._echo()
+        if not (news.echo and may_close_gap and view.may_grow):
+            return
+        if not has_more_after(self._room, self._since or 0, MAX_LIMIT):
+            self._view = replace(view, limit=MAX_LIMIT)
+            self.add_timeline()
+            news.echo = self._echo() if news.is_limited else None
+
+    def _echo(self) -> Echo | None:
+        entries, joined_at = self._entries, self._sight.standing.position
+        own = [each for each in entries if each.position > joined_at and self._is_echo(each)]
+        if not (own and self._lacks_any_before(own[-1])):
+            return None
+        index = sum(each.position < own[0].position for each in entries)
+        return Echo(index, own[0].position, entries[-1].position)
+
+    def _lacks_any_before(self, entry: Entry) -> bool:
+        room, start, batch = self._room, entry.cursor, 1
+        stop = None if self._since is None else room.cursor_since(self._since)
+        while start is not None and batch <= MAX_SCANNED:
+            page = room.timeline(start, batch, backwards=True, stop=stop)
+            if page.gaps or page.cut or page.vacated or not all(map(self._is_echo, page.entries)):
+                return True
+            start, batch = page.next, 2 * batch
+            room.shard.pause()
+        return start is not None
 
     def add_state(self, *, full: bool) -> bool:
         """Returns whether the room's summary may have changed."""
@@ -183,10 +212,14 @@ class Stretch:
         news.is_limited = True
         return found
 
-    def _is_late(self, entry: Entry) -> bool:
-        """Whether it came after an open gap, and is old enough to belong in one."""
-        order = self._room.order
-        return order.may_move(entry.event) and bool(order.gaps(START, entry.cursor or START, 1))
+    def _is_echo(self, entry: Entry) -> bool:
+        """Whether the reader's device may have sent it."""
+        viewer = self._sight.viewer
+        if entry.event.sender != viewer.user_id or entry.event.state_key is not None:
+            return False
+        if self._view.may_grow and is_device_forgotten(self._room, entry):
+            return True
+        return transaction_id_of(self._room, entry, viewer.device_id) is not None
 
     def _is_wanted(self, entry: Entry) -> bool:
         if entry.number == self._farewell:

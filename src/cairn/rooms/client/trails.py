@@ -10,7 +10,8 @@ from typing import Self
 from msgspec import Struct
 
 from cairn.rooms.client.cursors import cursor_from
-from cairn.rooms.client.handed import Handed
+from cairn.rooms.client.handed import Handed, handed_near
+from cairn.rooms.client.news import Viewer
 from cairn.rooms.model import Cursor, Entry
 from cairn.rooms.room import Room
 
@@ -32,7 +33,7 @@ class Trail(Struct, frozen=True):
         parts = (part.partition("-") for part in (token or "").split("_")[1:])
         return cls(cursor, tuple((int(moves), bytes.fromhex(high)) for moves, _, high in parts))
 
-    def has_shown(self, room: Room, entry: Entry, handed: list[Handed]) -> bool:
+    def has_shown(self, room: Room, entry: Entry, viewer: Viewer) -> bool:
         if not self.stretches or self.stretches[0][0] == room.head.moves:
             return False
         moves, low = room.order.moves_of(entry.number), self.low
@@ -44,7 +45,8 @@ class Trail(Struct, frozen=True):
         began, top = self.stretches[0]
         later = [(before, cursor) for before, cursor in moves if before >= began]
         return bool(later) and any(
-            _was_within(later, Handed(max(each.low, top), each.high, each.moves)) for each in handed
+            _was_within(later, Handed(max(each.low, top), each.high, each.moves))
+            for each in handed_near(room, viewer, entry.number)
         )
 
     def suffix(self, moves: int, has_gone_on: bool) -> str:

@@ -1,55 +1,42 @@
 """A member's unread notifications in a room.
 
 An ordinary event writes only a few bits, however many members it notifies. The room's newest events
-are judged when someone asks, and `tallies` has the number of the rest. That is of no use to a
-member whose own rules silence some events, and their counts stop at a hundred. Mentions are stored,
-so that one still counts when it is further back.
+and the member's last mentions are judged when someone asks, and `older_unread` adds the rest.
 """
 
-from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 from operator import itemgetter
 
 import msgspec
 
-from cairn.cluster.budget.classes import FLOOR
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol import names
-from cairn.protocol.client_format import client_event
-from cairn.rooms.client.alerts import has_stock_rules, may_silence, occasion_of
+from cairn.rooms.client.alerts import actions_for, has_stock_rules
 from cairn.rooms.client.loud import is_loud
-from cairn.rooms.client.news import MAX_UNREAD, Unread, Viewer
-from cairn.rooms.client.push_rules import HIGHLIGHT, SILENT, Actions, level_of, rules_of
-from cairn.rooms.client.read_marks import ALL_THREADS, MAX_THREADS, read_marks
+from cairn.rooms.client.mentions import last_mentions
+from cairn.rooms.client.news import Unread, Viewer
+from cairn.rooms.client.older_unread import OlderUnread
+from cairn.rooms.client.push_rules import SILENT, Actions, level_of
+from cairn.rooms.client.read_marks import ALL_THREADS, read_marks
 from cairn.rooms.client.recent import alerts_after, has_more_after, loud_alerts_before
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.summary import NAME, setting
-from cairn.rooms.client.tallies import BLOCK_EVENTS, hash_of, unread_bits
 from cairn.rooms.client.updates import Alert
+from cairn.rooms.client.verdicts import Allowance
 from cairn.rooms.model import Entry
 from cairn.rooms.registry import open_room, peek_head
 from cairn.rooms.room import Room
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
-MAX_SCANNED = 2 * MAX_UNREAD
+ENOUGH_LOUD = 100
+"""Events that notify by the predefined rules, for `/notifications` and for pushers."""
+MAX_SCANNED = 2 * ENOUGH_LOUD
 MAX_SEARCHED = 10 * MAX_SCANNED
 """How far back to read events, if few of the newest notify. Further back `loud` finds those."""
 RECENT = MemoryClass("recent alerts", 64 * MIB)
-MAX_MENTIONS_KEPT = 20
-EVERYONE = ""
-"""Stands for all members among mentions."""
-
-MENTIONS = Records(
-    79,
-    "mentions",
-    list[Alert],
-    Retention(Keep.EXPIRES, f"A local member's last {MAX_MENTIONS_KEPT} in each room.", (FLOOR,)),
-)
-
 
 Cutoff = tuple[int, str, int]
 """A place in the list of a user's notifications: a time, a room and a position."""
@@ -86,42 +73,24 @@ class _Cache:
         self.redactions = 0
 
 
-def remember_mentions(room: Room, alert: Alert) -> None:
-    """For an alert that `may_highlight`."""
-    for user_id in [EVERYONE] if alert.level == HIGHLIGHT else set(alert.mentions):
-        if user_id == EVERYONE or room.membership(user_id) == "join":
-            kept = MENTIONS.get(room.shard, room.room_id, user_id) or []
-            own = msgspec.structs.replace(alert, mentions=(user_id,))
-            MENTIONS.put(room.shard, room.room_id, user_id, value=[*kept, own][-MAX_MENTIONS_KEPT:])
-
-
 def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
     cache = room.shard.local(_Cache)
     cache.redactions += 1
     if (known := cache.rooms.pop(room.room_id)) is not None:
         alerts = [alert for alert in known.alerts if alert.number != target.number]
         # With fewer, an older one that was left out might count.
-        if len(_loud(alerts)) >= MAX_UNREAD or len(_loud(known.alerts)) < MAX_UNREAD:
+        if len(_loud(alerts)) >= ENOUGH_LOUD or len(_loud(known.alerts)) < ENOUGH_LOUD:
             cache.rooms[room.room_id] = _Recent(known.after, known.through, alerts)
 
 
-def unread_in(sight: Sight, through: int) -> Unread:
-    room, marks = sight.room, read_marks(sight)
-    unread = Unread(through, is_capped=may_silence(sight.viewer, room.room_id))
-    judged = Counter[int]()  # By block, a bit for each event that has been counted.
-    for alert, level, is_read in _notifying(sight, marks, marks[ALL_THREADS], through):
+def unread_in(sight: Sight, through: int, allowance: Allowance) -> Unread:
+    marks, unread, counted = read_marks(sight), Unread(through), []
+    for alert, level, is_read in _judged(sight, marks, marks[ALL_THREADS], through):
+        counted.append(alert.number)
         if not is_read:
             unread.add(alert, level)
-            judged[alert.number // BLOCK_EVENTS] |= 1 << alert.number % BLOCK_EVENTS
-    floor = marks[ALL_THREADS]
-    if not unread.is_capped and has_more_after(room, floor, MAX_UNREAD - 1):
-        ignored = frozenset(map(hash_of, sight.viewer.ignored))
-        # A thread whose mark has been forgotten would be unread from its start.
-        for is_threads in (False, True) if len(marks) <= MAX_THREADS else (False,):
-            rows = unread_bits(room, is_threads, marks, floor, through, ignored)
-            for thread, block, bits, newest in rows:
-                if more := (bits & ~judged[block]).bit_count():
-                    unread.add_many(thread, more, 0, newest)
+    if has_more_after(sight.room, marks[ALL_THREADS], ENOUGH_LOUD - 1):
+        OlderUnread(sight, marks, unread, counted).add(allowance)
     return unread
 
 
@@ -168,7 +137,8 @@ def _shown(
 ) -> Iterator[tuple[Sight, Entry, Alert, int, bool]]:
     if (room := open_room(shard, room_id)) and (sight := Sight(room, viewer)).is_joined:
         after = max(since, sight.standing.position)
-        notifying = list(_notifying(sight, read_marks(sight), after, room.position))
+        judged = _judged(sight, read_marks(sight), after, room.position)
+        notifying = [(alert, level, is_read) for alert, level, is_read in judged if level != SILENT]
         for alert, level, is_read in notifying[-limit:]:
             if (entry := room.entry(alert.number)) and sight.sees(entry):
                 yield sight, entry, alert, level, is_read
@@ -184,7 +154,7 @@ def _end_of(second: int) -> int:
     return second * 1000 + 999
 
 
-def _notifying(
+def _judged(
     sight: Sight, marks: dict[str, int], after: int, through: int
 ) -> Iterator[tuple[Alert, int, bool]]:
     """Alerts with their level and whether they are read, oldest first."""
@@ -200,7 +170,8 @@ def _notifying(
     for alert in recent:
         if alert.sender == viewer.user_id and alert.is_speech:
             marks[alert.thread] = max(marks.get(alert.thread, 0), alert.position)
-    older = _older_mentions(sight, after, recent[0].position if recent else through + 1)
+    numbers, mentions = {alert.number for alert in recent}, last_mentions(room, viewer.user_id)
+    older = [m for m in mentions if after < m.position <= through and m.number not in numbers]
     is_stock = has_stock_rules(viewer, room.room_id)
     for index, alert in enumerate(older + recent):
         if alert.sender == viewer.user_id or alert.sender in viewer.ignored:
@@ -210,39 +181,25 @@ def _notifying(
             if not is_stock:
                 room.shard.pause()
             entry = room.entry(alert.number)
-            level = level_of(_actions(viewer, entry, alert)) if entry else SILENT
-        if level != SILENT:
-            yield (
-                alert,
-                level,
-                alert.position <= max(marks[ALL_THREADS], marks.get(alert.thread, 0)),
-            )
-
-
-def _older_mentions(sight: Sight, after: int, before: int) -> list[Alert]:
-    shard, room_id = sight.room.shard, sight.room.room_id
-    rows = [MENTIONS.get(shard, room_id, user) or [] for user in (EVERYONE, sight.viewer.user_id)]
-    older = [alert for row in rows for alert in row if after < alert.position < before]
-    # A cut keeps a few bodies for other servers, so having one does not show that it counts.
-    kept = (alert for alert in older if alert.number > sight.room.head.cut)
-    return sorted(kept, key=lambda alert: alert.position)
+            level = level_of(actions_for(viewer, entry, alert)) if entry else SILENT
+        yield alert, level, alert.position <= max(marks[ALL_THREADS], marks.get(alert.thread, 0))
 
 
 def _recent(room: Room, after: int) -> list[Alert]:
     cache = room.shard.local(_Cache)
     known = cache.rooms.get(room.room_id)
-    if known is None or (after < known.after and len(_loud(known.alerts)) < MAX_UNREAD):
+    if known is None or (after < known.after and len(_loud(known.alerts)) < ENOUGH_LOUD):
         known = _Recent(after, after, [])
     if known.through < room.position:
         through, redactions = room.position, cache.redactions
         fresh = alerts_after(room, known.through, MAX_SCANNED)
-        if len(_loud(fresh)) < MAX_UNREAD and has_more_after(room, known.through, MAX_SCANNED):
+        if len(_loud(fresh)) < ENOUGH_LOUD and has_more_after(room, known.through, MAX_SCANNED):
             if has_more_after(room, known.through, MAX_SEARCHED):
                 known, fresh = _Recent(0, 0, []), _search_far(room)
             else:
                 fresh = alerts_after(room, known.through, MAX_SEARCHED, MAX_SCANNED)
         alerts = known.alerts + [alert for alert in fresh if alert.position <= through]
-        alerts = _loud(alerts[:-MAX_SCANNED])[-MAX_UNREAD:] + alerts[-MAX_SCANNED:]
+        alerts = _loud(alerts[:-MAX_SCANNED])[-ENOUGH_LOUD:] + alerts[-MAX_SCANNED:]
         known = _Recent(known.after, through, alerts)
         if redactions == cache.redactions:
             cache.rooms[room.room_id] = known
@@ -252,7 +209,7 @@ def _recent(room: Room, after: int) -> list[Alert]:
 def _search_far(room: Room) -> list[Alert]:
     """Events from before format 5 are not in `loud`, so the newest are still read."""
     newest = alerts_after(room, 0, MAX_SEARCHED, MAX_SCANNED)
-    if len(_loud(newest)) >= MAX_UNREAD:
+    if len(_loud(newest)) >= ENOUGH_LOUD:
         return newest
     end = min((alert.number for alert in newest), default=room.last_number + 1)
     return loud_alerts_before(room, end, MAX_SCANNED) + newest
@@ -260,13 +217,6 @@ def _search_far(room: Room) -> list[Alert]:
 
 def _loud(alerts: list[Alert]) -> list[Alert]:
     return [alert for alert in alerts if is_loud(alert)]
-
-
-def _actions(viewer: Viewer, entry: Entry, alert: Alert) -> Actions:
-    if entry.redacted_by:
-        return []
-    occasion = occasion_of(alert, client_event(entry.event))
-    return rules_of(viewer.user_id, viewer.rules).actions(occasion)
 
 
 def _notification(sight: Sight, entry: Entry, alert: Alert, is_read: bool) -> Notification:
@@ -278,7 +228,7 @@ def _notification(sight: Sight, entry: Entry, alert: Alert, is_read: bool) -> No
         entry.position,
         _time_of(room, entry),
         sight.render(entry),
-        _actions(sight.viewer, entry, alert),
+        actions_for(sight.viewer, entry, alert),
         is_read,
         name if isinstance(name, str) else None,
         setting(room, NAME, "name"),

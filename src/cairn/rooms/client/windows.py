@@ -11,6 +11,7 @@ from cairn.cluster.shard.eras import era_of
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of
+from cairn.rooms.client.missed_redactions import Owed
 from cairn.rooms.client.news import View
 from cairn.runtime.clock import now_ms
 
@@ -23,6 +24,8 @@ class Window(msgspec.Struct, array_like=True):
     views: list[View] = []
     rooms: dict[str, int] = {}
     """Each room with the index of its view."""
+    absent: dict[str, Owed] = {}
+    """Rooms that have left it, with the redactions that they are owed on their return."""
 
 
 class _Row(msgspec.Struct, array_like=True):

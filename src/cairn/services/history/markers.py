@@ -6,10 +6,11 @@ from cairn.cluster.front import Front
 from cairn.federation.signer import Signer
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, not_found
+from cairn.protocol.names import REDACTION
 from cairn.rooms.answers import compacted_answer
 from cairn.rooms.client.filters import EventFilter
-from cairn.rooms.client.news import News
-from cairn.rooms.client.notices import cut_notice_id, gap_notice_id
+from cairn.rooms.client.news import Missed, News
+from cairn.rooms.client.notices import cut_notice_id, gap_notice_id, redaction_notice_id
 from cairn.rooms.model import Checkpoint, Compacted, Gap, Unknown
 
 GAPS_KEY = "coop.kettleworth.gaps"
@@ -55,7 +56,29 @@ def cut_notice(front: Front, room_id: str, cut: Checkpoint, ts: int) -> JsonObje
 def timeline_of(front: Front, news: News, wanted: EventFilter, has_notice: bool = True) -> bytes:
     """The inside of a sync's list of events."""
     notice = _cut_notice_for(front, news, wanted) if has_notice else b""
-    return b",".join([*news.redactions, *([notice] if notice else news.timeline)])
+    events = [notice] if notice else news.timeline
+    if has_stand_ins(front, news, wanted):
+        events = [*(_stand_in(front, news.room_id, each) for each in news.redactions), *events]
+    return b",".join(events)
+
+
+def has_stand_ins(front: Front, news: News, wanted: EventFilter) -> bool:
+    if not news.redactions:
+        return False
+    return wanted.allows_room(news.room_id) and wanted.allows(REDACTION, notice_sender(front))
+
+
+def _stand_in(front: Front, room_id: str, missed: Missed) -> bytes:
+    """Like a notice, it is in no room's graph."""
+    event = {
+        "type": REDACTION,
+        "event_id": redaction_notice_id(room_id, missed.position, missed.target_id),
+        "sender": notice_sender(front),
+        "origin_server_ts": missed.ts,
+        "redacts": missed.target_id,
+        "content": {"redacts": missed.target_id},
+    }
+    return msgspec.json.encode(event)
 
 
 def _cut_notice_for(front: Front, news: News, wanted: EventFilter) -> bytes:

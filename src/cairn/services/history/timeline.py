@@ -34,7 +34,7 @@ def room_token(front: Front, room_id: str, token: str | None) -> str | None:
     if not token or not token.startswith(PREFIX):
         return token or None
     parsed, shard = parse_token(token, front.cluster.shard_count), front.cluster.shard_of(room_id)
-    return dated_token(parsed.shards.get(shard, 0), parsed.eras.get(shard, 0))
+    return dated_token(parsed.position_in(room_id, shard), parsed.eras.get(shard, 0))
 
 
 async def messages(front: Front, room_id: str, viewer: Viewer, walk: Walk) -> JsonObject:

@@ -34,8 +34,9 @@ from cairn.services.push.pushers import (
     save_progress,
 )
 from cairn.services.sync.counting import count_rooms
+from cairn.services.sync.harvest import Harvest, Scope
 from cairn.services.sync.hub import Hub
-from cairn.services.sync.rooms import Harvest, RoomReader, Scope
+from cairn.services.sync.rooms import RoomReader
 from cairn.services.sync.tokens import Token, parse_token
 from cairn.services.sync.watcher import Watcher
 
@@ -223,7 +224,7 @@ class _Sender:
         rooms, cluster = self._rooms, self._hub.front.cluster
         uncounted = list(self._watcher.reader.joined_rooms() - rooms.unread.keys())
         counts, is_whole = await count_rooms(cluster, rooms.viewer, uncounted)
-        rooms.unread |= counts
+        rooms.add_counts(counts)
         return is_whole
 
     async def _from_room(self, room_id: str, before: dict[int, int]) -> list[gateway.Message]:

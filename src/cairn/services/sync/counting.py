@@ -1,7 +1,7 @@
 """Keeping a device's unread counts up to date from tails, once a shard has given it a start."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from msgspec import json
@@ -13,12 +13,15 @@ from cairn.rooms.client.alerts import has_stock_rules, level_in_line
 from cairn.rooms.client.catch_up import count_unread
 from cairn.rooms.client.news import News, Unread, View, Viewer
 from cairn.rooms.client.updates import MAIN_THREAD, Line, Receipt
+from cairn.rooms.client.verdicts import BLOCK_EVENTS
+from cairn.runtime.backoff import Backoff
 from cairn.runtime.errors import Unavailable
 from cairn.services.sync.excerpts import Excerpt, position_of
 from cairn.services.sync.tail import Tail
 
 MOST_SEARCHED_BYTES = 64 << 10
 PATIENCE_S = 1.0
+RECOUNT = Backoff(1.0, 60.0)
 
 
 class Told:
@@ -47,6 +50,37 @@ class Told:
         if news.room_id in self._doubted:
             return now != was
         return was is not None and (now[0] < was[0] or now[1] < was[1])
+
+
+class Unfinished:
+    """Says when to ask again for counts of which a shard has judged only a part."""
+
+    def __init__(self, wake: Callable[[], None]) -> None:
+        self.room_ids: set[str] = set()
+        self._wake = wake
+        self._is_timed = self._is_due = False
+        self._unjudged = self._idle_rounds = 0
+
+    def review(self, counts: dict[str, Unread], is_read: Callable[[str], bool]) -> None:
+        self.room_ids = {room for room, count in counts.items() if count.unjudged and is_read(room)}
+        if self.room_ids and not self._is_timed:
+            unjudged = sum(counts[room_id].unjudged for room_id in self.room_ids)
+            is_gaining = abs(unjudged - self._unjudged) >= min(unjudged, BLOCK_EVENTS)
+            self._idle_rounds = 0 if is_gaining else self._idle_rounds + 1
+            self._unjudged, self._is_timed = unjudged, True
+            asyncio.get_running_loop().call_later(
+                RECOUNT.delay_s(self._idle_rounds + 1), self._ring
+            )
+
+    def take_due(self) -> set[str]:
+        if not self._is_due:
+            return set()
+        self._is_timed = self._is_due = False
+        return self.room_ids
+
+    def _ring(self) -> None:
+        self._is_due = True
+        self._wake()
 
 
 def mark_of_preferences(viewer: Viewer) -> int:

@@ -4,10 +4,12 @@ from bisect import bisect_right
 from operator import attrgetter
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from cairn.protocol.names import StateKey
 from cairn.rooms.client.cursors import position_token
-from cairn.rooms.client.news import QUIET, News, View, Viewer
+from cairn.rooms.client.filters import MAX_LIMIT
+from cairn.rooms.client.news import QUIET, Echo, Missed, News, View, Viewer
 from cairn.rooms.client.push_rules import HIGHLIGHT, NOTIFY
 from cairn.rooms.client.rendering import with_transaction_id
 from cairn.rooms.client.sync_rules import (
@@ -21,6 +23,7 @@ from cairn.rooms.client.updates import MAIN_THREAD, PRIVATE_RECEIPT, Chunk, Corr
 
 position_of = attrgetter("position")
 _NOBODY: frozenset[str] = frozenset()
+_STAND_IN_BYTES = 400
 
 
 class Excerpt:
@@ -93,6 +96,8 @@ def excerpt_of(room_id: str, chunk: Chunk, view: View, viewer: Viewer) -> Excerp
         senders.update([line.sender for line in events])
         _add_alerts(excerpt, events)
         _add_lines(excerpt, chunk.lines, events, view, viewer)
+        if news.echo and view.may_grow and view.limit < len(events) <= MAX_LIMIT:
+            return excerpt_of(room_id, chunk, replace(view, limit=MAX_LIMIT), viewer)
     if chunk.typing is not None:
         typists = chunk.typing.user_ids
         news.typing = [user_id for user_id in typists if user_id not in viewer.ignored]
@@ -143,10 +148,28 @@ def _add_lines(
         excerpt.concerned = excerpt.concerned.union(sent_here)
         if viewer.user_id in excerpt.concerned:
             news.timeline = [as_seen(line, viewer) for line in shown]
+            news.echo = _echo(events, shown, viewer) if news.is_limited else None
+    if view.limit and len(shown) < len(events):
+        told = {line.position for line in shown}
+        news.redactions = [
+            Missed(line.position, line.redacts, line.arrived_ms)
+            for line in events
+            if line.redacts and line.position not in told
+        ]
+        excerpt.memory_bytes += _STAND_IN_BYTES * len(news.redactions)
     if view.state.lazy_load_members:
         speakers = {line.sender: line for line in shown if line.member_id}
         for user_id in lazy_members(view, speakers, changes):
             news.members[speakers[user_id].member_id] = speakers[user_id].member
+
+
+def _echo(events: list[Line], shown: list[Line], viewer: Viewer) -> Echo | None:
+    if not (own := [index for index, line in enumerate(shown) if _transaction_id(line, viewer)]):
+        return None
+    lacked = next((line for line in events if not _transaction_id(line, viewer)), None)
+    if lacked is None or lacked.position > shown[own[-1]].position:
+        return None
+    return Echo(own[0], shown[own[0]].position, shown[-1].position)
 
 
 def _newest_wanted(excerpt: Excerpt, events: list[Line], view: View, viewer: Viewer) -> list[Line]:
@@ -194,7 +217,11 @@ def _add_state(
 
 
 def as_seen(line: Line, viewer: Viewer) -> bytes:
-    own = line.transaction and line.sender == viewer.user_id and line.transaction
-    return (
-        with_transaction_id(line.json, own[1]) if own and own[0] == viewer.device_id else line.json
-    )
+    own = _transaction_id(line, viewer)
+    return with_transaction_id(line.json, own) if own else line.json
+
+
+def _transaction_id(line: Line, viewer: Viewer) -> str | None:
+    """If the viewer's own device sent the event."""
+    own = line.sender == viewer.user_id and line.transaction
+    return own[1] if own and own[0] == viewer.device_id else None

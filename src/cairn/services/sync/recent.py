@@ -71,7 +71,7 @@ def _older_end(front: Front, reader: Reader, tail: Tail, stop: str | None) -> in
     if not stop.startswith(PREFIX):
         return None
     token = parse_token(stop, front.cluster.shard_count)
-    after = token.shards.get(tail.shard, 0)
+    after = token.position_in(tail.room_id, tail.shard)
     return after if tail.lineage.has(token.eras.get(tail.shard, 0), after) else None
 
 

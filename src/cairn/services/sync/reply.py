@@ -11,7 +11,7 @@ from cairn.rooms.client.news import News, Unread
 from cairn.rooms.client.receipts import receipt_content
 from cairn.rooms.client.summary import heroes_for
 from cairn.rooms.client.updates import MAIN_THREAD, Presence, Summary
-from cairn.services.history.markers import compacted_key, timeline_of
+from cairn.services.history.markers import compacted_key, has_stand_ins, timeline_of
 from cairn.services.sync.counting import Told
 from cairn.services.sync.device_lists import DeviceLists
 from cairn.services.sync.excerpts import Excerpt
@@ -144,7 +144,8 @@ class Reply:
         ephemeral = (
             self._ephemeral(news) if self.filter.room.ephemeral.allows_room(news.room_id) else []
         )
-        if not (ephemeral or news.timeline or news.state or news.is_limited or news.is_snapshot):
+        has_news = ephemeral or news.timeline or news.state or news.is_limited or news.is_snapshot
+        if not (has_news or has_stand_ins(self._style.front, news, self.filter.room.timeline)):
             return b""
         return b'%b,"ephemeral":{"events":%b}' % (self._timeline(news), _encode(ephemeral))
 

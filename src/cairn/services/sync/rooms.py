@@ -6,8 +6,6 @@ a shard is being asked, and however long that takes, the others go on.
 
 import asyncio
 import logging
-from collections.abc import Callable
-from dataclasses import dataclass, field
 
 from msgspec.json import encode
 
@@ -17,15 +15,17 @@ from cairn.cluster.shard.eras import ANY_ERA
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.catch_up import Answer, Question, Want, count_unread
 from cairn.rooms.client.cursors import position_token
+from cairn.rooms.client.missed_redactions import Owed
 from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.sync.asking import ask_in_parts
-from cairn.services.sync.counting import catch_up_count, mark_of_preferences
+from cairn.services.sync.counting import Unfinished, catch_up_count, mark_of_preferences
 from cairn.services.sync.excerpts import Excerpt
+from cairn.services.sync.harvest import Fetched, Harvest, Scope
 from cairn.services.sync.recent import has_seen_all
 from cairn.services.sync.tail import Tail
-from cairn.services.sync.tokens import COUNTED_BY, Token
+from cairn.services.sync.tokens import COUNTED_BY, MAX_NAMED_ROOMS, Token
 from cairn.services.sync.watcher import Watcher
 
 logger = logging.getLogger(__name__)
@@ -37,51 +37,10 @@ RESUMING_GRACE_S = 3.0
 FIRST_RETRY_S, LAST_RETRY_S = 0.002, 0.25
 WORTH_SHARING = 10
 """Events that a reader can have from tails, for which it pays to extend the others of a shard."""
-MAX_OWED = 64
-"""Unreadable rooms that a token can name. Any more get their gap, but not the state in it."""
 TOO_BUSY, BUSY_RETRY_S = 429, 2.0
 
 
-@dataclass(frozen=True, slots=True)
-class Scope:
-    """Which rooms a device reads, and how."""
-
-    view_of: Callable[[str], View]
-    include_leave: bool = False
-
-
-@dataclass(slots=True)
-class Harvest:
-    """What one reply says about rooms."""
-
-    joined: list[Excerpt] = field(default_factory=list)
-    left: list[News] = field(default_factory=list)
-    outside: dict[str, Membership] = field(default_factory=dict)
-    """Invites, knocks, and departures from rooms that this server is not in.
-
-    A room is in `left` too, if an invite or knock follows a departure that had not been sent."""
-    asked: list[str] = field(default_factory=list)
-    """Joined rooms whose shard has answered. One that is out of view has news only in its tail."""
-    recounted: set[str] = field(default_factory=set)
-
-
-@dataclass(slots=True)
-class _Fetched:
-    answer: Answer
-    outside: dict[str, Membership]
-    tails: list[Tail]
-    whole: set[str]
-    memberships: int
-    """The reader's position when the question was put."""
-    is_in_tails: bool = False
-    """The answer has only unread counts."""
-    gaps: list[str] = field(default_factory=list)
-    """Joined rooms that have just become unreadable."""
-    redactions: int = 0
-    """The tails' count of them when the question was put."""
-
-
-def _gap(room_id: str, fetched: _Fetched) -> News:
+def _gap(room_id: str, fetched: Fetched) -> News:
     return News(room_id, is_limited=True, prev_batch=position_token(fetched.answer.position))
 
 
@@ -96,13 +55,16 @@ class RoomReader:
         self.full_state = False
         self.unsent: set[str] = set()
         """Rooms to be sent whole."""
+        self.absent: dict[str, Owed] = {}
+        """Rooms whose timeline the device has had, and is no longer being sent."""
         self.unread: dict[str, Unread] = {}
         self._watcher = watcher
         self._scope = scope
         self.viewer = Viewer(watcher.reader.user_id, watcher.device_id)
-        self._asking: dict[int, asyncio.Task[_Fetched]] = {}
+        self._asking: dict[int, asyncio.Task[Fetched]] = {}
         self._miscounted: set[str] = set()
         """Rooms whose counts the device may have by rules which have since changed."""
+        self._unfinished = Unfinished(watcher.wake)
         self._mark = mark_of_preferences(self.viewer)
         self._counted_by: int | None = None
         """The mark by which the device has, or is being sent, its counts."""
@@ -119,13 +81,14 @@ class RoomReader:
         watcher, reader = self._watcher, self._watcher.reader
         watcher.changed.clear()
         watcher.moved.clear()
+        watcher.moved.update(self.token.redactions)
         self.unsent.clear()
         self._miscounted.clear()
         if (counted_by := self.token.streams.get(COUNTED_BY)) != self._counted_by:
             self._counted_by = counted_by
             self.unread.clear()
         for shard, rooms in reader.memberships.items():
-            known, since = self._known_in(shard), self.token.shards.get(shard, 0)
+            known = self._known_in(shard)
             for room_id, membership in rooms.items():
                 is_joined = membership.membership == "join"
                 tail = reader.tails.get(room_id)
@@ -133,7 +96,15 @@ class RoomReader:
                 if is_news or (is_joined and (full_state or not self._can_use(tail))):
                     watcher.moved.add(shard)
                 elif tail and is_joined:
-                    watcher.watch(tail, since)
+                    self._watch(tail)
+
+    def _watch(self, tail: Tail) -> None:
+        self._watcher.watch(tail, self.token.position_in(tail.room_id, tail.shard))
+
+    def note_absence(self, room_id: str) -> None:
+        token, shard = self.token, self._watcher.hub.front.cluster.shard_of(room_id)
+        position = token.shards.get(shard, 0)
+        self.absent.setdefault(room_id, Owed(token.redactions.get(shard, position), position))
 
     def send_whole(self, room_id: str) -> None:
         self.unsent.add(room_id)
@@ -153,11 +124,17 @@ class RoomReader:
             self._mark = mark_of_preferences(self.viewer)
         if self._counted_by != self._mark:
             self._recount_all()
+        if due := self._unfinished.take_due():
+            self._recount(due)
         if is_strict:
             self._doubt_unleased()
         self._is_strict, self._late = is_strict, set(self._asking)
         self._drop_outdated()
         plan = self._plan()
+        if not is_strict and (gapped := self._shards_with_closable_gaps(plan)):
+            # A message that the device has just sent would make the timeline grow. See `echoes`.
+            await self._watcher.hub.front.feeds.flush(gapped, GRACE_S)
+            plan = self._plan()
         while self._asking:
             await self._wait_for_shards(is_strict)
             asks_again = self._drop_outdated()
@@ -167,11 +144,26 @@ class RoomReader:
                 break
         return self._take(plan)
 
+    def _shards_with_closable_gaps(self, plan: list[tuple[Tail, Excerpt]]) -> set[int]:
+        limited = [tail for tail, excerpt in plan if excerpt.news.is_limited]
+        return {tail.shard for tail in limited if self._scope.view_of(tail.room_id).may_grow}
+
+    def _recount(self, room_ids: set[str]) -> None:
+        self._miscounted |= room_ids
+        self._watcher.moved.update(map(self._watcher.hub.front.cluster.shard_of, self._miscounted))
+
+    def add_counts(self, counts: dict[str, Unread]) -> None:
+        self.unread |= counts
+        if self._unfinished.room_ids or any(count.unjudged for count in counts.values()):
+            self._unfinished.review(self.unread, self._is_counted)
+
+    def _is_counted(self, room_id: str) -> bool:
+        return room_id in self._watcher.reader.tails and self._scope.view_of(room_id) is not QUIET
+
     def _recount_all(self) -> None:
         watcher = self._watcher
         if self._counted_by is not None:
-            self._miscounted |= watcher.reader.joined_rooms()
-            watcher.moved.update(map(watcher.hub.front.cluster.shard_of, self._miscounted))
+            self._recount(watcher.reader.joined_rooms())
         self._counted_by = self._mark
         self.unread.clear()
         watcher.moved.update(self._asking)
@@ -219,7 +211,7 @@ class RoomReader:
         self.stop()
 
     def _plan(self) -> list[tuple[Tail, Excerpt]]:
-        watcher, asking, positions = self._watcher, self._asking, self.token.shards
+        watcher, asking = self._watcher, self._asking
         if asking:
             self._take_counts()
         if watcher.moved:
@@ -232,7 +224,7 @@ class RoomReader:
             if tail.shard in mending:
                 if self._is_strict:
                     self._ask(tail.shard)
-            elif excerpt := self._excerpt(tail, positions.get(tail.shard, 0), is_counted=True):
+            elif excerpt := self._excerpt(tail, is_counted=True):
                 plan.append((tail, excerpt))
             else:
                 self._ask(tail.shard)
@@ -243,15 +235,18 @@ class RoomReader:
         for shard, task in list(self._asking.items()):
             if task.done() and (fetched := task.result()).is_in_tails:
                 del self._asking[shard]
-                self.unread |= fetched.answer.unread
+                self.add_counts(fetched.answer.unread)
                 for tail in fetched.tails:
                     if self._watcher.reader.tails.get(tail.room_id) is tail:
-                        self._watcher.watch(tail, self.token.shards.get(shard, 0))
+                        self._watch(tail)
 
-    def _excerpt(self, tail: Tail, since: int, is_counted: bool) -> Excerpt | None:
+    def _excerpt(self, tail: Tail, is_counted: bool) -> Excerpt | None:
         if not self._can_use(tail):
             return None
         view = self._scope.view_of(tail.room_id)
+        since = self.token.position_in(tail.room_id, tail.shard)
+        if (held := self.token.held.get(tail.room_id)) and tail.position < held[1]:
+            return None  # The shard's answer came ahead of its push.
         try:
             excerpt = tail.excerpt(since, view, self.viewer)
             if excerpt and is_counted and view is not QUIET:
@@ -282,6 +277,7 @@ class RoomReader:
         for tail, excerpt in plan:
             harvest.joined.append(excerpt)
             watcher.changed.remove(tail)
+            self.token.held.pop(tail.room_id, None)
             tail.waiting.add(watcher)
             if tail.position > positions.get(tail.shard, 0):
                 positions[tail.shard] = tail.position
@@ -290,7 +286,9 @@ class RoomReader:
             self._take_answers(harvest)
         if self._miscounted:
             self._miscounted &= watcher.reader.joined_rooms()
-        if not self._miscounted:
+        if self._unfinished.room_ids:
+            self.token.streams[COUNTED_BY] = 0  # So that any other session counts again.
+        elif not self._miscounted:
             self.token.streams[COUNTED_BY] = self._mark
         self.is_first = False
         self._patient_until = min(self._patient_until, monotonic_s() + GRACE_S)
@@ -305,7 +303,7 @@ class RoomReader:
             del self._asking[shard]
             known[shard] = max(known[shard], fetched.memberships)
             if shard not in watcher.moved:
-                self.unsent -= fetched.whole
+                self._note_sent(fetched.whole & self.unsent)
             self._advance(shard, fetched)
             harvest.joined += [Excerpt(_gap(room_id, fetched)) for room_id in fetched.gaps]
             harvest.joined += map(Excerpt, fetched.answer.joined)
@@ -315,7 +313,7 @@ class RoomReader:
                 recounted -= {news.room_id for news in fetched.answer.joined}
                 harvest.joined += [Excerpt(News(room_id)) for room_id in recounted]
             harvest.left += fetched.answer.left
-            self.unread |= fetched.answer.unread
+            self.add_counts(fetched.answer.unread)
             for news in fetched.answer.left:
                 self.unread.pop(news.room_id, None)
                 if (held := fetched.outside.get(news.room_id)) and not held.room_position:
@@ -336,19 +334,33 @@ class RoomReader:
         if watcher.moved - self._asking.keys():
             watcher.wake()
 
-    def _advance(self, shard: int, fetched: _Fetched) -> None:
+    def _note_sent(self, whole: set[str]) -> None:
+        self.unsent -= whole
+        for room_id in whole & self.absent.keys():
+            if self._scope.view_of(room_id).limit:
+                del self.absent[room_id]
+
+    def _advance(self, shard: int, fetched: Fetched) -> None:
         token, answer = self.token, fetched.answer
         if answer.was_rolled_back:
             token.shards[shard], token.eras[shard] = answer.position, answer.era
         elif answer.position > token.shards.get(shard, 0):
             token.shards[shard] = answer.position
         token.note_era(shard, answer.era)
+        shard_of = self._watcher.hub.front.cluster.shard_of
+        token.held = {
+            room_id: at for room_id, at in token.held.items() if shard_of(room_id) != shard
+        }
+        token.redactions.pop(shard, None)
+        if told_to := answer.end_redactions_alike():
+            token.redactions[shard] = told_to
+            self._watcher.moved.add(shard)
         if token.owed or answer.failed:
-            shard_of = self._watcher.hub.front.cluster.shard_of
             joined = {tail.room_id for tail in fetched.tails}
             fetched.gaps = [r for r in answer.failed if r in joined and r not in token.owed]
             token.owed = [r for r in token.owed if shard_of(r) != shard] + answer.failed
-            del token.owed[MAX_OWED:]
+            # Any more get their gap, but not the state in it.
+            del token.owed[MAX_NAMED_ROOMS:]
 
     def _ask(self, shard: int) -> None:
         self._watcher.moved.discard(shard)
@@ -360,17 +372,17 @@ class RoomReader:
         task.add_done_callback(self._answered)
         self._patient_until = max(self._patient_until, monotonic_s() + GRACE_S)
 
-    def _answered(self, task: asyncio.Task[_Fetched]) -> None:
+    def _answered(self, task: asyncio.Task[Fetched]) -> None:
         if not task.cancelled():
             self._watcher.wake()
 
-    async def _fetch(self, shard: int, question: Question, known: int) -> _Fetched:
+    async def _fetch(self, shard: int, question: Question, known: int) -> Fetched:
         hub, reader = self._watcher.hub, self._watcher.reader
         rest_s = FIRST_RETRY_S
         while True:
             rooms = reader.memberships.get(shard, {})
             joined = [room_id for room_id, held in rooms.items() if held.membership == "join"]
-            fetched = _Fetched(Answer(0), {}, [], self.unsent & rooms.keys(), reader.position)
+            fetched = Fetched(Answer(0), {}, [], self.unsent & rooms.keys(), reader.position)
             self._fill(question, fetched, rooms, known)
             if not (joined or question.wants):
                 # The token may yet be used to page through a room that the user has left.
@@ -395,12 +407,14 @@ class RoomReader:
             await asyncio.sleep(rest_s)
             rest_s = min(rest_s * 2, LAST_RETRY_S)
 
-    async def _is_in_tails(self, shard: int, question: Question, fetched: _Fetched) -> bool:
+    async def _is_in_tails(self, shard: int, question: Question, fetched: Fetched) -> bool:
         """Whether the tails have all the news, or can be given it for less than an answer costs."""
         hub, since, tails = self._watcher.hub, question.since, fetched.tails
         if self._is_strict or since is None or question.full_state or fetched.outside:
             return False
-        if any(want.is_new or want.is_unsent or want.has_left for want in question.wants):
+        if any(w.is_new or w.is_unsent or w.has_left or w.since for w in question.wants):
+            return False
+        if shard in self.token.redactions:
             return False
         if any(tail.room_id in self._miscounted for tail in tails):
             return False
@@ -412,7 +426,7 @@ class RoomReader:
                 return False
             await hub.tails.extend(tails, question.era, since)
         view_of, viewer = self._scope.view_of, question.viewer
-        if not all(self._excerpt(tail, since, is_counted=False) for tail in tails):
+        if not all(self._excerpt(tail, is_counted=False) for tail in tails):
             return False
         uncounted = [
             tail.room_id
@@ -428,7 +442,7 @@ class RoomReader:
         fetched.is_in_tails = len(fetched.answer.unread) == len(uncounted)
         return fetched.is_in_tails
 
-    async def _offer_pages(self, question: Question, fetched: _Fetched) -> None:
+    async def _offer_pages(self, question: Question, fetched: Fetched) -> None:
         """Name a gap by positions, which lets this front fill it, if it has all that is in it."""
         reader, since = self._watcher.reader, question.since
         if since is None or fetched.answer.was_rolled_back:
@@ -442,7 +456,7 @@ class RoomReader:
                     news.prev_batch = position_token(news.shown[0] - 1, news.shown[1])
 
     def _fill(
-        self, question: Question, fetched: _Fetched, rooms: dict[str, Membership], known: int
+        self, question: Question, fetched: Fetched, rooms: dict[str, Membership], known: int
     ) -> None:
         """Put each room that has anything to tell in the question, or else in `outside`."""
         views: dict[View, int] = {}
@@ -459,7 +473,8 @@ class RoomReader:
             if is_joined or ((is_news or is_unsent) and not held.shown):
                 index = views.setdefault(view, len(views))
                 want = Want(room_id, held.room_position, not is_joined, is_news, is_unsent, index)
-                want.needs_count = room_id in stirred and room_id not in self.unread
+                is_uncounted = room_id not in self.unread or room_id in self._unfinished.room_ids
+                want.needs_count = room_id in stirred and is_uncounted
                 question.wants.append(want)
                 continue
             if is_news and not is_first:
@@ -470,6 +485,18 @@ class RoomReader:
             if (is_news or is_unsent) and view is not QUIET and not self._is_ignored(held):
                 fetched.outside[room_id] = held
         question.views = list(views)
+        if question.since is not None and (self.token.held or self.token.redactions or self.absent):
+            self._add_arrears(question.wants, question.since)
+
+    def _add_arrears(self, wants: list[Want], since: int) -> None:
+        token, shard_of = self.token, self._watcher.hub.front.cluster.shard_of
+        for want in wants:
+            if want.room_id in token.held:
+                want.since = token.position_in(want.room_id, shard_of(want.room_id))
+            if want.is_unsent:
+                want.owed = self.absent.get(want.room_id)
+            elif after := token.redactions.get(shard_of(want.room_id)):
+                want.owed = Owed(after, since)
 
     def _is_ignored(self, held: Membership) -> bool:
         return held.membership == "invite" and held.sender in self._watcher.reader.ignored

@@ -13,11 +13,13 @@ from cairn.runtime.cache import Cache, cached, deep_size
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.sync.account import AccountStream
+from cairn.services.sync.echoes import harvest_around_echoes
+from cairn.services.sync.harvest import Scope
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.presence import LINGER_S, Attendance, Reporter
 from cairn.services.sync.read_ahead import ReadAhead
 from cairn.services.sync.reply import Reply, Style
-from cairn.services.sync.rooms import RoomReader, Scope
+from cairn.services.sync.rooms import RoomReader
 from cairn.services.sync.shelf import Session, Shelf
 from cairn.services.sync.tokens import ISSUER, Token, parse_token
 from cairn.services.sync.watcher import Watcher
@@ -99,7 +101,8 @@ def mark_of(front: str) -> int:
 def _scope(wanted: Filter, state_after: bool) -> Scope:
     room = wanted.room
     limit = room.timeline.capped_limit(DEFAULT_TIMELINE_LIMIT)
-    view = View(limit, room.timeline, room.state, room.ephemeral, state_after)
+    may_grow = room.timeline.limit is None
+    view = View(limit, room.timeline, room.state, room.ephemeral, state_after, may_grow=may_grow)
     return Scope(lambda room_id: view if room.allows_room(room_id) else QUIET, room.include_leave)
 
 
@@ -200,7 +203,7 @@ class _Session(Session):
             await self._hub.prepare(reader)
         if self._rooms.token.eras.get(reader.home) != reader.lineage.current:
             await self._check_era()
-        harvest = await self._rooms.harvest(is_strict=is_strict)
+        harvest = await harvest_around_echoes(self._rooms, self._watcher, is_strict)
         self._style.counts.doubt(harvest.recounted)
         reply.add_joined(harvest.joined, self._rooms.unread)
         self._limited = {

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from cairn.cluster.shard.eras import Lineage
+from cairn.rooms.client.missed_redactions import MAX_STAND_INS
 from cairn.rooms.client.news import News, View, Viewer
 from cairn.rooms.client.past import Span
 from cairn.rooms.client.updates import ANYWHERE, Chunk, Line, Start
@@ -279,6 +280,8 @@ class Tail:
                 earlier = self._ends[index - 1] if index else self.covers_from
                 shared.follows, shared.first = max(earlier, self.covers_from), first
             self._share(key, shared)
+        if len(shared.news.redactions) > MAX_STAND_INS:
+            return None
         if viewer.user_id in shared.concerned or (
             viewer.ignored and not viewer.ignored.isdisjoint(shared.senders)
         ):

@@ -15,6 +15,8 @@ from cairn.protocol.errors import invalid_param
 PREFIX = "s1"
 """The format's version."""
 MAX_TOKEN_CHARS = 32 << 10
+MAX_NAMED_ROOMS = 64
+"""In each of a token's lists of rooms."""
 ACCOUNT_STREAM = "a"
 WINDOW_STREAM = "w"
 """In sliding sync's `pos`: the number of the connection's stored window."""
@@ -45,6 +47,16 @@ class Token(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """For each shard, an era by whose end all of the token's positions in it had been reached."""
     owed: list[str] = []
     """Rooms that could not be read. Each is sent whole once it can be."""
+    held: dict[str, tuple[Position, Position]] = {}
+    """For rooms in which the last reply stopped early: where, and the last event put off."""
+    unmarked: list[str] = []
+    """Rooms whose last gap the device may not have believed. See `echoes`."""
+    redactions: dict[int, Position] = {}
+    """Replaces the shard's position for redactions, if one reply could not take all of them."""
+
+    def position_in(self, room_id: str, shard: int) -> int:
+        position = self.shards.get(shard, 0)
+        return min(position, self.held[room_id][0]) if room_id in self.held else position
 
     def text(self) -> str:
         return PREFIX + to_text(self)
@@ -65,7 +77,8 @@ _decoder = msgspec.msgpack.Decoder(Token)
 
 def parse_token(text: str, shard_count: int) -> Token:
     token: Token = from_text(text, PREFIX, _decoder)
-    if not all(0 <= shard < shard_count for shard in (*token.shards, *token.behind)):
+    shards = (*token.shards, *token.behind, *token.redactions)
+    if not all(0 <= shard < shard_count for shard in shards):
         raise invalid_param("This server did not issue that token")
     return token
 

@@ -13,6 +13,7 @@ from cairn.accounts.memberships import PENDING
 from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError
+from cairn.rooms.client.missed_redactions import Owed
 from cairn.rooms.client.news import QUIET, View
 from cairn.rooms.client.state_pages import space_children
 from cairn.rooms.client.windows import Window, load_window, store_window
@@ -21,9 +22,10 @@ from cairn.runtime.clock import monotonic_s
 from cairn.services.sync.counting import Told
 from cairn.services.sync.device_lists import DeviceLists
 from cairn.services.sync.excerpts import Excerpt
+from cairn.services.sync.harvest import Harvest, Scope
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.presence import Reporter
-from cairn.services.sync.rooms import GRACE_S, Harvest, RoomReader, Scope
+from cairn.services.sync.rooms import GRACE_S, RoomReader
 from cairn.services.sync.sessions import MAX_TIMEOUT_S, ROOM_BYTES, SESSION_BYTES
 from cairn.services.sync.shelf import Key, Session, Shelf
 from cairn.services.sync.sliding import results
@@ -89,6 +91,7 @@ class _Connection(Session):
         self._counts = Told(user_id)
         self._selection = Selection()
         self._stored: dict[str, View] = {}
+        self._stored_absent: dict[str, Owed] = {}
         self._shape: object = None
         """The lists and subscriptions that `_selection` is for. None if it is out of date."""
         self._pos: str | None = None
@@ -158,6 +161,7 @@ class _Connection(Session):
         self._stored = {room_id: window.views[index] for room_id, index in window.rooms.items()}
         self._selection, self._shape = Selection(views=dict(self._stored)), None
         self._rooms.resume(token, full_state=False)
+        self._stored_absent, self._rooms.absent = window.absent, dict(window.absent)
         self._counts.forget()
         known = self._reader.position if token is None else token.memberships
         self._rooms.token.streams.setdefault(BEGINNING, known)
@@ -175,9 +179,14 @@ class _Connection(Session):
         sent = self._selection.views
         if unsent:
             sent = {room_id: view for room_id, view in sent.items() if room_id not in unsent}
-        if sent is not self._stored and sent != self._stored:
+        absent = self._rooms.absent
+        if (sent is not self._stored and sent != self._stored) or absent != self._stored_absent:
+            for room_id in absent.keys() - self._reader.joined_rooms() - unsent:
+                del absent[room_id]
             indexes = {view: index for index, view in enumerate(set(sent.values()))}
-            window = Window(list(indexes), {r: indexes[view] for r, view in sent.items()})
+            window = Window(
+                list(indexes), {r: indexes[view] for r, view in sent.items()}, dict(absent)
+            )
             streams[WINDOW_STREAM], era = await self._hub.front.cluster.call(
                 store_window,
                 self._reader.user_id,
@@ -186,6 +195,7 @@ class _Connection(Session):
                 window,
             )
             self._rooms.token.note_era(self._reader.home, era)
+            self._stored_absent = window.absent
         self._stored = sent
 
     async def _read(self, request: SlidingRequest, is_strict: bool) -> tuple[JsonObject, bool]:
@@ -237,8 +247,14 @@ class _Connection(Session):
         self._shape = (body.lists, body.room_subscriptions)
 
     def _send_newcomers(self, old: dict[str, View]) -> None:
-        self._rooms.unsent &= self._selection.views.keys()
-        for room_id, view in self._selection.views.items():
+        views = self._selection.views
+        for room_id, was in old.items():
+            if (now := views.get(room_id)) is was or not was.limit or room_id in self._rooms.unsent:
+                continue
+            if not (now and now.limit and covers(was, now)):
+                self._rooms.note_absence(room_id)
+        self._rooms.unsent &= views.keys()
+        for room_id, view in views.items():
             if room_id not in old or not covers(old[room_id], view):
                 self._rooms.send_whole(room_id)
 

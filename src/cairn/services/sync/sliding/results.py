@@ -30,7 +30,8 @@ def room_fields(front: Front, excerpt: Excerpt, view: View, user_id: str, is_liv
 
 
 def _shared_fields(front: Front, news: News, view: View, is_live: bool) -> bytes:
-    if not (news.is_snapshot or news.timeline or news.state or news.summary or news.is_limited):
+    has_events = news.timeline or news.state or news.redactions
+    if not (has_events or news.is_snapshot or news.summary or news.is_limited):
         return b""
     facts: JsonObject = {
         "limited": news.is_limited,

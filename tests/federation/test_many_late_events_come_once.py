@@ -1,22 +1,18 @@
 """Syncs with a filter show 1,001 late events. Once they have moved, paging from an older token
-shows the first again. In the control there are 1,000.
+shows none again.
 """
 
 from tests.client.readers import room_filter, timeline
-from tests.federation.conftest import new_user, peers  # noqa: F401
 from tests.federation.scenes import Scene
 from tests.federation.test_gaps_and_cuts import forget, next_timeline
-from tests.known_bugs.rigs.basics import need
-from tests.known_bugs.rigs.marks import CONTROL, known_bug, verdict
 
 WANTED = room_filter(timeline={"types": ["m.room.message"], "limit": 50})
 
 
-@known_bug("repeated-event")
-async def test_many_late_events_come_twice(cairn, peers, new_user):  # noqa: F811
+async def test_many_late_events_come_once(cairn, peers, new_user):
     scene = await Scene.set(await new_user(cairn), peers)
     late = []
-    for _ in range(1000 if CONTROL else 1001):
+    for _ in range(1001):
         late.append(scene.say("late"))
         late.append(scene.room.add(scene.peer.signer, scene.bob, "org.example.other", {}))
     withheld, last = scene.say("withheld"), scene.say("last")
@@ -27,10 +23,10 @@ async def test_many_late_events_come_twice(cairn, peers, new_user):  # noqa: F81
     for start in range(0, len(late), 50):
         await scene.link.send(some := late[start : start + 50])
         shown = timeline(await scene.alice.sync(0, WANTED), scene.room.id)
-        need(len(shown) == len(some) // 2, "a sync with all of them")
+        assert len(shown) == len(some) // 2
     await scene.link.send([withheld])
     pages = [page async for page in scene.alice.pages(scene.room.id, token)]
     paged = [
         e["content"]["body"] for page in pages for e in page["chunk"] if "body" in e["content"]
     ]
-    verdict(["withheld"], paged, paged == ["withheld"])
+    assert paged == ["withheld"]

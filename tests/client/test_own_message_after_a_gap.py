@@ -1,0 +1,67 @@
+"""matrix-js-sdk does not believe a `limited` timeline that has its own message."""
+
+import pytest
+
+from tests.client.readers import bodies, room_filter, section
+
+BEFORE = list("abcdefghijkl")
+TEN = room_filter(timeline={"limit": 10})
+
+
+async def fall_behind(ada, bob, is_from_shard):
+    await bob.join(room := await ada.create_room())
+    await bob.now()
+    if is_from_shard:
+        renamed = {"membership": "join", "displayname": "Robert"}
+        await bob.call("PUT", "rooms", room, "state", "m.room.member", bob.user_id, body=renamed)
+    await ada.say(room, *BEFORE)
+    await bob.say(room, "own")
+    await ada.say(room, "last")
+    since = bob.since
+    await bob.now()  # So that the front has heard of everything.
+    bob.since = since
+    return room
+
+
+async def next_timeline(member, room):
+    return section(await member.until(lambda reply: section(reply, room), TEN), room)["timeline"]
+
+
+@pytest.mark.parametrize("is_from_shard", [False, True])
+async def test_a_long_poll_stops_before_it_and_the_next_goes_on(ada, bob, is_from_shard):
+    room = await fall_behind(ada, bob, is_from_shard)
+    first = await next_timeline(bob, room)
+    assert (first["limited"], bodies(first["events"])) == (True, BEFORE[-8:])
+    page = (await bob.read(room, "messages", dir="b", limit=1, from_=(since := bob.since))).ok()
+    assert bodies(page["chunk"]) == BEFORE[-1:]
+    for _ in range(2):
+        bob.since = since
+        second = await next_timeline(bob, room)
+        assert (second["limited"], bodies(second["events"])) == (False, ["own", "last"])
+        assert "transaction_id" in second["events"][0]["unsigned"]
+    assert not section(await bob.now(TEN), room)
+
+
+async def test_after_a_sync_with_no_timeout_the_gap_is_marked_again(ada, bob):
+    room = await fall_behind(ada, bob, False)
+    assert bodies(section(await bob.now(TEN), room)["timeline"]["events"])[-2:] == ["own", "last"]
+    again = await next_timeline(bob, room)
+    assert (again["limited"], again["events"]) == (True, [])
+    page = (await bob.read(room, "messages", dir="b", limit=14, from_=again["prev_batch"])).ok()
+    assert bodies(page["chunk"])[::-1] == [*BEFORE, "own", "last"]
+
+
+async def test_a_device_that_has_missed_only_its_own_messages_gets_the_newest(ada):
+    room = await ada.create_room()
+    since = (await ada.now())["next_batch"]
+    await ada.say(room, *BEFORE)
+    await ada.now()
+    ada.since = since
+    assert bodies((await next_timeline(ada, room))["events"]) == BEFORE[-10:]
+
+
+@pytest.mark.parametrize("is_from_shard", [False, True])
+async def test_with_no_limit_named_the_timeline_closes_the_gap(ada, bob, is_from_shard):
+    room = await fall_behind(ada, bob, is_from_shard)
+    whole = section(await bob.now(), room)["timeline"]
+    assert (whole["limited"], bodies(whole["events"])) == (False, [*BEFORE, "own", "last"])
