@@ -17,3 +17,7 @@
 **Still open**, under `crossed-handshakes`. An identical invite that is made before the decline arrives is a repeat to the room's server, which tells us nothing. The decline then ends it too. A tester of fixes, a model, showed that with Cairn and with Synapse. From here it cannot be told from a decline that is merely slow.
 
 If another member of ours joins first, the room's state brings the invite back, and the errand stops. A local leave could then put out a member who has just accepted it, so none is made. She can decline again (`tests/known_bugs/federation/test_declined_invite_returns.py`).
+
+## Since 0.6.0
+
+The mechanism above and its expected failures gave way to [one row for each handshake](../one-row-for-handshakes.md), with tests in `tests/membership/`. A decline is kept for 30 days, with no cap of 64, and becomes a local leave if another member joins first. The repeated invite is inherent.

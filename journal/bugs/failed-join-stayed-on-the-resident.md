@@ -16,3 +16,7 @@ Version 1 resolves by depth and a hash, and there a delayed leave undid the late
 Nor is a join whose answer never came, or was too large for the budget to read, since only the answer says whether the member could come back. The expected failures are `test_failed_join_by_invitation_stays.py`, `test_failed_join_in_version_1_stays.py`, `test_join_whose_answer_is_lost_stays.py` and `test_join_with_too_large_an_answer_stays.py` in `tests/known_bugs/federation`.
 
 **Test.** `tests/federation/test_unfinished_joins.py`. A missing key and a full budget show the fix, and the others guard its limits.
+
+## Since 0.6.0
+
+The mechanism above and its expected failures gave way to [one row for each handshake](../one-row-for-handshakes.md), with tests in `tests/membership/`. A join is finished or taken back in every room version, whatever became of its answer.

@@ -30,3 +30,7 @@ Both finds are by an independent tester of fixes, a model.
 `stale-invites`: a server that is in the room gets no withdrawal of our failed invite. It would add that leave to the room's graph, where it could remove the invitee after a later invite.
 
 **Test.** `tests/federation/test_invites_that_go_stale.py`, seen to fail without the fixes. The test of a dead front uses the new table, so it cannot run without it.
+
+## Since 0.6.0
+
+The mechanism above and its expected failures gave way to [one row for each handshake](../one-row-for-handshakes.md), with tests in `tests/membership/`. An invite whose answer is lost is finished, and the inviter's server is asked about a third server's ban for 30 days. That entry proves the rest inherent.

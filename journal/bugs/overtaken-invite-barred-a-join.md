@@ -27,3 +27,7 @@ If the decline never reaches us, the first case remains for 35 s: `tests/known_b
 **Test.** `tests/federation/test_overtaken_handshakes.py`, seen to fail without the fix.
 
 **Still open**, as `late-invites`: a request that has timed out can arrive after a different invite (`tests/known_bugs/federation/test_late_invite_bars_a_join.py`). No wait would be long enough to rule that out. A server outside the room is sent a withdrawal at once, so there a retry is a new event, and the late one shows as an invite again (`test_late_invite_shows_again.py` beside that test). That bars no join.
+
+## Since 0.6.0
+
+The mechanism above and its expected failures gave way to [one row for each handshake](../one-row-for-handshakes.md), with tests in `tests/membership/`. An invite or a withdrawal is settled before the next invite is made, so a late request is always a copy.

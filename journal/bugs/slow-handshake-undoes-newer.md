@@ -31,3 +31,7 @@
 **Still open**, as `crossed-handshakes`. If another member of ours joins in between, the join is a local event, with no handshake to send the decline first: `tests/known_bugs/federation/test_slow_send_undoes_newer.py`. Refusing that join for ten minutes would bar it after every lost decline. By reading, a decline that is held for over ten minutes does the same.
 So does one in a room of version 1 after a new invite, as seen with Cairn and Synapse: that version resolves without dates. Sending the decline again there could use up the new invite.
 Those two cases are `test_decline_lands_after_ten_minutes.py` and `test_decline_lands_after_a_new_invite.py`, beside the first.
+
+## Since 0.6.0
+
+The mechanism above and its expected failures gave way to [one row for each handshake](../one-row-for-handshakes.md), with tests in `tests/membership/`. A decline is settled before any join of that member is signed, local joins included.

@@ -1,6 +1,6 @@
 # Our `make_join` refused an allowed user whose leave had just arrived
 
-**Found by** an independent tester of fixes, a model: `make_join_races_leave`. **Fixed within the request, and otherwise open**, as `restricted-rejoin`.
+**Found by** an independent tester of fixes, a model: `make_join_races_leave`. **Fixed.**
 
 **How it showed.** 21 of 344 quick rejoins of a restricted room got a 403, when a proxy passed on the leave and the `make_join` together.
 
@@ -10,6 +10,6 @@
 
 **Cost.** One more shard call for a refused `make_join`.
 
-**What stays.** A leave that arrives between `make_join` and `send_join`. The join is signed by then, with no authoriser. Cairn waits for its leave before it joins, and Synapse does not. Naming an authoriser for users who are still members might end that, but changes every such template, and was not tried.
+**A leave between `make_join` and `send_join`** stayed open in 0.5.0, as the join is signed by then. A template now names an authoriser for a current member too, if they are in an allowed room. That costs a check of those rooms.
 
-**Tests.** `tests/rooms/test_template_that_crosses_a_leave.py`, which was seen to fail without the fix. The expected failure is `tests/known_bugs/federation/test_rejoin_crosses_its_leave.py`.
+**Tests.** `tests/rooms/test_template_that_crosses_a_leave.py`, which was seen to fail without the fix, and the last in `tests/federation/test_handshake_checks.py`, which was an expected failure.

@@ -5,12 +5,8 @@ import json
 import secrets
 from urllib.parse import quote
 
-import msgspec
 import pytest
 
-from cairn.accounts.errands import pending_errands
-from cairn.protocol.errors import MatrixError
-from cairn.rooms.remote import admission, sent_invites
 from sim.matrix.events import Event
 from sim.remote import hosting
 from sim.remote.room import Room
@@ -18,9 +14,7 @@ from sim.remote.server import RemoteServer
 from sim.target import Target
 from sim.wire.client import Response
 from tests.client.readers import Member
-from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
-from tests.rooms.room_rig import ADA, new_room
 
 MEMBER = "m.room.member"
 
@@ -206,7 +200,7 @@ async def test_a_slow_invite_does_not_undo_a_later_kick(peers, alice, script, en
     await alice.call("POST", "rooms", room_id, "kick", body=body)
     kick = (await alice.state(room_id))[MEMBER, invitee]
     may_end.set()
-    assert (await slow).status == (502 if ending == "fails" else 403)
+    assert (await slow).status == (502 if ending == "fails" else 200)  # The retry finished it.
     assert (await alice.state(room_id))[MEMBER, invitee] == kick
     await alice.invite(room_id, invitee)
     assert (await alice.state(room_id))[MEMBER, invitee] != kick
@@ -225,54 +219,44 @@ async def test_an_invite_that_has_failed_is_not_in_the_room(peers, alice, script
     assert (MEMBER, invitee) not in await alice.state(room_id)
 
 
-async def test_an_invite_whose_front_has_died_is_withdrawn(tmp_path, monkeypatch):
-    def check(shard):
-        room_id, content = new_room(shard, "11").room_id, {"membership": "invite"}
-        done, lost = (
-            admission.prepare_invite(shard, room_id, ADA, user, content).event
-            for user in ("@carol:away.test", "@dan:away.test")
-        )
-        admission.complete_invite(shard, room_id, done)
-        sent_invites.withdraw_abandoned_invites(shard)
-        assert not pending_errands(shard, 0, 0)
-        monkeypatch.setattr(sent_invites, "HANDSHAKE_MS", -1)
-        sent_invites.withdraw_abandoned_invites(shard)
-        (owed,) = pending_errands(shard, 0, 0)
-        failed = msgspec.msgpack.decode(owed.details, type=sent_invites.FailedInvite)
-        leave = admission.prepare_withdrawal(shard, room_id, failed.sender, failed).event
-        assert (leave.sender, lost.event_id in leave.auth_events) == (ADA, True)
-        with pytest.raises(MatrixError, match="withdrawn"):
-            admission.complete_invite(shard, room_id, lost)
-        admission.complete_invite(shard, room_id, done)
-
-    async with LocalCluster(tmp_path, shards=1) as local:
-        await local.on_shard(0, check)
-
-
-@pytest.mark.parametrize("fault", ["its answer is lost", "the room changes"])
-async def test_an_invite_of_ours_that_fails_is_withdrawn(
-    cairn, new_user, peers, alice, script, fault
+@pytest.mark.parametrize("is_resident", [False, True])
+async def test_an_invite_that_the_room_no_longer_allows_is_withdrawn_outside_it(
+    cairn, new_user, peers, alice, script, is_resident
 ):
+    """A server in the room would add the withdrawal to the room. See `docs/limits.md`."""
     server, carol = await peers.add_server(), await new_user(cairn)
     room_id = await carol.create_room(room_version="11", power_level_content_override={"invite": 0})
-    invitee, taken = server.user("dan"), asyncio.Future()
+    invitee, taken = server.user("dan"), []
     await alice.join(room_id)
+    if is_resident:
+        await peers.link(server).join(room_id, server.user("bob"))
 
     async def take(request):
-        taken.set_result(Event.parse(json.loads(request.body)["event"], 11))
-        if fault == "its answer is lost":
-            return reply(504, {})
+        taken.append(Event.parse(json.loads(request.body)["event"], 11))
         await carol.call("POST", "rooms", room_id, "ban", body={"user_id": alice.user_id})
-        return None
 
     script(invite=take)
-    refusal = await alice.ask(
-        "POST", f"/_matrix/client/v3/rooms/{room_id}/invite", {"user_id": invitee}
-    )
-    assert refusal.status in (403, 502)
-    leave = await server.wait_for_pdu(lambda pdu: pdu["content"] == {"membership": "leave"})
-    assert (leave["sender"], leave["state_key"]) == (alice.user_id, invitee)
-    assert taken.result().id in leave["auth_events"]
+    path = f"/_matrix/client/v3/rooms/{room_id}/invite"
+    assert (await alice.ask("POST", path, {"user_id": invitee})).status == 403
+    assert (MEMBER, invitee) not in await carol.state(room_id)
+    await carol.invite(room_id, invitee)
+    leaves = [pdu for pdu in server.pdus if pdu["content"] == {"membership": "leave"}]
+    withdrawn = [(p["sender"], p["state_key"], taken[0].id in p["auth_events"]) for p in leaves]
+    assert withdrawn == ([] if is_resident else [(alice.user_id, invitee, True)])
+
+
+@pytest.mark.parametrize("answer", ["join", "leave"])
+async def test_the_invitees_answer_finishes_our_invite_at_once(peers, alice, script, answer):
+    async def time_out(_):
+        return reply(504, {}) if is_away else None
+
+    server, is_away = await peers.add_server(), True
+    room_id = await alice.create_room(room_version="11", preset="private_chat")
+    script(invite=time_out)
+    path, invitee = f"/_matrix/client/v3/rooms/{room_id}/invite", server.user("dan")
+    assert (await alice.ask("POST", path, {"user_id": invitee})).status == 502
+    is_away = False
+    (await peers.link(server).read(f"make_{answer}", room_id, invitee, ver="11")).ok()
 
 
 @pytest.mark.parametrize("answer", ["join", "leave"])

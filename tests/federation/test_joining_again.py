@@ -1,8 +1,9 @@
 """Leaving a remote room, or being put out of it, and joining it again, while a link is slow."""
 
+import orjson
 import pytest
 
-from sim.matrix.events import Event
+from sim.matrix.events import Event, countersign
 from sim.remote import hosting
 from sim.remote.history import HISTORY_ENDPOINTS
 from sim.remote.room import Room
@@ -71,14 +72,35 @@ async def leave_unjudged(peers, monkeypatch, members, join_rule):
 
 
 @pytest.mark.parametrize("count", [1, 2])
-async def test_a_rejoin_of_a_restricted_room_is_put_off_until_the_leave_is_judged(
+async def test_a_rejoin_of_a_restricted_room_repeats_a_leave_that_was_lost(
     cairn, peers, new_user, monkeypatch, count
 ):
     members = [await new_user(cairn) for _ in range(count)]
     host, room = await leave_unjudged(peers, monkeypatch, members, "restricted")
-    sent = peers.commons.requests["send_join"]
-    assert (await join(members[0], host, room)).status == 429
-    assert peers.commons.requests["send_join"] == sent
+    key, bob, listener = (MEMBER, members[0].user_id), host.user("bob"), peers._listeners[host.name]
+    usual, taken = listener.handler, []
+
+    async def authorise_all_but_members(request):
+        step = request.path.split("/")[4]
+        if step in ("make_join", "make_leave"):
+            body = hosting.offer_join(room, key[1])
+            if step == "make_leave":
+                body["event"]["auth_events"].remove(room.state[JOIN_RULES, ""].id)
+            elif room.state[key].pdu["content"]["membership"] == "leave":
+                body["event"]["content"]["join_authorised_via_users_server"] = bob
+                body["event"]["auth_events"].append(room.state[MEMBER, bob].id)
+        elif step in ("send_join", "send_leave"):
+            taken.append(step)
+            pdu = countersign(orjson.loads(request.body), 11, host.signer)
+            body = hosting.accept_join(room, pdu) | {"event": pdu}
+        else:
+            return await usual(request)
+        return Response(200, orjson.dumps(body))
+
+    listener.handler = authorise_all_but_members
+    (await join(members[0], host, room)).ok()
+    assert taken == ["send_leave", "send_join"]
+    assert (await members[0].state(room.id))[key] == room.state[key].id
 
 
 @pytest.mark.parametrize("missed", ["a message", "new power levels"])

@@ -5,104 +5,32 @@ import json
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
-import msgspec
 import pytest
 
-from cairn.accounts.errands import pending_errands
 from cairn.federation.errors import Unreachable
 from cairn.federation.inbound import large_answers
-from cairn.protocol.errors import MatrixError
-from cairn.rooms.remote import sent_invites
-from cairn.rooms.remote.admission import (
-    admit,
-    complete_invite,
-    end_failed_invite,
-    make_template,
-    prepare_invite,
-    prepare_withdrawal,
-)
-from cairn.runtime.clock import now_ms
 from sim.matrix.events import Event
 from sim.remote import hosting
 from tests.federation.test_invites_that_go_stale import alice, host, reply, script, shown_as
-from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
-from tests.rooms.room_rig import ADA, Branch, new_room
 
 __all__ = ["alice", "host", "script"]
 
-MEMBER, DAN = "m.room.member", "@dan:far.test"
-
-
-@pytest.fixture
-async def local(tmp_path):
-    async with LocalCluster(tmp_path, shards=1) as cluster:
-        yield cluster
-
-
-def invite_dan(room, **content):
-    content["membership"] = "invite"
-    return prepare_invite(room.shard, room.room_id, ADA, DAN, content).event
-
-
-def refusal(call, *arguments, **more):
-    """On a shard, a failure of `pytest.raises` would hang the test."""
-    try:
-        call(*arguments, **more)
-    except MatrixError as error:
-        return error.status
-    return None
+MEMBER = "m.room.member"
 
 
 def post(user, room_id, action, **body):
     return user.ask("POST", f"/_matrix/client/v3/rooms/{room_id}/{action}", body)
 
 
-@pytest.mark.parametrize(
-    ("before", "meanwhile", "expected"),
-    [
-        ("knock", "kick knock", "knock"),
-        ("", "knock kick knock", "knock"),
-        ("", "ban kick knock leave", "leave"),
-        ("", "knock", "invite"),
-        ("knock kick", "knock", "invite"),
-    ],
-)
-async def test_a_knock_hides_no_kick_from_a_slow_invite(local, before, meanwhile, expected):
-    def check(shard):
-        room = new_room(shard)
-        with room.writing():
-            room.send(ADA, "m.room.join_rules", {"join_rule": "knock"}, "")
-
-        def run(steps):
-            for step in steps.split():
-                if step in ("knock", "leave"):
-                    admit(shard, room.room_id, "far.test", Branch(room).member(DAN, step))
-                else:
-                    with room.writing():
-                        room.send(ADA, MEMBER, {"membership": step.replace("kick", "leave")}, DAN)
-
-        run(before)
-        slow = invite_dan(room)
-        run(meanwhile)
-        if expected == "invite":
-            complete_invite(shard, room.room_id, slow)
-            assert slow.event_id in room.extremities
-        else:
-            assert refusal(complete_invite, shard, room.room_id, slow) == 403
-            assert room.membership(DAN) == expected
-
-    await local.on_shard(0, check)
-
-
 @pytest.mark.parametrize("first", ["is held", "has failed"])
-async def test_a_retried_invite_is_the_same_event(peers, alice, script, first):
+async def test_a_retried_invite_follows_the_first(peers, alice, script, first):
     server, room_id = await peers.add_server(), await alice.create_room(room_version="11")
     await peers.link(server).join(room_id, server.user("bob"))
     invitee, sent, released = server.user("dan"), [], asyncio.Event()
 
     async def hold_the_first(request):
-        sent.append(Event.parse(json.loads(request.body)["event"], 11).id)
+        sent.append(Event.parse(json.loads(request.body)["event"], 11))
         if len(sent) == 1:
             if first == "has failed":
                 return reply(504, {})
@@ -115,81 +43,10 @@ async def test_a_retried_invite_is_the_same_event(peers, alice, script, first):
     (await post(alice, room_id, "invite", user_id=invitee)).ok()
     released.set()
     assert (await slow).status == (502 if first == "has failed" else 200)
-    assert sent == [sent[0]] * 2
+    (second,) = {each.id: each for each in sent if each.id != sent[0].id}.values()
+    assert sent[1].id == sent[0].id and sent[0].id in second.pdu["auth_events"]
     event = (await alice.read(room_id, "state", MEMBER, invitee, format="event")).ok()
-    assert event["event_id"] == sent[0]
-
-
-async def test_a_different_invite_waits_but_not_for_good(local, monkeypatch):
-    def check(shard):
-        room = new_room(shard)
-        first = invite_dan(room)
-        assert refusal(invite_dan, room, reason="Second") == 429
-        end_failed_invite(shard, room.room_id, first.event_id, True)
-        invite_dan(room, reason="Second")
-        monkeypatch.setattr(sent_invites, "REQUEST_MS", -1)
-        complete_invite(shard, room.room_id, invite_dan(room, reason="Third"))
-
-    await local.on_shard(0, check)
-
-
-async def test_an_invite_is_withdrawn_only_once_its_retry_has_failed_too(local):
-    def check(shard):
-        room = new_room(shard)
-        invite_id = invite_dan(room).event_id
-        invite_dan(room)
-        end_failed_invite(shard, room.room_id, invite_id, True)
-        assert not pending_errands(shard, 0, 0)
-        end_failed_invite(shard, room.room_id, invite_id, False)
-        assert len(pending_errands(shard, 0, 0)) == 1
-
-    await local.on_shard(0, check)
-
-
-@pytest.mark.parametrize("has_declined", [False, True])
-async def test_an_invite_that_its_user_has_declined_is_not_sent_again(local, has_declined):
-    """Their server has ended that event, and would not show it again."""
-    room = await local.on_shard(0, new_room)
-    first = await local.on_shard(0, lambda _: invite_dan(room))
-    await eventually(lambda: now_ms() > first.origin_server_ts)
-
-    def check(shard):
-        if not has_declined:
-            assert invite_dan(room).event_id == first.event_id
-            return
-        assert refusal(make_template, shard, room.room_id, "far.test", DAN, "leave", False) == 403
-        assert invite_dan(room).event_id != first.event_id
-
-    await local.on_shard(0, check)
-
-
-async def test_an_invite_that_was_declined_in_its_handshake_has_no_repeat(local):
-    def check(shard):
-        room = new_room(shard)
-        first = invite_dan(room)
-        assert refusal(make_template, shard, room.room_id, "far.test", DAN, "leave", False) == 403
-        complete_invite(shard, room.room_id, first)
-        end_failed_invite(shard, room.room_id, first.event_id, True)  # An overlapping request.
-        second = invite_dan(room)
-        assert second.event_id != first.event_id
-        complete_invite(shard, room.room_id, second)
-        assert invite_dan(room).event_id == second.event_id
-
-    await local.on_shard(0, check)
-
-
-async def test_a_withdrawal_gives_way_to_the_next_invite(local):
-    def check(shard):
-        room = new_room(shard)
-        end_failed_invite(shard, room.room_id, invite_dan(room).event_id, True)
-        (errand,) = pending_errands(shard, 0, 0)
-        failed = msgspec.msgpack.decode(errand.details, type=sent_invites.FailedInvite)
-        second = invite_dan(room, reason="Second")
-        assert refusal(prepare_withdrawal, shard, room.room_id, ADA, failed) == 429
-        complete_invite(shard, room.room_id, second)
-        assert prepare_withdrawal(shard, room.room_id, ADA, failed) is None
-
-    await local.on_shard(0, check)
+    assert event["event_id"] == second.id
 
 
 class Resident:
@@ -207,17 +64,20 @@ class Resident:
     def membership(self):
         return self.host.room.state[MEMBER, self.user.user_id].pdu["content"]["membership"]
 
-    async def _make(self, _):
+    async def _make(self, request):
         if self.membership == "leave":
             return reply(403, {"errcode": "M_FORBIDDEN", "error": "Not invited"})
-        return reply(200, hosting.offer_join(self.host.room, self.user.user_id))
+        offer = hosting.offer_join(room := self.host.room, self.user.user_id)
+        if "/make_leave/" in request.path:
+            offer["event"]["auth_events"].remove(room.state["m.room.join_rules", ""].id)
+        return reply(200, offer)
 
     async def _take_leave(self, request):
         self.leaves.append(leave := Event.parse(json.loads(request.body), 11))
         if len(self.leaves) == 1:
             await self.released.wait()
             return reply(504, {})
-        if self.takes_leaves == 200:
+        if self.takes_leaves == 200 and leave.id not in self.host.room.events:
             self.host.room.publish(leave)
         return reply(self.takes_leaves, {})
 
@@ -253,7 +113,9 @@ async def test_a_lost_decline_does_not_bar_a_join_for_good(alice, host, resident
     if then == "it is refused":
         resident.takes_leaves = 403
     else:
+        host.room.publish(resident.leaves[0])
         await host.offer(host.member(alice, "invite"))
+        resident.takes_leaves = 200
     (await post(alice, host.room.id, "join")).ok()
     assert resident.membership == "join"
 

@@ -7,7 +7,6 @@ from urllib.parse import quote, unquote
 
 import pytest
 
-from cairn.federation.inbound.unfinished_joins import MARGIN_MS
 from sim.clients import Client
 from sim.matrix.events import Event
 from sim.remote import hosting
@@ -61,12 +60,12 @@ async def test_a_failed_join_is_taken_back_and_can_be_tried_again(scene):
     assert host.membership == "join"
     host.is_away = False
     await eventually(lambda: host.membership == "leave", 60)
-    left_ms = host.member_event.pdu["origin_server_ts"]
+    leave = host.member_event
 
     old.host.known_keys.append(old.gone.signer)
     (await old.join(alice)).ok()
     assert host.membership == "join"
-    assert host.member_event.pdu["origin_server_ts"] >= left_ms + MARGIN_MS
+    assert leave.id in host.member_event.pdu["auth_events"]
     await old.has_the_state(alice)
 
 
@@ -82,7 +81,7 @@ async def test_a_leave_that_is_still_owed_does_not_end_a_later_join(scene, cairn
     assert host.membership == "join"
 
 
-async def test_a_join_by_invitation_is_not_taken_back(scene, peers):
+async def test_a_join_by_invitation_is_tried_again_and_not_taken_back(scene, peers):
     """The member could never try again."""
     old, alice, host = scene
     old.add(old.mod, "m.room.join_rules", {"join_rule": "invite"}, "")
@@ -90,10 +89,45 @@ async def test_a_join_by_invitation_is_not_taken_back(scene, peers):
     assert (await old.join(alice)).status == 502
     await leave_has_had_its_turn(peers, alice)
     assert (host.asked, host.membership) == (0, "join")
+    old.host.known_keys.append(old.gone.signer)
+
+    async def has_joined():
+        return old.room.id in (await alice.call("GET", "joined_rooms"))["joined_rooms"]
+
+    await eventually(has_joined, 60)
+    await old.has_the_state(alice)
 
 
-async def test_nor_is_one_to_a_room_of_version_1(cairn, peers, new_user):
-    """No date would make a later join win against a leave that arrives late."""
+async def test_a_join_whose_answer_is_always_lost_is_taken_back(scene, peers):
+    old, alice, host = scene
+    listener = peers._listeners[old.host.name]
+    usual = listener.handler
+
+    async def lose_the_answer(request):
+        answer = await usual(request)
+        return Response(504, b"{}") if "/send_join/" in request.path else answer
+
+    listener.handler = lose_the_answer
+    assert (await old.join(alice)).status == 502
+    await eventually(lambda: host.membership == "leave", 60)
+
+
+async def test_a_server_that_never_answers_a_join_bars_none_through_another(cairn, peers, new_user):
+    old, alice = await large_room(peers, 0), await new_user(cairn)
+    mute = await peers.add_server()
+    listener, alice.patience_seconds = peers._listeners[mute.name], 0
+    usual = listener.handler
+
+    async def time_out(request):
+        return Response(504, b"{}") if "/send_join/" in request.path else await usual(request)
+
+    listener.handler = time_out
+    assert (await alice.request("POST", f"/join/{old.room.id}?via={mute.name}", {})).status == 502
+    (await old.join(alice)).ok()
+    await old.has_the_state(alice)
+
+
+async def test_a_join_is_taken_back_in_a_room_of_version_1_too(cairn, peers, new_user):
     host, alice, asked = await peers.add_server(), await new_user(cairn), []
     alice.patience_seconds = 0
 
@@ -118,7 +152,7 @@ async def test_nor_is_one_to_a_room_of_version_1(cairn, peers, new_user):
         assert (await alice.request("POST", path, {})).status == 502
         assert ("send_join", room_id) in asked
     await eventually(lambda: ("make_leave", second) in asked, 60)
-    assert ("make_leave", first) not in asked
+    await eventually(lambda: ("make_leave", first) in asked, 60)
 
 
 async def large_room(peers, events):
@@ -154,6 +188,17 @@ async def test_a_join_that_does_not_fit_in_the_budget_is_taken_back(start_cairn)
         assert (await old.join(ada)).status == 429
         await eventually(lambda: host.membership == "leave", 60)
         assert old.room.id not in (await ada.call("GET", "joined_rooms"))["joined_rooms"]
+
+
+async def test_a_join_whose_answer_is_too_large_to_read_is_taken_back(start_cairn):
+    server = start_cairn(budget="20MB")
+    ada = await Client(Target.of(server)).register("ada")
+    ada.patience_seconds = 0
+    with Federation(server.authority.issue(), Target.of(server)) as peers:
+        old = await large_room(peers, 400)
+        host = Host(old, ada.user_id)
+        assert (await old.join(ada)).status == 429
+        await eventually(lambda: host.membership == "leave", 60)
 
 
 async def leave_has_had_its_turn(peers, alice):

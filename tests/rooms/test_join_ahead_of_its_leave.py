@@ -1,23 +1,21 @@
-"""Which joins wait for the other server to judge the member's leave, and for how long."""
+"""Which joins wait for the other server to take or to judge the member's leave."""
 
 import pytest
 
-from cairn.federation.inbound.joining import needs_leave_first
+from cairn.federation.inbound.joining import Lag, lag_of
 from cairn.rooms.remote.debts import owe
-from cairn.runtime.clock import now_ms
 from tests.rooms.room_rig import ADA, BEN, Branch, new_room, receive
 
 
 @pytest.mark.parametrize(
-    ("rule", "age_s", "is_owed", "waits"),
+    ("rule", "is_owed", "expected"),
     [
-        ("restricted", 6, False, True),
-        ("restricted", 61, False, False),
-        ("restricted", 61, True, True),
-        ("public", 6, True, False),
+        ("restricted", False, Lag.UNJUDGED_AND_BARRING),
+        ("restricted", True, Lag.UNDELIVERED),
+        ("public", True, Lag.UNJUDGED),
     ],
 )
-def test_a_template_that_cites_the_old_join(on_shard, rule, age_s, is_owed, waits):
+def test_a_template_that_cites_the_old_join(on_shard, rule, is_owed, expected):
     def check(shard):
         room = new_room(shard)
         receive(room, Branch(room).member(BEN))
@@ -27,7 +25,7 @@ def test_a_template_that_cites_the_old_join(on_shard, rule, age_s, is_owed, wait
         receive(room, Branch(room).member(BEN, "leave"))
         if is_owed:
             owe(shard, 0, "b.test", {room.room_id: room.last_number})
-        left_ms = now_ms() - age_s * 1000
-        assert needs_leave_first(shard, room.room_id, "b.test", join, left_ms) == waits
+        assert lag_of(shard, room.room_id, "b.test", join) is expected
+        assert lag_of(shard, room.room_id, "b.test", Branch(room).member(BEN)) is Lag.NONE
 
     on_shard(check)

@@ -16,8 +16,7 @@ from cairn.cluster.subscriptions.topics import Topic, key_on_shard
 
 PAGE = 256
 LEAVE_ROOMS, SPREAD_PROFILE, FOLLOW_JOIN = "leave rooms", "spread profile", "follow join"
-CHECK_INVITE, WITHDRAW_INVITE = "check an invite", "withdraw an invite"
-DELIVER_DECLINE = "deliver a decline"
+CHECK_INVITE, RETRY_HANDSHAKE = "check an invite", "retry a handshake"
 MAX_OPTIONAL = 64
 
 
@@ -40,12 +39,12 @@ def add_errand(shard: Shard, errand: Errand) -> None:
     DOORBELL.publish(shard, key_on_shard(shard.index, shard.host.shard_count), True)
 
 
-@operation("accounts.offer_errand")
-def offer_errand(shard: Shard, user_id: str, kind: str, details: bytes) -> None:
-    """One that waits for another server, and is left undone sooner than crowd the others out."""
+def offer_errand(shard: Shard, user_id: str, kind: str, details: bytes) -> bool:
+    """False if so many of its kind wait that it would crowd the others out."""
     alike = sum(each.kind == kind for _, each in islice(ERRANDS.under(shard), 4 * PAGE))
     if alike < MAX_OPTIONAL:
         add_errand(shard, Errand(kind, user_id, details))
+    return alike < MAX_OPTIONAL
 
 
 @operation("accounts.pending_errands")

@@ -8,6 +8,7 @@ import msgspec
 
 from cairn.accounts.device_lists import OWN_CHANGES
 from cairn.accounts.errands import FOLLOW_JOIN, Errand, add_errand
+from cairn.accounts.profiles import MEMBER_FIELDS
 from cairn.accounts.users import refuse_if_deactivated
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
@@ -43,6 +44,13 @@ def begin_join(shard: Shard, user_id: str, room_id: str, copied: list[str]) -> N
     earlier = BEGUN.get(shard, user_id, room_id)
     position = earlier.position if earlier else shard.position
     BEGUN.put(shard, user_id, room_id, value=_Begun(stamp_ms(shard), position, copied))
+
+
+@operation("accounts.prolong_join")
+def prolong_join(shard: Shard, user_id: str, room_id: str) -> None:
+    """For a join that is tried again with no client."""
+    begun = BEGUN.get(shard, user_id, room_id)
+    begin_join(shard, user_id, room_id, begun.copied if begun else list(MEMBER_FIELDS))
 
 
 def follow_join(shard: Shard, user_id: str, room_id: str, event_id: str) -> None:

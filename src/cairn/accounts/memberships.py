@@ -12,7 +12,6 @@ import msgspec
 
 from cairn.accounts.errands import (
     CHECK_INVITE,
-    DELIVER_DECLINE,
     LEAVE_ROOMS,
     Errand,
     add_errand,
@@ -76,7 +75,7 @@ class Membership(msgspec.Struct, array_like=True, gc=False):
         return ROW_BYTES + len(self.shown)
 
 
-class Doubt(msgspec.Struct, array_like=True):
+class Doubt(msgspec.Struct, array_like=True, frozen=True):
     """A third server has said that an invite has ended."""
 
     room_id: str
@@ -159,6 +158,8 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
             known.shown = membership.shown or known.shown
             _store(shard, user_id, room_id, known)
             return
+    if known and _has_declined(user_id, known, membership):
+        return
     if membership.membership in ("leave", "ban"):
         membership.is_from_outside = (
             known is None or known.membership == "invite" or known.is_from_outside
@@ -172,6 +173,16 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
         add_errand(shard, Errand(LEAVE_ROOMS, user_id))
     elif membership.membership == "join":
         follow_join(shard, user_id, room_id, membership.event_id)
+
+
+def _has_declined(user_id: str, known: Membership, pending: Membership) -> bool:
+    """Another member's join can bring a state that the user's decline has yet to reach."""
+    if (known.membership, known.sender, known.room_position) != ("leave", user_id, 0):
+        return False
+    is_past = pending.event_id in known.past_invites[-1:]
+    return pending.membership in PENDING and (
+        is_past or known.event_id == declined_id(pending.event_id)
+    )
 
 
 @operation("accounts.memberships.revise_preview", is_postable=True)
@@ -204,7 +215,7 @@ def event_of(held: Membership) -> JsonObject:
     return event
 
 
-@operation("accounts.record_remote")
+@operation("accounts.record_remote", is_postable=True)
 def record_remote(
     shard: Shard,
     user_id: str,
@@ -218,6 +229,8 @@ def record_remote(
     `began_from` is the event of the row before that handshake.
     """
     known = MEMBERSHIPS.get(shard, user_id, event.room_id)
+    if event.membership == "leave" and (known is None or known.membership not in PENDING):
+        return  # It takes back a join that the user never had, or repeats their own leave.
     if known is None or (
         known.membership != "join" and known.event_id in (began_from, *event.auth_events)
     ):
@@ -269,19 +282,12 @@ def record_invite(shard: Shard, user_id: str, room_id: str, invite: Membership) 
         record(shard, user_id, room_id, invite)
 
 
-@operation("accounts.reject_remote")
-def reject_remote(
-    shard: Shard, user_id: str, room_id: str, pending_id: str, ts: int, owed: bytes = b""
-) -> None:
-    """End an invite or knock for the user alone, when no server in the room would take a leave.
-
-    `owed` is the details of an errand to try again.
-    """
+@operation("accounts.reject_remote", is_postable=True)
+def reject_remote(shard: Shard, user_id: str, room_id: str, pending_id: str, ts: int) -> None:
+    """End an invite or knock for the user alone, when no server in the room takes a leave."""
     known = MEMBERSHIPS.get(shard, user_id, room_id)
     if known is not None and known.membership in PENDING and known.event_id == pending_id:
         record(shard, user_id, room_id, _declined(user_id, known, ts))
-        if owed:
-            offer_errand(shard, user_id, DELIVER_DECLINE, owed)
 
 
 def as_shown(user_id: str, held: Membership, ignored: frozenset[str]) -> Membership:

@@ -60,7 +60,7 @@ FEATURES = {
     "joins and invites between servers": (
         "api.federation.handshakes",
         "federation.inbound.overdue_invites",
-        "services.federation.stale_invites",
+        "services.membership.retries",
     ),
     "budget and compaction": (
         "api.admin.budget",
@@ -95,6 +95,7 @@ FEATURES = {
         "migrations.m06_unfinished_sign_outs",
         "migrations.m07_extremities",
         "migrations.m30_fetched_marks",
+        "migrations.m40_handshakes",
         "migrations.m45_directory_words",
         "migrations.m46_erasures",
     ),

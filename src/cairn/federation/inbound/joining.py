@@ -1,5 +1,7 @@
 """The shard's side of our user's join through another server."""
 
+import enum
+
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.inbound.arrivals import ARRIVALS, Arrival
@@ -8,7 +10,6 @@ from cairn.federation.inbound.inbox import NO_ORIGIN, Inbox
 from cairn.federation.inbound.left_out_store import forget_left_out
 from cairn.federation.inbound.receiving import hold
 from cairn.federation.inbound.releasing import release_children, sort_trays
-from cairn.federation.inbound.unfinished_joins import UNFINISHED, could_lose_to_leave
 from cairn.federation.inbound.unverified_report import REFUSED_JOINS
 from cairn.protocol.errors import forbidden, retry_later
 from cairn.protocol.events import Event
@@ -18,64 +19,48 @@ from cairn.protocol.versions import room_version
 from cairn.rooms.model import Found, Missing, Verdict
 from cairn.rooms.registry import open_room, room_for_import
 from cairn.rooms.remote.debts import DEBTS
-from cairn.rooms.remote.intents import end_join, intend_join, join_under_way
+from cairn.rooms.remote.intents import end_join, intend_join
 from cairn.rooms.remote.outbound_log import OutboundLog
 from cairn.rooms.room import Room
-from cairn.runtime.clock import now_ms
-
-JUDGING_PATIENCE_MS = 60_000
 
 
-@operation("federation.join_status")
-def join_status(shard: Shard, room_id: str, user_id: str) -> tuple[bool, bool, bool]:
-    """Whether the user is in the room, whether this server is, and whether a join is under way."""
-    room = open_room(shard, room_id)
-    is_member = room is not None and room.membership(user_id) == "join"
-    return is_member, bool(room and room.is_joined), join_under_way(shard, room_id) is not None
+class Lag(enum.Enum):
+    """How far a resident is behind our last events, going by its template for a join."""
+
+    NONE = "not at all"
+    UNDELIVERED = "it lacks events of ours, which the join's answer would replace"
+    UNJUDGED = "it has acknowledged the member's leave, and still sees a member"
+    UNJUDGED_AND_BARRING = "the same, so it names no authoriser where the join needs one"
 
 
-@operation("federation.begin_join")
-def begin_join(
-    shard: Shard, room_id: str, join_id: str, version: str, made_ms: int = 0, joiner: str = ""
-) -> bool:
-    """Take the room's join lock. False if another join holds it, or this one must be made anew."""
-    if could_lose_to_leave(shard, room_id, made_ms):
-        return False
+def begin_join(shard: Shard, room_id: str, join_id: str, version: str) -> bool:
+    """Take the room's join lock. False if another join holds it."""
     if open_room(shard, room_id) is not None:
         room_for_import(shard, room_id, room_version(version))
     else:
         # This drops what came for a join that failed, read in the version that its server named.
         sort_trays(shard, room_id)
-    return intend_join(shard, room_id, join_id, version, joiner)
+    return intend_join(shard, room_id, join_id, version)
 
 
-@operation("federation.would_overtake")
-def would_overtake(shard: Shard, room_id: str, resident: str, join: Event) -> bool:
-    """Whether the resident may lack events of ours, which the join's answer would then replace."""
-    room = open_room(shard, room_id)
-    if room is None or room.is_joined or set(room.extremities) <= set(join.auth_events):
-        return False
-    return _is_owed(shard, room_id, resident)
-
-
-@operation("federation.needs_leave_first")
-def needs_leave_first(shard: Shard, room_id: str, resident: str, join: Event, left_ms: int) -> bool:
-    """Whether a join would fail for a leave that the resident has yet to take or to judge.
-
-    It takes the user for a member, and so names no authoriser. A leave that it has acknowledged may
-    never be judged, so that is not awaited for long.
-    """
-    room = open_room(shard, room_id)
-    if room is None or JOIN_AUTHORISER in join.content:
-        return False
+@operation("federation.lag_of")
+def lag_of(shard: Shard, room_id: str, resident: str, join: Event) -> Lag:
+    if (room := open_room(shard, room_id)) is None:
+        return Lag.NONE
     found = (room.lookup(event_id) for event_id in join.auth_events)
-    cited = {each.entry.event.key: each.entry.event for each in found if isinstance(each, Found)}
+    cited = {each.entry.event.key: each.entry for each in found if isinstance(each, Found)}
     member = cited.get(join.key)
-    if member is None or member.membership != "join":
-        return False
-    if not is_restricted(join_rule_of(cited.get), room.version):
-        return False
-    return abs(now_ms() - left_ms) < JUDGING_PATIENCE_MS or _is_owed(shard, room_id, resident)
+    is_stale = (
+        member is not None
+        and (member.event.membership, room.membership(join.sender)) == ("join", "leave")
+        and member.number < room.state_number(join.key)
+    )
+    rule = join_rule_of({key: entry.event for key, entry in cited.items()}.get)
+    bars = is_stale and is_restricted(rule, room.version) and JOIN_AUTHORISER not in join.content
+    may_replace = not room.is_joined and not set(room.extremities) <= set(join.auth_events)
+    if (bars or may_replace) and _is_owed(shard, room_id, resident):
+        return Lag.UNDELIVERED
+    return Lag.UNJUDGED_AND_BARRING if bars else Lag.UNJUDGED if is_stale else Lag.NONE
 
 
 def _is_owed(shard: Shard, room_id: str, resident: str) -> bool:
@@ -112,7 +97,6 @@ def least_waiting_depth(shard: Shard, room_id: str, at_most: int) -> int:
     return min([at_most, *(event.depth for event in firsts if event)])
 
 
-@operation("federation.finish_import")
 def finish_import(
     shard: Shard, room_id: str, version: str, join: Event, ancestors: list[str]
 ) -> None:
@@ -125,7 +109,6 @@ def finish_import(
         parent_states = {join.prev_events[0]: state or 0} if is_known else {}
         ARRIVALS.put(shard, room_id, value=Arrival(join.depth, parent_states, join.sender))
         REFUSED_JOINS.delete(shard, room_id)
-        UNFINISHED.delete(shard, room_id, join.sender)
         end_join(shard, room_id, join.event_id)
     shard.local(Inbox).ask_to_sort(room_id)
     shard.local(Inbox).ask_to_verify(room_id, NO_ORIGIN)
@@ -148,20 +131,19 @@ def _drop_history(room: Room, join: Event, ancestors: set[str]) -> None:
             room.shard.pause()
 
 
-@operation("federation.add_own_join")
-def add_own_join(shard: Shard, room_id: str, version: str, join: Event, resident: str) -> bool:
-    """Store a join that another server has let into a room that we were in already.
+def add_own_event(shard: Shard, version: str, event: Event, resident: str) -> bool:
+    """Store a member's event that another server has taken, in a room that we are in already.
 
     False means that it waits in the inbox for its parents.
     """
-    room = room_for_import(shard, room_id, room_version(version))
+    room = room_for_import(shard, event.room_id, room_version(version))
     with room.writing():
-        outcome = room.receive(join)
+        outcome = room.receive(event)
         if isinstance(outcome, Missing):
-            if refusal := hold(room, resident, join, outcome):
+            if refusal := hold(room, resident, event, outcome):
                 raise retry_later(refusal, 5000)
             return False
-        release_children(room, join.event_id)
+        release_children(room, event.event_id)
     if outcome.verdict is not Verdict.ACCEPTED:
-        raise forbidden(outcome.reason or "The room does not allow the join")
+        raise forbidden(outcome.reason or "The room does not allow that")
     return True

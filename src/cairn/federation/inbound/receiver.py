@@ -43,7 +43,7 @@ from cairn.protocol.names import MEMBER
 from cairn.protocol.parsing import UnverifiedEvent, claimed_event_id, parse_pdu
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
 from cairn.rooms.client.receipts import ByRoom
-from cairn.rooms.remote.intents import version_of_knock
+from cairn.rooms.membership.rows import version_of_knock
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 

@@ -5,7 +5,7 @@ from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_user_id, server_of
-from cairn.rooms.remote.intents import INTENTS
+from cairn.rooms.membership.rows import open_knock
 
 
 def withdrawn_user(event: Event, server_name: str) -> str | None:
@@ -18,8 +18,7 @@ def withdrawn_user(event: Event, server_name: str) -> str | None:
 def pass_on_withdrawal(shard: Shard, event: Event) -> None:
     """Call this for any event that no room will judge."""
     if user_id := withdrawn_user(event, shard.server_name):
-        for cited in event.auth_events:
-            intent = INTENTS.get(shard, event.room_id, cited)
-            if intent and intent.knocker and intent.knocker[0] == user_id:
-                post(shard, end_early_knock, user_id, event, intent.version, intent.knocker[1])
+        knock = open_knock(shard, event.room_id, user_id)
+        if knock and knock.event.event_id in event.auth_events:
+            post(shard, end_early_knock, user_id, event, knock.version, knock.held_id)
         post(shard, end_pending, user_id, event)

@@ -4,7 +4,9 @@ from itertools import islice
 
 from msgspec import Struct
 
+from cairn.accounts.memberships import PENDING
 from cairn.accounts.profiles import MEMBER_FIELDS
+from cairn.cluster.shard.migrating import finish_migration
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
@@ -16,6 +18,8 @@ from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.actions.notices import refuse_if_unread_notice
 from cairn.rooms.actions.sending import room_of_member, set_state
 from cairn.rooms.client.gists import replaced_by
+from cairn.rooms.membership import rows
+from cairn.rooms.membership.machine import ChangedHere, needs_handshake
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 
@@ -42,9 +46,10 @@ def change_own_membership(
     user_id: str,
     content: bytes,
     joined_rooms: list[str] | None,
-    is_pending_elsewhere: bool = False,
+    held_elsewhere: str = "",
 ) -> str | Elsewhere | NeedsRooms:
-    """The user may have an invite or knock that the room lacks, if it crossed our first join."""
+    """`held_elsewhere` is a membership from a handshake, which may have crossed our first join."""
+    finish_migration(shard, rows.MIGRATION)
     fields = decode_object(content)
     if fields["membership"] in ("join", "knock"):
         refuse_if_blocked(shard, room_id)
@@ -58,15 +63,29 @@ def change_own_membership(
             return Elsewhere(last_known=other_servers(room))
         if fields["membership"] == "leave":
             refuse_if_unread_notice(room, user_id)
-        is_unknown = is_pending_elsewhere and room.membership(user_id) in (None, "leave")
+        if _may_cross_handshake(room, user_id, held_elsewhere) and (others := other_servers(room)):
+            return Elsewhere(last_known=others)
+        is_unknown = held_elsewhere in PENDING and room.membership(user_id) in (None, "leave")
         if is_unknown and fields["membership"] == "leave":
             return Elsewhere(last_known=other_servers(room))
         try:
-            return _change_here(room, user_id, fields, joined_rooms)
+            outcome = _change_here(room, user_id, fields, joined_rooms)
         except MatrixError as refusal:
             if not (is_unknown and fields["membership"] == "join" and refusal.status == 403):
                 raise
             return Elsewhere(last_known=other_servers(room))
+        if isinstance(outcome, str):
+            rows.advance(shard, room_id, user_id, ChangedHere(fields["membership"]))
+        return outcome
+
+
+def _may_cross_handshake(room: Room, user_id: str, held_elsewhere: str) -> bool:
+    """Whether another server may have an event of the user's that a local one would not follow."""
+    current = room.state_event((names.MEMBER, user_id))
+    event_id, membership = (current.event_id, current.membership) if current else ("", None)
+    if needs_handshake(rows.read(room.shard, room.room_id, user_id), event_id):
+        return membership != "join"
+    return held_elsewhere == "leave" and membership in PENDING
 
 
 def _change_here(
@@ -96,6 +115,12 @@ def change_other_membership(
     with room.writing():
         is_member = room.membership(sender) == "join"
         if (
+            fields["membership"] == "leave"
+            and only_from != ["ban"]
+            and _is_being_invited(room, target)
+        ):
+            return room.send(sender, names.MEMBER, fields, target).event.event_id
+        if (
             is_member
             and only_from
             and room.membership(target) not in only_from
@@ -104,6 +129,15 @@ def change_other_membership(
             expected = "banned" if only_from == ["ban"] else "in the room"
             raise MatrixError(403, "M_FORBIDDEN", f"{target} is not {expected}")
         return set_state(room, sender, names.MEMBER, target, fields)
+
+
+def _is_being_invited(room: Room, user_id: str) -> bool:
+    """A kick cancels an invite that still awaits the other server's signature."""
+    signed = rows.read(room.shard, room.room_id, user_id).signed
+    if signed is None or signed.event.membership != "invite":
+        return False
+    last = room.state_event(signed.event.key)
+    return last is None or last.event_id in signed.event.auth_events
 
 
 def _repeats(

@@ -10,9 +10,8 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.auth import check_against_state
-from cairn.protocol.building import build_event
-from cairn.protocol.canonical import JsonObject, is_same_json
-from cairn.protocol.errors import MatrixError, forbidden, not_found, retry_later
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import MatrixError, forbidden, not_found
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.membership import join_rule_of
@@ -20,20 +19,12 @@ from cairn.protocol.versions import reads_alike, room_version
 from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.actions.restricted import admitting_rooms, local_authoriser
 from cairn.rooms.client.previews import STRIPPED_TYPES
+from cairn.rooms.membership import rows
 from cairn.rooms.model import Entry, Found, Missing, StateVersion, Verdict
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote import outsiders
 from cairn.rooms.remote.expected_invites import expect, is_judged
-from cairn.rooms.remote.intents import intend
 from cairn.rooms.remote.publishing import publish
-from cairn.rooms.remote.sent_invites import (
-    SENT,
-    FailedInvite,
-    begin_request,
-    end_request,
-    note_declined,
-    wait_for_open_requests,
-)
 from cairn.rooms.remote.servers import check_acl
 from cairn.rooms.room import Room
 
@@ -41,9 +32,6 @@ JOIN_PIN_S = 6 * 3600
 """A server that joined with partial state asks for the rest at the join's parents."""
 MAX_ALLOWED_ROOMS = 100
 HEROES = 5
-REPEAT_MS = 60_000
-"""The same invite within this time is a retry. A later one goes out, as the first may be lost."""
-MAX_CHANGES_MEANWHILE = 100
 _STILL_ANSWERED = {"join": ("join",), "knock": ("knock", "invite", "join")}
 """The memberships during which a handshake may be repeated."""
 _NAME_KEYS = (("m.room.name", ""), ("m.room.canonical_alias", ""))
@@ -68,13 +56,6 @@ class Welcome(msgspec.Struct):
     servers: list[str]
 
 
-class Invitation(msgspec.Struct):
-    version: str
-    event: Event
-    preview: list[Event]
-    is_done: bool = False
-
-
 @operation("federation.door")
 def door(shard: Shard, room_id: str, origin: str, user_id: str) -> Door:
     room = _resident_room(shard, room_id, origin)
@@ -86,6 +67,11 @@ def door(shard: Shard, room_id: str, origin: str, user_id: str) -> Door:
     if room.membership(user_id) == "join":
         return Door(version, None, False, allowed if allowed and local_authoriser(room) else [])
     return Door(version, allowed, rooms is not None)
+
+
+@operation("federation.has_unsettled_invite")
+def has_unsettled_invite(shard: Shard, room_id: str, invitee: str) -> bool:
+    return rows.read(shard, room_id, invitee).signed is not None
 
 
 @operation("federation.is_member")
@@ -100,8 +86,6 @@ def make_template(
     shard: Shard, room_id: str, origin: str, user_id: str, membership: str, authorise: bool
 ) -> Event:
     room = _resident_room(shard, room_id, origin)
-    if membership == "leave":
-        note_declined(room, user_id)
     with room.writing():
         content: JsonObject = {"membership": membership}
         if authorise:
@@ -138,79 +122,7 @@ def admit(shard: Shard, room_id: str, origin: str, event: Event) -> list[Event]:
         finally:
             if is_charged and room.last_number != last:
                 outsiders.count(shard, origin, len(event.json))
-    return _preview(room, ()) if event.membership == "knock" else []
-
-
-@operation("federation.prepare_invite")
-def prepare_invite(
-    shard: Shard, room_id: str, sender: str, invitee: str, content: JsonObject
-) -> Invitation:
-    room = open_room(shard, room_id)
-    if room is None:
-        raise forbidden("You are not in that room")
-    with room.writing():
-        event = room.build(sender, names.MEMBER, content, invitee)
-        last = room.state_event(event.key)
-    if last and _repeats(event, last) and SENT.get(shard, room_id, last.event_id) is None:
-        return Invitation(room.version.identifier, last, [], is_done=True)
-    preview = _preview(room, [(names.MEMBER, sender)])
-    return Invitation(room.version.identifier, begin_request(room, event), preview)
-
-
-@operation("federation.complete_invite")
-def complete_invite(shard: Shard, room_id: str, invite: Event) -> None:
-    room = _resident_room(shard, room_id, None)
-    with room.writing():
-        if not is_judged(room, invite) and SENT.get(shard, room_id, invite.event_id) is None:
-            raise retry_later("The invite took too long, and has been withdrawn", 1000)
-        if _would_undo_kick(room, invite):
-            raise forbidden("The user was removed while the invite was under way")
-        outcome = room.receive(invite)
-    if isinstance(outcome, Missing) or outcome.verdict is not Verdict.ACCEPTED:
-        raise forbidden("The room changed, and no longer allows the invite")
-    if (row := SENT.get(shard, room_id, invite.event_id)) and not row.is_declined:
-        SENT.delete(shard, room_id, invite.event_id)
-    if outcome.is_duplicate:
-        shard.await_effects()
-
-
-@operation("federation.end_failed_invite")
-def end_failed_invite(shard: Shard, room_id: str, invite_id: str, may_be_taken: bool) -> None:
-    if room := open_room(shard, room_id):
-        end_request(room, invite_id, may_be_taken)
-
-
-@operation("federation.prepare_withdrawal")
-def prepare_withdrawal(
-    shard: Shard, room_id: str, sender: str, failed: FailedInvite
-) -> Invitation | None:
-    """A leave that cites the invite. A server in the room gets none, as it would act on it."""
-    room, key = open_room(shard, room_id), (names.MEMBER, failed.invitee)
-    if room is None or server_of(failed.invitee) in room.joined_servers:
-        return None
-    if room.membership(failed.invitee) == "invite":
-        return None
-    wait_for_open_requests(room, failed.invitee)
-
-    def state_id(wanted: names.StateKey) -> str | None:
-        if wanted == key:
-            return failed.event_id
-        return room.event_id(number) if (number := room.state_number(wanted)) else None
-
-    event = build_event(
-        room.version,
-        room_id=room_id,
-        sender=sender,
-        type=names.MEMBER,
-        content={"membership": "leave"},
-        state_key=failed.invitee,
-        prev_events=[failed.event_id],
-        depth=failed.depth + 1,
-        origin_server_ts=failed.sent_ms + 1,
-        state_id=state_id,
-    )
-    intend(shard, room_id, event.event_id, room.version.identifier)
-    return Invitation(room.version.identifier, event, [])
+    return preview_of(room, ()) if event.membership == "knock" else []
 
 
 @operation("federation.consider_invite")
@@ -225,33 +137,8 @@ def consider_invite(shard: Shard, room_id: str, invite: Event, membership: Membe
         is_expected = expect(room, invite, membership)
     if room is not None and not is_expected:
         shard.await_effects()  # The user's shard may not have heard yet that they left.
-    intend(shard, room_id, invite.event_id, membership.room_version)
+    shard.next_position()  # Any commit will do: a sealed cluster or a deposed owner must not sign.
     return is_expected
-
-
-def _repeats(invite: Event, last: Event) -> bool:
-    is_soon = abs(invite.origin_server_ts - last.origin_server_ts) < REPEAT_MS
-    return is_soon and last.sender == invite.sender and is_same_json(last.content, invite.content)
-
-
-def _would_undo_kick(room: Room, invite: Event) -> bool:
-    """The invite goes on a fork from before its handshake, and resolution applies a kick first.
-
-    So a kick counts even if a knock or another member event has followed it.
-    """
-    event = room.state_event(invite.key)
-    for _ in range(MAX_CHANGES_MEANWHILE):
-        if event is None or event.event_id in invite.auth_events:
-            return False
-        if event.membership in ("leave", "ban") and event.sender != invite.key[1]:
-            return True
-        cited = (
-            each.entry.event
-            for each in map(room.lookup, event.auth_events)
-            if isinstance(each, Found)
-        )
-        event = next((each for each in cited if each.key == invite.key), None)
-    return True
 
 
 def _resident_room(shard: Shard, room_id: str, origin: str | None) -> Room:
@@ -301,6 +188,6 @@ def _is_in_state(room: Room, state: StateVersion, event_id: str) -> bool:
     return room.state_number(found.entry.event.key, state) == found.entry.number
 
 
-def _preview(room: Room, more: Iterable[names.StateKey]) -> list[Event]:
+def preview_of(room: Room, more: Iterable[names.StateKey]) -> list[Event]:
     keys = [*((kind, "") for kind in STRIPPED_TYPES), *more]
     return [event for key in keys if (event := room.state_event(key))]

@@ -25,6 +25,7 @@ from cairn.services.accounts.limits import Rate, limit_rate
 from cairn.services.federation.history import History, stream_object
 from cairn.services.federation.previews import stripped_state
 from cairn.services.federation.strangers import Strangers
+from cairn.services.membership.retries import hasten_invite
 
 INVITES_FROM_SERVER = Rate(2, 200)
 
@@ -41,6 +42,8 @@ async def make_template(
         raise invalid_param("That is not a user ID")
     if server_of(user_id) != origin:
         raise forbidden("A server may ask only for its own users")
+    if await front.cluster.call(admission.has_unsettled_invite, room_id, user_id):
+        await hasten_invite(front, room_id, user_id)
     door = await front.cluster.call(admission.door, room_id, origin, user_id)
     if versions is not None and door.version not in versions:
         raise incompatible(door.version)

@@ -15,8 +15,8 @@ from cairn.rooms.actions import members
 from cairn.rooms.actions.members import Elsewhere, NeedsRooms
 from cairn.services.accounts.allowance import Allowances
 from cairn.services.accounts.profiles import member_profile
-from cairn.services.federation import membership as handshakes
-from cairn.services.federation.leaving import leave_remote
+from cairn.services.membership.driver import change_by_handshake
+from cairn.services.membership.invites import invite_remote
 
 
 async def change_membership(
@@ -51,7 +51,7 @@ async def change_membership(
             raise forbidden("You cannot unban yourself")
         return await _change_own(front, sender, room_id, content, via)
     if membership == "invite" and not front.is_local(target):
-        return await handshakes.invite_remote(front, sender, room_id, target, content)
+        return await invite_remote(front, sender, room_id, target, content)
     encoded = encode_checked(content, strict=False)
     return await front.cluster.call(
         members.change_other_membership, room_id, sender, target, encoded, list(only_from)
@@ -69,46 +69,22 @@ async def _change_own(
 ) -> str:
     call, encoded = front.cluster.call, encode_checked(content, strict=False)
     known = await call(membership_in, user_id, room_id)
-    is_remote = known is not None and known.membership in PENDING and not known.room_position
-    outcome = await call(members.change_own_membership, room_id, user_id, encoded, None, is_remote)
+    remote = known.membership if known and not known.room_position else ""
+    outcome = await call(members.change_own_membership, room_id, user_id, encoded, None, remote)
     if isinstance(outcome, NeedsRooms):
         joined = await call(rooms_of, user_id)
         outcome = await call(
-            members.change_own_membership, room_id, user_id, encoded, joined, is_remote
+            members.change_own_membership, room_id, user_id, encoded, joined, remote
         )
     if isinstance(outcome, Elsewhere):
         # Guesses are only for a client that names no other server.
         named = [server for server in via if server != front.server_name]
         servers = outcome.authorisers + (named or [*outcome.last_known, server_of(room_id)])
-        return await _by_handshake(front, user_id, room_id, content, servers)
+        if known and known.membership in PENDING:
+            servers.insert(0, server_of(known.sender))
+        if content["membership"] not in ("join", "knock", "leave"):
+            raise forbidden("You are not in this room")
+        return await change_by_handshake(front, user_id, room_id, encoded, servers)
     if isinstance(outcome, NeedsRooms):
         raise RuntimeError("The shard asked twice for the user's rooms")
     return outcome
-
-
-async def _by_handshake(
-    front: Front, user_id: str, room_id: str, content: JsonObject, via: list[str]
-) -> str:
-    membership = content["membership"]
-    before = await front.cluster.call(membership_in, user_id, room_id)
-    is_pending = before is not None and before.membership in PENDING
-    if before is not None and is_pending:
-        via.insert(0, server_of(before.sender))
-    candidates = dict.fromkeys(via)
-    servers = [server for server in candidates if server and server != front.server_name]
-    if membership == "leave" and is_pending:
-        await leave_remote(front, user_id, room_id, content, servers)
-    elif membership == "leave" and before is not None and before.membership == "leave":
-        return before.event_id
-    elif membership not in ("join", "knock"):
-        raise forbidden("You are not in this room")
-    elif not servers:
-        raise not_found("No server is known to be in that room")
-    elif membership == "join":
-        await handshakes.join_remote(front, user_id, room_id, servers, content)
-    else:
-        await handshakes.knock_remote(front, user_id, room_id, servers, content)
-    after = await front.cluster.call(membership_in, user_id, room_id)
-    if after is None:
-        raise RuntimeError("A handshake ended with no membership")
-    return after.event_id

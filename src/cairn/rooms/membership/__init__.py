@@ -1,0 +1,1 @@
+"""Joins, knocks, declines and invites that need another server: the machine and its rows."""

@@ -1,0 +1,120 @@
+"""The handshakes that are not settled yet, and when each is tried again."""
+
+import logging
+from collections import Counter, deque
+
+from cairn.accounts.errands import RETRY_HANDSHAKE, offer_errand
+from cairn.cluster.budget.classes import DAY_MS, WORKING
+from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.protocol.errors import retry_later
+from cairn.rooms.membership.machine import Aged, Effect, Observation, Row, Signed, next_move, step
+from cairn.rooms.remote.intents import LIFE_MS
+from cairn.runtime.backoff import Backoff
+from cairn.runtime.clock import monotonic_s
+
+logger = logging.getLogger(__name__)
+
+MIGRATION = 40
+LIFETIME_MS = 30 * DAY_MS
+RETRY = Backoff(1.0, 1800.0, jitter=0.25)
+MAX_SENDER_BYTES = 1 << 20
+"""Of one member's signed events that await an outcome, on a shard."""
+
+HANDSHAKES = Records(
+    218,
+    "unsettled handshakes",
+    tuple[Row, int],
+    Retention(Keep.QUEUE, "Until settled, for up to 30 days.", (WORKING,)),
+)
+"""By room and member: the row, and the date of its wish."""
+
+
+class Schedule:
+    """Only in memory, so a new owner tries every row at once."""
+
+    def __init__(self, shard: Shard) -> None:
+        self.due: dict[tuple[str, str], tuple[float, int]] = {}
+        """By room and member: the time of the next try, and how many there have been."""
+        self.sizes: Counter[str] = Counter()
+        self.prompt_invites: deque[str] = deque(maxlen=1024)
+        """The last invites whose first request succeeded."""
+        for key, (row, _) in HANDSHAKES.under(shard):
+            self.due[parts_of(key, str, str)] = 0.0, 0
+            self.count(row.signed, 1)
+
+    def count(self, signed: Signed | None, sign: int) -> None:
+        if signed is not None:
+            self.sizes += {signed.event.sender: sign * len(signed.event.json)}
+
+
+def read(shard: Shard, room_id: str, member: str) -> Row:
+    return stored[0] if (stored := HANDSHAKES.get(shard, room_id, member)) else Row()
+
+
+def advance(shard: Shard, room_id: str, member: str, seen: Observation) -> list[Effect]:
+    row, effects = step(read(shard, room_id, member), seen)
+    save(shard, room_id, member, row)
+    return effects
+
+
+def save(shard: Shard, room_id: str, member: str, row: Row) -> None:
+    schedule, key = shard.local(Schedule), (room_id, member)
+    old, since_ms = HANDSHAKES.get(shard, *key) or (Row(), 0)
+    if row == old or (row.is_settled and old.is_settled):
+        return
+    schedule.count(old.signed, -1)
+    schedule.count(row.signed, 1)
+    if row.is_settled:
+        HANDSHAKES.delete(shard, *key)
+        del schedule.due[key]
+        return
+    is_new = old.is_settled or old.number != row.number
+    HANDSHAKES.put(shard, *key, value=(row, stamp_ms(shard) if is_new else since_ms))
+    if row.is_awaited:  # The client's front drives it, unless that front has died.
+        schedule.due[key] = monotonic_s() + LIFE_MS / 1000, 0
+    elif is_new or old.is_awaited:
+        schedule.due[key] = 0.0, 0
+
+
+def retry_now(shard: Shard, room_id: str) -> None:
+    for key, _ in HANDSHAKES.under(shard, room_id):
+        shard.local(Schedule).due[room_id, parts_of(key, str)[0]] = 0.0, 0
+
+
+def refuse_if_crowded(shard: Shard, sender: str) -> None:
+    if shard.local(Schedule).sizes[sender] > MAX_SENDER_BYTES:
+        raise retry_later("Too many of your invites and joins await other servers", LIFE_MS)
+
+
+def open_knock(shard: Shard, room_id: str, user_id: str) -> Signed | None:
+    signed = read(shard, room_id, user_id).signed
+    return signed if signed and signed.event.membership == "knock" else None
+
+
+@operation("membership.version_of_knock")
+def version_of_knock(shard: Shard, room_id: str, user_id: str) -> str | None:
+    return knock.version if (knock := open_knock(shard, room_id, user_id)) else None
+
+
+@job(RETRY.first_s)
+def offer_retries(shard: Shard) -> None:
+    due, now_s = shard.local(Schedule).due, monotonic_s()
+    for _, key in sorted((at_s, key) for key, (at_s, _) in due.items() if at_s <= now_s):
+        shard.pause()
+        if (stored := HANDSHAKES.get(shard, *key)) is None:
+            continue
+        (room_id, member), age_ms = key, aged_ms(shard) - stored[1]
+        if age_ms > LIFETIME_MS:
+            logger.warning("No server has settled the handshake of %s in %s", member, room_id)
+            save(shard, room_id, member, Row())
+        elif age_ms > DAY_MS:
+            advance(shard, room_id, member, Aged())
+        has_move = next_move(read(shard, room_id, member), None) is not None
+        if has_move and not offer_errand(shard, room_id, RETRY_HANDSHAKE, member.encode()):
+            return
+        if key in due:
+            tries = due[key][1] + 1
+            due[key] = now_s + RETRY.delay_s(tries), tries

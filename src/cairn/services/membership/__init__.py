@@ -1,0 +1,1 @@
+"""Carrying out the handshakes that `cairn.rooms.membership` describes."""

@@ -1,0 +1,53 @@
+"""Whatever the network does, both servers agree once it heals."""
+
+import pytest
+from msgspec.structs import replace
+
+from cairn.rooms.membership import machine
+from cairn.rooms.membership.machine import Drafted, GaveUp, Heard, Outcome
+from tests.membership.search import InviteSearch, MemberSearch, Violation
+
+
+@pytest.fixture(autouse=True)
+def few_joins(monkeypatch):
+    monkeypatch.setattr(machine, "MAX_JOINS", 2)
+
+
+@pytest.mark.parametrize(
+    ("first", "join_rule"), [("invite", "invite"), ("leave", "public"), ("leave", "knock")]
+)
+def test_a_members_handshakes(first, join_rule):
+    worlds = MemberSearch(first, 2, join_rule).run()
+    assert len({world.there.membership for world in worlds if world.row.is_settled}) > 1
+
+
+def test_our_invites():
+    worlds = InviteSearch(5).run()
+    assert any(world.there.event_id.endswith("-") for world in worlds)
+
+
+def forget_on_giving_up(row, seen):
+    return (replace(row, signed=None) if isinstance(seen, GaveUp) else row), seen
+
+
+def sign_any_template(row, seen):
+    return row, replace(seen, turn=row.turn) if isinstance(seen, Drafted) else seen
+
+
+def forget_repeats(row, seen):
+    is_repeat = isinstance(seen, Heard) and seen.outcome is Outcome.REPEATING
+    return row, replace(seen, event_id="") if is_repeat else seen
+
+
+def forget_strays(row, seen):
+    return (replace(row, strays=()) if isinstance(seen, GaveUp) else row), seen
+
+
+@pytest.mark.parametrize(
+    "flaw", [forget_on_giving_up, sign_any_template, forget_repeats, forget_strays]
+)
+def test_the_search_finds_a_broken_rule(monkeypatch, flaw):
+    step = machine.step
+    monkeypatch.setattr(machine, "step", lambda row, seen: step(*flaw(row, seen)))
+    with pytest.raises(Violation):
+        MemberSearch("invite", 2, "invite").run()

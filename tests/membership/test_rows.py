@@ -1,0 +1,231 @@
+"""What a room's shard does with unsettled handshakes, including those that 0.5.0 left."""
+
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from cairn.accounts.errands import (
+    MAX_OPTIONAL,
+    RETRY_HANDSHAKE,
+    Errand,
+    finish_errand,
+    pending_errands,
+)
+from cairn.accounts.memberships import reject_remote
+from cairn.cluster.shard.tables import key_of
+from cairn.migrations import m40_handshakes as old
+from cairn.protocol.errors import MatrixError
+from cairn.rooms.actions.members import change_other_membership
+from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.membership import rows
+from cairn.rooms.membership.machine import Draft, Outcome, next_move
+from cairn.rooms.remote.admission import admit
+from cairn.services.membership.invites import prepare_invite, settle_invite, unsettled_invite
+from tests.federation.test_crossed_handshakes import BOB, ROOM, about_ben, invited
+from tests.rigs.local import LocalCluster
+from tests.rigs.migrations import migrate_again
+from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import ADA, BEN, Branch, new_room, receive, say
+
+MEMBER, DAN = "m.room.member", "@dan:far.test"
+
+
+@pytest.fixture
+async def local(tmp_path):
+    async with LocalCluster(tmp_path, shards=1) as cluster:
+        yield cluster
+
+
+def invite(room, invitee=DAN, **content):
+    content["membership"] = "invite"
+    return prepare_invite(room.shard, room.room_id, ADA, invitee, content).signed.event
+
+
+def settle(room, event, outcome=Outcome.TAKEN):
+    return settle_invite(room.shard, room.room_id, event, outcome)
+
+
+def unsettled(room, invitee=DAN):
+    invitation = unsettled_invite(room.shard, room.room_id, invitee)
+    return invitation and invitation.signed.event
+
+
+def kick(room):
+    leave = b'{"membership":"leave"}'
+    change_other_membership(room.shard, room.room_id, ADA, DAN, leave, ["join", "invite", "knock"])
+
+
+@pytest.mark.parametrize(
+    ("before", "meanwhile", "expected"),
+    [
+        ("knock", "kick knock", "knock"),
+        ("", "knock kick knock", "knock"),
+        ("", "ban kick knock leave", "leave"),
+        ("", "knock", "invite"),
+        ("knock kick", "knock", "invite"),
+    ],
+)
+async def test_a_knock_hides_no_kick_from_a_slow_invite(local, before, meanwhile, expected):
+    def check(shard):
+        room = new_room(shard)
+        with room.writing():
+            room.send(ADA, "m.room.join_rules", {"join_rule": "knock"}, "")
+
+        def run(steps):
+            for step in steps.split():
+                if step in ("knock", "leave"):
+                    admit(shard, room.room_id, "far.test", Branch(room).member(DAN, step))
+                else:
+                    with room.writing():
+                        room.send(ADA, MEMBER, {"membership": step.replace("kick", "leave")}, DAN)
+
+        run(before)
+        slow = invite(room)
+        run(meanwhile)
+        assert settle(room, slow) == (slow.event_id in room.extremities) == (expected == "invite")
+        assert expected in ("invite", room.membership(DAN))
+
+    await local.on_shard(0, check)
+
+
+@pytest.mark.parametrize("outcome", [Outcome.UNSENT, Outcome.REFUSED])
+async def test_a_failure_ends_an_invite_only_if_no_other_request_has_carried_it(local, outcome):
+    def check(shard):
+        settle(room := new_room(shard), invite(room), outcome)
+        assert unsettled(room) is None
+        first = invite(room, reason="First")
+        assert invite(room, reason="Second") == first
+        settle(room, first, outcome)
+        assert unsettled(room).membership == ("invite" if outcome is Outcome.UNSENT else "leave")
+
+    await local.on_shard(0, check)
+
+
+async def test_each_kick_cancels_an_open_invite_and_its_withdrawal_goes_first(local):
+    def check(shard):
+        room = new_room(shard)
+        for reason in "First", "Second":
+            cancelled = invite(room, reason=reason)
+            kick(room)
+            assert not settle(room, cancelled)
+            leave = invite(room)
+            assert (leave.membership, leave.sender) == ("leave", ADA)
+            assert cancelled.event_id in leave.auth_events
+            settle(room, leave)
+            assert not settle(room, cancelled) and room.membership(DAN) == "leave"
+        assert settle(room, invite(room)) and not any(rows.HANDSHAKES.under(shard))
+
+    await local.on_shard(0, check)
+
+
+async def test_a_server_in_the_room_gets_a_forbidden_invite_only_ahead_of_a_new_one(local):
+    def check(shard):
+        receive(room := new_room(shard), Branch(room).member(BOB))
+        forbidden = invite(room)
+        kick(room)
+        assert unsettled(room) is None
+        assert invite(room) == forbidden and not settle(room, forbidden)
+        assert unsettled(room) is None and settle(room, invite(room))
+
+    await local.on_shard(0, check)
+
+
+async def test_an_open_invite_is_finished_after_a_cut(local):
+    def check(shard):
+        slow = invite(room := new_room(shard))
+        for _ in range(10):
+            say(room)
+        compact_room(shard, room.room_id, 2)
+        assert unsettled(room) == slow and settle(room, slow)
+        assert room.head.cut and room.membership(DAN) == "invite"
+
+    await local.on_shard(0, check)
+
+
+async def test_a_new_owner_retries_every_row_until_it_expires(local, monkeypatch):
+    invitees, retried = {f"@{n}:far.test" for n in range(MAX_OPTIONAL + 10)}, set()
+
+    def invite_all(shard):
+        room = new_room(shard)
+        for invitee in invitees:
+            invite(room, invitee)
+
+    def run_errands(shard):
+        for errand in pending_errands(shard, 0, 0):
+            finish_errand(shard, errand.user_id, errand.number)
+            if errand.kind == RETRY_HANDSHAKE:
+                retried.add(errand.details.decode())
+        return retried == invitees
+
+    await local.on_shard(0, invite_all)
+    await local.reopen(0)
+    await eventually(lambda: local.on_shard(0, run_errands))
+    monkeypatch.setattr(rows, "LIFETIME_MS", -1)
+    await eventually(lambda: local.on_shard(0, lambda shard: not any(rows.HANDSHAKES.under(shard))))
+
+
+async def test_one_members_open_invites_are_bounded(local):
+    def check(shard):
+        room, sent = new_room(shard), []
+        try:
+            for number in range(30):
+                sent.append(invite(room, f"@{number}:far.test", reason="x" * 50_000))
+        except MatrixError as refusal:
+            assert refusal.status == 429
+        assert len(sent) == 21
+        assert settle(room, sent[0]) and invite(room)
+
+    await local.on_shard(0, check)
+
+
+def put_old(shard, records, key, *fields):
+    records.table.put(shard, key_of(*key), msgspec.msgpack.encode(fields))
+
+
+async def test_the_joins_and_invites_of_0_5_are_taken_over(local):
+    def write(shard):
+        room = new_room(shard)
+        with room.writing():
+            kept = room.build(ADA, MEMBER, {"membership": "invite"}, DAN)
+        for user, event_id, event in (DAN, kept.event_id, kept), (BOB, "$" + "b" * 43, None):
+            fields = room.room_id, event_id, user, 9, 1, ADA, event, 1, False, False
+            put_old(shard, old.SENT, fields[:2], *fields)
+        put_old(shard, old.UNFINISHED, (ROOM, BEN), "$join", "far.test", 1, 0)
+        put_old(shard, old.INTENTS, (ROOM, "$leave"), "$leave", "11", 1, None, "")
+        migrate_again(40)(shard)
+        return room, kept
+
+    def check(shard):
+        assert not any(any(each.under(shard)) for each in (old.SENT, old.UNFINISHED, old.INTENTS))
+        assert unsettled(room) == kept and settle(room, kept)
+        assert [unsettled(room, user).membership for user in (BOB, "@eve:far.test")] == [
+            "leave"
+        ] * 2
+        row = rows.read(shard, ROOM, BEN)
+        assert (row.strays, row.servers) == (("$join",), ("far.test",))
+        assert next_move(row, None) == Draft("leave", True)
+
+    room, kept = await local.on_shard(0, write)
+    details = msgspec.msgpack.encode([room.room_id, "$" + "e" * 43, "@eve:far.test", 9, 1])
+    await old.hand_over_withdrawal(SimpleNamespace(cluster=local.cluster), Errand("", ADA, details))
+    await local.on_shard(0, check)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+async def test_a_decline_of_0_5_is_taken_over(local, order):
+    pending = about_ben("invite", BOB)
+    leave = about_ben("leave", BEN, pending)
+
+    def write(shard):
+        reject_remote(shard, BEN, ROOM, invited(shard, pending).event_id, 1)
+        put_old(shard, old.DECLINES, (ROOM, BEN), leave, "11", pending.event_id, 1)
+        migrate_again(40)(shard)
+        return pending_errands(shard, 0, 0)[0]
+
+    owed = Errand("", BEN, msgspec.msgpack.encode([ROOM, pending.event_id, ["far.test"], 1]))
+    errands = [(old.hand_over_sent_decline, await local.on_shard(0, write))]
+    for run, errand in [*errands, (old.hand_over_owed_decline, owed)][::order]:
+        await run(SimpleNamespace(cluster=local.cluster), errand)
+    signed = await local.on_shard(0, lambda shard: rows.read(shard, ROOM, BEN).signed)
+    assert (signed.event, signed.server) == (leave, "far.test")

@@ -1,0 +1,236 @@
+"""A handshake's request is lost, late or unanswered. Both servers agree once the network heals."""
+
+import threading
+
+import pytest
+
+from tests.known_bugs.rigs.basics import count, q, until
+from tests.known_bugs.rigs.members import Member
+from tests.known_bugs.rigs.servers import World
+
+
+@pytest.fixture(scope="module")
+def servers(tmp_path_factory, authority):
+    world = World(tmp_path_factory.mktemp("agree"), authority)
+    with world.cleanups:
+        made = {"home": world.cairn(), "cairn": world.cairn(), "synapse": world.synapse()}
+        for server in made.values():
+            world.gated(server)
+        world.start()
+        yield made
+
+
+@pytest.fixture
+def home(servers):
+    yield servers["home"]
+    for server in servers.values():
+        server.gate.open()
+
+
+@pytest.fixture(params=["cairn", "synapse"])
+def far(request, servers):
+    return servers[request.param]
+
+
+def members(*servers):
+    return [Member(server, f"user{next(count)}") for server in servers]
+
+
+def shown(member, room):
+    """With a new filter each time, as Synapse caches a first sync."""
+    reply = member.sync_since(filter={"room": {"timeline": {"not_types": [str(next(count))]}}})
+    rooms = reply.get("rooms", {})
+    return next((k for k in ("join", "invite", "knock") if room in rooms.get(k, {})), "leave")
+
+
+def agree(member, witness, room, expected):
+    def views():
+        return shown(member, room), witness.membership(room, member.id)
+
+    until(lambda: views() == (expected, expected), 60)
+    assert views() == (expected, expected)
+
+
+def time_out(server, part, is_taken=False, times=None):
+    """Gives the requests that got a 504, so that the test can deliver them late."""
+    late, inside = [], threading.local()
+
+    def rule(request):
+        if part not in request.path or len(late) == times or vars(inside).pop("is_ours", False):
+            return None
+        late.append(request)
+        if is_taken:
+            inside.is_ours = True
+            server.gate.respond(request)
+            vars(inside).clear()
+        return 504
+
+    server.gate.rule = rule
+    return late
+
+
+def post(member, room, verb, **body):
+    return member.ask("POST", f"/rooms/{q(room)}/{verb}", body)[0]
+
+
+def invited(host, *guests, version=None):
+    room = host.room("private_chat", version)
+    for guest in guests:
+        host.do(room, "invite", guest.id)
+        agree(guest, host, room, "invite")
+    return room
+
+
+@pytest.mark.parametrize("is_resident", [False, True])
+def test_an_invite_whose_answer_is_lost_is_finished(home, far, is_resident):
+    ada, bob, dan = members(home, far, far)
+    room = invited(ada, bob)
+    if is_resident:
+        bob.join(room, home)
+    time_out(far, "/v2/invite/", is_taken=True, times=1)
+    assert post(ada, room, "invite", user_id=dan.id) == 502
+    agree(dan, ada, room, "invite")
+    dan.join(room, home)
+    agree(dan, ada, room, "join")
+
+
+def test_a_late_invite_bars_no_join(home, far):
+    ada, bob, dan = members(home, far, far)
+    bob.join(room := invited(ada, bob), home)
+    late = time_out(far, "/v2/invite/", times=1)
+    assert post(ada, room, "invite", user_id=dan.id) == 502
+    assert post(ada, room, "invite", user_id=dan.id, reason="Again") == 200
+    assert until(lambda: "reason" in bob.state_content(room, "m.room.member", dan.id))
+    assert far.gate.respond(late[0])[0] == 200
+    assert dan.try_join(room, home)[0] == 200
+
+
+def test_a_late_invite_does_not_show_again(home, far):
+    ada, dan = members(home, far)
+    room, late = invited(ada), time_out(far, "/v2/invite/", times=1)
+    assert post(ada, room, "invite", user_id=dan.id) == 502
+    assert post(ada, room, "invite", user_id=dan.id) == 200
+    dan.do(room, "leave")
+    assert far.gate.respond(late[0])[0] == 200
+    agree(dan, ada, room, "leave")
+
+
+@pytest.mark.parametrize("first", ["is open", "has been finished"])
+def test_an_invite_after_an_unheard_decline_is_shown(home, far, first):
+    ada, dan = members(home, far)
+    room = invited(ada)
+    time_out(far, "/v2/invite/", is_taken=True)
+    home.gate.rule = lambda request: 404 if "_leave/" in request.path else None
+    assert post(ada, room, "invite", user_id=dan.id) == 502
+    dan.do(room, "leave")
+    far.gate.open()
+    if first == "has been finished":
+        assert until(lambda: ada.membership(room, dan.id) == "invite", 60)
+    assert post(ada, room, "invite", user_id=dan.id) == 200
+    agree(dan, ada, room, "invite")
+
+
+@pytest.mark.parametrize("is_taken", [False, True])
+def test_a_kick_cancels_an_open_invite_and_the_next_waits_for_the_withdrawal(home, far, is_taken):
+    ada, dan = members(home, far)
+    room, late = invited(ada), time_out(far, "/v2/invite/", is_taken)
+    assert post(ada, room, "invite", user_id=dan.id) == 502
+    assert post(ada, room, "kick", user_id=dan.id) == 200
+    withdrawals = time_out(far, "/send/withdrawal-", is_taken)
+    assert post(ada, room, "invite", user_id=dan.id) == 502
+    far.gate.open()
+    agree(dan, ada, room, "leave")
+    assert post(ada, room, "invite", user_id=dan.id) == 200
+    for request in late[0], withdrawals[0]:
+        far.gate.respond(request)
+    agree(dan, ada, room, "invite")
+
+
+@pytest.mark.parametrize("version", ["1", "12"])
+@pytest.mark.parametrize("is_taken", [False, True])
+def test_a_join_that_times_out_is_finished_with_the_newest_state(home, far, version, is_taken):
+    ada, fay = members(home, far)
+    room, late = invited(fay, ada, version=version), time_out(far, "/send_join/", is_taken)
+    assert ada.try_join(room, far)[0] == 502
+    fay.put_state(room, "m.room.topic", {"topic": "Meanwhile"})
+    far.gate.open()
+    agree(ada, fay, room, "join")
+    assert until(lambda: ada.state_ids(room) == fay.state_ids(room))
+    ada.do(room, "leave")
+    agree(ada, fay, room, "leave")
+    far.gate.respond(late[0])
+    agree(ada, fay, room, "leave")
+
+
+def test_a_member_who_is_kicked_while_half_joined_is_not_joined_here(home, far):
+    ada, fay = members(home, far)
+    room = invited(fay, ada)
+    time_out(far, "/send_join/", is_taken=True)
+    assert ada.try_join(room, far)[0] == 502
+    fay.do(room, "kick", ada.id)
+    far.gate.open()
+    agree(ada, fay, room, "leave")
+
+
+@pytest.mark.parametrize("is_taken", [False, True])
+def test_a_leave_ends_a_join_that_timed_out(home, far, is_taken):
+    ada, fay = members(home, far)
+    room, late = fay.room(), time_out(far, "/send_", is_taken)
+    assert ada.try_join(room, far)[0] == 502
+    ada.do(room, "leave")
+    far.gate.open()
+    agree(ada, fay, room, "leave")
+    far.gate.respond(late[0])
+    agree(ada, fay, room, "leave")
+
+
+def test_a_knock_whose_answer_is_lost_is_finished(home, far):
+    ada, fay = members(home, far)
+    fay.put_state(room := invited(fay), "m.room.join_rules", {"join_rule": "knock"})
+    time_out(far, "/send_knock/", is_taken=True, times=1)
+    assert ada.ask("POST", f"/knock/{q(room)}?via={far.server_name}", {})[0] == 502
+    agree(ada, fay, room, "knock")
+
+
+@pytest.mark.parametrize("step", ["/make_leave/", "/send_leave/"])
+def test_a_decline_stands_though_another_member_joins(home, far, step):
+    ada, zoe, fay = members(home, home, far)
+    room = invited(fay, ada, zoe)
+    time_out(far, step)
+    ada.do(room, "leave")
+    zoe.join(room, far)
+    assert shown(ada, room) == "leave"
+    if step == "/send_leave/":
+        assert post(ada, room, "join") == 502
+        far.gate.open()
+    agree(ada, fay, room, "leave")
+    agree(ada, zoe, room, "leave")
+
+
+@pytest.mark.parametrize("version", ["1", "11"])
+def test_a_late_decline_undoes_no_join_after_a_new_invite(home, far, version):
+    ada, fay = members(home, far)
+    room, late = invited(fay, ada, version=version), time_out(far, "/send_leave/")
+    ada.do(room, "leave")
+    assert post(fay, room, "invite", user_id=ada.id, reason="Please") == 200
+    assert ada.try_join(room, far)[0] == 502
+    far.gate.open()
+    if ada.try_join(room, far)[0] == 403:  # Version 1 may let the decline end both invites.
+        assert (version, fay.membership(room, ada.id)) == ("1", "leave")
+        fay.do(room, "invite", ada.id)
+        ada.join(room, far)
+    far.gate.respond(late[0])
+    agree(ada, fay, room, "join")
+
+
+def test_the_same_invite_before_a_decline_arrives_ends_on_both_sides(home, far):
+    """The room's server makes no event for it. See `docs/limits.md`."""
+    ada, fay = members(home, far)
+    room = invited(fay, ada)
+    time_out(far, "/send_leave/")
+    ada.do(room, "leave")
+    fay.do(room, "invite", ada.id)
+    far.gate.open()
+    agree(ada, fay, room, "leave")
+    fay.do(room, "invite", ada.id)
+    agree(ada, fay, room, "invite")
