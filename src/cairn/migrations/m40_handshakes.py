@@ -29,6 +29,8 @@ T = TypeVar("T")
 class Unfinished(msgspec.Struct, array_like=True):
     join_id: str
     server: str
+    since_ms: int
+    left_ms: int = 0
 
 
 class SentInvite(msgspec.Struct, array_like=True):
@@ -48,6 +50,7 @@ class SentDecline(msgspec.Struct, array_like=True):
     leave: Event
     version: str
     pending_id: str
+    sent_ms: int
 
 
 class OwedDecline(msgspec.Struct, array_like=True):
