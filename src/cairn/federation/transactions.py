@@ -1,21 +1,13 @@
-"""Putting outgoing transactions together from bytes that are already canonical.
-
-A copy of a transaction can land after its sender's successor has delivered newer ones. If it holds
-an update of keys, Synapse believes it, and so lists a device that has signed out. Hence each such
-update is a transaction by itself, with the same ID and body whoever sends it. The receiver then
-knows the late copy for a repeat.
-"""
+"""Putting outgoing transactions together from bytes that are already canonical."""
 
 import itertools
 import os
-import re
 from collections.abc import Sequence
 from hashlib import blake2b
 
 from msgspec import Struct
 
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
-from cairn.rooms.remote.outbound import DATE_FIELD
 from cairn.runtime.clock import now_ms
 
 MAX_PDUS, MAX_EDUS = 50, 100
@@ -23,8 +15,6 @@ MAX_MERGED, MAX_MERGED_BYTES = 500, 100_000
 TARGET_BYTES = 900_000
 """Proxies commonly refuse a body of more than a megabyte."""
 _SEND = "/_matrix/federation/v1/send/"
-_DATED_END = re.compile(rb'"%b":(\d+),"edu_type":"[^"]*"}$' % re.escape(DATE_FIELD).encode())
-_END_BYTES = 128
 
 
 class Transaction(Struct, frozen=True, gc=False):
@@ -33,40 +23,27 @@ class Transaction(Struct, frozen=True, gc=False):
 
 
 class TransactionMaker:
-    """Other IDs start with 96 random bits, so no front of any cluster repeats another's."""
+    """IDs start with 96 random bits, so no front of any cluster repeats another's."""
 
     def __init__(self, origin: str) -> None:
         self._origin = encode_canonical(origin)
         self._stem = f"{_SEND}{os.urandom(12).hex()}-"
         self._numbers = itertools.count()
 
-    def make(self, pdus: Sequence[bytes], edus: Sequence[bytes], padding: int = 0) -> Transaction:
-        if len(edus) == 1 and not pdus and (dated := _dated_end(edus[0])):
-            uri, made_ms = _SEND + blake2b(edus[0], digest_size=16).hexdigest(), int(dated[1])
-        else:
-            uri, made_ms = f"{self._stem}{next(self._numbers)}", now_ms()
+    def make(
+        self, pdus: Sequence[bytes], edus: Sequence[bytes], padding: int = 0, sealed_ms: int = 0
+    ) -> Transaction:
+        """With `sealed_ms` as its date, it has the same body and ID whoever makes it."""
         body = b'{"edus":[%b],"origin":%b,"origin_server_ts":%d,%b"pdus":[%b]}' % (
             b",".join(edus),
             self._origin,
-            made_ms,
+            sealed_ms or now_ms(),
             b'"padding":"%b",' % (b"-" * padding) if padding else b"",
             b",".join(pdus),
         )
-        return Transaction(uri, body)
-
-
-def _dated_end(edu: bytes) -> re.Match[bytes] | None:
-    return _DATED_END.search(edu[-_END_BYTES:])
-
-
-def starts_alone(edus: Sequence[bytes]) -> bool:
-    """Whether the first of these must be all of its transaction."""
-    return bool(edus) and _dated_end(edus[0]) is not None
-
-
-def how_many_edus_fit(edus: Sequence[bytes]) -> int:
-    count = how_many_fit(edus, MAX_EDUS)
-    return next((max(1, index) for index in range(count) if _dated_end(edus[index])), count)
+        if sealed_ms:
+            return Transaction(_SEND + blake2b(body, digest_size=16).hexdigest(), body)
+        return Transaction(f"{self._stem}{next(self._numbers)}", body)
 
 
 def how_many_fit(parts: Sequence[bytes], most: int, room_bytes: int = TARGET_BYTES // 2) -> int:

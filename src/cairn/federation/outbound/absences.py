@@ -8,7 +8,6 @@ from itertools import islice
 
 import msgspec
 
-from cairn.accounts.device_lists import SIGNING_UPDATE
 from cairn.cluster.budget.classes import EVERYONE, OUTBOUND, WORKING
 from cairn.cluster.budget.reservations import (
     charge,
@@ -23,6 +22,14 @@ from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import Topic, key_on_shard
+from cairn.federation.outbound.key_updates import (
+    OPEN_BATCHES,
+    KeyBatch,
+    close_batch,
+    seal,
+    without_repeats,
+)
+from cairn.federation.transactions import how_many_fit
 from cairn.rooms.remote.debts import OWED_FOR_MS
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
 from cairn.runtime.clock import now_ms
@@ -32,9 +39,7 @@ ROW_BYTES = 200
 """About what an absence takes, or a parked EDU and its index beside its JSON."""
 SHARE_FOR_ONE_PAIR, FULL_PAIRS_FOR_ONE_SENDER = 1 / 16, 4
 """Of the class, for what one member has waiting for one server."""
-MOST_SUPERSEDED = 8
-"""Of one member's updates of cross-signing keys, for one server."""
-ROOMS_PER_STEP, EDUS_PER_STEP = 20, 100
+EDUS_PER_STEP = 100
 
 
 class Absence(msgspec.Struct, array_like=True, gc=False):
@@ -51,9 +56,13 @@ class Absence(msgspec.Struct, array_like=True, gc=False):
 
 
 class Owed(msgspec.Struct, array_like=True, gc=False):
-    rooms: dict[str, Pdu | None]
-    """With an event that removed one of the server's users, if a format before 4 stored one."""
-    edus: list[tuple[int, DurableEdu]]
+    batch: KeyBatch | None = None
+    edus: dict[int, DurableEdu] = {}
+    """By number. They fit in a transaction, which follows the batch."""
+    rooms: dict[str, Pdu | None] = {}
+    """Once no EDUs are left, as room keys go before the messages that they decrypt.
+
+    With an event that removed one of the server's users, if a format before 4 stored one."""
 
 
 _ABSENT = Retention(Keep.QUEUE, "Until the server is caught up.", (OUTBOUND,))
@@ -64,7 +73,7 @@ OWED_ROOMS = Records(145, "owed rooms", list[Pdu], _OWED)
 _PARKED = Retention(Keep.EXPIRES, "For 30 days' absence, if space is short.", (OUTBOUND,))
 PARKED_EDUS = Records(146, "parked EDUs", DurableEdu, _PARKED)
 PARKED_SUBJECTS = Records(147, "parked EDU subjects", int, _PARKED)
-"""By server and subject: the newest one's number. Superseded ones that stay have a slot each."""
+"""By server and subject: the newest one's number."""
 PARKED_BY_SENDER = Records(132, "parked EDUs by sender", int, _PARKED)
 """By sender, server and number: the bytes that were charged."""
 PARKED_BYTES = Records(133, "parked bytes", int, _PARKED)
@@ -86,14 +95,27 @@ def write_off(
     shard: Shard, server: str, rooms: dict[str, Pdu | None], edus: list[DurableEdu]
 ) -> None:
     """Keep these for a server that is not keeping up. They were acknowledged, so all are kept."""
-    known = ABSENCES.get(shard, server)
-    absence = known or Absence(stamp_ms(shard))
+    absence = ABSENCES.get(shard, server) or Absence(stamp_ms(shard))
     for room_id, removal in rooms.items():
         if removal or OWED_ROOMS.get(shard, server, room_id) is None:
             OWED_ROOMS.put(shard, server, room_id, value=[removal] if removal else [])
-    for edu in edus:
+    for edu in without_repeats(shard, server, edus):
         _park(shard, server, absence, edu)
-    _save(shard, server, absence, is_news=known is None)
+    _save(shard, server, absence, is_news=not absence.wait_ms())
+
+
+@operation("absences.seal_updates")
+def seal_updates(
+    shard: Shard, server: str, updates: list[DurableEdu]
+) -> tuple[KeyBatch | None, bool]:
+    """The batch to send next, and whether these are taken. They are not if one was open already."""
+    if batch := OPEN_BATCHES.get(shard, server):
+        return batch, False
+    updates = without_repeats(shard, server, updates)
+    # Another sender may have parked older ones, of which the caller has yet to hear.
+    parked = (PARKED_SUBJECTS.get(shard, server, update.subject) for update in updates)
+    _drop(shard, server, [number for number in parked if number])
+    return seal(shard, server, updates), True
 
 
 @operation("federation.without_room")
@@ -119,17 +141,20 @@ def without_room(shard: Shard, index: int, sender: str, sizes: dict[str, int]) -
 @operation("federation.owed_to")
 def owed_to(shard: Shard, server: str) -> Owed:
     """The next part of what a server has missed. If that is nothing, its absence ends."""
-    edus = list(islice(PARKED_EDUS.under(shard, server), EDUS_PER_STEP))
-    # Room keys go before the messages that they decrypt.
-    rooms = islice(
-        OWED_ROOMS.under(shard, server), 0 if len(edus) == EDUS_PER_STEP else ROOMS_PER_STEP
-    )
-    owed = Owed(
-        {parts_of(key, str)[0]: removal[0] if removal else None for key, removal in rooms},
-        [(int.from_bytes(key), edu) for key, edu in edus],
-    )
-    if not (owed.rooms or owed.edus) and ABSENCES.get(shard, server):
+    if batch := OPEN_BATCHES.get(shard, server):
+        return Owed(batch)
+    if rows := list(islice(PARKED_EDUS.under(shard, server), EDUS_PER_STEP)):
+        del rows[how_many_fit([edu.json for _, edu in rows], EDUS_PER_STEP) :]
+        _drop(shard, server, [int.from_bytes(key) for key, edu in rows if edu.subject])
+        batch = seal(shard, server, [edu for _, edu in rows if edu.subject])
+        return Owed(batch, {int.from_bytes(key): edu for key, edu in rows if not edu.subject})
+    owed = Owed()
+    for key, removal in OWED_ROOMS.under(shard, server):
+        owed.rooms[parts_of(key, str)[0]] = removal[0] if removal else None
+        shard.pause()
+    if not owed.rooms and ABSENCES.get(shard, server):
         ABSENCES.delete(shard, server)
+        PARKED_SUBJECTS.delete_under(shard, server)  # Format 5 also listed superseded ones.
         release(shard, OUTBOUND, server, ROW_BYTES)
         _publish(shard, server, None)
     return owed
@@ -179,6 +204,8 @@ def drop_stale_edus(shard: Shard) -> None:
 def drop_parked(shard: Shard, server: str, before_ms: int) -> None:
     """All the EDUs of a server that has been away since before that time."""
     while (absence := ABSENCES.get(shard, server)) and absence.since_ms < before_ms:
+        if batch := OPEN_BATCHES.get(shard, server):
+            close_batch(shard, server, batch.sealed_ms)
         if not (oldest := list(islice(PARKED_EDUS.under(shard, server), EDUS_PER_STEP))):
             return
         _drop(shard, server, [int.from_bytes(key) for key, _ in oldest])
@@ -206,24 +233,9 @@ def _park(shard: Shard, server: str, absence: Absence, edu: DurableEdu) -> None:
     PARKED_BY_SENDER.put(shard, edu.sender, server, absence.last_parked, value=size_of(edu))
     if edu.subject:
         if (older := PARKED_SUBJECTS.get(shard, server, edu.subject)) is not None:
-            _supersede(shard, server, absence, edu.subject, older)
+            _unpark(shard, server, absence, older)
         PARKED_SUBJECTS.put(shard, server, edu.subject, value=absence.last_parked)
     PARKED_EDUS.put(shard, server, absence.last_parked, value=edu)
-
-
-def _supersede(shard: Shard, server: str, absence: Absence, subject: str, number: int) -> None:
-    """Nothing dates an update of cross-signing keys, so a late copy is believed unless the server
-    has had that very transaction. The oldest are kept, as it is they that have been tried."""
-    for slot in _slots(subject):
-        if PARKED_SUBJECTS.get(shard, server, slot) is None and not is_crowded(shard, OUTBOUND):
-            PARKED_SUBJECTS.put(shard, server, slot, value=number)
-            return
-    _unpark(shard, server, absence, number)
-
-
-def _slots(subject: str) -> list[str]:
-    count = MOST_SUPERSEDED if subject.startswith(SIGNING_UPDATE) else 0
-    return [f"{index} {subject}" for index in range(count)]
 
 
 def _unpark(shard: Shard, server: str, absence: Absence, number: int) -> None:
@@ -234,9 +246,8 @@ def _unpark(shard: Shard, server: str, absence: Absence, number: int) -> None:
         if size := PARKED_BY_SENDER.get(shard, edu.sender, server, number):
             PARKED_BY_SENDER.delete(shard, edu.sender, server, number)
             count(shard, edu.sender, server, -size)
-        for name in (edu.subject, *_slots(edu.subject)) if edu.subject else ():
-            if PARKED_SUBJECTS.get(shard, server, name) == number:
-                PARKED_SUBJECTS.delete(shard, server, name)
+        if edu.subject and PARKED_SUBJECTS.get(shard, server, edu.subject) == number:
+            PARKED_SUBJECTS.delete(shard, server, edu.subject)
 
 
 def _drop(shard: Shard, server: str, numbers: list[int]) -> None:

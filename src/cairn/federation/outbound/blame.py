@@ -113,6 +113,10 @@ class Conduct:
         """For the delivery under way, since it could have succeeded."""
         return self._since(self._faults.unable_at())
 
+    def is_slow(self) -> bool:
+        """Whether the server has lately kept us waiting, by failing, hanging or answering late."""
+        return self._owed_s > PROMPT_S
+
     def is_excused(self, waiting: int) -> bool:
         """Whether a queue of this length is ours to answer for, even if space is short.
 

@@ -3,77 +3,31 @@
 import asyncio
 import logging
 from bisect import bisect_left
-from collections.abc import Awaitable, Callable, Iterator
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
 from itertools import chain
-from typing import TypeVar
 
-from msgspec import Struct
+from msgspec.structs import replace
 
-from cairn.cluster.front import Front
-from cairn.federation.outbound.absences import postpone
-from cairn.federation.outbound.catch_up import (
-    LONGEST_REPLAY_S,
-    ReplayTime,
-    SendingQueued,
-    catch_up,
-    set_aside_rows,
-    write_off_rows,
-)
-from cairn.federation.outbound.pacing import Pacer
-from cairn.federation.outbound.read_back import SAFE_BURST, PacedBacklog
-from cairn.federation.outbound.sightings import Sightings
+from cairn.federation.outbound.absences import caught_up, owed_to, postpone, seal_updates
+from cairn.federation.outbound.catch_up import PAGE_EVENTS, set_aside_rows, write_off_rows
+from cairn.federation.outbound.key_updates import KeyBatch, close_batch
+from cairn.federation.outbound.parcels import Context, Parcel
+from cairn.federation.outbound.replay import SILENCE_S, Replay
 from cairn.federation.outbound.transmitter import Transmitter, rest_after
-from cairn.federation.settings import FederationSettings
-from cairn.federation.transactions import (
-    MAX_EDUS,
-    MAX_PDUS,
-    Signal,
-    how_many_edus_fit,
-    how_many_fit,
-    pack_signals,
-    starts_alone,
-)
-from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu, SentRow
-from cairn.runtime.clock import monotonic_s
-from cairn.runtime.tasks import Tasks
+from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, how_many_fit, pack_signals
+from cairn.rooms.remote.debts import end_replay, settle
+from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
+from cairn.runtime.clock import monotonic_s, now_ms
 
 logger = logging.getLogger(__name__)
-
-T = TypeVar("T")
 
 MAX_QUEUED = 10_000
 MAX_SIGNALS = 2000
 """Past this, more typing and presence are dropped. Receipts are not."""
 WRITE_OFF_INTERVAL_S = 1.0
-LONGEST_LAG_S = 2.0
-"""Once an update of keys has waited so long, what others have sent takes every other turn."""
-
-
-class Parcel(Struct, gc=False):
-    """A row of a shard's outbound log, signed once for all the servers that are to get it."""
-
-    shard: int
-    number: int
-    arrival: int
-    """Its place among all that this sender has handed out."""
-    arrived_at: float
-    row: SentRow
-    json: bytes
-    signal: Signal | None = None
-
-
-class Context:
-    """What the destinations of a sender share."""
-
-    def __init__(self, front: Front, wait_for_keys: Callable[[], Awaitable[None]]) -> None:
-        settings = front.settings.of(FederationSettings)
-        self.front = front
-        self.wait_for_keys = wait_for_keys
-        """Until every EDU that is committed by now has been queued."""
-        self.sightings = front.service(Sightings)
-        self.patience_s = settings.patience
-        self.pacer = Pacer(settings.longest_hold)
-        self.tasks = Tasks()
+ROOMS_AT_ONCE = 20
+"""That have a page of their replay on its way to one server."""
 
 
 class Destination:
@@ -92,17 +46,22 @@ class Destination:
         self._signals_sent: list[Parcel] = []
         self._signals_since = 0.0
         self._retry_at: float | None = None
-        """Set while the server is written off."""
+        """Set from a write-off until the server has had all that it is owed."""
         self._owed_rooms: set[str] = set()
-        self._replay = ReplayTime(LONGEST_REPLAY_S)
-        self._backlog: PacedBacklog | None = None
+        """Their debts will bring the server whatever comes before their replays begin."""
+        self._replays: dict[str, tuple[Replay, asyncio.Task[None]]] = {}
+        self._turns = asyncio.Semaphore(ROOMS_AT_ONCE)
         self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
-        self._has_begun = self._is_stopped = self._have_others_passed = False
+        self._has_begun = self._is_stopped = self._must_catch_up = False
+        self._is_present = False
+        """It has not failed since it last was owed nothing, so a delivery has our patience."""
         self._task: asyncio.Task[None] | None = None
         self._alarm: asyncio.Future[None] | None = None
 
     def add_pdu(self, parcel: Parcel, room_id: str) -> None:
-        if room_id not in self._owed_rooms:
+        if room_id in self._owed_rooms:
+            return
+        if room_id not in self._replays or not self._replays[room_id][0].takes(parcel):
             self.pdus.append(parcel)
             if not self.is_active or self._alarm or len(self.pdus) >= MAX_PDUS:
                 self._wake()
@@ -119,14 +78,15 @@ class Destination:
             self._signals_since = parcel.arrived_at
         if len(signals) < MAX_SIGNALS or parcel.number or subject in signals:
             signals[subject] = parcel
-        if not self.is_active or len(signals) >= MAX_SIGNALS:
+        if not self.is_active or self._alarm or len(signals) >= MAX_SIGNALS:
             self._wake()
 
     def parcels(self) -> Iterator[Parcel]:
-        return chain(self.pdus, self._edus, self._signals_sent, self._signals.values())
+        held = (parcel for replay, _ in self._replays.values() for parcel in replay.held)
+        return chain(self.pdus, held, self._edus, self._signals_sent, self._signals.values())
 
     def note_absence(self, retry_at: float) -> None:
-        self._retry_at = retry_at
+        self._retry_at, self._must_catch_up = retry_at, True
         self._wake()
 
     def write_off_soon(self, reason: str) -> None:
@@ -139,7 +99,7 @@ class Destination:
             return
         if not self._transmitter.conduct.is_excused(waiting):
             logger.warning("%s is written off: %s", self.server, reason)
-            self._must_write_off = True
+            self._must_write_off, self._is_present = True, False
             if self._is_sending:
                 self._transmitter.abandon()
             self._wake()
@@ -148,6 +108,7 @@ class Destination:
         """For good. Another sender takes over from the shards' cursors."""
         self._is_running = True  # So that a turn that it is waiting for starts nothing.
         self._is_stopped = True
+        self._end_replays(set(self._replays))
         if self._task is not None:
             self._task.cancel()
         if self._is_sending:
@@ -192,6 +153,7 @@ class Destination:
                 if await self._step():
                     break
             except Exception as error:
+                self._is_checked = False
                 await rest_after(error, f"Sending to {self.server}", failures := failures + 1)
         self.is_active = self._is_running = False
         if self.pdus or self._edus or self._signals:
@@ -203,109 +165,110 @@ class Destination:
             await self._check_absence()
         elif self._must_write_off:
             await self._write_off()
-        elif self._retry_at is None:
-            await self._send_queued()
-            return self._is_checked and self._retry_at is None and not self._must_write_off
-        elif self._retry_at <= monotonic_s():
-            await self._catch_up()
-        else:
+        elif self._retry_at and self._retry_at > monotonic_s():
             await self._wait_out_absence(self._retry_at)
+        elif self._must_catch_up:
+            await self._catch_up()
+        elif ended := [room_id for room_id, (_, task) in self._replays.items() if task.done()]:
+            await self._settle(ended)
+        elif backlogs := self._rooms_with_backlogs():
+            logger.info("%s has fallen behind in %s", self.server, ", ".join(backlogs))
+            await self._write_off_rooms(backlogs)
+        elif self._replays and not (self.pdus or self._edus or self._signals):
+            await self._sleep(None)
+        else:
+            await self._send_queued()
+            is_owed_nothing = self._retry_at is None and not self._replays
+            return self._is_checked and is_owed_nothing and not self._must_write_off
         return False
 
     async def _check_absence(self) -> None:
         """Only the pushed copy is read. A reply could be older than a push that overtook it."""
         sightings = self._context.sightings
         self._retry_at = await sightings.retry_time(self.server, has_changed=self._has_begun)
+        self._must_catch_up = self._retry_at is not None
         if self._retry_at is None:
             self._owed_rooms.clear()  # Another sender has caught the server up.
-            self._replay = ReplayTime(LONGEST_REPLAY_S)
+            self._is_present = True
         self._is_checked = self._has_begun = True
 
+    def _rooms_with_backlogs(self) -> set[str]:
+        """Queues that could overrun the server. A young one is only the room's present rate."""
+        if len(self.pdus) <= PAGE_EVENTS or not isinstance(row := self.pdus[PAGE_EVENTS].row, Pdu):
+            return set()
+        is_old = now_ms() - row.event.origin_server_ts > SILENCE_S * 1000
+        if not (is_old or self._transmitter.conduct.is_slow()):
+            return set()
+        lengths = Counter(parcel.room_id for parcel in self.pdus if parcel.number)
+        return {room_id for room_id, length in lengths.items() if length > PAGE_EVENTS}
+
     async def _send_queued(self) -> None:
-        if not self._have_others_passed and (others := self._passing_late_updates()):
-            await self._send_out_of_turn(*others)
-            return
-        self._have_others_passed = False
-        edus = [parcel.json for parcel in self._edus[:MAX_EDUS]]
-        durable_count, most_pdus, is_alone = how_many_edus_fit(edus), MAX_PDUS, starts_alone(edus)
-        if is_alone and self._has_older_than(self._edus[0]):
-            durable_count, is_alone = 0, False
-        del edus[durable_count:]
-        if durable_count < len(self._edus):
+        edus = _fitting(self._edus, MAX_EDUS)
+        if updates := [p.row for p in edus if isinstance(p.row, DurableEdu) and p.row.subject]:
+            if not await self._send_updates(updates):
+                return
+            others = [p for p in edus if not (isinstance(p.row, DurableEdu) and p.row.subject)]
+            self._edus[: len(edus)] = edus = others
+        most_pdus = MAX_PDUS
+        if len(edus) < len(self._edus):
             # A room key must not be overtaken by the message that it decrypts.
-            waiting = self._edus[durable_count].arrival
+            waiting = self._edus[len(edus)].arrival
             most_pdus = min(MAX_PDUS, bisect_left(self.pdus, waiting, key=lambda p: p.arrival))
-        pdus = [] if is_alone else _fitting(self.pdus, most_pdus)
-        if not is_alone and (self._signals or self._signals_sent):
-            edus += self._take_signals(MAX_EDUS - durable_count)
-        if not (edus or pdus):
-            return
-        if await self._sending(self._transmitter.deliver(edus, pdus, self._context.patience_s)):
-            if self._transmitter.refused:
-                await self._set_refused_aside(self.pdus[: len(pdus)] + self._edus[:durable_count])
-            sent = self.pdus[: len(pdus)]
-            del self.pdus[: len(pdus)], self._edus[:durable_count]
-            if not is_alone:
-                self._signals_sent = []
-            await self._pace(sent)
-        else:
-            await self._note_failure()
+        pdus = _fitting(self.pdus, most_pdus)
+        has_signals = self._signals or self._signals_sent
+        signals = self._take_signals(MAX_EDUS - len(edus)) if has_signals else ()
+        if (edus or pdus or signals) and await self._deliver(edus, pdus, signals):
+            del self.pdus[: len(pdus)], self._edus[: len(edus)]
+            self._signals_sent = []
+            for parcel in pdus if self._replays else ():
+                if parcel.delivered:
+                    parcel.delivered.set()
 
-    async def _pace(self, sent: list[Parcel]) -> None:
-        """After every delivery from the queue."""
-        if self._backlog is None and len(sent) + len(self.pdus) > SAFE_BURST:
-            front = self._context.front
-            self._backlog = PacedBacklog(front, self._transmitter, lambda: len(self.pdus))
-        if self._backlog and not self._must_write_off:
-            rows = [parcel.row for parcel in sent if isinstance(parcel.row, Pdu)]
-            await self._sending(self._backlog.wait_for(rows))
+    async def _send_updates(self, updates: list[DurableEdu]) -> bool:
+        call, are_sealed = self._context.front.cluster.call, False
+        while not are_sealed:
+            batch, are_sealed = await call(seal_updates, self.server, updates)
+            if batch and not await self._send_batch(batch):
+                return False
+        return True
 
-    def _passing_late_updates(self) -> tuple[list[Parcel], list[Parcel]] | None:
-        """Events and EDUs that need not wait for the updates of keys that have piled up."""
-        if not self._edus or self._edus[0].arrived_at > monotonic_s() - LONGEST_LAG_S:
-            return None
-        if not starts_alone([self._edus[0].json]):
-            return None
-        pdus, edus = passing(self.pdus, self._edus)
-        return (pdus, edus) if pdus or edus else None
+    async def _send_batch(self, batch: KeyBatch) -> bool:
+        if not await self._deliver(self._context.parcels(batch.updates), [], (), batch.sealed_ms):
+            return False
+        await self._context.front.cluster.call(close_batch, self.server, batch.sealed_ms)
+        return True
 
-    async def _send_out_of_turn(self, pdus: list[Parcel], edus: list[Parcel]) -> None:
-        texts = [each.json for each in edus], [each.json for each in pdus]
-        if await self._sending(self._transmitter.deliver(*texts, self._context.patience_s)):
-            if self._transmitter.refused:
-                await self._set_refused_aside(pdus + edus)
-            sent = set(map(id, pdus + edus))
-            self.pdus = [parcel for parcel in self.pdus if id(parcel) not in sent]
-            self._edus = [parcel for parcel in self._edus if id(parcel) not in sent]
-            self._have_others_passed = True
-            await self._pace(pdus)
-        else:
-            await self._note_failure()
-
-    async def _set_refused_aside(self, sent: list[Parcel]) -> None:
-        rows = [parcel.row for parcel in sent if parcel.json in self._transmitter.refused]
-        await set_aside_rows(self._context.front, self.server, rows)
-
-    async def _note_failure(self) -> None:
-        if not self._must_write_off:
-            logger.info("%s is written off: it does not answer", self.server)
-            await self._write_off()
-            await self._postpone()
-
-    def _has_older_than(self, edu: Parcel) -> bool:
-        others = chain(self.pdus[:1], self._signals_sent, self._signals.values())
-        return any(parcel.arrival < edu.arrival for parcel in others)
-
-    async def _sending(self, delivery: Awaitable[T]) -> T:
+    async def _deliver(
+        self,
+        edus: list[Parcel],
+        pdus: list[Parcel],
+        signals: Sequence[bytes] = (),
+        sealed_ms: int = 0,
+    ) -> bool:
+        """If that fails, the server is written off. What it refuses is set aside."""
+        texts = [*(each.json for each in edus), *signals], [each.json for each in pdus]
+        patience_s = self._context.patience_s if self._is_present else 0
         self._is_sending = True
         try:
-            outcome = await delivery
+            is_taken = await self._transmitter.deliver(*texts, patience_s, sealed_ms)
         finally:
             self._is_sending = False
         if self._is_stopped:
             # The cancellation was lost in a race with a failure, which is then not the server's.
             raise asyncio.CancelledError
-        return outcome
+        if is_taken and (refused := self._transmitter.refused):
+            parcels = [parcel for parcel in pdus + edus if parcel.json in refused]
+            for room_id in self._replays.keys() & {parcel.room_id for parcel in parcels}:
+                self._replays[room_id][0].is_refused = True
+            await set_aside_rows(self._context.front, self.server, [p.row for p in parcels])
+        elif not (is_taken or self._must_write_off):
+            if self._is_present:
+                self._is_present = False
+                logger.info("%s is written off: it does not answer", self.server)
+            await self._write_off()
+            self._is_checked = False
+            await self._context.front.cluster.call(postpone, self.server)
+        return is_taken
 
     def _take_signals(self, most: int) -> list[bytes]:
         waiting = [*self._signals_sent, *self._signals.values()]
@@ -315,84 +278,98 @@ class Destination:
         return edus
 
     async def _write_off(self) -> None:
-        while self.pdus or self._edus:
-            pdus = [p.row for p in self.pdus[:MAX_QUEUED] if isinstance(p.row, Pdu)]
-            edu_count = len(_fitting(self._edus, MAX_QUEUED))
-            edus = [p.row for p in self._edus[:edu_count] if isinstance(p.row, DurableEdu)]
-            await write_off_rows(self._context.front, self.server, pdus, edus)
+        """All that the logs hold for the server. The replays of other rooms go on."""
+        while rooms := {parcel.room_id for parcel in self.parcels() if parcel.number} - {""}:
+            await self._write_off_rooms(rooms)
+        while parcels := _fitting(self._edus, MAX_QUEUED):
+            edus = [parcel.row for parcel in parcels if isinstance(parcel.row, DurableEdu)]
             self._is_checked = False
-            self._owed_rooms.update(pdu.event.room_id for pdu in pdus)
-            del self.pdus[: len(pdus)], self._edus[: len(edus)]
+            await write_off_rows(self._context.front, self.server, [], edus)
+            del self._edus[: len(edus)]
         self._signals, self._signals_sent = {}, []
         self._must_write_off = False
 
-    async def _postpone(self) -> None:
-        await self._context.front.cluster.call(postpone, self.server)
+    async def _write_off_rooms(self, room_ids: Collection[str]) -> None:
+        self._end_replays(room_ids)
+        rows = (parcel.row for parcel in self.pdus if parcel.room_id in room_ids)
+        pdus = [row for row in rows if isinstance(row, Pdu)]
         self._is_checked = False
+        await write_off_rows(self._context.front, self.server, pdus, [])
+        self._owed_rooms.update(room_ids)
+        self.pdus = [parcel for parcel in self.pdus if parcel.room_id not in room_ids]
+
+    def _end_replays(self, room_ids: Collection[str]) -> None:
+        """Their debts stay, and the live events that they held are queued again."""
+        for room_id in self._replays.keys() & room_ids:
+            replay, task = self._replays.pop(room_id)
+            task.cancel()
+            self.pdus += [replace(p, arrival=next(self._context.arrivals)) for p in replay.held]
+        self.pdus = [each for each in self.pdus if each.number or each.room_id not in room_ids]
 
     async def _wait_out_absence(self, retry_at: float) -> None:
+        self._is_present = False
+        self._end_replays(set(self._replays))
         if next(self.parcels(), None):
             await self._write_off()
             await asyncio.sleep(WRITE_OFF_INTERVAL_S)
-            return
-        loop = asyncio.get_running_loop()
-        self._alarm = loop.create_future()
-        timer = loop.call_later(retry_at - monotonic_s(), self._wake)
+        else:
+            await self._sleep(retry_at - monotonic_s())
+
+    async def _sleep(self, longest_s: float | None) -> None:
+        self._alarm = asyncio.get_running_loop().create_future()
         try:
-            await self._alarm
+            await asyncio.wait([self._alarm], timeout=longest_s)
         finally:
-            timer.cancel()
             self._alarm = None
 
     async def _catch_up(self) -> None:
-        # From here on a new event is queued, since the tips that are about to be read may lack it.
+        """Send the next of the EDUs that the server is owed. After the last, replay its rooms."""
+        # From here on a new event is queued, since the pages that are to be read may lack it.
         self._owed_rooms.clear()
-        front, replay, left_s = self._context.front, self._replay, self._replay.left_s
-        has_answered = await self._sending(
-            catch_up(front, self._transmitter, self._queued_edus, replay)
+        self._must_catch_up, call = False, self._context.front.cluster.call
+        owed = await call(owed_to, self.server)
+        if owed.batch or owed.edus:
+            self._must_catch_up = True
+            if owed.batch and not await self._send_batch(owed.batch):
+                return
+            edus = self._context.parcels(list(owed.edus.values()))
+            if not edus or await self._deliver(edus, []):
+                await call(caught_up, self.server, [], list(owed.edus))
+        elif not owed.rooms:
+            self._is_checked = False
+        for room_id in (begun := owed.rooms.keys() - self._replays.keys()):
+            replay = Replay(self._context, self.server, room_id, self._push)
+            task = self._context.tasks.spawn(replay.run(self._turns, owed.rooms[room_id]))
+            task.add_done_callback(lambda _: self._wake())
+            self._replays[room_id] = replay, task
+        self.pdus = [
+            parcel
+            for parcel in self.pdus
+            if not (parcel.room_id in begun and self._replays[parcel.room_id][0].takes(parcel))
+        ]
+
+    async def _push(self, parcels: list[Parcel]) -> None:
+        if parcels:
+            self.pdus += [replace(each, arrival=next(self._context.arrivals)) for each in parcels]
+            delivered = self.pdus[-1].delivered = asyncio.Event()
+            self._wake()
+            await delivered.wait()
+
+    async def _settle(self, room_ids: list[str]) -> None:
+        """Here and not in each replay's task, so that it cannot cross a write-off."""
+        call = self._context.front.cluster.call
+        await asyncio.gather(
+            *[
+                call(end_replay if self._replays[each][0].is_refused else settle, each, self.server)
+                for each in room_ids
+            ]
         )
-        self._is_checked, self._backlog = False, None
-        # New events can fill the queue behind a replay that is going well.
-        if not (has_answered or (self._must_write_off and replay.left_s < left_s)):
-            await self._postpone()
-
-    async def _queued_edus(self) -> SendingQueued:
-        await self._context.wait_for_keys()
-        rows = [parcel.row for parcel in self._edus if isinstance(parcel.row, DurableEdu)]
-
-        def forget() -> None:
-            del self._edus[: len(rows)]
-
-        return rows, forget
+        await call(caught_up, self.server, room_ids, [])
+        self._end_replays(set(room_ids))
+        self._must_catch_up |= not self._replays
 
 
-def passing(pdus: list[Parcel], edus: list[Parcel]) -> tuple[list[Parcel], list[Parcel]]:
-    """One transaction without updates of keys, which keeps each room's and each member's order."""
-    waits_from: dict[str, int] = {}
-    free_edus: list[Parcel] = []
-    for parcel in edus:
-        if not (sender := parcel.row.sender if isinstance(parcel.row, DurableEdu) else ""):
-            return [], []  # From before format 4, and so perhaps anyone's room key.
-        if sender not in waits_from:
-            if len(free_edus) == MAX_EDUS or starts_alone([parcel.json]):
-                waits_from[sender] = parcel.arrival
-            else:
-                free_edus.append(parcel)
-    if (count := len(_fitting(free_edus, MAX_EDUS))) < len(free_edus):
-        return [], free_edus[:count]
-    waiting_rooms: set[str] = set()
-    free_pdus: list[Parcel] = []
-    for parcel in pdus:
-        if isinstance(row := parcel.row, Pdu) and row.event.room_id not in waiting_rooms:
-            if waits_from.get(row.event.sender, parcel.arrival) < parcel.arrival:
-                waiting_rooms.add(row.event.room_id)
-            else:
-                free_pdus.append(parcel)
-    return free_pdus[: len(_fitting(free_pdus, MAX_PDUS))], free_edus
-
-
-def _fitting(queue: list[Parcel], most: int) -> list[bytes]:
+def _fitting(queue: list[Parcel], most: int) -> list[Parcel]:
     if not queue:
         return []
-    parts = [parcel.json for parcel in queue[:most]]
-    return parts[: how_many_fit(parts, most)]
+    return queue[: how_many_fit([parcel.json for parcel in queue[:most]], most)]

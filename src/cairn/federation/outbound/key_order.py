@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable
 from itertools import islice
 
 from cairn.cluster.front import Front
-from cairn.federation.outbound.destination import Parcel
+from cairn.federation.outbound.parcels import Parcel
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.remote.outbound_log import last_edu
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu

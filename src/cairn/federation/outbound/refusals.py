@@ -49,7 +49,7 @@ REFUSED = Records(
 """By server, and the room's ID or a digest of the EDU."""
 
 
-@operation("federation.refusals.set_aside")
+@operation("federation.refusals.set_aside", is_postable=True)
 def set_aside(shard: Shard, server: str, rooms: list[str], edus: list[DurableEdu]) -> None:
     items: dict[str, DurableEdu | None] = dict.fromkeys(rooms)
     for edu in edus:

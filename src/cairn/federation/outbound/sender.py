@@ -16,19 +16,19 @@ from cairn.cluster.client import Moved
 from cairn.cluster.front import Front, standing
 from cairn.federation.outbound.backlogs import Backlog
 from cairn.federation.outbound.blame import OwnFaults
-from cairn.federation.outbound.destination import Context, Destination, Parcel
+from cairn.federation.outbound.destination import Destination
 from cairn.federation.outbound.key_order import KeyOrder
+from cairn.federation.outbound.parcels import Context, Parcel
 from cairn.federation.outbound.sender_count import SHORT_SHARE, SenderCount
 from cairn.federation.outbound.transmitter import Equipment, Transmitter, rest_after
 from cairn.federation.outside import remote, web
 from cairn.federation.signer import Signer
-from cairn.federation.transactions import Signal, TransactionMaker
+from cairn.federation.transactions import TransactionMaker
 from cairn.net.rpc.connection import Connection
 from cairn.protocol.errors import MatrixError
-from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.remote.lanes import LANES, lane_of, share_lanes
 from cairn.rooms.remote.outbound_log import acknowledge, subscribe
-from cairn.rooms.remote.outbound_rows import Cursor, Pdu, Progress, Push, RoomEdu, SentRow
+from cairn.rooms.remote.outbound_rows import Cursor, Pdu, Progress, Push, SentRow
 from cairn.rooms.remote.subscribers import OUTBOUND_PUSH, WINDOW_BYTES
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
@@ -145,13 +145,11 @@ class _Assignment:
     def __init__(self, sender: Sender, front: Front, mask: int) -> None:
         self._sender = sender
         self._front = front
-        self._signer = front.service(Signer)
         self._mask = mask
         self._is_narrowed = False
         self._context = context = Context(front, self._wait_for_all_keys)
         self._key_order = KeyOrder(front, context.tasks, self._release)
         self._destinations: dict[str, Destination] = {}
-        self._arrivals = count()
         self._streams = [_Stream(index) for index in range(front.cluster.shard_count)]
         self._has_news = asyncio.Event()
         self._readers = Tasks()
@@ -243,7 +241,7 @@ class _Assignment:
         for number, room_id, servers, encoded in push.rows:
             if servers is not None:
                 stream.servers[room_id] = servers
-            parcel = self._parcel(stream.index, number, now, _decode_row(encoded))
+            parcel = self._context.parcel(stream.index, number, now, _decode_row(encoded))
             if not self._key_order.hold(parcel, room_id, stream.servers[room_id]):
                 self._hand_out(parcel, room_id, stream.servers[room_id])
             if number:
@@ -261,20 +259,12 @@ class _Assignment:
         began, mask = monotonic_s(), self._mask
         if self._is_narrowed:
             servers = [server for server in servers if mask >> lane_of(server) & 1]
-        parcel.arrival = next(self._arrivals)
+        parcel.arrival = next(self._context.arrivals)
         self._hand_out(parcel, room_id, servers)
         self._sender.count.add_work(monotonic_s() - began)
 
     async def _wait_for_all_keys(self) -> None:
         await self._key_order.wait_for_keys(range(len(self._streams)))
-
-    def _parcel(self, index: int, number: int, now: float, row: SentRow) -> Parcel:
-        if isinstance(row, Pdu):
-            json = self._signer.pdu(row.event, ROOM_VERSIONS[row.version])
-        else:
-            json = row.json
-        signal = Signal.of(json) if isinstance(row, RoomEdu) else None
-        return Parcel(index, number, next(self._arrivals), now, row, json, signal)
 
     def _hand_out(self, parcel: Parcel, room_id: str, servers: list[str]) -> None:
         known, add = self._destinations.get, self._add

@@ -29,7 +29,6 @@ MALFORMED = (400, 413)
 """Any other status may be a passing fault, so it is blamed on the content only in a catch-up,
 when the server has had all of our patience."""
 REFUSALS_TO_BLAME = 2
-HANG_S = 1.0
 PROBE_BYTES = 4096
 """A server that refuses a transaction of this size takes no ordinary event, so it is at fault."""
 
@@ -64,34 +63,26 @@ class Transmitter:
         self.conduct = Conduct(server, equipment.faults)
         self.refused: set[bytes] = set()
         """The parts of the last delivery that the server will not take. The caller keeps them."""
-        self.was_delayed = False
-        """The last delivery met a failure or a hang."""
         self._equipment = equipment
         self._make = equipment.transactions.make
         self._connection: Connection | None = None
         self._is_abandoned = False
+        self._sealed_ms = 0
 
     @property
     def is_connected(self) -> bool:
         return self._connection is not None and self._connection.is_open
 
-    @property
-    def is_abandoned(self) -> bool:
-        """Since the last delivery began."""
-        return self._is_abandoned
-
     async def deliver(
-        self, edus: Sequence[bytes], pdus: Sequence[bytes], patience_s: float
+        self, edus: Sequence[bytes], pdus: Sequence[bytes], patience_s: float, sealed_ms: int = 0
     ) -> bool:
         """Send what fits in one transaction. False if the server fails for longer than that."""
-        self._is_abandoned, self.was_delayed, self.refused = False, False, set()
+        self._is_abandoned, self._sealed_ms, self.refused = False, sealed_ms, set()
         self.conduct.begin(is_present=patience_s > 0)
-        began_s = monotonic_s()
         try:
             return await self._deliver(edus, pdus, patience_s)
         finally:
             self.conduct.end()
-            self.was_delayed |= monotonic_s() - began_s > HANG_S
 
     def abandon(self) -> None:
         """Make the delivery under way fail soon, and close the connection."""
@@ -104,7 +95,7 @@ class Transmitter:
     ) -> bool:
         """A refusal may come from a proxy that is having a bad minute. It is blamed on the content
         only while mere padding is accepted, and then the parts at fault are sought."""
-        transaction = self._make(pdus, edus)
+        transaction = self._make(pdus, edus, sealed_ms=self._sealed_ms)
         for failures in count(1):
             if status := await self._attempt(transaction):
                 self.conduct.note_answer()
@@ -112,7 +103,6 @@ class Transmitter:
                 self.conduct.note_unreached()
             if status == 200:
                 return True
-            self.was_delayed = True
             is_suspect = status in MALFORMED or not (patience_s or status in PASSING)
             if is_suspect and await self._attempt(self._make((), (), PROBE_BYTES)) == 200:
                 if (refusals := refusals + 1) >= REFUSALS_TO_BLAME:

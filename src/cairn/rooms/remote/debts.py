@@ -1,13 +1,12 @@
-"""What a room owes to servers that have been written off.
+"""What a room owes to servers that have been written off, or have fallen behind in it.
 
-On its return our events are replayed to it, since a cut could take them before it fetched them.
-For those that were cut meanwhile, see `undelivered`. If the replay is given up, it gets the room's
-newest events, and fetches what it wants of the rest.
-That would not bring it a redaction of something that it holds, or the news that it was put out.
-So a room lists those two kinds, and keeps them through cuts while any server may be owed them.
+Our events are replayed to such a server, since a cut could take them before it fetched them.
+For those that were cut meanwhile, see `undelivered`, which may have to drop some. A server must
+still hear of a redaction of something that it holds, and that it was put out. So a room lists those
+two kinds, and keeps them through cuts while any server may be owed them.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from msgspec import Struct
 
@@ -16,6 +15,8 @@ from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 OWED_FOR_MS = 30 * DAY_MS
 """How long anything is kept for a server that is away."""
@@ -52,6 +53,10 @@ RETURNS = Records(
 """By room and server: where its debt began, and when it last took some. A stock server answers
 first, and only later asks for the parents of what it took."""
 
+_pages: Cache[tuple[str, str], dict[str, bool]] = Cache(MemoryClass("pages of replays", 8 * MIB))
+"""By room and server: the events being replayed, and whether it has pulled each. If this is lost,
+they are pushed."""
+
 
 @operation("federation.owe")
 def owe(
@@ -84,11 +89,10 @@ def pay(shard: Shard, room_id: str, server: str, through: int, is_whole: bool) -
 
 
 @operation("federation.end_replay")
-def end_replay(shard: Shard, room_id: str, server: str) -> bool:
-    """Whether there was one."""
-    if is_replaying := bool(replay_start(shard, room_id, server)):
+def end_replay(shard: Shard, room_id: str, server: str) -> None:
+    """The debt stays, for an event that the server refuses."""
+    if replay_start(shard, room_id, server):
         REPLAYS.put(shard, room_id, server, value=0)
-    return is_replaying
 
 
 @operation("rooms.debts.settle", is_postable=True)
@@ -96,6 +100,22 @@ def settle(shard: Shard, room_id: str, server: str) -> None:
     _note_return(shard, room_id, server)
     DEBTS.delete(shard, room_id, server)
     REPLAYS.delete(shard, room_id, server)
+
+
+def watch_pulls(room_id: str, server: str, page: list[str]) -> None:
+    known = _pages.get((room_id, server), {})
+    _pages[room_id, server] = {event_id: known.get(event_id, False) for event_id in page}
+
+
+def note_pull(room_id: str, server: str, event_ids: Iterable[str]) -> None:
+    """The server has asked for the parents of some of these, and is being given the others."""
+    if page := _pages.get((room_id, server)):
+        page.update(dict.fromkeys(page.keys() & event_ids, True))
+
+
+@operation("debts.pulled_by")
+def pulled_by(shard: Shard, room_id: str, server: str) -> set[str]:
+    return {each for each, is_pulled in _pages.get((room_id, server), {}).items() if is_pulled}
 
 
 def _note_return(shard: Shard, room_id: str, server: str) -> None:

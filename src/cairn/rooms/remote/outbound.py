@@ -6,10 +6,6 @@ from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.rooms.remote.outbound_log import OutboundLog
 from cairn.rooms.remote.outbound_rows import DurableEdu, RoomEdu
-from cairn.runtime.clock import now_ms
-
-DATE_FIELD = "coop.kettleworth.queued_ms"
-"""Marks an EDU that always travels as the same transaction: see `federation.transactions`."""
 
 
 def queue_edu(
@@ -19,16 +15,13 @@ def queue_edu(
     edu_type: str,
     content: JsonObject,
     subject: str = "",
-    is_sent_alone: bool = False,
 ) -> None:
     """Deliver at least once, in this shard's order, however long a server is away.
 
-    Of the EDUs with one `subject`, a server that is away gets only the newest.
-    One that would do harm if a copy of it landed late must be sent alone.
+    An update of keys has a `subject`, and a server that is away gets only the newest on each.
     """
     if others := [server for server in servers if server != shard.server_name]:
-        more = {DATE_FIELD: now_ms()} if is_sent_alone else {}
-        edu = DurableEdu(others, _encode(edu_type, content, **more), subject, sender)
+        edu = DurableEdu(others, _encode(edu_type, content), subject, sender)
         shard.local(OutboundLog).add_edu(edu)
 
 
@@ -50,5 +43,5 @@ def send_signal(
     shard.local(OutboundLog).add_signal_for(server, RoomEdu(room_id, _encode(edu_type, content)))
 
 
-def _encode(edu_type: str, content: JsonObject, **more: int) -> bytes:
-    return encode_canonical({"content": content, "edu_type": edu_type, **more})
+def _encode(edu_type: str, content: JsonObject) -> bytes:
+    return encode_canonical({"content": content, "edu_type": edu_type})

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
 from cairn.cluster.budget.reservations import charge, held, is_overdrawn
 from cairn.cluster.shard.operations import operation, unhurried
+from cairn.cluster.shard.restores import unused_from
 from cairn.cluster.shard.shard import Batch, Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.net.rpc.connection import Connection, pack
@@ -141,6 +142,8 @@ class OutboundLog:
         return bool(recipients.mask)
 
     def add_edu(self, edu: DurableEdu) -> None:
+        if edu.subject:
+            edu.place = self._shard.index, unused_from(self._shard), self.head + 1
         self._write(item := _edu_item(edu), edu)
         self.last_edu = self.head
         # A room key must reach its sender before the message that it decrypts, from another shard.

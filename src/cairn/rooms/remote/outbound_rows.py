@@ -24,6 +24,8 @@ class DurableEdu(Struct, array_like=True, tag=2, gc=False):
     subject: str
     sender: str = ""
     """The user whom it counts against while it is parked. Rows from before format 4 have none."""
+    place: tuple[int, int, int] | None = None
+    """For an update of keys, since format 6: its shard, that shard's last restore, and its row."""
 
 
 class ServerChange(Struct, array_like=True, tag=3, gc=False):

@@ -32,6 +32,7 @@ from cairn.rooms.model import (
     Unknown,
 )
 from cairn.rooms.registry import find_event, require_room
+from cairn.rooms.remote.debts import note_pull
 from cairn.rooms.remote.servers import is_allowed, may_ask_about, readable_up_to, shared_room
 from cairn.rooms.remote.state_reads import WholeState, whole_state_before
 from cairn.rooms.remote.undelivered import copy_for
@@ -278,6 +279,7 @@ def read_missing(
         tips = [found.entry.event for found in map(walk.lookup, latest) if isinstance(found, Found)]
         reading = walk.run([parent for tip in tips for parent in tip.prev_events], limit)
     reading.events.sort(key=lambda event: event.depth)
+    note_pull(room_id, origin, (event.event_id for event in tips + reading.events))
     reading.strands_own_tip = any(
         server_of(tip.sender) == shard.server_name and tip.event_id in room.extremities
         for tip in tips

@@ -80,7 +80,7 @@ def queue_update(shard: Shard, user_id: str, servers: list[str], pending: Errand
         return
     edu_type, content = _decode_edu(pending.details)
     subject = f"{edu_type} {user_id}"
-    queue_edu(shard, user_id, servers, edu_type, content, subject, is_sent_alone=True)
+    queue_edu(shard, user_id, servers, edu_type, content, subject)
 
 
 @on_new_server

@@ -1,0 +1,170 @@
+"""Sending a room's debt to one server, no faster than the server stores it.
+
+Synapse answers 200 once it has queued a transaction's events. When 100 wait in one room, from all
+senders together, it drops every one that another of them cites. But for an event whose parent it
+lacks, it pulls ten ancestors from the sender. So only every eighth event of a page is pushed at
+first, and then whatever the server did not pull. A page is paid once the server has stored it.
+
+`journal/letting-the-peer-pull.md` has the cases.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from itertools import count
+
+from cairn.federation.client import endpoint
+from cairn.federation.errors import Refused, Unreachable
+from cairn.federation.outbound.catch_up import Page, missed_events
+from cairn.federation.outbound.parcels import Context, Parcel
+from cairn.federation.outbound.transmitter import rest_after
+from cairn.federation.outside import remote
+from cairn.rooms.remote.debts import pay, pulled_by
+from cairn.rooms.remote.outbound_rows import Pdu
+from cairn.runtime.backoff import Backoff
+from cairn.runtime.clock import monotonic_s
+
+logger = logging.getLogger(__name__)
+
+STRIDE = 8
+SILENCE_S = 10.0
+"""A try of a page ends when the server has shown no progress for so long."""
+TRIES, LAST_TRIES = 12, 2
+"""Silent ones in a row. All but the last repeat their page, which cannot lengthen Synapse's queue.
+A server that has never given a sign has only the last. After them nothing waits."""
+POLL = Backoff(0.05, 1.0, factor=1.5)
+
+
+class Replay:
+    """`push` queues parcels among the server's live ones, and resolves once they are delivered."""
+
+    def __init__(
+        self,
+        context: Context,
+        server: str,
+        room_id: str,
+        push: Callable[[list[Parcel]], Awaitable[None]],
+    ) -> None:
+        self.held: list[Parcel] = []
+        """Live events of the room that the pages may lack."""
+        self.is_refused = False
+        """The server keeps refusing one of the room's events, so the debt must stay."""
+        self._context = context
+        self._call = context.front.cluster.call
+        self._server = server
+        self._room_id = room_id
+        self._push = push
+        self._start = self._paid = 0
+        self._tries = LAST_TRIES
+        self._can_show: bool | None = None
+        """Whether the server's `/event` gives us what it has. None until it has been asked."""
+        self._is_thinning = self._is_whole = True
+        self._is_live = self._is_level = self._will_read_again = False
+
+    def takes(self, parcel: Parcel) -> bool:
+        """A live event that went behind thinned ones would be dropped, so it joins the debt."""
+        if not (self._is_live or self._will_read_again):
+            self.held.append(parcel)
+        return not self._is_live
+
+    async def run(self, turns: asyncio.Semaphore, removal: Pdu | None) -> None:
+        """Until the server has taken all that the room owes it. Rooms take turns at a page each."""
+        if removal:
+            await self._push(self._context.parcels([removal]))
+        failures = count(1)
+        while not self._is_live:
+            try:
+                async with turns:
+                    await self._take_turn()
+            except Exception as error:
+                await rest_after(error, f"Catching {self._server} up", next(failures))
+
+    async def _take_turn(self) -> None:
+        names, self._will_read_again = (self._room_id, self._server), False
+        page = await self._call(missed_events, *names, self._start, self._paid)
+        await self._context.wait_for_keys()
+        is_long = len(page.pdus) > STRIDE and not self._is_level
+        if self._can_show is None and page.pdus and (page.has_more or is_long):
+            self._can_show = any([await self._shows(e) for e in page.pdus[0].event.auth_events[:1]])
+            self._tries = TRIES if self._can_show else LAST_TRIES
+        if not (page.has_more or (is_long and self._can_show)):
+            await self._go_live(page)
+            return
+        if page.start:
+            self._start, self._will_read_again, self.held = page.start, True, []
+        is_stored = not page.pdus or await self._send(page.pdus)
+        if is_stored or self._tries < LAST_TRIES:
+            self._is_whole &= page.is_whole and not self.is_refused
+            await self._call(pay, *names, page.through, self._is_whole)
+            self._paid, self._is_level = page.through, not page.has_more
+
+    async def _go_live(self, page: Page) -> None:
+        listed = {pdu.number for pdu in page.pdus + page.tips}
+        later = [p for p in self.held if isinstance(p.row, Pdu) and p.row.number not in listed]
+        parcels = self._context.parcels(page.pdus + page.tips) + later
+        self._is_live, self.held = True, []
+        await self._push(parcels)
+
+    async def _send(self, page: list[Pdu]) -> bool:
+        """One try. False unless the server is known to have stored the page."""
+        parcels = self._context.parcels
+        if not self._tries:
+            await self._push(parcels(page))
+            return False
+        pushed = _thinned(page) if self._is_thinning else []
+        await self._push(parcels(pushed))
+        is_stored, pulled = await self._wait_for(pushed)
+        known = pulled | {pdu.event.event_id for pdu in pushed} if is_stored else set()
+        if rest := [pdu for pdu in page if pdu.event.event_id not in known]:
+            await self._push(parcels(rest))
+            if self._can_show:
+                is_stored, pulled = await self._wait_for(rest if pulled else _thinned(rest))
+        self._is_thinning = bool(pulled) or not is_stored
+        self._tries = TRIES if is_stored else self._tries - 1
+        if not self._tries:
+            logger.warning("%s shows nothing of what it takes in %s", self._server, self._room_id)
+        return is_stored
+
+    async def _wait_for(self, pushed: list[Pdu]) -> tuple[bool, set[str]]:
+        """Whether the server has stored these, and all of the page that its pulls have named.
+
+        A pull's answer may be lost, so a pull counts as proof only where nothing is shown.
+        """
+        waiting, pulled = [pdu.event.event_id for pdu in pushed], set[str]()
+        polls, heard_at = 0, monotonic_s()
+        while waiting and monotonic_s() - heard_at < SILENCE_S:
+            await POLL.wait(polls := polls + 1)
+            before = len(waiting), len(pulled)
+            pulled = await self._call(pulled_by, self._room_id, self._server)
+            if not self._can_show:
+                waiting = [event_id for event_id in waiting if event_id not in pulled]
+            if waiting and await self._shows(waiting[-1]):
+                shown = await asyncio.gather(*map(self._shows, waiting[:-1]))
+                waiting = [each for each, has in zip(waiting, shown, strict=False) if not has]
+            if before != (len(waiting), len(pulled)):
+                heard_at = monotonic_s()
+        return not waiting, pulled
+
+    async def _shows(self, event_id: str) -> bool:
+        uri = endpoint("v1/event/{}", event_id)
+        try:
+            await remote(self._context.front).call_raw(
+                self._server, "GET", uri, timeout_s=SILENCE_S
+            )
+        except Refused as refusal:
+            return refusal.remote_status == 403  # It has the event, but we have left the room.
+        except Unreachable:
+            return False
+        return True
+
+
+def _thinned(page: list[Pdu]) -> list[Pdu]:
+    """The last, and enough others that one pull from each reaches the one before.
+
+    A pull also gives other servers' events, so distance is counted in all of the room's.
+    """
+    chosen = page[-1:]
+    for pdu in reversed(page):
+        if pdu.number <= chosen[-1].number - STRIDE:
+            chosen.append(pdu)
+    return chosen[::-1]
