@@ -2,15 +2,19 @@
 
 import re
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any
 
 from cairn.api.http import Request
 from cairn.cluster.front import Front
+from cairn.federation.errors import is_passing_status
+from cairn.federation.waking import SHORTEST_PATIENCE_S
 from cairn.net.http.admission_queue import Lane
 from cairn.net.http.request import HttpRequest
 from cairn.net.http.responses import Answer
 from cairn.net.http.server import HttpServer
 from cairn.runtime.abandonment import abandoned_if
+from cairn.runtime.clock import monotonic_s
 
 LONG_POLL = "/sync"
 _FEDERATION = "/_matrix/federation/"
@@ -22,7 +26,13 @@ _LONG_READ = re.compile(
 )
 
 
-def http_server(owner: Front, answer: Callable[[Request], Awaitable[Answer]]) -> HttpServer[Any]:
+def http_server(
+    owner: Front,
+    answer: Callable[[Request], Awaitable[Answer]],
+    on_failure: Callable[[str | None], None] = lambda authorisation: None,
+) -> HttpServer[Any]:
+    """`on_failure` hears of each request after which another server may take us for down."""
+
     class FrontRequest(HttpRequest, Request):
         front = owner
 
@@ -34,10 +44,22 @@ def http_server(owner: Front, answer: Callable[[Request], Awaitable[Answer]]) ->
             request.is_dispensable = request.method == "GET"
             return syncs
         if request.path.startswith(_FEDERATION):
+            # A request whose sender leaves while it is in a lane is never started.
+            request.on_hang_up = partial(on_failure, request.header("authorization"))
             return transactions if request.method == "PUT" else reads
         return reads if request.method == "GET" else sends
 
-    async def serve(request: FrontRequest) -> Answer:
+    def serve(request: FrontRequest) -> Awaitable[Answer]:
+        return serve_peer(request) if request.path.startswith(_FEDERATION) else serve_any(request)
+
+    async def serve_peer(request: FrontRequest) -> Answer:
+        reply = await serve_any(request)
+        is_late = monotonic_s() - request.arrived_s >= SHORTEST_PATIENCE_S
+        if is_passing_status(reply[0]) or is_late or request.connection.has_hung_up():
+            on_failure(request.header("authorization"))
+        return reply
+
+    async def serve_any(request: FrontRequest) -> Answer:
         is_get = request.method == "GET"
         if is_get and not _LONG_READ.match(request.path):
             return await answer(request)

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager
+from email.utils import mktime_tz, parsedate_tz
 from itertools import count
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
@@ -20,7 +21,7 @@ from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.protocol.signing import SigningKey
 from cairn.runtime.abandonment import see_through, stop_if_abandoned
 from cairn.runtime.backoff import Backoff
-from cairn.runtime.clock import monotonic_s
+from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.shared_work import SharedWork
 
 T = TypeVar("T")
@@ -97,7 +98,7 @@ class FederationClient:
         None joins a request that has left, as its answer may be older than what the caller knows.
         """
         content = _canonical(body)
-        request = server, method, uri, content, limit
+        request = server, method, uri, content, limit, timeout_s
 
         if method == "PUT":  # It changes the other server, so our own part must follow.
             await stop_if_abandoned()
@@ -116,7 +117,7 @@ class FederationClient:
                 tls_name=route.tls_name,
             )
             if answer.status != 200:
-                raise _refusal(server, answer.status, answer.body)
+                raise _refusal(server, answer.status, answer.headers, answer.body)
             return answer.body
 
         if is_shared:
@@ -138,7 +139,8 @@ class FederationClient:
             async with AsyncExitStack() as opened:
                 response = await opened.enter_async_context(request)
                 if (status := response.status) != 200:
-                    raise _refusal(server, status, await read_body(response, MAX_ERROR_BYTES))
+                    error = await read_body(response, MAX_ERROR_BYTES)
+                    raise _refusal(server, status, response.headers, error)
                 return response, opened.pop_all()
 
         # A download may be held for a file that is still being uploaded, and must block no other.
@@ -162,7 +164,8 @@ class FederationClient:
                     try:
                         return await self.discovery.connect(server, attempt)
                     except Refused as refusal:
-                        delay_s = max(AFTER_RATE_LIMIT.delay_s(failures), _asked_delay_s(refusal))
+                        asked_s = refusal.retry_after_ms / 1000
+                        delay_s = max(AFTER_RATE_LIMIT.delay_s(failures), asked_s)
                         if refusal.remote_status != 429 or monotonic_s() + delay_s > last_retry_at:
                             raise
                     await asyncio.sleep(delay_s)
@@ -186,13 +189,22 @@ def _canonical(body: Body) -> bytes | None:
     return encode_canonical(body) if isinstance(body, dict) else body
 
 
-def _asked_delay_s(refusal: Refused) -> float:
-    asked_ms = refusal.body.get("retry_after_ms")
-    return min(asked_ms, 1 << 32) / 1000 if isinstance(asked_ms, int) else 0.0
-
-
-def _refusal(server: str, status: int, body: bytes) -> Refused:
+def _refusal(server: str, status: int, headers: Mapping[str, str], data: bytes) -> Refused:
     try:
-        return Refused(server, status, msgspec.json.decode(body, type=dict[str, Any]))
+        body = msgspec.json.decode(data, type=dict[str, Any])
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        return Refused(server, status, {})
+        body = {}
+    asked_ms = _retry_after_ms(headers.get("Retry-After", "")) or body.get("retry_after_ms")
+    wait_ms = min(max(0, asked_ms), 1 << 32) if isinstance(asked_ms, int) else 0
+    return Refused(server, status, body, wait_ms)
+
+
+def _retry_after_ms(header: str) -> int:
+    """It is seconds or a date (RFC 9110). Matrix 1.10 put it in place of the body's field."""
+    try:
+        if header.isdecimal():
+            return int(header) * 1000
+        date = parsedate_tz(header)
+        return mktime_tz(date) * 1000 - now_ms() if date else 0
+    except (ValueError, OverflowError):
+        return 0

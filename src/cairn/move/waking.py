@@ -1,24 +1,16 @@
-"""After a cutover, tells peers that the server is up.
-
-A peer that met an error may have stopped sending for ten minutes or more. Synapse ends that wait on
-any signed request from us, whatever the answer, so each gets one question that changes nothing.
-"""
+"""After a cutover, tells peers that the server is up, as any may have met an error."""
 
 import asyncio
-import contextlib
 
 from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.federation.client import endpoint
-from cairn.federation.errors import RemoteError
-from cairn.federation.outside import remote
+from cairn.federation.waking import wake
 from cairn.rooms.registry import open_room, room_ids
 
 SETTLING_S = 2.0
 """The requests that the cutover held go first."""
 CALLS_AT_ONCE = 32
-ANSWER_TIMEOUT_S = 5.0
 
 
 @operation("move.peers_of_shard")
@@ -41,9 +33,6 @@ async def wake_peers(front: Front) -> None:
 
     async def wake_each() -> None:
         while servers:
-            server = servers.pop()
-            uri = endpoint("v1/query/profile", query={"user_id": f"@_:{server}"})
-            with contextlib.suppress(RemoteError):
-                await remote(front).call_raw(server, "GET", uri, timeout_s=ANSWER_TIMEOUT_S)
+            await wake(front, servers.pop())
 
     await asyncio.gather(*[wake_each() for _ in range(CALLS_AT_ONCE)])

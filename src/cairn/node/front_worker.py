@@ -19,6 +19,7 @@ from cairn.cluster.ownership.viewing import POLL_INTERVAL_S, ViewFollower
 from cairn.cluster.settings import Settings
 from cairn.cluster.site import Site
 from cairn.federation.outbound.sender import Sender
+from cairn.federation.waking import Waker
 from cairn.monitoring.activity import POST_INTERVAL_S, post_activity
 from cairn.move.pairing import await_pairing
 from cairn.move.usher import Stage, Usher
@@ -59,7 +60,9 @@ async def serve(assignment: Assignment) -> None:
     front = Front(name, charter.server_name, access.home.key_file, settings, cluster)
     front.service(Site).access = access
     front.service(Scratch)  # Clears what an earlier run left.
-    server = http_server(front, Gate(front, Router(ROUTES), usher).answer)
+    gate = Gate(front, Router(ROUTES), usher)
+    waker = Waker(front, lambda: usher.stage is Stage.SERVING)
+    server = http_server(front, gate.answer, waker.note_failure)
     follower = ViewFollower(cluster, name, _seeds(assignment, access))
 
     # Until it can answer, a front leaves new connections to the others.
