@@ -58,7 +58,7 @@ async def test_a_message_waits_for_its_senders_shard_to_be_read(rig, monkeypatch
     await rig.local.reopen(home)
     message = await rig.local.on_shard(1 - home, speak)
     if is_written_off:
-        missed = catch_up.Missed([Pdu(message, "10")])
+        missed = catch_up.Page([Pdu(message, "10")])
         wrap(catch_up.missed_events, lambda *_: missed)
         await rig.local.call(write_off, "b.test", {message.room_id: None}, [])
     rig.start()

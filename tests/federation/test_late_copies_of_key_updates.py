@@ -1,130 +1,175 @@
-"""A late copy of an update of keys is known for a repeat, whoever else has sent that update."""
+"""Updates of keys go in batches, and a late copy of one is known for a repeat."""
+# ruff: noqa: F811
 
-from types import SimpleNamespace
+import asyncio
 
 import orjson
 import pytest
 
 from cairn.accounts.device_lists import DEVICE_UPDATE, SIGNING_UPDATE
-from cairn.accounts.errands import Errand
-from cairn.federation.outbound.absences import MOST_SUPERSEDED, PARKED_SUBJECTS, write_off
-from cairn.federation.outbound.destination import Destination, Parcel
+from cairn.cluster.budget.classes import OUTBOUND
+from cairn.cluster.budget.reservations import held
+from cairn.federation.outbound import absences
+from cairn.federation.outbound.absences import PARKED_SUBJECTS, seal_updates, write_off
+from cairn.federation.outbound.key_updates import close_batch
+from cairn.federation.outbound.sender import Sender
 from cairn.federation.outbound.transmitter import Transmitter
-from cairn.federation.transactions import TransactionMaker
-from cairn.rooms.remote.outbound import DATE_FIELD, queue_edu
-from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
-from cairn.runtime.clock import monotonic_s
-from cairn.services.keys import device_lists
-from tests.federation.test_own_outages import rig  # noqa: F401
-from tests.federation.test_undelivered import is_caught_up
+from cairn.rooms.remote.outbound import broadcast_edu, queue_edu
+from cairn.rooms.remote.outbound_log import ROWS
+from cairn.rooms.remote.outbound_rows import DurableEdu
+from tests.federation.test_own_outages import is_trimmed, rig  # noqa: F401
+from tests.federation.test_undelivered import PEER, is_caught_up
 from tests.rigs.waiting import eventually
-from tests.rooms.room_rig import ADA
+from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
+
+
+@pytest.fixture
+def sent(rig, monkeypatch):
+    """Every transaction that is tried. `rig.answer` gives the status."""
+
+    async def attempt(self, transaction):
+        transactions.append(transaction)
+        return await rig.answer(PEER)
+
+    transactions = []
+    monkeypatch.setattr(Transmitter, "_attempt", attempt)
+    return transactions
+
+
+def contents(transactions):
+    return [[edu["content"] for edu in orjson.loads(each.body)["edus"]] for each in transactions]
+
+
+def change(number, device_id="A", **more):
+    return {"device_id": device_id, "stream_id": number, "prev_id": [number - 1]} | more
+
+
+def queue(rig, updates, kind=DEVICE_UPDATE, users=(ADA,)):
+    def add(shard):
+        for user_id in users:
+            for content in updates:
+                queue_edu(shard, user_id, [PEER], kind, content, f"{kind} {user_id}")
+
+    return rig.local.on_shard(0, add)
+
+
+async def all_is_delivered(rig):
+    await eventually(lambda: is_trimmed(rig))
+    await eventually(lambda: is_caught_up(rig.local))
+    assert await rig.local.on_shard(0, lambda shard: held(shard, OUTBOUND, PEER)) == 0
+
+
+@pytest.mark.parametrize("is_written_off", [False, True])
+@pytest.mark.parametrize("kind", [DEVICE_UPDATE, SIGNING_UPDATE])
+async def test_a_successor_repeats_the_very_transaction_before_any_newer_update(
+    rig, sent, kind, is_written_off
+):
+    async def hang(server):
+        await is_given_up.wait()
+        is_given_up.clear()
+        return 0
+
+    is_given_up, rig.answer = asyncio.Event(), hang
+    await queue(rig, [change(number) for number in range(1, 20)], kind)
+    first = rig.start()
+    await eventually(lambda: sent)
+    await queue(rig, [change(20)], kind)
+    if is_written_off:
+        waiting = first.service(Sender)._assignment._destinations[PEER]
+        await eventually(lambda: len(list(waiting.parcels())) == 20)
+        waiting._transmitter.conduct.is_excused = lambda waiting: False
+        waiting.write_off_soon("the outbound log is full")
+        is_given_up.set()
+        await eventually(lambda: is_trimmed(rig))
+    first.stop()
+    late, rig.answer = sent[0], rig.promptly
+    sent.clear()
+    rig.start()
+    await all_is_delivered(rig)
+    assert sent[0] == late
+    assert contents(sent) == [[change(19, prev_id=[0])], [change(20)]]
+    assert sent[1].uri != late.uri
+
+
+async def test_a_sender_that_wakes_from_a_pause_can_neither_seal_nor_park_an_old_update(rig, sent):
+    await queue(rig, [change(1), change(2, deleted=True)])
+    old = await rig.local.on_shard(0, lambda shard: next(ROWS.under(shard))[1])
+    rig.start()
+    await all_is_delivered(rig)
+    assert await rig.local.call(seal_updates, PEER, [old]) == (None, True)
+    await rig.local.call(write_off, PEER, {}, [old])
+    await all_is_delivered(rig)
+    assert contents(sent) == [[change(2, deleted=True, prev_id=[0])]]
+
+
+async def test_an_update_that_another_sender_parked_never_follows_a_newer_one(rig, sent):
+    await queue(rig, [{"master_key": 1}, {"master_key": 2}], SIGNING_UPDATE)
+    old, new = await rig.local.on_shard(0, lambda shard: [row for _, row in ROWS.under(shard)])
+    await rig.local.call(write_off, PEER, {}, [old])
+    batch, _ = await rig.local.call(seal_updates, PEER, [new])
+    await rig.local.call(close_batch, PEER, batch.sealed_ms)
+    rig.start()
+    await all_is_delivered(rig)
+    assert sent == []
+
+
+async def test_leaving_updates_out_neither_breaks_nor_mends_their_chain(rig, sent):
+    """After a gap Synapse fetches the list, which hides a last sign-out that is made meanwhile."""
+    out = change(4, "B", deleted=True)
+    await queue(rig, [change(1), change(2, "B"), change(3), out, change(5)])
+    await queue(rig, [change(8, "C", prev_id=[]), change(9, "C")], users=["@bo:cairn.test"])
+    rig.start()
+    await all_is_delivered(rig)
+    assert contents(sent) == [[out | {"prev_id": [0]}, change(5), change(9, "C", prev_id=[])]]
 
 
 @pytest.mark.parametrize("is_away", [False, True])
-@pytest.mark.parametrize("kind", [DEVICE_UPDATE, SIGNING_UPDATE])
-async def test_any_sender_makes_the_same_transaction_of_it(rig, monkeypatch, kind, is_away):  # noqa: F811
-    async def attempt(self, transaction):
-        sent.append(transaction)
-        return 200
+async def test_a_hundred_take_one_round_trip_and_later_things_follow_them(rig, sent, is_away):
+    def talk(shard):
+        receive(room := new_room(shard), Branch(room).member(f"@bob:{PEER}"))
+        queue_edu(shard, ADA, [PEER], "m.direct_to_device", {"room": "key"})
+        say(room, "hello")
+        receipt = {room.room_id: {"m.read": {ADA: {"data": {}}}}}
+        broadcast_edu(shard, room.room_id, "m.receipt", receipt)
 
-    def queue(shard):
-        for number, user_id in enumerate([ADA, "@bob:cairn.test"]):
-            queue_edu(shard, user_id, ["b.test"], "m.test", {"n": 2 * number})
-            details = orjson.dumps((kind, {"n": 2 * number + 1}))
-            device_lists.queue_update(shard, user_id, ["b.test"], Errand("", user_id, details))
-        queue_edu(shard, ADA, ["b.test"], "m.test", {"n": 4})
+    def first_with(text):
+        return next(number for number, each in enumerate(sent) if text in each.body)
 
-    def edus_of(transaction):
-        return orjson.loads(transaction.body)["edus"]
-
-    def numbers():
-        return [[edu["content"]["n"] for edu in edus_of(each)] for each in sent]
-
-    sent = []
-    monkeypatch.setattr(Transmitter, "_attempt", attempt)
-    monkeypatch.setattr(device_lists, "finish_errand", lambda *_: True)
-    await rig.local.on_shard(0, queue)
+    await queue(rig, [change(1)], users=[f"@u{number}:cairn.test" for number in range(250)])
+    await rig.local.on_shard(0, talk)
     if is_away:
-        await rig.local.call(write_off, "b.test", {}, [])
+        await rig.local.call(absences.postpone, PEER)
     rig.start()
-    await eventually(lambda: any(4 in each for each in numbers()))
-    assert numbers() == [[0], [1], [2], [3], [4]]
-    successor = TransactionMaker(rig.local.server_name)
-    again = [successor.make([], [orjson.dumps(*edus_of(each))]) for each in sent]
-    assert [each in sent for each in again] == [False, True, False, True, False]
-    assert len({each.uri for each in sent}) == len(sent)
+    await eventually(lambda: is_trimmed(rig))
+    await rig.local.call(absences.seen, PEER)
+    await all_is_delivered(rig)
+    counts = [each.count(change(1)) for each in contents(sent)]
+    assert list(filter(None, counts)) == [100, 100, 50]
+    assert counts.index(50) < first_with(b"direct_to_device") <= first_with(b"hello")
+    assert len(sent) <= 6
 
 
-@pytest.mark.parametrize(
-    ("kind", "kept"), [(DEVICE_UPDATE, []), (SIGNING_UPDATE, [*range(MOST_SUPERSEDED)])]
-)
-async def test_a_server_that_was_away_gets_the_identities_that_may_land_late(rig, kind, kept):  # noqa: F811
-    for _ in range(2):
-        for number in range(20):
-            edu = DurableEdu(["b.test"], b"%d" % number, f"{kind} {ADA}", ADA)
-            await rig.local.call(write_off, "b.test", {}, [edu])
-        front = rig.start()
-        await eventually(lambda: is_caught_up(rig.local))
-        front.stop()
-        assert list(map(int, rig.taken.pop("b.test"))) == [*kept, 19]
-        assert await rig.local.on_shard(0, lambda shard: list(PARKED_SUBJECTS.under(shard))) == []
+async def test_what_format_5_queued_and_parked_is_delivered(rig, sent):
+    """Its rows have no place, carry a date, and include superseded identities."""
 
+    def row(number, subject=f"{SIGNING_UPDATE} {ADA}"):
+        edu = {
+            "content": {"n": number},
+            "coop.kettleworth.queued_ms": 1,
+            "edu_type": SIGNING_UPDATE,
+        }
+        return [2, [PEER], orjson.dumps(edu), subject, ADA]
 
-async def sent_from(*queued, waited_s=0):
-    """Each is named after its user. Bytes are messages, and end in their room. Others are updates,
-    unless they are room keys."""
+    def store(shard):
+        write_off(shard, PEER, {}, [DurableEdu(*row(number, "")[1:]) for number in (1, 2)])
+        for number, slot in (1, "0 "), (2, ""):
+            absences.PARKED_EDUS.put(shard, PEER, number, value=row(number))
+            PARKED_SUBJECTS.put(shard, PEER, f"{slot}{SIGNING_UPDATE} {ADA}", value=number)
+        ROWS.put(shard, 1, value=row(3))
 
-    async def deliver(edus, pdus, patience_s):
-        sent.append([orjson.loads(edu)["content"]["name"] for edu in edus] + list(pdus))
-        return True
-
-    sent, since = [], monotonic_s() - waited_s
-    sending = SimpleNamespace(server="b", deliver=deliver, refused=set())
-    queue = Destination(SimpleNamespace(patience_s=0), sending)
-    for arrival, name in enumerate(queued):
-        if isinstance(name, bytes):
-            event = SimpleNamespace(sender=name.decode()[0], room_id=name.decode()[-1])
-            queue.pdus.append(Parcel(0, 1, arrival, since, Pdu(event, "12"), name))
-            continue
-        content = ({"deleted": True} if "out" in name else {}) | {"name": name}
-        date = {} if "key" in name else {DATE_FIELD: 1}
-        json = orjson.dumps({"content": content, **date, "edu_type": DEVICE_UPDATE})
-        edu = DurableEdu([], json, name[0], name[0])
-        queue._edus.append(Parcel(0, 1, arrival, since, edu, json))
-    while next(queue.parcels(), None):
-        await queue._send_queued()
-    return sent
-
-
-async def test_a_message_waits_for_no_update_that_was_queued_after_it():
-    sent = await sent_from("a1", b"first", "b1", b"second", "c1", waited_s=-3600)
-    assert sent == [["a1"], [b"first"], ["b1"], [b"second"], ["c1"]]
-
-
-async def test_a_server_that_lags_gets_every_update():
-    """After a gap Synapse fetches the list, which hides a last sign-out that is made meanwhile."""
-    names = "a1", "b1", "a2", "b out", "a3"
-    assert await sent_from(*names, waited_s=3600) == [[name] for name in names]
-
-
-async def test_others_pass_late_updates_but_not_their_own_or_their_rooms_events():
-    queued = "a1", "a2", "a key", b"a in 1", "b key", b"b in 1", b"b in 2", "b1", b"b2 in 2"
-    assert await sent_from(*queued, waited_s=3600) == [
-        ["b key", b"b in 2"],
-        ["a1"],
-        ["a2"],
-        [
-            "a key",
-            b"a in 1",
-            b"b in 1",
-        ],
-        ["b1"],
-        [b"b2 in 2"],
-    ]
-
-
-async def test_a_message_that_passes_them_does_not_pass_its_room_key():
-    keys = [f"b key {number}" for number in range(150)]
-    sent = await sent_from("a1", "a2", *keys, b"b in 1", waited_s=3600)
-    assert sent == [keys[:100], ["a1"], [*keys[100:], b"b in 1"], ["a2"]]
+    await rig.local.on_shard(0, store)
+    await rig.local.reopen(0)
+    rig.start()
+    await all_is_delivered(rig)
+    assert contents(sent) == [[{"n": 2}], [{"n": 3}]]
+    assert await rig.local.on_shard(0, lambda shard: list(PARKED_SUBJECTS.under(shard))) == []

@@ -1,181 +1,218 @@
-"""A long catch-up reaches a server that answers first, and prunes its queue as Synapse does."""
+"""A backlog reaches a server that answers first, and prunes its queue as Synapse does."""
+# ruff: noqa: F811
 
 import asyncio
-from types import SimpleNamespace
-from urllib.parse import unquote
 
-import orjson
 import pytest
 
-from cairn.federation.client import FederationClient
-from cairn.federation.errors import Refused
-from cairn.federation.outbound import absences, read_back
-from cairn.federation.outbound.destination import Destination
-from cairn.federation.outbound.transmitter import Transmitter
+from cairn.federation.outbound import blame, destination, refusals, replay
+from cairn.federation.outbound.catch_up import PAGE_EVENTS
+from cairn.federation.outbound.sender import Sender
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.registry import require_room
+from cairn.rooms.remote.debts import DEBTS
 from cairn.rooms.remote.outbound_log import OutboundLog
-from tests.federation.test_own_outages import rig  # noqa: F401
+from cairn.runtime.clock import now_ms
+from tests.federation.pulling_peer import PEER, peer  # noqa: F401
+from tests.federation.test_own_outages import rig, skip  # noqa: F401
 from tests.federation.test_undelivered import is_caught_up, uncut, write_off
+from tests.rigs.time_passing import pass_time
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
 
 BODIES = [str(number) for number in range(120)]
+LIVE = [f"live {number}" for number in range(300)]
+
+
+async def miss(local, peer, bodies=BODIES, others=0):
+    first = (await uncut(local, bodies, others))[0]
+    peer.has_joined(first.event)
+    await write_off(local, first)
+    return first.event.room_id
+
+
+async def say_live(local, peer, bodies, room_id=None):
+    def talk(shard):
+        if room_id:
+            return [say(require_room(shard, room_id), body) for body in bodies]
+        room = new_room(shard, name="live")
+        receive(room, Branch(room).member(f"@bob:{PEER}"))
+        peer.has_joined(say(room, bodies[0]).event)
+        return [say(room, body) for body in bodies[1:]]
+
+    await local.on_shard(0, talk)
+
+
+async def has_stored(rig, peer, bodies):
+    await eventually(lambda: len(peer.bodies()) >= len(bodies))
+    await eventually(lambda: is_caught_up(rig.local))
+    assert await rig.local.on_shard(0, lambda shard: list(DEBTS.under(shard))) == []
+    return peer.bodies()
+
+
+def queue_of(front):
+    return front.service(Sender)._assignment._destinations[PEER]
 
 
 @pytest.fixture
-def peer(monkeypatch):
-    """It stores `speed` events each time that it is asked for one."""
-
-    async def attempt(self, transaction):
-        peer.transmitter = self
-        if await peer.when_sent(transaction):
-            return 503
-        for pdu in orjson.loads(transaction.body)["pdus"]:
-            if pdu["content"] not in peer.queue + peer.stored:
-                peer.queue.append(pdu["content"])
-        if len(peer.queue) >= 100:
-            del peer.queue[:-1]
-        return 200
-
-    async def event(self, server, method, uri):
-        peer.when_asked()
-        peer.stored += peer.queue[: peer.speed]
-        del peer.queue[: peer.speed]
-        if peer.contents.get(unquote(uri.rpartition("/")[2])) not in peer.stored:
-            raise Refused(server, 404, {})
-        return b"{}"
-
-    async def go_on(transaction):
-        pass
-
-    peer = SimpleNamespace(queue=[], stored=[], contents={}, speed=20, when_asked=lambda: None)
-    peer.when_sent = go_on
-    monkeypatch.setattr(Transmitter, "_attempt", attempt)
-    monkeypatch.setattr(FederationClient, "call_raw", event)
-    monkeypatch.setattr(absences, "FIRST_REST_MS", 1)
-    return peer
+def short_silence(monkeypatch):
+    monkeypatch.setattr(replay, "SILENCE_S", 0.1)
+    monkeypatch.setattr(replay, "PROMPT_S", 0.1)
 
 
-async def miss(local, peer):
-    entries = await uncut(local, BODIES)
-    peer.contents = {entry.event.event_id: entry.event.content for entry in entries}
-    await write_off(local, entries[0])
-    return entries[0].event.room_id
-
-
+@pytest.mark.parametrize("event_status", [None, 502])
 @pytest.mark.parametrize("is_cut", [False, True])
-async def test_no_page_overruns_the_last(rig, peer, is_cut):  # noqa: F811
-    room_id = await miss(rig.local, peer)
+async def test_it_pulls_most_of_a_debt_and_stores_all_in_order(rig, peer, is_cut, event_status):
+    """Other senders keep its queue full, so it would drop any event that another cites."""
+    room_id, peer.most_queued, peer.event_status = await miss(rig.local, peer), 0, event_status
     if is_cut:
         await rig.local.call(compact_room, room_id)
-    rig.start()
-    await eventually(lambda: is_caught_up(rig.local))
-    assert [content["body"] for content in peer.stored] == BODIES
+    peer.start_sender()
+    assert await has_stored(rig, peer, BODIES) == BODIES
+    assert peer.pushed < len(BODIES) / 4
 
 
-async def test_a_wait_that_is_abandoned_pays_for_nothing(rig, peer):  # noqa: F811
-    def lose_the_page():
-        peer.queue.clear()
-        peer.transmitter.abandon()
-        peer.when_asked = lambda: None
+@pytest.mark.parametrize("others", [1, 3, 12])
+async def test_other_servers_events_between_ours_hide_none(rig, peer, others):
+    await miss(rig.local, peer, BODIES[:70], others)
+    peer.start_sender()
+    assert await has_stored(rig, peer, BODIES[:70]) == BODIES[:70]
 
-    peer.when_asked = lose_the_page
+
+async def test_live_events_follow_their_rooms_debt_and_other_rooms_do_not_wait(rig, peer):
+    room_id = await miss(rig.local, peer)
+    peer.is_working.clear()
+    peer.start_sender()
+    await eventually(lambda: peer.queue)
+    await say_live(rig.local, peer, LIVE, room_id)
+    await say_live(rig.local, peer, ["elsewhere"])
+    await eventually(lambda: any(p["room_id"] != room_id for p in peer.queue.values()))
+    assert len(peer.queue) <= PAGE_EVENTS + 1
+    peer.is_working.set()
+    stored = await has_stored(rig, peer, [*BODIES, *LIVE, "elsewhere"])
+    assert [body for body in stored if body != "elsewhere"] == BODIES + LIVE
+
+
+async def test_no_event_falls_between_the_last_page_and_the_live_queue(rig, peer):
+    async def talk_on():
+        said.append(f"live {len(said)}")
+        await say_live(rig.local, peer, said[-1:], room_id)
+        return await is_caught_up(rig.local)
+
+    room_id, said = await miss(rig.local, peer), []
+    peer.start_sender()
+    await eventually(talk_on)
+    assert await has_stored(rig, peer, BODIES + said) == BODIES + said
+
+
+@pytest.mark.parametrize("lost", [1, 4])
+async def test_a_pull_whose_answer_is_lost_pays_for_nothing(rig, peer, short_silence, lost):
     await miss(rig.local, peer)
-    rig.start()
-    await eventually(lambda: is_caught_up(rig.local))
-    assert [content["body"] for content in peer.stored] == BODIES
+    peer.lost_answers = {lost}
+    peer.start_sender()
+    assert sorted(await has_stored(rig, peer, BODIES)) == sorted(BODIES)
 
 
-async def test_waits_that_are_always_abandoned_come_to_an_end(rig, peer):  # noqa: F811
+async def test_a_server_that_cannot_reach_us_is_pushed_everything(rig, peer, short_silence):
+    await miss(rig.local, peer)
+    peer.can_pull = False
+    peer.start_sender()
+    assert await has_stored(rig, peer, BODIES) == BODIES
+
+
+@pytest.mark.parametrize("event_status", [None, 404, 502])
+async def test_so_is_one_that_never_pulls(rig, peer, short_silence, event_status):
+    await miss(rig.local, peer)
+    peer.can_pull = peer.needs_parents = False
+    peer.event_status = event_status
+    peer.start_sender()
+    assert sorted(await has_stored(rig, peer, BODIES)) == sorted(BODIES)
+
+
+async def test_a_queue_that_keeps_filling_does_not_start_the_waits_again(rig, peer, short_silence):
     def fill_the_queue():
-        peer.transmitter.abandon()
+        queue_of(front).write_off_soon("too much is waiting for it")
+        return is_caught_up(rig.local)
 
     await miss(rig.local, peer)
-    peer.speed, peer.when_asked = 0, fill_the_queue
-    rig.start()
-    await eventually(lambda: is_caught_up(rig.local))
+    peer.is_working.clear()
+    peer.event_status, front = 502, peer.start_sender()
+    await eventually(lambda: peer.queue)
+    queue_of(front)._transmitter.conduct.is_excused = lambda waiting: False
+    await eventually(fill_the_queue)
 
 
 @pytest.mark.parametrize("is_cut", [False, True])
 @pytest.mark.parametrize("sender_dies", [False, True])
-async def test_a_server_that_is_stuck_gets_the_redactions_again(
-    rig,  # noqa: F811
-    peer,
-    monkeypatch,
-    sender_dies,
-    is_cut,
+async def test_a_server_that_is_stuck_loses_nothing(
+    rig, peer, monkeypatch, short_silence, sender_dies, is_cut
 ):
-    async def die_at_the_last_page(transaction):
-        if b"later 119" in transaction.body and not has_died.is_set():
-            has_died.set()
-            await asyncio.Future()
-
     def talk(shard):
         with (room := require_room(shard, room_id)).writing():
             room.send(ADA, "m.room.redaction", {"redacts": "$secret"})
-        for number in range(120):
-            say(room, f"later {number}")
+        for body in LIVE[:40]:
+            say(room, body)
 
-    monkeypatch.setattr("cairn.federation.outbound.read_back.PATIENCE_S", 0.01)
+    monkeypatch.setattr(replay, "TRIES", 1000)
     monkeypatch.setattr(OutboundLog, "add_pdu", lambda *_: True)
-    room_id, peer.speed = await miss(rig.local, peer), 0
+    room_id = await miss(rig.local, peer)
     await rig.local.on_shard(0, talk)
     if is_cut:
         await rig.local.call(compact_room, room_id)
+    peer.is_working.clear()
+    first = peer.start_sender()
+    await eventually(lambda: peer.pushed > 120)
     if sender_dies:
-        has_died, peer.when_sent = asyncio.Event(), die_at_the_last_page
-        first = rig.start()
-        await eventually(has_died.is_set)
         first.stop()
         await rig.local.reopen(0)
-    rig.start()
-    await eventually(lambda: is_caught_up(rig.local))
-    assert {"redacts": "$secret"} in peer.queue
+        peer.start_sender()
+    peer.is_working.set()
+    assert await has_stored(rig, peer, BODIES + LIVE[:40]) == BODIES + LIVE[:40]
+    assert {"redacts": "$secret"} in peer.contents()
 
 
-async def say_live(local, peer, bodies):
-    def talk(shard):
-        room = new_room(shard, name="live")
-        receive(room, Branch(room).member("@bob:b.test"))
-        return [say(room, body).event for body in bodies]
-
-    peer.contents |= {event.event_id: event.content for event in await local.on_shard(0, talk)}
-
-
-@pytest.mark.parametrize("shows", [True, False])
-@pytest.mark.parametrize("is_written_off", [False, True])
-async def test_nor_does_the_queue_behind_an_outage_or_a_catch_up(
-    rig,  # noqa: F811
-    peer,
-    monkeypatch,
-    is_written_off,
-    shows,
-):
-    """A server that shows nothing of it is waited for once."""
-
+@pytest.mark.parametrize("cause", ["a refusal", "a hang", "a dead sender"])
+async def test_a_long_queue_becomes_a_debt(rig, peer, monkeypatch, skip, cause):
     async def hold_until_all_is_queued(transaction):
-        peer.when_sent = go_on
-        await eventually(lambda: len(queued) >= len(live))
-        return not is_written_off
+        del peer.when_sent
+        await eventually(lambda: len(queue_of(front).pdus) == len(LIVE))
+        if cause == "a hang":
+            skip(3, is_running=True)
+        if cause == "a dead sender":
+            monkeypatch.setattr(destination, "now_ms", lambda: now_ms() + 11_000)
+        return 503 if cause == "a refusal" else None
 
-    def add_pdu(self, parcel, room_id, real=Destination.add_pdu):
-        real(self, parcel, room_id)
-        queued.extend([parcel] if b"live" in parcel.json and b"body" in parcel.json else [])
+    peer.when_sent, front = hold_until_all_is_queued, peer.start_sender()
+    peer.is_working.clear()
+    await say_live(rig.local, peer, LIVE)
+    await eventually(lambda: peer.asked or peer.pushed == len(LIVE))
+    peer.is_working.set()
+    assert await has_stored(rig, peer, LIVE) == LIVE
 
-    live, queued = [f"live {number}" for number in range(300)], []
-    go_on, peer.when_sent = peer.when_sent, hold_until_all_is_queued
-    monkeypatch.setattr(Destination, "add_pdu", add_pdu)
-    monkeypatch.setattr(read_back, "BACKLOG_PATIENCE_S", 60 if shows else 0.01, raising=False)
-    if is_written_off:
-        await miss(rig.local, peer)
-    rig.start()
-    if is_written_off:
-        await eventually(lambda: peer.when_sent is go_on)
-    await say_live(rig.local, peer, live)
-    if not shows:
-        peer.contents = {key: each for key, each in peer.contents.items() if each["body"] in BODIES}
-    await eventually(lambda: live[-1] in [each.get("body") for each in peer.stored + peer.queue])
-    if shows:
-        bodies = [each.get("body") for each in peer.stored + peer.queue]
-        assert [body for body in bodies if body in live] == live
+
+@pytest.fixture
+def nothing_is_late(monkeypatch):
+    """However slow the machine."""
+    monkeypatch.setattr(blame, "PROMPT_S", 3600)
+    monkeypatch.setattr(destination, "SILENCE_S", 3600)
+
+
+async def test_a_burst_goes_to_a_prompt_server_with_no_question(rig, peer, nothing_is_late):
+    peer.most_queued, peer.event_status = 10_000, 404
+    peer.start_sender()
+    await say_live(rig.local, peer, LIVE)
+    assert await has_stored(rig, peer, LIVE) == LIVE
+    assert (peer.asked, peer.pulls, peer.pushed) == (0, 0, len(LIVE))
+
+
+async def test_what_it_drops_of_a_burst_is_sent_again(rig, peer, monkeypatch, nothing_is_late):
+    peer.is_working.clear()
+    peer.start_sender()
+    await say_live(rig.local, peer, LIVE)
+    await eventually(lambda: peer.pushed == len(LIVE))
+    peer.is_working.set()
+    await eventually(lambda: LIVE[-1] in peer.bodies())
+    assert peer.bodies() == LIVE[-11:]
+    pass_time(monkeypatch, refusals.FIRST_REST_MS / 1000)
+    await rig.local.on_shard(0, refusals.try_again)
+    assert await has_stored(rig, peer, LIVE) == LIVE[-11:] + LIVE[:-11]

@@ -22,17 +22,20 @@ from tests.rooms.room_rig import ADA, new_room, say
 
 async def test_a_key_that_is_queued_during_a_catch_up_goes_before_the_tips(rig, monkeypatch):  # noqa: F811
     async def attempt(self, transaction):
-        sent.append(orjson.loads(transaction.body))
+        body = orjson.loads(transaction.body)
+        sent.extend([*body["edus"], *(pdu["content"]["body"] for pdu in body["pdus"])])
         return 200
 
     def add_edu(self, parcel, real=Destination.add_edu):
         real(self, parcel)
         is_queued.set()
 
-    def missed_events(shard: object, room_id: str, server: str, after: int) -> catch_up.Missed:
+    def missed_events(
+        shard: object, room_id: str, server: str, start: int, after: int
+    ) -> catch_up.Page:
         is_reading.set()
         shard.wait(is_queued.wait())
-        return catch_up.Missed([Pdu(tip, "12")])
+        return catch_up.Page([Pdu(tip, "12")])
 
     sent, is_reading, is_queued = [], asyncio.Event(), asyncio.Event()
     tip = await rig.local.on_shard(0, lambda shard: say(new_room(shard), "hello").event)
@@ -43,11 +46,10 @@ async def test_a_key_that_is_queued_during_a_catch_up_goes_before_the_tips(rig, 
     rig.start()
     await eventually(is_reading.is_set)
     await log(rig, [b'"key"'])
-    await eventually(lambda: sent)
-    assert (sent[0]["edus"], len(sent[0]["pdus"])) == (["key"], 1)
-    await log(rig, [b'"last"'])
     await eventually(lambda: len(sent) > 1)
-    assert sent[1]["edus"] == ["last"]
+    await log(rig, [b'"last"'])
+    await eventually(lambda: len(sent) > 2)
+    assert sent == ["key", "hello", "last"]
 
 
 async def test_each_update_of_a_device_cites_the_one_before(rig, monkeypatch):  # noqa: F811

@@ -8,6 +8,7 @@ import pytest
 from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
 from cairn.cluster.budget.reservations import Ledger, charge, held, own_part
 from cairn.federation.outbound.absences import (
+    PARKED_EDUS,
     caught_up,
     drop_stale_edus,
     owed_to,
@@ -70,10 +71,13 @@ def stored(local):
 
 
 @pytest.fixture
-async def local(tmp_path, monkeypatch):
+async def local(tmp_path, monkeypatch, request):
+    """Its parameter, if any, is the budget."""
     everyone = Recipients(SERVERS)
     monkeypatch.setattr(OutboundLog, "recipients", lambda *_: everyone)
-    async with LocalCluster(tmp_path, shards=1, budget=50_000_000) as local:
+    async with LocalCluster(
+        tmp_path, shards=1, budget=getattr(request, "param", 50_000_000)
+    ) as local:
         yield local
 
 
@@ -181,6 +185,19 @@ async def test_a_late_loan_writes_off_nobody(local, monkeypatch):
     assert await sender.acknowledge(2, {"b.test": 0}) == 0
 
 
+def parked(local, server):
+    return local.on_shard(0, lambda shard: [edu for _, edu in PARKED_EDUS.under(shard, server)])
+
+
+async def deliver(local, server):
+    """Takes all that the server is owed, as its sender would."""
+    edus = []
+    while owed := (await local.call(owed_to, server)).edus:
+        edus += owed.values()
+        await local.call(caught_up, server, [], list(owed))
+    return edus
+
+
 async def offer(local, server, edu):
     """Whether it was taken."""
     if not (is_full := await local.call(without_room, 0, edu.sender, {server: len(edu.json)})):
@@ -188,49 +205,67 @@ async def offer(local, server, edu):
     return not is_full
 
 
-async def test_a_flood_for_one_absent_server_takes_nothing_from_another(local):
+at_two_sizes = pytest.mark.parametrize(
+    ("local", "key_bytes", "item_bytes"),
+    [(50_000_000, 2000, 10_000), (250_000_000, 20_000, 50_000)],
+    indirect=["local"],
+)
+
+
+@at_two_sizes
+async def test_a_flood_for_one_absent_server_takes_nothing_from_another(
+    local, key_bytes, item_bytes
+):
     """Neither what is parked for the other, nor the room for more, even from the same member."""
-    keys = [DurableEdu([], bytes([n]) * 2000, "", "@alice:a.test") for n in range(2)]
-    flood = [DurableEdu([], bytes([n]) * 10_000, "", "@alice:a.test") for n in range(200)]
+    keys = [DurableEdu([], bytes([n]) * key_bytes, "", "@alice:a.test") for n in range(2)]
+    flood = [DurableEdu([], bytes([n]) * item_bytes, "", "@alice:a.test") for n in range(200)]
     assert await offer(local, "b.test", keys[0])
     taken = [edu for edu in flood if await offer(local, "c.test", edu)]
     assert await offer(local, "b.test", keys[1])
-    assert [edu for _, edu in (await local.call(owed_to, "b.test")).edus] == keys
-    assert [edu for _, edu in (await local.call(owed_to, "c.test")).edus] == taken
+    assert await deliver(local, "b.test") == keys
+    assert await deliver(local, "c.test") == taken
     assert taken == flood[: len(taken)] and 0 < len(taken) < 20
 
 
+@at_two_sizes
 @pytest.mark.parametrize("servers", [1, 40])
-async def test_a_member_who_floods_absent_servers_is_refused_and_nothing_is_lost(local, servers):
-    keys = [DurableEdu([], bytes([n]) * 2000, "", "@alice:a.test") for n in range(4)]
+async def test_a_member_who_floods_absent_servers_is_refused_and_nothing_is_lost(
+    local, servers, key_bytes, item_bytes
+):
+    keys = [DurableEdu([], bytes([n]) * key_bytes, "", "@alice:a.test") for n in range(4)]
     names = [f"s{n}.test" for n in range(servers)]
-    flood = [DurableEdu([], bytes([n]) * 10_000, "", "@mallory:a.test") for n in range(200)]
+    flood = [DurableEdu([], bytes([n]) * item_bytes, "", "@mallory:a.test") for n in range(200)]
     assert all([await offer(local, "s0.test", key) for key in keys[:3]])
     taken = [edu for n, edu in enumerate(flood) if await offer(local, names[n % servers], edu)]
     assert await offer(local, "s0.test", keys[3])
     assert await offer(local, "other.test", flood[0]) == (servers == 1)
     assert 0 < len(taken) < 40
-    kept = []
-    for name in [*names, "other.test"]:
-        owed = (await local.call(owed_to, name)).edus
-        kept += [edu for _, edu in owed if name in names]
-        await local.call(caught_up, name, [], [number for number, _ in owed])
-        assert (await local.call(owed_to, name)).edus == []
+    kept = [edu for name in names for edu in await deliver(local, name)]
+    await deliver(local, "other.test")
     assert [edu for edu in kept if edu not in flood] == keys
     assert sorted(edu.json for edu in kept if edu in flood) == [edu.json for edu in taken]
     assert await local.on_shard(0, lambda shard: held(shard, OUTBOUND)) == 0
 
 
-async def test_what_was_acknowledged_is_parked_even_past_the_share(local):
-    edus = [DurableEdu([], bytes([number]) * 50_000, "", "@alice:a.test") for number in range(40)]
-    await local.call(write_off, "b.test", {}, edus)
-    assert [edu for _, edu in (await local.call(owed_to, "b.test")).edus] == edus
+@pytest.mark.parametrize(("servers", "batch"), [(1, 1), (1, 40), (40, 1)])
+async def test_what_was_acknowledged_is_parked_even_past_the_share(local, servers, batch):
+    keys = [DurableEdu([], bytes([n]) * 20_000, "", "@alice:a.test") for n in range(4)]
+    names = [f"s{n}.test" for n in range(servers)]
+    flood = [DurableEdu([], bytes([n]) * 50_000, "", "@mallory:a.test") for n in range(80)]
+    await local.call(write_off, "s0.test", {}, keys[:3])
+    for n in range(0, len(flood), batch):
+        await local.call(write_off, names[n % servers], {}, flood[n : n + batch])
+    await local.call(write_off, "s0.test", {}, keys[3:])
+    first, *others = [await deliver(local, name) for name in names]
+    assert first == keys[:3] + flood[::servers] + keys[3:]
+    assert others == [flood[n::servers] for n in range(1, servers)]
+    assert await local.on_shard(0, lambda shard: held(shard, OUTBOUND)) == 0
 
 
 async def test_a_full_log_does_not_push_out_a_parked_key(local):
     await local.on_shard(0, lambda shard: charge(shard, OUTBOUND, EVERYONE, 10**9))
     await local.call(write_off, "b.test", {}, [key := DurableEdu([], b"key", "", "@alice:a.test")])
-    assert [edu for _, edu in (await local.call(owed_to, "b.test")).edus] == [key]
+    assert await deliver(local, "b.test") == [key]
 
 
 async def test_a_key_outlasts_30_days_until_space_is_short(local, monkeypatch):
@@ -238,7 +273,7 @@ async def test_a_key_outlasts_30_days_until_space_is_short(local, monkeypatch):
     pass_time(monkeypatch, 31 * 86_400)
     for kept in [key], []:
         await local.on_shard(0, drop_stale_edus)
-        assert [edu for _, edu in (await local.call(owed_to, "b.test")).edus] == kept
+        assert await parked(local, "b.test") == kept
         await local.call(write_off, "c.test", {}, [DurableEdu([], bytes(50_000), "")])
 
 

@@ -22,7 +22,7 @@ from tests.rigs.waiting import eventually
 
 @pytest.fixture
 async def local(tmp_path, monkeypatch):
-    async def deliver(self, edus, pdus, patience_s):
+    async def deliver(self, edus, pdus, patience_s, sealed_ms):
         await local.gate.wait()
         local.delivered += edus
         local.transmitters.add(self)
@@ -119,7 +119,7 @@ async def test_one_failed_catch_up_doubles_the_rest_once_even_while_pushes_are_h
 ):
     attempts = []
 
-    async def fail(self, edus, pdus, patience_s):
+    async def fail(self, edus, pdus, patience_s, sealed_ms):
         attempts.append(edus)
         return False
 

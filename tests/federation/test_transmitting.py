@@ -167,7 +167,7 @@ PARCEL = Parcel(0, 1, 0, 0.0, Pdu(SimpleNamespace(room_id="!r"), "12"), b"{}")
 async def test_a_room_is_sent_again_once_another_sender_has_ended_the_absence():
     outcomes = [True, False]
 
-    async def deliver(edus, pdus, patience_s):
+    async def deliver(edus, pdus, patience_s, sealed_ms):
         return outcomes.pop()
 
     queue = queue_for(deliver)
@@ -181,7 +181,7 @@ async def test_an_unexpected_error_leaves_the_queue_owed_and_being_sent(monkeypa
     monkeypatch.setattr(transmitter, "RETRY", Backoff(0.001, 0.001))
     seen = []
 
-    async def deliver(edus, pdus, patience_s):
+    async def deliver(edus, pdus, patience_s, sealed_ms):
         seen.append((queue.is_active, list(queue.parcels())))
         return 1 / (len(seen) // 3)
 

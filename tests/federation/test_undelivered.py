@@ -1,45 +1,43 @@
 """A server that was written off is sent the events of ours that were compacted meanwhile."""
 
-import orjson
+import asyncio
+from itertools import cycle
+
 import pytest
 
 from cairn.cluster.budget.classes import OUTBOUND
 from cairn.cluster.budget.reservations import held, most_for_one
-from cairn.federation.client import FederationClient
-from cairn.federation.outbound import absences, catch_up, destination
-from cairn.federation.outbound.transmitter import Transmitter
+from cairn.federation.outbound import absences, catch_up
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
 from cairn.rooms.registry import require_room
 from cairn.rooms.remote import debts, reading, undelivered
 from cairn.rooms.remote.debts import owe
 from cairn.rooms.remote.outbound_log import OutboundLog
+from tests.federation.pulling_peer import PEER, peer  # noqa: F401
 from tests.federation.test_own_outages import rig  # noqa: F401
+from tests.rigs.time_passing import pass_time
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
 
-PEER = "b.test"
-
-
-async def shows_every_event(*_):
-    return b"{}"
-
 
 @pytest.fixture
-def heard(monkeypatch):
-    """The contents that the peer takes. It fails every other transaction."""
+def heard(peer):  # noqa: F811
+    """A peer that fails every other transaction."""
 
-    async def attempt(self, transaction):
-        attempts.append(pdus := orjson.loads(transaction.body)["pdus"])
-        if len(attempts) % 2 == 0:
-            return 0
-        contents.extend(pdu["content"] for pdu in pdus)
-        return 200
+    async def fail_by_turns(transaction):
+        return next(statuses)
 
-    attempts, contents = [], []
-    monkeypatch.setattr(FederationClient, "call_raw", shows_every_event)
-    monkeypatch.setattr(Transmitter, "_attempt", attempt)
-    monkeypatch.setattr(absences, "FIRST_REST_MS", 1)
-    return contents
+    statuses, peer.when_sent, peer.needs_parents = cycle([None, 503]), fail_by_turns, False
+    return peer
+
+
+async def catch_up_from(rig, heard, first):  # noqa: F811
+    """Gives the messages of ours that the peer then holds."""
+    heard.has_joined(first.event)
+    heard.start_sender()
+    await eventually(lambda: is_caught_up(rig.local))
+    await eventually(lambda: not heard.queue)
+    return heard.bodies()
 
 
 async def missed(local, bodies, name="a", is_written_off=True):
@@ -82,11 +80,10 @@ async def test_they_arrive_in_order_though_transactions_fail_and_are_then_freed(
 ):
     monkeypatch.setattr(debts, "AFTER_RETURN_MS", 0)
     bodies = [str(number) for number in range(120)]
-    room_id, _ = await missed(rig.local, bodies)
+    room_id, entries = await missed(rig.local, bodies)
     await rig.local.reopen(0)
-    rig.start()
-    await eventually(lambda: {"topic": "last"} in heard)
-    assert [content["body"] for content in heard if "body" in content] == bodies
+    assert await catch_up_from(rig, heard, entries[0]) == bodies
+    assert heard.contents()[-1] == {"topic": "last"}
 
     def is_freed(shard):
         undelivered.drop_delivered(shard)
@@ -131,7 +128,7 @@ async def test_a_busy_room_stays_in_the_share_and_takes_nothing_from_a_quiet_one
     assert "shares.outbound" in caplog.text
 
 
-async def test_a_page_of_redactions_pays_for_no_message_before_it(rig, monkeypatch):  # noqa: F811
+async def test_a_page_of_redactions_pays_for_no_message_before_it(rig, peer, monkeypatch):  # noqa: F811
     def talk(shard):
         room = new_room(shard)
         receive(room, Branch(room).member(f"@bob:{PEER}"))
@@ -143,17 +140,18 @@ async def test_a_page_of_redactions_pays_for_no_message_before_it(rig, monkeypat
                     room.send(ADA, "m.room.redaction", {"redacts": f"${number}"})
         return first
 
-    async def attempt(self, transaction):
-        attempts.append(transaction)
-        return 200 if len(attempts) == 1 else 0
+    async def take_one_page(transaction):
+        if b"$59" in transaction.body:
+            is_paid.set()
+        return 503 if is_paid.is_set() else None
 
-    attempts, first = [], await rig.local.on_shard(0, talk)
-    monkeypatch.setattr(Transmitter, "_attempt", attempt)
-    monkeypatch.setattr(FederationClient, "call_raw", shows_every_event)
-    monkeypatch.setattr(destination, "LONGEST_REPLAY_S", 0)  # A replay would send the message.
-    await write_off(rig.local, first)
-    rig.start()
-    await eventually(lambda: len(attempts) > 1)
+    is_paid, first = asyncio.Event(), await rig.local.on_shard(0, talk)
+    peer.when_sent, peer.can_pull, peer.needs_parents = take_one_page, False, False
+    # A debt for a refused event has no replay, which would send the message.
+    await rig.local.call(owe, 0, PEER, {first.event.room_id: first.number}, True)
+    await rig.local.call(absences.write_off, PEER, {first.event.room_id: None}, [])
+    peer.start_sender()
+    await eventually(is_paid.is_set)
     await rig.local.call(compact_room, first.event.room_id)
     assert (await copies(rig.local, first.event.room_id))[0].number == first.number
 
@@ -179,10 +177,6 @@ def is_caught_up(local):
     return local.on_shard(0, lambda shard: absences.ABSENCES.get(shard, PEER) is None)
 
 
-def ours(heard):
-    return [content["body"] for content in heard if content["body"] != "theirs"]
-
-
 @pytest.mark.parametrize(("count", "others"), [(120, 0), (4, 25)])
 async def test_what_is_not_yet_cut_is_sent_too(rig, heard, monkeypatch, count, others):  # noqa: F811
     """A cut could come before the server had fetched it."""
@@ -190,9 +184,7 @@ async def test_what_is_not_yet_cut_is_sent_too(rig, heard, monkeypatch, count, o
         monkeypatch.setattr(catch_up, "MAX_SCANNED", 10, raising=False)
     entries = await uncut(rig.local, bodies := [str(number) for number in range(count)], others)
     await write_off(rig.local, entries[0])
-    rig.start()
-    await eventually(lambda: is_caught_up(rig.local))
-    assert ours(heard) == bodies
+    assert await catch_up_from(rig, heard, entries[0]) == bodies
 
 
 async def test_a_cut_may_come_while_a_page_is_read(rig, heard, monkeypatch):  # noqa: F811
@@ -204,18 +196,17 @@ async def test_a_cut_may_come_while_a_page_is_read(rig, heard, monkeypatch):  # 
     entries = await uncut(rig.local, bodies := [str(number) for number in range(70)])
     monkeypatch.setattr(undelivered, "uncut", cut_first)
     await write_off(rig.local, entries[0])
-    rig.start()
-    await eventually(lambda: is_caught_up(rig.local))
-    assert ours(heard) == bodies
+    assert await catch_up_from(rig, heard, entries[0]) == bodies
 
 
-async def test_a_replay_that_takes_too_long_gives_way_to_the_newest(rig, heard, monkeypatch):  # noqa: F811
-    monkeypatch.setattr(destination, "LONGEST_REPLAY_S", 1e-9)
-    entries = await uncut(rig.local, bodies := [str(number) for number in range(120)])
-    await write_off(rig.local, entries[0])
-    rig.start()
-    await eventually(lambda: is_caught_up(rig.local))
-    assert ours(heard) == [*bodies[:50], bodies[-1]]
+@pytest.mark.parametrize(("days", "is_kept"), [(29, True), (31, False)])
+async def test_copies_last_30_days_and_then_the_server_is_told(rig, monkeypatch, days, is_kept):  # noqa: F811
+    room_id, entries = await missed(rig.local, ["hello"] * 20)
+    pass_time(monkeypatch, days * 86_400)
+    await rig.local.on_shard(0, undelivered.drop_delivered)
+    assert len(await copies(rig.local, room_id)) == (21 if is_kept else 0)
+    answer, _ = await rig.local.call(reading.read_event, 0, PEER, entries[0].event.event_id)
+    assert (bool(answer.events), bool(answer.notice)) == (is_kept, not is_kept)
 
 
 @pytest.mark.parametrize("missed_from", [None, 7])
@@ -223,12 +214,11 @@ async def test_a_refused_event_has_nothing_replayed_that_was_taken(rig, heard, m
     entries = await uncut(rig.local, bodies := [str(number) for number in range(10)])
     room_id = entries[0].event.room_id
     await rig.local.call(owe, 0, PEER, {room_id: entries[0].number}, True)
+    heard.can_pull = False
     if missed_from:
         await write_off(rig.local, entries[missed_from])
     await rig.local.call(absences.write_off, PEER, {room_id: None}, [])
-    rig.start()
-    await eventually(lambda: is_caught_up(rig.local))
-    assert ours(heard) == bodies[missed_from or -1 :]
+    assert await catch_up_from(rig, heard, entries[0]) == bodies[missed_from or -1 :]
 
 
 async def test_the_parents_of_a_copy_are_served_until_a_while_after_it_was_taken(
@@ -241,9 +231,7 @@ async def test_the_parents_of_a_copy_are_served_until_a_while_after_it_was_taken
     room_id, child = entries[0].event.room_id, entries[2].event
     await write_off(rig.local, entries[0])
     await rig.local.call(compact_room, room_id)
-    rig.start()
-    await eventually(lambda: is_caught_up(rig.local))
-    assert ours(heard) == bodies
+    assert await catch_up_from(rig, heard, entries[0]) == bodies
 
     def asks(shard):
         undelivered.drop_delivered(shard)

@@ -89,7 +89,7 @@ class Conduct:
         self._faults = faults
         self._began_at = inf
         """Of the delivery under way."""
-        self._owed_s = 0.0
+        self._owed_s, self._failed_at = 0.0, -inf
         self._gained_at, self._waiting = -inf, 0
         """When its queue was last seen to be our fault or shorter, and its length then."""
 
@@ -105,6 +105,10 @@ class Conduct:
     def note_unreached(self) -> None:
         self._faults.note_unreached(self._server)
 
+    def note_recovery(self) -> None:
+        """It has taken a transaction, but not at the first attempt."""
+        self._failed_at = monotonic_s()
+
     def end(self) -> None:
         owed_s = self._owed_s + self.waited_s() - PROMPT_S
         self._owed_s, self._began_at = min(max(0.0, owed_s), 2 * MOST_OWED_S), inf
@@ -115,7 +119,7 @@ class Conduct:
 
     def is_slow(self) -> bool:
         """Whether the server has lately kept us waiting, by failing, hanging or answering late."""
-        return self._owed_s > PROMPT_S
+        return self._owed_s > PROMPT_S or monotonic_s() - self._failed_at < MOST_OWED_S
 
     def is_excused(self, waiting: int) -> bool:
         """Whether a queue of this length is ours to answer for, even if space is short.

@@ -54,7 +54,7 @@ class Destination:
         self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
         self._has_begun = self._is_stopped = self._must_catch_up = False
         self._is_present = False
-        """It has not failed since it last was owed nothing, so a delivery has our patience."""
+        """It is owed nothing or took the last transaction, so a delivery has our patience."""
         self._task: asyncio.Task[None] | None = None
         self._alarm: asyncio.Future[None] | None = None
 
@@ -99,7 +99,7 @@ class Destination:
             return
         if not self._transmitter.conduct.is_excused(waiting):
             logger.warning("%s is written off: %s", self.server, reason)
-            self._must_write_off, self._is_present = True, False
+            self._must_write_off = True
             if self._is_sending:
                 self._transmitter.abandon()
             self._wake()
@@ -248,7 +248,7 @@ class Destination:
         """If that fails, the server is written off. What it refuses is set aside."""
         texts = [*(each.json for each in edus), *signals], [each.json for each in pdus]
         patience_s = self._context.patience_s if self._is_present else 0
-        self._is_sending = True
+        self._is_sending, self._transmitter.is_catching_up = True, self._retry_at is not None
         try:
             is_taken = await self._transmitter.deliver(*texts, patience_s, sealed_ms)
         finally:
@@ -256,14 +256,14 @@ class Destination:
         if self._is_stopped:
             # The cancellation was lost in a race with a failure, which is then not the server's.
             raise asyncio.CancelledError
+        self._is_present = is_taken
         if is_taken and (refused := self._transmitter.refused):
             parcels = [parcel for parcel in pdus + edus if parcel.json in refused]
             for room_id in self._replays.keys() & {parcel.room_id for parcel in parcels}:
                 self._replays[room_id][0].is_refused = True
             await set_aside_rows(self._context.front, self.server, [p.row for p in parcels])
         elif not (is_taken or self._must_write_off):
-            if self._is_present:
-                self._is_present = False
+            if patience_s:
                 logger.info("%s is written off: it does not answer", self.server)
             await self._write_off()
             self._is_checked = False

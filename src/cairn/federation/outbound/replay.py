@@ -15,6 +15,7 @@ from itertools import count
 
 from cairn.federation.client import endpoint
 from cairn.federation.errors import Refused, Unreachable
+from cairn.federation.outbound.blame import PROMPT_S
 from cairn.federation.outbound.catch_up import Page, missed_events
 from cairn.federation.outbound.parcels import Context, Parcel
 from cairn.federation.outbound.transmitter import rest_after
@@ -33,6 +34,8 @@ TRIES, LAST_TRIES = 12, 2
 """Silent ones in a row. All but the last repeat their page, which cannot lengthen Synapse's queue.
 A server that has never given a sign has only the last. After them nothing waits."""
 POLL = Backoff(0.05, 1.0, factor=1.5)
+SHOWN = (200, 403)
+"""Synapse answers 403 for an event that it has, once we have left the room."""
 
 
 class Replay:
@@ -55,7 +58,7 @@ class Replay:
         self._room_id = room_id
         self._push = push
         self._start = self._paid = 0
-        self._tries = LAST_TRIES
+        self._tries, self._silence_s = LAST_TRIES, SILENCE_S
         self._can_show: bool | None = None
         """Whether the server's `/event` gives us what it has. None until it has been asked."""
         self._is_thinning = self._is_whole = True
@@ -85,9 +88,8 @@ class Replay:
         await self._context.wait_for_keys()
         is_long = len(page.pdus) > STRIDE and not self._is_level
         if self._can_show is None and page.pdus and (page.has_more or is_long):
-            self._can_show = any([await self._shows(e) for e in page.pdus[0].event.auth_events[:1]])
-            self._tries = TRIES if self._can_show else LAST_TRIES
-        if not (page.has_more or (is_long and self._can_show)):
+            await self._probe(page.pdus[0])
+        if not (page.has_more or (is_long and self._tries > LAST_TRIES)):
             await self._go_live(page)
             return
         if page.start:
@@ -97,6 +99,13 @@ class Replay:
             self._is_whole &= page.is_whole and not self.is_refused
             await self._call(pay, *names, page.through, self._is_whole)
             self._paid, self._is_level = page.through, not page.has_more
+
+    async def _probe(self, first: Pdu) -> None:
+        """A server that denies having the room's auth events is no Synapse, unless it pulls."""
+        statuses = set(await asyncio.gather(*map(self._ask_for, first.event.auth_events)))
+        self._can_show = not statuses.isdisjoint(SHOWN)
+        self._tries = TRIES if self._can_show else LAST_TRIES
+        self._silence_s = PROMPT_S if statuses == {404} else SILENCE_S
 
     async def _go_live(self, page: Page) -> None:
         listed = {pdu.number for pdu in page.pdus + page.tips}
@@ -132,30 +141,29 @@ class Replay:
         """
         waiting, pulled = [pdu.event.event_id for pdu in pushed], set[str]()
         polls, heard_at = 0, monotonic_s()
-        while waiting and monotonic_s() - heard_at < SILENCE_S:
+        while waiting and monotonic_s() - heard_at < self._silence_s:
             await POLL.wait(polls := polls + 1)
-            before = len(waiting), len(pulled)
+            before = len(waiting), pulled
             pulled = await self._call(pulled_by, self._room_id, self._server)
-            if not self._can_show:
-                waiting = [event_id for event_id in waiting if event_id not in pulled]
-            if waiting and await self._shows(waiting[-1]):
-                shown = await asyncio.gather(*map(self._shows, waiting[:-1]))
-                waiting = [each for each, has in zip(waiting, shown, strict=False) if not has]
-            if before != (len(waiting), len(pulled)):
-                heard_at = monotonic_s()
+            if waiting[-1] in pulled and not self._can_show:
+                waiting = []
+            elif await self._ask_for(waiting[-1]) in SHOWN:
+                statuses = await asyncio.gather(*map(self._ask_for, waiting[:-1]))
+                waiting = [e for e, got in zip(waiting, statuses, strict=False) if got not in SHOWN]
+            if before != (len(waiting), pulled):
+                heard_at, self._silence_s = monotonic_s(), SILENCE_S
         return not waiting, pulled
 
-    async def _shows(self, event_id: str) -> bool:
-        uri = endpoint("v1/event/{}", event_id)
+    async def _ask_for(self, event_id: str) -> int:
+        """The answer's status, or 0 for none."""
+        client, uri = remote(self._context.front), endpoint("v1/event/{}", event_id)
         try:
-            await remote(self._context.front).call_raw(
-                self._server, "GET", uri, timeout_s=SILENCE_S
-            )
+            await client.call_raw(self._server, "GET", uri, timeout_s=SILENCE_S)
         except Refused as refusal:
-            return refusal.remote_status == 403  # It has the event, but we have left the room.
+            return refusal.remote_status
         except Unreachable:
-            return False
-        return True
+            return 0
+        return 200
 
 
 def _thinned(page: list[Pdu]) -> list[Pdu]:

@@ -63,6 +63,7 @@ class Transmitter:
         self.conduct = Conduct(server, equipment.faults)
         self.refused: set[bytes] = set()
         """The parts of the last delivery that the server will not take. The caller keeps them."""
+        self.is_catching_up = False
         self._equipment = equipment
         self._make = equipment.transactions.make
         self._connection: Connection | None = None
@@ -102,8 +103,10 @@ class Transmitter:
             elif not self._is_abandoned:
                 self.conduct.note_unreached()
             if status == 200:
+                if failures > 1:
+                    self.conduct.note_recovery()
                 return True
-            is_suspect = status in MALFORMED or not (patience_s or status in PASSING)
+            is_suspect = status in MALFORMED or (self.is_catching_up and status not in PASSING)
             if is_suspect and await self._attempt(self._make((), (), PROBE_BYTES)) == 200:
                 if (refusals := refusals + 1) >= REFUSALS_TO_BLAME:
                     if len(edus) + len(pdus) > 1:

@@ -110,7 +110,10 @@ def watch_pulls(room_id: str, server: str, page: list[str]) -> None:
 def note_pull(room_id: str, server: str, event_ids: Iterable[str]) -> None:
     """The server has asked for the parents of some of these, and is being given the others."""
     if page := _pages.get((room_id, server)):
-        page.update(dict.fromkeys(page.keys() & event_ids, True))
+        pulled = page.keys() & event_ids
+        if any(page[event_id] for event_id in pulled):  # An earlier answer may have been lost.
+            page.update(dict.fromkeys(page, False))
+        page.update(dict.fromkeys(pulled, True))
 
 
 @operation("debts.pulled_by")

@@ -1,0 +1,119 @@
+"""A peer in the test's process that queues, drops and pulls events by Synapse's rules."""
+
+import asyncio
+from urllib.parse import unquote
+
+import orjson
+import pytest
+
+from cairn.federation.client import FederationClient
+from cairn.federation.errors import Refused
+from cairn.federation.outbound import absences, replay
+from cairn.federation.outbound.transmitter import Transmitter
+from cairn.runtime.backoff import Backoff
+from cairn.runtime.errors import Unavailable
+from cairn.services.federation.history import History
+from sim.matrix.events import Event
+
+PEER = "b.test"
+
+
+class Peer:
+    def __init__(self, rig):
+        self.queue, self.stored, self.tips = {}, {}, {}
+        self.pushed = self.asked = self.pulls = 0
+        self.most_queued = 100
+        self.is_working = asyncio.Event()
+        self.is_working.set()
+        self.can_pull = self.needs_parents = True
+        self.lost_answers = set()
+        """The numbers of the pulls whose answers never reach it."""
+        self.event_status = None
+        """If set, every `/event` gets this."""
+        self._rig, self._has_work = rig, asyncio.Event()
+
+    async def when_sent(self, transaction):
+        """A status to answer with, or None to take the transaction."""
+
+    def start_sender(self):
+        self._front = self._rig.start()
+        return self._front
+
+    def contents(self):
+        return [pdu["content"] for pdu in self.stored.values()]
+
+    def bodies(self):
+        """Of our messages, in the order in which it stored them."""
+        return [each["body"] for each in self.contents() if each.get("body", "theirs") != "theirs"]
+
+    async def take(self, transaction):
+        if status := await self.when_sent(transaction):
+            return status
+        for pdu in orjson.loads(transaction.body)["pdus"]:
+            self.pushed += 1
+            self.queue.setdefault(Event.parse(pdu, 12).id, pdu)
+        self._has_work.set()
+        return 200
+
+    def show(self, event_id):
+        self.asked += 1
+        if self.event_status or event_id not in self.stored:
+            raise Refused(PEER, self.event_status or 404, {})
+        return b"{}"
+
+    async def work(self):
+        while await self._has_work.wait() and await self.is_working.wait():
+            if len(self.queue) >= self.most_queued:
+                cited = {parent for pdu in self.queue.values() for parent in pdu["prev_events"]}
+                self.queue = {name: pdu for name, pdu in self.queue.items() if name not in cited}
+            if not self.queue:
+                self._has_work.clear()
+                continue
+            event_id, pdu = next(iter(self.queue.items()))
+            if event_id not in self.stored:
+                if self._lacks_parents(pdu) and self.can_pull:
+                    await self._pull(event_id, pdu["room_id"])
+                if not (self.needs_parents and self._lacks_parents(pdu)):
+                    self._store(pdu)
+            del self.queue[event_id]
+
+    def has_joined(self, first):
+        """It holds what the event `first` cites, and nothing later."""
+        self.stored |= {each: {"content": {}} for each in (*first.auth_events, *first.prev_events)}
+        self.tips[first.room_id] = set(first.prev_events)
+
+    def _lacks_parents(self, pdu):
+        return not all(parent in self.stored for parent in pdu["prev_events"])
+
+    def _store(self, pdu):
+        if (event_id := Event.parse(pdu, 12).id) not in self.stored:
+            self.stored[event_id] = pdu
+            cited = {
+                each for known in self.stored.values() for each in known.get("prev_events", ())
+            }
+            self.tips[pdu["room_id"]] = {*self.tips.get(pdu["room_id"], ()), event_id} - cited
+
+    async def _pull(self, event_id, room_id):
+        self.pulls += 1
+        history, tips = self._front.service(History), list(self.tips[room_id])
+        try:
+            answer = await history.missing_events(PEER, room_id, tips, [event_id], 10, 0)
+        except Unavailable:
+            return
+        for pdu in () if self.pulls in self.lost_answers else answer["events"]:
+            self._store(orjson.loads(orjson.dumps(pdu)))
+
+
+@pytest.fixture
+async def peer(rig, monkeypatch):
+    async def event(self, server, method, uri, **_):
+        return peer.show(unquote(uri.rpartition("/")[2]))
+
+    peer = Peer(rig)
+    monkeypatch.setattr(Transmitter, "_attempt", lambda _, transaction: peer.take(transaction))
+    monkeypatch.setattr(FederationClient, "call_raw", event)
+    monkeypatch.setattr(absences, "FIRST_REST_MS", 1)
+    monkeypatch.setattr(replay, "POLL", Backoff(0.005, 0.02))
+    working = asyncio.create_task(peer.work())
+    yield peer
+    assert working.cancel(), working.exception()
