@@ -11,4 +11,3 @@ Most are as strict, stricter, or assert the opposite of a behaviour that was cha
 | `sim/promises/host_faults.py` | `write-across-cuts` now shows its bug at 1d82e6c, but other clients wait during its cuts. So no fault cuts one link both ways under load |
 | `tests/rooms/test_room_lapsing.py` | Its test of a crash at each pause went with lapsing, and was the only one found over `expiry.expire` |
 | `tests/federation/test_gaps_and_cuts.py` | One order of events is checked after a wait, and no longer at once |
-| `tests/federation/test_outbound_log.py` | Its bounds are tighter, but its items and its flood are smaller |

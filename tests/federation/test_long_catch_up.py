@@ -1,8 +1,6 @@
 """A backlog reaches a server that answers first, and prunes its queue as Synapse does."""
 # ruff: noqa: F811
 
-import asyncio
-
 import pytest
 
 from cairn.federation.outbound import blame, destination, refusals, replay

@@ -4,10 +4,13 @@ import asyncio
 import socket
 import ssl
 import subprocess
+import time
+from email.utils import formatdate
 
 import pytest
 from aiohttp import web
 
+from cairn.api.dispatch import refusal
 from cairn.federation.client import REQUESTS_AT_ONCE
 from cairn.federation.errors import Refused, Unreachable
 from cairn.federation.settings import FederationSettings
@@ -71,12 +74,22 @@ async def test_a_burst_waits_its_turn_and_is_repeated_after_a_429(network):
     assert len(refused) == 6 and most <= REQUESTS_AT_ONCE
 
 
-async def test_a_429_that_asks_for_a_long_wait_is_passed_on(network):
+@pytest.mark.parametrize("form", ["body", "seconds", "date", "nonsense"])
+async def test_a_429_that_asks_for_a_long_wait_is_passed_on_with_the_wait(network, form):
     async def answer(request):
-        return web.json_response({"retry_after_ms": 600_000}, status=429)
+        asked.append(request)
+        date = formatdate(time.time() + 600, usegmt=True)
+        header = {"seconds": "600", "date": date, "nonsense": "-²"}.get(form)
+        body = {"retry_after_ms": 600_000 if form in ("body", "nonsense") else 1}
+        return web.json_response(body, status=429, headers=header and {"retry-after": header})
 
-    with pytest.raises(Refused, match="429"):
+    asked = []
+    with pytest.raises(Refused, match="429") as caught:
         await network.client.call_raw(await network.serve("a.test", answer), "GET", "/")
+    status, headers, body = refusal(caught.value)
+    assert (status, len(asked)) == (429, 1)
+    assert 500 < int(dict(headers)["retry-after"]) <= 600
+    assert b"M_LIMIT_EXCEEDED" in body and b"retry_after_ms" in body
 
 
 async def test_equal_reads_are_shared_but_never_with_one_that_has_left(network):

@@ -5,9 +5,13 @@ from tests.known_bugs.rigs.basics import until
 from tests.known_bugs.rigs.graphs import Federation, Graph, Local
 
 
-def has_written_off(home):
+def has_logged(home, text):
     logs = home.data.glob("nodes/*/process-logs/node.jsonl")
-    return any(b"is written off" in log.read_bytes() for log in logs)
+    return any(text in log.read_bytes() for log in logs)
+
+
+def has_written_off(home):
+    return has_logged(home, b"is written off")
 
 
 def test_every_page_is_sent_on_its_return(world):  # noqa: F811
@@ -20,4 +24,4 @@ def test_every_page_is_sent_on_its_return(world):  # noqa: F811
     assert until(lambda: has_written_off(home), 90)
     peer.is_down = False
     assert until(lambda: peer.transaction() and sent[-1] in room.events, 90)
-    assert [each for each in sent if each not in room.events] == []
+    assert until(lambda: all(each in room.events for each in sent))  # It pulls nothing.

@@ -1,8 +1,7 @@
-"""An update of cross-signing keys lands after a newer one, which had replaced it while Synapse was
-written off. It is the ninth in that absence, so it is not kept. Synapse goes back to its key.
+"""An update of cross-signing keys lands after a newer one, and Synapse keeps the newer keys.
 
 No signal can be aimed between a sender's check and its write. So Synapse's proxy holds the
-transaction, as a pause there would, while the sender is replaced. In the control it then drops it.
+transaction, as a pause there would, while the sender is replaced and Synapse is written off.
 """
 
 import threading
@@ -11,13 +10,13 @@ import time
 import orjson
 from nacl.signing import SigningKey
 
+from tests.federation.test_replay_to_a_real_peer import has_written_off
+from tests.known_bugs.conftest import world  # noqa: F401
 from tests.known_bugs.rigs.basics import b64, need, q, until
-from tests.known_bugs.rigs.marks import CONTROL, known_bug, verdict
 from tests.known_bugs.rigs.members import Member, proof
 
 
-@known_bug("late-identity-update", slow=True, strict=False)
-def test_late_update_restores_identity(world):
+def test_a_late_update_restores_no_identity(world):  # noqa: F811
     home, away = world.cairn({"federation.patience": "1s"}), world.gated(world.synapse())
     world.start()
     alice, bob = Member(home, "alice").upload_keys(), Member(away, "bob")
@@ -48,23 +47,23 @@ def test_late_update_restores_identity(world):
         if request.is_send and min(ninth.values()).encode() in request.body and not held:
             held.append(request)
             released.wait()
-            return 503 if CONTROL else None
+            return None
         return 503 if request.is_send and held else None
 
     away.gate.rule = lambda request: 503 if request.is_send else None
     ninth = [reset_identity() for _ in range(9)][-1]
-    time.sleep(10)  # Until they are written off.
+    need(until(lambda: has_written_off(home), 60), "the write-off")
     away.gate.rule = hold
     bob.say(room)
     need(until(lambda: held, 120), "the held update")
     home.power_off()
     home.start()
-    new = reset_identity()
-    time.sleep(10)  # Until both are written off.
+    new, reset_at = reset_identity(), time.time()
+    bob.say(room)
+    need(until(lambda: away.gate.sends(reset_at), 120), "another failure")
     away.gate.open()
     bob.say(room)
     need(until(lambda: shown() == new, 120), "the new key at the peer")
     released.set()
     need(until(lambda: hasattr(held[0], "status")), "the late update's answer")
-    until(lambda: shown() != new, 5)
-    verdict(new, shown(), until(lambda: shown() == new, 10))
+    assert (held[0].status, shown()) == (200, new)

@@ -1,0 +1,33 @@
+"""Where `shares.outbound` cannot keep all that an absent server is owed, it gets the newest, and
+the compacted answer for the rest. The log says so."""
+
+from tests.federation.scenes import COMPACTED
+from tests.federation.test_replay_to_a_real_peer import has_logged, has_written_off
+from tests.known_bugs.conftest import world  # noqa: F401
+from tests.known_bugs.rigs.basics import need, q, until
+from tests.known_bugs.rigs.graphs import Federation, Graph, Local
+
+
+def test_cut_outgrows_the_outbound_share(world):  # noqa: F811
+    home = world.cairn(
+        settings={"federation.patience": "1s", "shares.outbound": "0.0001"},
+        shards=2,
+        budget="1GB",
+    ).start()
+    remote, alice = Federation(world, home), Local(home)
+    peer = remote.peer()
+    room = Graph(peer)
+    alice.join(room)
+    alice.say(room, "before")
+    peer.is_down = True  # To Cairn, this is what a dead uplink looks like.
+    sent = [alice.post(room, f"message {n}") for n in range(30)]
+    need(until(lambda: has_written_off(home), 60), "the write-off")
+    home.run("compact", "--keep-newest", "3")
+    peer.is_down = False
+    assert until(lambda: peer.transaction() and sent[-1] in room.events, 90)
+    answers = {each: peer.ask("GET", f"/v1/event/{q(each)}")[1] for each in sent}
+    gone = [each for each in sent if "pdus" not in answers[each]]
+    assert 0 < len(gone) < len(sent) - 3 and gone == sent[: len(gone)]
+    assert all(COMPACTED in answers[each] for each in gone)
+    assert until(lambda: all(each in room.events for each in sent[len(gone) :]))
+    assert has_logged(home, b"Raise shares.outbound")
