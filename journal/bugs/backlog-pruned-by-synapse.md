@@ -21,3 +21,5 @@ Other rooms and later updates of keys wait behind it: 75 s for 1,200 events, aga
 The same tester showed that Synapse's limit counts all senders: when three replay one room, it keeps each page's last event, and none notices. No fix was tried. `tests/known_bugs/federation/test_shared_queue_is_pruned.py` shows it.
 
 **A regression,** found by a tester of the one rule, a model, who also gave the fix. A busy room's lag to a distant server grew without end, as a delivery was credited with its whole page though as much had arrived meanwhile. It now counts only what it gained on the queue (`test_nor_are_they_where_each_delivery_only_keeps_level`).
+
+**In 0.6.0** this gave way to [letting the peer pull](../letting-the-peer-pull.md), which closes what is called open here. The tests named above were rewritten with it.

@@ -22,7 +22,7 @@ Redacted text leaves them at once, but compacted text can stay for up to 30 days
 
 **What stays open.** A dead server looks the same as a long outage, so without a bound the disk fills. Copies last 30 days, a shard's take at most half of the share, and they give way to the log and to room keys.
 The room that holds most loses its oldest first, with a warning. Other servers' events are copied [only where ours need them](synapse-drops-compacted-copies.md).
-`tests/known_bugs/known/test_cut_outgrows_the_outbound_share.py` shows the bound.
+`tests/federation/test_cut_outgrows_the_outbound_share.py` shows the bound.
 
 **Test.** `tests/federation/test_undelivered.py`. It fails without the fix.
 What is not yet compacted on the server's return has [a fix of its own](cut-soon-after-a-return.md).

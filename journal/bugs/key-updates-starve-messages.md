@@ -17,3 +17,5 @@ The last two tests in that file were seen to fail without it. On real servers, a
 
 **Still open**, as `key-update-backlog`. The member's own messages wait one round trip for each update, and so do later events in those rooms. Letting them pass would show a peer messages from a device that it has not heard of. `tests/known_bugs/federation/test_key_update_backlog.py` shows it.
 Receipts, typing and presence never pass, as an independent tester of fixes, a model, showed: 22 s behind 50 updates. No fix was tried. `tests/known_bugs/federation/test_receipt_waits_for_key_updates.py` shows that.
+
+**In 0.6.0** this gave way to [stored batches](../key-updates-in-batches.md), which closes what is called open here. The tests named above were rewritten with it.

@@ -22,3 +22,5 @@ So a member's oldest eight now stay parked beside the newest, unless `shares.out
 `test_a_server_that_was_away_gets_the_identities_that_may_land_late` was seen to fail without it, and the first case now passes on Synapse.
 
 **Still open**, as `late-identity-update`: a late copy of one that was not kept. Keeping all would let one member fill the outbound share. `tests/known_bugs/federation/test_late_update_restores_identity.py` shows it.
+
+**In 0.6.0** this gave way to [stored batches](../key-updates-in-batches.md), which closes what is called open here. The tests named above were rewritten with it.

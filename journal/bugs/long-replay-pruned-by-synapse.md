@@ -24,3 +24,5 @@
 **Not a bug.** Neither the replay nor live sending checks the server ACL. The specification's "Server behaviour" for ACLs says that events should still go to a denied server that is in the room.
 
 **Tests.** `tests/federation/test_long_catch_up.py`, which fails without the fix, and `test_replay_to_a_real_peer.py`.
+
+**In 0.6.0** this gave way to [letting the peer pull](../letting-the-peer-pull.md), which closes what is called open here. The tests named above were rewritten with it.

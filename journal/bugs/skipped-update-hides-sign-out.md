@@ -13,3 +13,5 @@
 **Option that lost.** Skipping only among one device's updates needs a new `prev_id` in the one that is sent. Two senders would then make different transactions of it, and [a late copy](late-device-update.md) would look new.
 
 **Test.** The last in `tests/federation/test_late_copies_of_key_updates.py`, seen to fail without the fix. It replaces one that required the skip.
+
+**In 0.6.0** this gave way to [stored batches](../key-updates-in-batches.md), which closes what is called open here. The tests named above were rewritten with it.

@@ -35,7 +35,7 @@ def test_three_servers_catch_it_up_at_once_with_live_events_behind(world):  # no
     away.gate.rule, said = refuse_transactions, []
     for who in people * 4:
         said += [who.say(room) for _ in range(30)]
-        need(until(lambda: all(each.sees(room, said[-1]) for each in people)), "among the others")
+        need(not any(never_seen(each, room, said[-1:]) for each in people), "among the others")
     need(until(lambda: all(map(has_written_off, homes)), 60), "the write-offs")
     away.gate.open()
     sam.say(room)

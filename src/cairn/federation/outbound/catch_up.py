@@ -37,8 +37,6 @@ class Page(Struct, array_like=True):
     """The number from which all our events are owed, or 0 if only refused ones are."""
     through: int = 0
     has_more: bool = False
-    is_whole: bool = False
-    """It passes over none of our events, as it would after the cut if there is no `start`."""
     tips: list[Pdu] = []
     """With the last page, the newest extremities. From them the server pulls others' events."""
 
@@ -62,7 +60,7 @@ def missed_events(shard: Shard, room_id: str, server: str, start: int, after: in
             pdus.append(Pdu(event, version, number=number))
     watch_pulls(room_id, server, listed := [pdu.event.event_id for pdu in pdus])
     through = numbers[-1] if len(numbers) == PAGE_EVENTS else read_to
-    page = Page(pdus, start, through, through < newest, is_whole=bool(start) or through <= cut)
+    page = Page(pdus, start, through, through < newest)
     if not page.has_more:
         tips = room.extremities[-MAX_CITED_PARENTS:] if server in room.joined_servers else []
         found = (room.lookup(tip) for tip in tips if tip not in listed)

@@ -21,7 +21,6 @@ from cairn.runtime.clock import now_ms
 
 class KeyBatch(Struct, array_like=True):
     sealed_ms: int
-    """No two of a server's batches have the same."""
     updates: list[DurableEdu]
 
     @property
@@ -29,26 +28,22 @@ class KeyBatch(Struct, array_like=True):
         return sum(len(update.json) for update in self.updates)
 
 
-class _Marks(Struct, array_like=True):
-    sealed_ms: int = 0
-    places: dict[int, tuple[int, int]] = {}
-    """By shard, the place in its log of the last update that was sealed or parked."""
-
-
 OPEN_BATCHES = Records(
     183, "open key batches", KeyBatch, Retention(Keep.QUEUE, "One a server at most.", (OUTBOUND,))
 )
-MARKS = Records(184, "marks of key updates", _Marks, Retention(Keep.FLOOR, "A row a server."))
+_A_SERVER = Retention(Keep.FLOOR, "A row a server.")
+MARKS = Records(184, "marks of key updates", dict[int, tuple[int, int]], _A_SERVER)
+"""For each shard, the place in its log of the last update that was sealed or parked."""
 
 
 def without_repeats(shard: Shard, server: str, edus: list[DurableEdu]) -> list[DurableEdu]:
     """Leaves out the updates that any sender has handed in before. The caller keeps the rest."""
-    marks, fresh = MARKS.get(shard, server) or _Marks(), []
+    marks, fresh = MARKS.get(shard, server) or {}, []
     for edu in edus:
         if edu.place is None:
             fresh.append(edu)
-        elif edu.place[1:] > marks.places.get(edu.place[0], (0, 0)):
-            marks.places[edu.place[0]] = edu.place[1:]
+        elif edu.place[1:] > marks.get(edu.place[0], (0, 0)):
+            marks[edu.place[0]] = edu.place[1:]
             fresh.append(edu)
     if any(edu.place for edu in fresh):
         MARKS.put(shard, server, value=marks)
@@ -59,10 +54,7 @@ def seal(shard: Shard, server: str, updates: list[DurableEdu]) -> KeyBatch | Non
     """The server must have no open batch."""
     if not updates:
         return None
-    marks = MARKS.get(shard, server) or _Marks()
-    marks.sealed_ms = max(now_ms(), marks.sealed_ms + 1)
-    MARKS.put(shard, server, value=marks)
-    OPEN_BATCHES.put(shard, server, value=(batch := KeyBatch(marks.sealed_ms, newest(updates))))
+    OPEN_BATCHES.put(shard, server, value=(batch := KeyBatch(now_ms(), newest(updates))))
     charge(shard, OUTBOUND, server, batch.size)
     return batch
 

@@ -61,7 +61,7 @@ class Replay:
         self._tries, self._silence_s = LAST_TRIES, SILENCE_S
         self._can_show: bool | None = None
         """Whether the server's `/event` gives us what it has. None until it has been asked."""
-        self._is_thinning = self._is_whole = True
+        self._is_thinning = True
         self._is_live = self._is_level = self._will_read_again = False
 
     def takes(self, parcel: Parcel) -> bool:
@@ -96,8 +96,7 @@ class Replay:
             self._start, self._will_read_again, self.held = page.start, True, []
         is_stored = not page.pdus or await self._send(page.pdus)
         if is_stored or self._tries < LAST_TRIES:
-            self._is_whole &= page.is_whole and not self.is_refused
-            await self._call(pay, *names, page.through, self._is_whole)
+            await self._call(pay, *names, page.through, bool(page.start) and not self.is_refused)
             self._paid, self._is_level = page.through, not page.has_more
 
     async def _probe(self, first: Pdu) -> None:

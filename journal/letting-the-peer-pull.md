@@ -1,0 +1,50 @@
+# Letting the peer pull a backlog
+
+**The problem.** Synapse answers 200 once it has queued a transaction's events. When 100 wait in a room, from all senders together, it deletes each that another of them cites.
+0.5.0 [polled `/event` after each page](bugs/backlog-pruned-by-synapse.md), in the one loop that serves the server. So every other room waited (65 s behind 1,000 messages), a peer that showed nothing turned a pause of 1 s into 6 s,
+and events were still lost: when `/event` was hidden, when three servers sent at once (197 of 360 arrived), and after ten minutes.
+
+**The design** (`federation/outbound/replay.py`). Each room's debt is replayed by a task of its own, which puts its events in the server's ordinary queue. Nothing waits in that queue's loop.
+
+1. A page is 32 of our events. Every eighth is pushed. None cites another, so Synapse drops none, and it pulls the seven before each.
+2. The room's shard notes what its answers to `/get_missing_events` gave. Whatever was not pulled is then pushed.
+3. The page is paid once `/event` shows what was pushed. Where `/event` shows nothing, the pull for the last one is the proof.
+4. Otherwise the same page is tried again. Synapse queues an event once for each sender, so that cannot overrun it.
+5. The room's live events join the debt until the last page.
+
+| Case | What happens |
+|---|---|
+| It has the events already, from another sender's answer | It pulls nothing, and shows them. Later pages go whole, until it pulls again or fails to show one |
+| A pull's answer is lost | It drops the pushed event, which is then not shown. Or its next pull overlaps, and the earlier pulls no longer count |
+| It cannot reach us | After 10 s the page goes whole, and is shown |
+| It is stuck | Twelve tries, of 10 to 20 s each |
+| It neither pulls nor shows | Two pages wait 10 s each, or 1 s each if it denies having even the room's auth events. The rest goes at once |
+| It has dropped events of ours all the same | Its next pull falls short of its own extremities. Ours in between become a debt, 15 s later |
+
+A room's queue becomes a debt when it holds over 32 events, and either the server has just failed or taken over 2 s, or the events are over 10 s old, as after a sender's death.
+Any other queue is the room's present rate, and goes at once.
+
+## Options that lost, and wrong guesses
+
+- **Pulls as the only acknowledgement, with no `/event`.** A server that has the events already is as silent as a stuck one, and in a room with several senders that is the usual case. One needs the next page at once, and the other must not get it.
+- **Pushing everything, and repairing only what a pull shows to be missing.** Clients would see the newest messages first. By its source, Synapse also soft-fails the older messages of a member whose leave it has stored. So that is only the safety net.
+- **Asking `/version` whether the peer is a Synapse.** A fork or a proxy would defeat it.
+- **Age alone as the trigger.** A member sent 400 messages during an outage of under 2 s, and Synapse kept 125. A failed attempt now counts too.
+- **Taking a pull for proof of storage.** A test that lost one answer lost five events, as the next pull fetched the dropped event but not all that was before it.
+- **No patience in a catch-up,** as before. A page takes two transactions, so a peer that failed every other one would never have been paid a page. One success now restores our patience.
+
+## What it costs
+
+RESULTS
+
+A page costs the peer four pulls and some requests for `/event`, and costs the room's shard those reads and a commit. A room whose members stay faster than a Synapse now lags there, where it used to lose events.
+A server is listed as absent until its last replay ends. A peer that never pulls gets its first page out of order.
+
+## What no server can avoid
+
+**A server that stays away.** Let it be silent for a time T, while our members write r bytes a second in its rooms. Whether it will return shows in nothing that we can observe, so keeping all that it may be owed takes rT bytes, for any T.
+A bounded disk must therefore drop some, and only the choice is ours. Copies last 30 days, the newest stay longest, and the rest get the compacted answer.
+`test_copies_last_30_days_and_then_the_server_is_told` and `test_cut_outgrows_the_outbound_share.py` assert that. A server that stores more slowly than members write is the same case, with r as the difference.
+
+**A server that drops events and gives no sign.** Take two peers that answer 200, never pull and show nothing. One stores everything, and the other discards some. Their traffic is the same, so we must treat them alike.
+Sending again for ever would give neither a new event. So each event is sent, and then counts as delivered (`test_so_is_one_that_never_pulls`).
