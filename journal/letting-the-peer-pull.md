@@ -14,6 +14,7 @@ and events were still lost: when `/event` was hidden, when three servers sent at
 
 | Case | What happens |
 |---|---|
+| The debt is a single page | It goes whole, and is checked if it has over eight events |
 | It has the events already, from another sender's answer | It pulls nothing, and shows them. Later pages go whole, until it pulls again or fails to show one |
 | A pull's answer is lost | It drops the pushed event, which is then not shown. Or its next pull overlaps, and the earlier pulls no longer count |
 | It cannot reach us | After 10 s the page goes whole, and is shown |

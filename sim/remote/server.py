@@ -181,11 +181,12 @@ class RemoteServer:
         self.on_pdu(pdu)
 
     async def _pull(self, origin: str, room: Room, child: Event) -> None:
-        if (link := self._link_to(origin)) is None or (newest := self._newest.get(room.id)) is None:
+        if (link := self._link_to(origin)) is None:
             return
+        known = [self._newest[room.id].id] if room.id in self._newest else list(room.tips)
         try:
             async with asyncio.timeout(_PULL_SECONDS):
-                answer = await link.get_missing_events(room.id, [newest.id], [child.id])
+                answer = await link.get_missing_events(room.id, known, [child.id])
         except TimeoutError:
             return
         for pdu in answer.ok()["events"] if answer.status == 200 else ():

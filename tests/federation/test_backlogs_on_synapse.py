@@ -1,7 +1,6 @@
 """A real Synapse stores every event of a backlog, and other rooms do not wait for that."""
 
 from tests.federation.test_replay_to_a_real_peer import has_written_off
-from tests.known_bugs.conftest import world  # noqa: F401
 from tests.known_bugs.rigs.basics import need, until
 from tests.known_bugs.rigs.members import Member
 
@@ -22,7 +21,7 @@ def never_seen(member, room, event_ids):
     return [each for each in unseen if not member.sees(room, each)]
 
 
-def test_three_servers_catch_it_up_at_once_with_live_events_behind(world):  # noqa: F811
+def test_three_servers_catch_it_up_at_once_with_live_events_behind(world):
     homes = [world.cairn({"federation.patience": "1s"}) for _ in range(3)]
     away = world.gated(world.synapse())
     world.start()
@@ -44,7 +43,7 @@ def test_three_servers_catch_it_up_at_once_with_live_events_behind(world):  # no
     assert never_seen(sam, room, said) == []
 
 
-def test_a_long_queue_reaches_one_that_shows_nothing_and_holds_no_other_room(world):  # noqa: F811
+def test_a_long_queue_reaches_one_that_shows_nothing_and_holds_no_other_room(world):
     home, away = world.cairn({"federation.patience": "10m"}), world.gated(world.synapse())
     world.start()
     ada, sam = Member(home, "ada"), Member(away, "sam")

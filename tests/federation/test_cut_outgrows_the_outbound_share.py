@@ -3,12 +3,11 @@ the compacted answer for the rest. The log says so."""
 
 from tests.federation.scenes import COMPACTED
 from tests.federation.test_replay_to_a_real_peer import has_logged, has_written_off
-from tests.known_bugs.conftest import world  # noqa: F401
 from tests.known_bugs.rigs.basics import need, q, until
 from tests.known_bugs.rigs.graphs import Federation, Graph, Local
 
 
-def test_cut_outgrows_the_outbound_share(world):  # noqa: F811
+def test_cut_outgrows_the_outbound_share(world):
     home = world.cairn(
         settings={"federation.patience": "1s", "shares.outbound": "0.0001"},
         shards=2,

@@ -3,12 +3,11 @@
 import threading
 import time
 
-from tests.known_bugs.conftest import world  # noqa: F401
 from tests.known_bugs.rigs.basics import need, q, until
 from tests.known_bugs.rigs.members import Member
 
 
-def test_messages_and_receipts_wait_a_few_round_trips_for_many_updates(world):  # noqa: F811
+def test_messages_and_receipts_wait_a_few_round_trips_for_many_updates(world):
     def take_a_second_each(request):
         if request.is_send:
             all_is_queued.wait()

@@ -11,12 +11,11 @@ import orjson
 from nacl.signing import SigningKey
 
 from tests.federation.test_replay_to_a_real_peer import has_written_off
-from tests.known_bugs.conftest import world  # noqa: F401
 from tests.known_bugs.rigs.basics import b64, need, q, until
 from tests.known_bugs.rigs.members import Member, proof
 
 
-def test_a_late_update_restores_no_identity(world):  # noqa: F811
+def test_a_late_update_restores_no_identity(world):
     home, away = world.cairn({"federation.patience": "1s"}), world.gated(world.synapse())
     world.start()
     alice, bob = Member(home, "alice").upload_keys(), Member(away, "bob")

@@ -214,3 +214,19 @@ async def test_what_it_drops_of_a_burst_is_sent_again(rig, peer, monkeypatch, no
     pass_time(monkeypatch, refusals.FIRST_REST_MS / 1000)
     await rig.local.on_shard(0, refusals.try_again)
     assert await has_stored(rig, peer, LIVE) == LIVE[-11:] + LIVE[:-11]
+
+
+async def test_so_is_what_it_drops_just_before_a_replay(rig, peer, nothing_is_late):
+    async def fail_halfway(transaction):
+        if peer.pushed >= len(LIVE) / 2:
+            del peer.when_sent
+            await eventually(lambda: peer.pushed + len(queue_of(front).pdus) == len(LIVE))
+            return 503
+        return None
+
+    peer.when_sent, front = fail_halfway, peer.start_sender()
+    peer.is_working.clear()
+    await say_live(rig.local, peer, LIVE)
+    await eventually(lambda: peer.asked)
+    peer.is_working.set()
+    assert sorted(await has_stored(rig, peer, LIVE)) == sorted(LIVE)

@@ -18,7 +18,13 @@ from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Entry, Found
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote import undelivered
-from cairn.rooms.remote.debts import essentials_for, owe, replay_start, watch_pulls
+from cairn.rooms.remote.debts import (
+    essentials_for,
+    is_being_replayed,
+    owe,
+    replay_start,
+    watch_pulls,
+)
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu, SentRow
 from cairn.rooms.remote.reading import Viewer
 from cairn.rooms.remote.servers import readable_up_to
@@ -47,7 +53,9 @@ def missed_events(shard: Shard, room_id: str, server: str, start: int, after: in
     if (room := open_room(shard, room_id)) is None:
         return Page()
     viewer, version, pdus = Viewer(room, server), room.version.identifier, []
-    start, cut = start or replay_start(shard, room_id, server), -1
+    owed_from, cut = replay_start(shard, room_id, server), -1
+    if owed_from and not 0 < start <= owed_from:
+        start, after = owed_from, 0
     while cut != room.head.cut:  # What a cut takes while this pauses is then among the copies.
         cut, newest = room.head.cut, room.last_number
         entries, read_to = _own_events(room, server, after, start)
@@ -101,7 +109,7 @@ def owe_dropped_events(
 
     That is Synapse's only sign of having dropped events that it acknowledged.
     """
-    if (room := open_room(shard, room_id)) is None or replay_start(shard, room_id, server):
+    if (room := open_room(shard, room_id)) is None:
         return
     with shard.in_background():
         oldest, *tips = map(room.lookup, [oldest_given, *its_tips])
@@ -117,7 +125,7 @@ def owe_dropped_events(
                     break
                 first = number if server_of(entry.event.sender) == shard.server_name else first
             shard.pause()
-    if first:
+    if first and not is_being_replayed(shard, room_id, server, first):
         owe(shard, shard.index, server, {room_id: first})
         post(shard, set_aside, server, [room_id], [])
 

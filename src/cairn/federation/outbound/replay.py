@@ -88,15 +88,18 @@ class Replay:
         await self._context.wait_for_keys()
         is_long = len(page.pdus) > STRIDE and not self._is_level
         if self._can_show is None and page.pdus and (page.has_more or is_long):
+            self._is_thinning = page.has_more
             await self._probe(page.pdus[0])
         if not (page.has_more or (is_long and self._tries > LAST_TRIES)):
             await self._go_live(page)
             return
+        if page.start != self._start:
+            self._start, self._paid = page.start, 0
         if page.start:
-            self._start, self._will_read_again, self.held = page.start, True, []
-        is_stored = not page.pdus or await self._send(page.pdus)
+            self._will_read_again, self.held = True, []
+        is_stored = not page.pdus or await self._send(page.pdus, page.has_more)
         if is_stored or self._tries < LAST_TRIES:
-            await self._call(pay, *names, page.through, bool(page.start) and not self.is_refused)
+            await self._call(pay, *names, page.start, page.through, not self.is_refused)
             self._paid, self._is_level = page.through, not page.has_more
 
     async def _probe(self, first: Pdu) -> None:
@@ -113,7 +116,7 @@ class Replay:
         self._is_live, self.held = True, []
         await self._push(parcels)
 
-    async def _send(self, page: list[Pdu]) -> bool:
+    async def _send(self, page: list[Pdu], has_more: bool) -> bool:
         """One try. False unless the server is known to have stored the page."""
         parcels = self._context.parcels
         if not self._tries:
@@ -126,7 +129,8 @@ class Replay:
         if rest := [pdu for pdu in page if pdu.event.event_id not in known]:
             await self._push(parcels(rest))
             if self._can_show:
-                is_stored, pulled = await self._wait_for(rest if pulled else _thinned(rest))
+                checked = _thinned(rest) if has_more and not pulled else rest
+                is_stored, pulled = await self._wait_for(checked)
         self._is_thinning = bool(pulled) or not is_stored
         self._tries = TRIES if is_stored else self._tries - 1
         if not self._tries:
@@ -147,6 +151,7 @@ class Replay:
             if waiting[-1] in pulled and not self._can_show:
                 waiting = []
             elif await self._ask_for(waiting[-1]) in SHOWN:
+                self._can_show = True
                 statuses = await asyncio.gather(*map(self._ask_for, waiting[:-1]))
                 waiting = [e for e, got in zip(waiting, statuses, strict=False) if got not in SHOWN]
             if before != (len(waiting), pulled):

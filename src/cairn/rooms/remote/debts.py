@@ -75,13 +75,11 @@ def replay_start(shard: Shard, room_id: str, server: str) -> int:
 
 
 @operation("federation.pay")
-def pay(shard: Shard, room_id: str, server: str, through: int, is_whole: bool) -> None:
-    """So that a long catch-up which fails need not start again.
-
-    `is_whole` says that the server has taken every event of ours up to there.
-    """
-    if 0 < replay_start(shard, room_id, server) <= through:
-        REPLAYS.put(shard, room_id, server, value=through + 1)
+def pay(shard: Shard, room_id: str, server: str, start: int, through: int, is_whole: bool) -> None:
+    """So that a replay which fails need not start again. `is_whole` says that none was refused."""
+    if not 0 < start <= replay_start(shard, room_id, server) <= through:
+        return
+    REPLAYS.put(shard, room_id, server, value=through + 1)
     first_missed = DEBTS.get(shard, room_id, server)
     if is_whole and first_missed is not None and first_missed <= through:
         _note_return(shard, room_id, server)
@@ -100,6 +98,13 @@ def settle(shard: Shard, room_id: str, server: str) -> None:
     _note_return(shard, room_id, server)
     DEBTS.delete(shard, room_id, server)
     REPLAYS.delete(shard, room_id, server)
+
+
+def is_being_replayed(shard: Shard, room_id: str, server: str, number: int) -> bool:
+    """Or already has been, by the replay under way. Going back for that could go on for ever."""
+    start = replay_start(shard, room_id, server)
+    began, _ = RETURNS.get(shard, room_id, server) or (start, 0)
+    return start > 0 and min(start, began) <= number
 
 
 def watch_pulls(room_id: str, server: str, page: list[str]) -> None:
