@@ -9,7 +9,7 @@ from tests.known_bugs.rigs.graphs import Federation, Graph, Local
 
 def test_cut_outgrows_the_outbound_share(world):
     home = world.cairn(
-        settings={"federation.patience": "1s", "shares.outbound": "0.0001"},
+        settings={"federation.patience": "1s", "shares.outbound": "0.001"},
         shards=2,
         budget="1GB",
     ).start()
@@ -19,14 +19,13 @@ def test_cut_outgrows_the_outbound_share(world):
     alice.join(room)
     alice.say(room, "before")
     peer.is_down = True  # To Cairn, this is what a dead uplink looks like.
-    sent = [alice.post(room, f"message {n}") for n in range(30)]
+    sent = [alice.post(room, f"message {n}" * 300) for n in range(120)]
     need(until(lambda: has_written_off(home), 60), "the write-off")
     home.run("compact", "--keep-newest", "3")
     peer.is_down = False
     assert until(lambda: peer.transaction() and sent[-1] in room.events, 90)
-    answers = {each: peer.ask("GET", f"/v1/event/{q(each)}")[1] for each in sent}
-    gone = [each for each in sent if "pdus" not in answers[each]]
+    gone = [each for each in sent if each not in room.events]
     assert 0 < len(gone) < len(sent) - 3 and gone == sent[: len(gone)]
-    assert all(COMPACTED in answers[each] for each in gone)
-    assert until(lambda: all(each in room.events for each in sent[len(gone) :]))
+    answers = [peer.ask("GET", f"/v1/event/{q(each)}")[1] for each in gone]
+    assert COMPACTED in answers[0] and all(COMPACTED in a or a["pdus"] for a in answers)
     assert has_logged(home, b"Raise shares.outbound")

@@ -13,7 +13,7 @@ def test_messages_and_receipts_wait_a_few_round_trips_for_many_updates(world):
             all_is_queued.wait()
             time.sleep(1)
 
-    home, far = world.cairn(), world.gated(world.cairn())
+    home, far = world.cairn({"devices.share_names": "true"}), world.gated(world.cairn())
     world.start()
     ada, busy, fay = Member(home, "ada"), Member(home, "busy").upload_keys(), Member(far, "fay")
     fay.join(room := ada.room(), home)
