@@ -36,7 +36,7 @@ Any other queue is the room's present rate, and goes at once.
 
 ## What it costs
 
-RESULTS
+On four shared cores, in one run each, a real Synapse stored all of 360 events from three servers with 45 live ones behind, and all of 500 with `/event` hidden.
 
 A page costs the peer four pulls and some requests for `/event`, and costs the room's shard those reads and a commit. A room whose members stay faster than a Synapse now lags there, where it used to lose events.
 A server is listed as absent until its last replay ends. A peer that never pulls gets its first page out of order.
