@@ -96,6 +96,8 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [key-updates-in-batches](key-updates-in-batches.md) | A hundred updates of keys in one transaction that any sender can repeat |
 | [what-an-absent-server-is-owed](what-an-absent-server-is-owed.md) | Bans, redactions and room keys across an outage, and a log without bodies |
 | [closing-gaps](closing-gaps.md) | An inbox and a walk back, for events whose parents are missing |
+| [shown-before-the-verdict](shown-before-the-verdict.md) | Which waiting messages are shown, and how late events are soft-failed |
+| [state-on-a-peers-word](state-on-a-peers-word.md) | Correcting a state that a peer gave, and where no server can |
 | [keys-of-dead-servers](keys-of-dead-servers.md) | Whose word is taken for a lost key, and what a room does without one |
 | [states-from-shared-pages](states-from-shared-pages.md) | Serving a whole state and its auth chain to many askers at different events |
 | [our-own-outages](our-own-outages.md) | Writing off a server only for its own faults, and holding sends for ours |

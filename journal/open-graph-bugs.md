@@ -4,6 +4,8 @@ A developer, a model, tried each on a real server or shard. The expected failure
 
 ## Open
 
+This is as of 0.5.0. Four of these have [since been settled](state-on-a-peers-word.md).
+
 | Issue | Test | Why it stays |
 |---|---|---|
 | `late-ancestor` (K22) | Now a stated limit | Until the link comes, an ancestor and a late fork are the same bytes. Putting each in the gap would keep a returning server's whole queue out of `/sync` and notifications, in any room with a gap. A `limited` sync alone would pass the test and leave the order wrong. [The proof](bugs/late-ancestor-had-no-mark.md) |

@@ -14,3 +14,5 @@
 `tests/known_bugs/known/test_expired_event_looks_unknown.py` shows it.
 
 **Test.** `test_a_request_that_names_no_room_gets_the_shared_rooms_checkpoints` in `tests/federation/test_past_the_horizon.py`. It fails without the fix.
+
+**Since 0.6.0,** what stayed open here is [fixed or a stated limit](../state-on-a-peers-word.md).

@@ -20,3 +20,5 @@ Making the parent an extremity first, and removing it afterwards, shows clients 
 **Cost.** When a peer was wrong, the room takes no event while those since the gap are read once.
 
 **Tests.** `tests/rooms/test_closing_gaps.py`, and the lying peer in `test_gaps_end_as_the_whole_graph.py`.
+
+**Since 0.6.0,** what stayed open here is [fixed or a stated limit](../state-on-a-peers-word.md).

@@ -11,3 +11,5 @@
 **Cost.** Merges in that minute are open to `gap-resolved-twice`, even if the server has recovered.
 
 **Test.** `test_one_that_hangs_is_not_asked_at_the_next_merge` in `tests/federation/test_state_at_a_merge.py`, which fails without the fix.
+
+**Since 0.6.0,** what stayed open here is [fixed or a stated limit](../state-on-a-peers-word.md).

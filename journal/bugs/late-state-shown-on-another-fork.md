@@ -15,3 +15,5 @@ The walk believes depths, so a false low one on the way hides a restored event f
 **Still open**, as `late-verified-state`: behind an event that is still missing, and past those bounds, depth decides. The links through events that were passed over are not stored at all.
 
 **Tests.** `test_but_not_a_fork_beside_it` and `test_nor_a_long_fork` in `tests/federation/test_states_before_a_key_came.py`, which failed without their fixes, `tests/rooms/test_ancestry.py`, and `tests/known_bugs/rooms/test_late_state_shows_on_another_fork.py`.
+
+**Since 0.6.0,** what stayed open here is [fixed or a stated limit](../state-on-a-peers-word.md).

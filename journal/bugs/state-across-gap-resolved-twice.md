@@ -18,3 +18,5 @@ That was left to chance at first, since only the server that sent the merge was 
 Nothing in the state tells it from a lie: in the test, the kick that explains the lost topic is in neither the state nor its auth chain.
 
 **Test.** `test_a_merged_state_is_taken_as_it_is_only_from_the_most_powerful` in `tests/rooms/test_bans_hold_across_gaps.py`, and `tests/federation/test_state_at_a_merge.py`, which fails if the administrator's server is not asked.
+
+**Since 0.6.0,** what stayed open here is [fixed or a stated limit](../state-on-a-peers-word.md).

@@ -14,3 +14,5 @@
 Folding only at every 512 took up to 688 ms for an event after the first fold, since each attempt to merge made the resolver start again.
 
 **Test.** `test_states_that_nobody_may_merge_are_bounded_all_the_same` in `tests/rooms/test_room_extremities.py`.
+
+**Since 0.6.0,** what stayed open here is [fixed or a stated limit](../state-on-a-peers-word.md).

@@ -2,6 +2,8 @@
 one, so that state is sought from a server whose word is taken as it is."""
 
 import threading
+import time
+from itertools import count
 
 import pytest
 
@@ -13,8 +15,8 @@ from tests.rigs.waiting import eventually
 TOPIC, LEVELS = ("m.room.topic", ""), ("m.room.power_levels", "")
 
 
-@pytest.mark.parametrize("admin_answers", [True, False])
-async def test_the_administrators_server_is_asked(cairn, peers, new_user, admin_answers):
+@pytest.mark.parametrize("word", ["the admin's", "the admin's, late", "at the parent"])
+async def test_the_true_state_is_found(cairn, peers, new_user, word):
     scene = await Scene.set(await new_user(cairn), peers, room_version="11", topic="true")
     alice, room, peer, mod = scene.alice, scene.room, scene.peer, scene.bob
     admins = await peers.add_server()
@@ -24,16 +26,29 @@ async def test_the_administrators_server_is_asked(cairn, peers, new_user, admin_
     start = await eventually(lambda: room.events.get(start_id))
     before = dict(room.state)
 
+    dates = count(time.time_ns() // 1_000_000)  # Resolution orders these events by date.
+
     def build(server, sender, kind, content, key, *parents):
-        return room.build(server.signer, sender, kind, content, state_key=key, parents=parents)
+        return room.build(
+            server.signer,
+            sender,
+            kind,
+            content,
+            state_key=key,
+            parents=parents,
+            timestamp_ms=next(dates),
+        )
 
     kick = build(admins, admin, "m.room.member", {"membership": "leave"}, mod, start)
     topic = build(peer, mod, TOPIC[0], {"topic": "the kicked moderator's"}, "", start)
     renamed = build(peer, mod, "m.room.member", {"membership": "join", "x": 1}, mod, topic)
-    merge = scene.say("merge", [renamed, kick])
+    lost = build(admins, admin, "m.room.message", {}, None, kick)
+    merge = scene.say("merge", [renamed, lost])
     room._state_before[merge.id] = before | {renamed.state_key: renamed}
-    del room.events[kick.id]
-    if not admin_answers:
+    if word == "at the parent":
+        room._state_before[lost.id] = before | {kick.state_key: kick}
+    del room.events[lost.id]
+    if word != "the admin's":
         admins.refused = {"state", "state_ids"}
     assert await scene.link.send([topic, renamed, merge]) == {}
 
@@ -41,12 +56,19 @@ async def test_the_administrators_server_is_asked(cairn, peers, new_user, admin_
         return (await scene.link.read("state_ids", room.id, event_id=merge.id)).status == 200
 
     await eventually(is_judged)
-    if admin_answers:
+
+    async def is_true():
         state = (await scene.link.read("state_ids", room.id, event_id=merge.id)).ok()["pdu_ids"]
-        assert before[TOPIC].id in state and topic.id not in state
+        return before[TOPIC].id in state and topic.id not in state
+
+    if word == "the admin's, late":
+        assert not await is_true()
+        admins.refused = set()
+        await eventually(is_true)
+    assert await is_true()
 
 
-def test_one_that_hangs_is_not_asked_at_the_next_merge(world):  # noqa: F811
+def test_an_admin_is_not_asked_where_resolving_again_changes_nothing(world):  # noqa: F811
     home = world.cairn().start()
     peers, alice = Federation(world, home), Local(home)
     admins, peer = peers.peer(), peers.peer()
@@ -77,4 +99,4 @@ def test_one_that_hangs_is_not_asked_at_the_next_merge(world):  # noqa: F811
         sent.append(base := room.say(bob, f"merge {number}", prev=[side, lost]))
     peer.send(room, *sent)
     alice.awaits(room, base, 90)
-    assert len(set(asked)) == 1
+    assert asked == []

@@ -144,11 +144,12 @@ async def test_history_that_was_fetched_past_it(peers, alice, was):
         await assert_every_reader_has_the_state_at(old, alice, message)
 
 
-async def shows_beside(peers, alice, length, *, has_gap=False):
+async def shows_beside(peers, alice, length, *, has_gap=False, is_descendant=False):
     """Whether a topic that was verified late is in the state at the end of another fork."""
     old = await OldRoom.hosted(peers)
     beside = old.say(old.bob, "start")
     late = old.add(old.mod, TOPIC, {"topic": "late"}, "")
+    beside = late if is_descendant else beside
     for body in range(length):
         signer, content, parent = old.host.signer, text(body), beside
         beside = old.room.build(signer, old.bob, "m.room.message", content, parents=[beside])
@@ -157,7 +158,7 @@ async def shows_beside(peers, alice, length, *, has_gap=False):
     if has_gap:
         forget(old, parent, beside, knows_state=True)
     (await old.join(alice)).ok()
-    assert "start" in await bodies(alice, old.room.id)
+    assert ("start" in await bodies(alice, old.room.id)) != is_descendant
     await peers.revive(old.gone)
     await old.has_the_state(alice)
 
@@ -175,3 +176,34 @@ async def test_but_not_a_fork_beside_it(peers, alice):
 
 async def test_nor_a_long_fork(peers, alice):
     assert not await shows_beside(peers, alice, 140)
+
+
+async def test_nor_a_fork_that_has_a_gap(peers, alice):
+    assert not await shows_beside(peers, alice, 6, has_gap=True)
+
+
+async def test_but_a_descendant_has_it_though_a_gap_lies_between(peers, alice):
+    assert await shows_beside(peers, alice, 6, has_gap=True, is_descendant=True)
+
+
+async def test_nor_a_fork_through_a_message_whose_key_never_comes(peers, alice):
+    old, dead = await OldRoom.hosted(peers), await peers.add_server()
+    peers.kill(dead)
+    ghost, room = dead.user("ghost"), old.room
+    start = room.add(dead.signer, ghost, "m.room.member", {"membership": "join"}, ghost)
+    late = old.add(old.mod, TOPIC, {"topic": "late"}, "")
+    for signer, sender in [(dead.signer, ghost)] * 3 + [(old.host.signer, old.bob)]:
+        room.publish(
+            start := room.build(signer, sender, "m.room.message", text(1), parents=[start])
+        )
+    merge = old.say(old.bob, "merge")
+    (await old.join(alice)).ok()
+    assert await bodies(alice, room.id) == ["1", "merge"]
+    await peers.revive(old.gone)
+
+    async def is_in_state_at(event):
+        reply = await peers.link(old.host).read("state_ids", room.id, event_id=event.id)
+        return late.id in reply.json().get("pdu_ids", ())
+
+    await eventually(lambda: is_in_state_at(merge))
+    assert not await is_in_state_at(start)

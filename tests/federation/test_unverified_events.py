@@ -192,6 +192,43 @@ async def test_unverified_power_levels_forbid_but_grant_nothing(peers, alice, mo
     assert (await alice.request("PUT", path, {"topic": "mine"})).status == 200
 
 
+async def troll_under_an_unverified_ban(cairn, peers, alice):
+    """A private room. The ban was in the state at our join, and the troll has got in beside it."""
+    old = await OldRoom.hosted(peers)
+    old.enter(troll := old.host.user("troll"))
+    content = {"membership": "join"}
+    auth = old.room.auth_events(troll, MEMBER, content, troll)
+    old.ban(troll)
+    (await old.join(alice)).ok()
+    await asyncio.to_thread(cairn.run, "key", "give-up", old.room.id)
+    again = old.room.build(old.host.signer, troll, MEMBER, content, state_key=troll, auth=auth)
+    old.room.publish(again)
+    await old.push(again, old.add(old.bob, "m.room.join_rules", {"join_rule": "invite"}, ""))
+    await old.push(old.say(troll, "heard"))
+    await asyncio.to_thread(cairn.run, "key", "retry", old.room.id)
+
+    async def fails_safe():
+        return "bans" in await warning_about(cairn, old.room.id)
+
+    await eventually(fails_safe)
+    assert (await alice.state(old.room.id))[MEMBER, troll] == again.id
+    return old, troll
+
+
+async def test_a_private_room_is_silent_until_a_moderator_repeats_the_ban(cairn, peers, alice):
+    old, troll = await troll_under_an_unverified_ban(cairn, peers, alice)
+    assert_names_the_remedy(await old.try_to_send(alice), old)
+    await old.push(old.add(old.bob, MEMBER, {"membership": "ban"}, troll))
+    assert (await old.try_to_send(alice)).status == 200
+
+
+async def test_an_unverified_ban_hides_what_the_current_state_allows(cairn, peers, alice):
+    old, troll = await troll_under_an_unverified_ban(cairn, peers, alice)
+    await old.push(old.say(troll, "spam"))
+    await old.bob_is_heard(alice)
+    assert await bodies(alice, old.room.id) == ["heard", "life goes on"]
+
+
 async def test_an_unverified_ban_silences_and_removes_its_target(cairn, peers, alice, new_user):
     """The bans were in the state at our join, and are noticed only once our member is in."""
     old, carol = await OldRoom.hosted(peers), await new_user(cairn)

@@ -9,12 +9,22 @@ from functools import partial
 
 import pytest
 
+from cairn.rooms import upkeep
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Missing, Verdict
 from cairn.rooms.repair import filled_gaps
 from cairn.rooms.store.record import PLACED
-from cairn.rooms.write import closing, current, parking, stranded
+from cairn.rooms.write import (
+    closing,
+    current,
+    latecomers,
+    long_corrections,
+    parking,
+    restating,
+    stranded,
+)
 from cairn.rooms.write.local_events import choose_parents
+from cairn.rooms.write.settling import settle
 from tests.oracle import graphs
 from tests.oracle.graphs import Author
 from tests.rigs.local import LocalCluster
@@ -214,6 +224,28 @@ async def test_also_if_messages_were_shown_before_their_state_was_known(
 ):
     monkeypatch.setitem(graphs._ACTIONS, Author._say, 80)
     await run_seeds(tmp_path, "10", range(48, 60), peer == "lying", strands=True)
+
+
+async def test_also_if_false_states_are_corrected_while_the_room_goes_on(tmp_path, monkeypatch):
+    monkeypatch.setattr(restating, "MAX_EVENTS", 0)
+    monkeypatch.setattr(long_corrections, "SLICE_EVENTS", 3)
+    push, audit, show, shown = Story.push, Story.audit, latecomers.show, set()
+
+    def with_a_slice(story, event, crosses, shard):
+        push(story, event, crosses, shard)
+        with (room := room_of(shard, story.graph)).writing():
+            long_corrections.advance(room, settle)
+
+    def at_the_end(story, shard):
+        upkeep.correct_false_states(shard)
+        story.lost |= shown  # What is shown so late becomes no extremity.
+        audit(story, shard)
+
+    monkeypatch.setattr(latecomers, "show", lambda r, n: shown.add(r.event_id(n)) or show(r, n))
+    monkeypatch.setattr(Story, "push", with_a_slice)
+    monkeypatch.setattr(Story, "cut", lambda *_: None)
+    monkeypatch.setattr(Story, "audit", at_the_end)
+    await run_seeds(tmp_path, "10", range(60, 72), lies=True)
 
 
 async def test_an_outlier_that_cited_a_misjudged_event_is_judged_again(tmp_path):

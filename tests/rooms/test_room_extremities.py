@@ -135,17 +135,30 @@ def test_many_different_states_are_merged_though_no_member_may_speak(on_shard, m
     on_shard(check)
 
 
-def test_states_that_nobody_may_merge_are_bounded_all_the_same(on_shard, monkeypatch):
+def test_states_that_nobody_may_merge_are_bounded_and_resolved_exactly(on_shard, monkeypatch):
+    """Ben's topic beats Ada's, until he loses his power."""
     monkeypatch.setattr(upkeep, "MAX_SENDERS_TRIED", 0)
-    monkeypatch.setattr(parking, "MAX_STATES", 40)
+    monkeypatch.setattr(parking, "MAX_STATES", 80)
 
     def check(shard):
-        start = say(room := new_room(shard))
-        for n in range(200):
-            receive(room, Branch(room, start).event(ADA, "x", {}, str(n)))
-            assert len(room.head.parked) <= 40
-            assert len(list(room.state_items(type="x"))) == n + 1
-        assert count_of(room) == 200
+        room, ben, levels = new_room(shard), "@ben:peer.test", "m.room.power_levels"
+        receive(room, Branch(room).member(ben))
+        with room.writing():
+            start = room.send(ADA, levels, {"users": {ben: 50}}, "")
+        ours, adas, bens, *forks = (Branch(room, start) for _ in range(203))
+        bens.clock += 1000
+        topics = [adas.event(ADA, "m.room.topic", {}, ""), bens.event(ben, "m.room.topic", {}, "")]
+        receive(room, ours.say(), *topics, *(f.say(body=str(n)) for n, f in enumerate(forks[::2])))
+        for n, fork in enumerate(forks):
+            [outcome] = receive(room, last := fork.event(ADA, "x", {}, str(n)))
+            upkeep.merge(room)
+            assert len(room.head.tip_states()) <= 80
+            assert outcome.reason == (None if n < 77 else parking.TOO_MANY_FORKS)
+            assert len(list(room.state_items(type="x"))) == min(n + 1, 77)
+        assert receive(room, forks[0].say())[0].reason is None
+        receive(room, ours.event(ADA, levels, {"users": {}}, "", also=[last.event_id]))
+        assert state_ids(room)["m.room.topic", ""] == topics[0].event_id
+        assert state_ids(room)[last.key] == last.event_id
 
     on_shard(check)
 

@@ -46,6 +46,8 @@ class StoredRoom:
         self.save_head = head_saver(shard, prefix, head)
         self.forked_s = 0
         """How long the extremities have been seen to disagree about the state."""
+        self.is_unmergeable = False
+        """The last try to merge the extremities left several. See `write.parking`."""
         self.lagging: tuple[list[Tip], StateVersion] | None = None
         """As of when `tips_only_lag` last became true. Whatever edits a tip's state clears it."""
         self.events = EventStore(shard, prefix, head)

@@ -5,16 +5,19 @@ from itertools import islice
 
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import parts_of
 from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
-from cairn.rooms.registry import OpenRooms
+from cairn.rooms.registry import OpenRooms, require_room
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import save_head
 from cairn.rooms.store.schema import ORIGINALS, PREFIX_BYTES, STAGED
 from cairn.rooms.write import parking
 from cairn.rooms.write.importing import clear_some_staged
+from cairn.rooms.write.long_corrections import CORRECTIONS, advance
+from cairn.rooms.write.settling import settle
 from cairn.runtime.clock import now_ms
 from cairn.storage.engine import prefix_end
 
@@ -51,16 +54,21 @@ def merge(room: Room) -> None:
     Failing that, a member repeats their join. That stays for ever, so it is a last resort.
     """
     with room.writing():
-        members = list(islice(room.members("join", room.shard.server_name), MAX_SENDERS_TRIED))
-        if any(_cite_all(room, user_id, MERGE_EVENT, {}, None) for user_id, _ in members):
-            return
-        is_costly = len(room.head.parked) > MAX_PARKED_STATES
-        if is_costly and len(parking.citable(room, MAX_CITED_PARENTS)) == MAX_CITED_PARENTS:
-            for user_id, number in members:
-                content = room.event(number).content
-                content = {key: value for key, value in content.items() if key != JOIN_AUTHORISER}
-                if _cite_all(room, user_id, MEMBER, content, user_id):
-                    return
+        _try_senders(room)
+        room.is_unmergeable = _count_tips(room) > 1
+
+
+def _try_senders(room: Room) -> None:
+    members = list(islice(room.members("join", room.shard.server_name), MAX_SENDERS_TRIED))
+    if any(_cite_all(room, user_id, MERGE_EVENT, {}, None) for user_id, _ in members):
+        return
+    is_costly = len(room.head.parked) > MAX_PARKED_STATES
+    if is_costly and len(parking.citable(room, MAX_CITED_PARENTS)) == MAX_CITED_PARENTS:
+        for user_id, number in members:
+            content = room.event(number).content
+            content = {key: value for key, value in content.items() if key != JOIN_AUTHORISER}
+            if _cite_all(room, user_id, MEMBER, content, user_id):
+                return
 
 
 def _cite_all(room: Room, sender: str, type: str, content: JsonObject, key: str | None) -> bool:
@@ -77,6 +85,16 @@ def _cite_all(room: Room, sender: str, type: str, content: JsonObject, key: str 
 
 def _count_tips(room: Room) -> int:
     return len(room.head.tips) + sum(group.count for group in room.head.parked)
+
+
+@job(1.0, follows_writes=True)
+def correct_false_states(shard: Shard) -> None:
+    """Rooms take turns, and so do each room's writers."""
+    while room_ids := [parts_of(key, str)[0] for key, _ in CORRECTIONS.under(shard)]:
+        for room_id in room_ids:
+            with (room := require_room(shard, room_id)).writing():
+                advance(room, settle)
+            shard.pause()
 
 
 @job(60.0)

@@ -90,13 +90,16 @@ class _Fetch:
 
     async def _store(self, events: list[Event], edges: list[str]) -> bool:
         source, states, gained = self._source, dict[str, StateVersion](), 0
+        left_out: dict[str, list[str]] = {}
         for parent in edges[:MAX_EDGES]:
             if (state := await source.state_after(parent)) is not None:
-                states[parent] = state
+                states[parent], left_out[parent] = state, source.lacking_at[parent]
         await self._store_auth_events(events)
         unproven, asked = [*self.unproven.values()], set[str]()
         while True:
-            count, orphans = await self._call(add_history, self._room_id, events, states, unproven)
+            count, orphans = await self._call(
+                add_history, self._room_id, events, states, unproven, left_out
+            )
             gained += count
             # A server knows no state from before its own join, so history begins where it does.
             for event_id in [each for each in orphans if each not in asked]:
@@ -105,6 +108,7 @@ class _Fetch:
                 asked.add(event_id)
                 if (state := await source.state_before(event_id)) is not None:
                     states |= dict.fromkeys(orphans[event_id], state)
+                    left_out |= dict.fromkeys(orphans[event_id], source.lacking_at[event_id])
                     break
             else:
                 return gained > 0

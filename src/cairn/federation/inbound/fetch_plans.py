@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 import msgspec
 
+from cairn.federation.inbound import merges
 from cairn.federation.inbound.arrivals import arrival_in
 from cairn.federation.inbound.backlog import FIRST_STRIDE, Backlog, Hole, Waiter
 from cairn.federation.inbound.built_on import copy_of
@@ -19,6 +20,7 @@ from cairn.runtime import clock
 
 ERRAND = "errand"
 OTHER_SOURCES = 2
+DOUBTS_AT_ONCE = 20
 BYPASS_ORIGINS = 4
 BYPASS_AFTER_S = 4.0
 """A dead end may be left behind this long after it was first asked about and answered."""
@@ -69,6 +71,22 @@ class Errand(msgspec.Struct):
     step: Step = Step(FIRST_STRIDE, False)
     bypasses: list[Bypass] = []
     """Nearest first, since those that one passes go on waiting."""
+    doubted: list[str] = []
+    """Merges at which `others` are asked for the state. See `merges`."""
+
+
+def plan_second_opinion(room: Room, tries: int) -> Errand | None:
+    """Each try starts further down both lists."""
+    doubted, servers = merges.doubted(room), merges.arbiters(room)
+    if not (doubted and servers):
+        return None
+    servers, doubted = _turn(servers, tries, OTHER_SOURCES), _turn(doubted, tries, DOUBTS_AT_ONCE)
+    return Errand(room.room_id, "", survey_of(room), others=servers, doubted=doubted)
+
+
+def _turn(names: list[str], tries: int, count: int) -> list[str]:
+    start = tries * count % len(names)
+    return (names[start:] + names[:start])[:count]
 
 
 def plan_fetch(room: Room, server: str, holes: list[Hole]) -> Errand | None:
@@ -78,8 +96,7 @@ def plan_fetch(room: Room, server: str, holes: list[Hole]) -> Errand | None:
     survey, own = survey_of(room), [hole for hole in holes if hole.origin == server]
     others = [other for other in survey.sources if other != server] if own else []
     if others:  # Each try starts further down the list.
-        start = own[0].failures * OTHER_SOURCES % len(others)
-        others = (others[start:] + others[:start])[:OTHER_SOURCES]
+        others = _turn(others, own[0].failures, OTHER_SOURCES)
     step = Step(max(hole.stride for hole in holes), any(hole.is_stock for hole in own))
     return Errand(room.room_id, server, survey, list(blocked.values()), others, step)
 

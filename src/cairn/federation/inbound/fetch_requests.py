@@ -20,6 +20,7 @@ import msgspec
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Call, Shard
+from cairn.cluster.shard.tables import parts_of
 from cairn.federation.inbound import stranding
 from cairn.federation.inbound.backlog import Hole
 from cairn.federation.inbound.edu_barriers import Escort, Escorted
@@ -29,10 +30,12 @@ from cairn.federation.inbound.fetch_plans import (
     Errand,
     plan_bypass,
     plan_fetch,
+    plan_second_opinion,
     ripe_at,
 )
 from cairn.federation.inbound.inbox import NO_ORIGIN, Inbox
 from cairn.federation.inbound.left_out_store import TALLIES, rooms_with_left_out
+from cairn.federation.inbound.merges import DOUBTED
 from cairn.federation.inbound.recheck_store import RECHECKS, rooms_to_recheck
 from cairn.federation.inbound.releasing import sort_trays
 from cairn.net.rpc.connection import Connection, pack
@@ -103,6 +106,9 @@ class Errands:
         self._rechecking = asyncio.Lock()
         for room_id in [*rooms_with_left_out(shard), *rooms_to_recheck(shard)]:
             self._inbox.ask_to_verify(room_id, NO_ORIGIN)
+        self._doubting: dict[str, asyncio.Event] = {}
+        for key, _ in DOUBTED.under(shard):
+            self._inbox.ask_about_merges(parts_of(key, str, str)[0])
         shard.tasks.repeat(self._look, 0)
 
     def attend(self, front: Connection) -> None:
@@ -125,6 +131,10 @@ class Errands:
             if tray not in self._verifying:
                 self._shard.tasks.spawn(self._verify(*tray))
             self._verifying.setdefault(tray, asyncio.Event()).set()
+        for room_id in news.doubted:
+            if room_id not in self._doubting:
+                self._shard.tasks.spawn(self._ask_about_merges(room_id))
+            self._doubting.setdefault(room_id, asyncio.Event()).set()
         for hole in filter(self._inbox.is_open, news.due):
             self._on_due(hole)
         for tray in news.heard:
@@ -300,6 +310,16 @@ class Errands:
         finally:
             del self._bypassing[room_id]
 
+    async def _ask_about_merges(self, room_id: str) -> None:
+        has_news, failures = self._doubting[room_id], 0
+        while any(DOUBTED.under(self._shard, room_id)):
+            has_news.clear()
+            errand = await self._plan(room_id, partial(plan_second_opinion, tries=failures))
+            if errand is None or await self._send(errand) is not Answer.HELPED:
+                failures += 1
+                await _rest_until(has_news, failures)
+        del self._doubting[room_id]
+
     # Showing what is stranded.
 
     def _set_deadline(self, hole: Hole, when: float) -> None:
@@ -347,13 +367,17 @@ class Errands:
                 answer = await self._send(Errand(room_id, origin))
             if answer is not Answer.HELPED:
                 failures += 1
-                await asyncio.sleep(FIRST_REST_S)
-                with suppress(TimeoutError):
-                    rest_s = BETWEEN_KEY_SEARCHES.delay_s(failures) - FIRST_REST_S
-                    await asyncio.wait_for(has_news.wait(), rest_s)
+                await _rest_until(has_news, failures)
         del self._verifying[room_id, origin]
 
     def _awaits_keys(self, room_id: str, origin: str) -> bool:
         if origin == NO_ORIGIN:
             return any(rows.get(self._shard, room_id) is not None for rows in (TALLIES, RECHECKS))
         return any(self._inbox.unverified(room_id, origin))
+
+
+async def _rest_until(has_news: asyncio.Event, failures: int) -> None:
+    await asyncio.sleep(FIRST_REST_S)
+    with suppress(TimeoutError):
+        rest_s = BETWEEN_KEY_SEARCHES.delay_s(failures) - FIRST_REST_S
+        await asyncio.wait_for(has_news.wait(), rest_s)

@@ -9,6 +9,7 @@ The shard sees what is still missing, and sends the next.
 import asyncio
 import logging
 from collections.abc import Awaitable, Sequence
+from contextlib import suppress
 
 import msgspec
 from msgspec import Raw
@@ -18,10 +19,11 @@ from cairn.federation.errors import RemoteError
 from cairn.federation.inbound.fetch_plans import ERRAND, Answer, Blocked, Bypass, Errand
 from cairn.federation.inbound.fetch_requests import attend
 from cairn.federation.inbound.forgotten_senders import recover_targets
-from cairn.federation.inbound.gaps import Stashed, Step, Survey, better_sources, cross, stash
+from cairn.federation.inbound.gaps import Stashed, Step, Survey, cross, stash
 from cairn.federation.inbound.inbox import NO_ORIGIN
 from cairn.federation.inbound.left_out import retry_left_out
 from cairn.federation.inbound.left_out_store import settle_left_out
+from cairn.federation.inbound.merges import better_sources
 from cairn.federation.inbound.receiver import Receiver
 from cairn.federation.inbound.receiving import settle_unverified, unverified_events, version_of
 from cairn.federation.inbound.rechecking import recheck
@@ -54,30 +56,13 @@ KEY_GRACE_S = 2.5
 """How long to wait for a server's keys before taking a state that lacks its events."""
 HEAD_START_S = 2.0
 """That one server has over the next, where one that hangs must not hold up the room."""
-BETTER_PATIENCE_S = 10.0
-"""For the state at a merge from an administrator's server, when another has given one already."""
-BETTER_REST_S = 60.0
-"""For which one that has run out of that is not asked again, so that the waits do not add up."""
 
+States = dict[str, StateVersion]
 _decode_errand = msgspec.msgpack.Decoder(Errand).decode
 
 
 class _InboxFull(Exception):
     """After an outage of ours it is, until the senders have caught up. So the walk waits."""
-
-
-class _Hung:
-    """Administrators' servers that have lately not answered in time."""
-
-    def __init__(self, front: Front) -> None:
-        self._until_s: dict[str, float] = {}
-
-    def add(self, server: str) -> None:
-        self._until_s = {each: end_s for each, end_s in self._until_s.items() if each in self}
-        self._until_s[server] = clock.monotonic_s() + BETTER_REST_S
-
-    def __contains__(self, server: str) -> bool:
-        return server in self._until_s and clock.monotonic_s() < self._until_s[server]
 
 
 @standing
@@ -132,9 +117,11 @@ class _Run:
     async def run(self) -> Answer:
         errand = self._errand
         try:
-            if errand.survey and not errand.bypasses:
+            if errand.survey and errand.blocked:
                 return await self._unblock(errand.survey)
-            if errand.survey:
+            if errand.survey and errand.doubted:
+                has_helped = await self._revise_merges()
+            elif errand.survey:
                 has_helped = await self._bypass(errand.survey)
             elif errand.origin == NO_ORIGIN:
                 has_helped = await self._verify_left_out()
@@ -314,9 +301,7 @@ class _Run:
                 await source.store_auth_chain(blocked.event_id, blocked.missing.auth_events)
                 if self._awaits_keys(blocked, source):
                     return None
-                if WHOLE in states and await self._ask_better(blocked, source, is_bypass):
-                    return True
-                if await self._cross(blocked, source, states, is_bypass):
+                if await self._cross_with_care(blocked, source, states, is_bypass):
                     return True
                 if source.is_missing_keys:
                     break
@@ -325,31 +310,53 @@ class _Run:
         is_refused = bool(sources) and refusals == len(sources)
         return is_refused and await self._call(take_removal, self._room_id, blocked.event_id)
 
-    async def _ask_better(self, blocked: Blocked, source: Source, is_bypass: bool) -> bool:
-        """Whether a server whose state at a merge is taken as it is has got us across."""
-        if (survey := self._errand.survey) is None:
-            return False
-        event_id, hung = blocked.event_id, self._front.service(_Hung)
-        for server in await self._call(better_sources, self._room_id, event_id, source.server):
-            if server in hung:
-                continue
-            better = Source(self._front, server, self._room_id, survey)
-            try:
-                async with asyncio.timeout(BETTER_PATIENCE_S):
-                    states = await _parent_states(better, blocked)
-                if states is not None and await self._cross(blocked, better, states, is_bypass):
+    async def _cross_with_care(
+        self, blocked: Blocked, source: Source, states: States, is_bypass: bool
+    ) -> bool:
+        """At a merge, first seek what would let a state be taken as it is. See `merges`."""
+        event_id, before_parents, servers = blocked.event_id, States(), None
+        if WHOLE in states:
+            servers = await self._call(
+                better_sources, self._room_id, event_id, source.server, states[WHOLE]
+            )
+        for better in self._sources(servers or []):
+            with suppress(MatrixError, TimeoutError):
+                async with asyncio.timeout(HEAD_START_S):
+                    theirs = await _parent_states(better, blocked)
+                if theirs is not None and await self._cross(event_id, better, theirs, is_bypass):
                     return True
-            except (MatrixError, TimeoutError) as error:
-                if isinstance(error, TimeoutError):
-                    hung.add(server)
-                logger.info("%s gives no state at %s: %r", server, event_id, error)
-        return False
+        # A server that has compacted a parent may still know the state there.
+        for parent in blocked.missing.parents if servers is not None else ():
+            with suppress(RemoteError):
+                if (state := await source.state_before(parent)) is not None:
+                    before_parents[parent] = state
+        return await self._cross(event_id, source, states, is_bypass, before_parents)
+
+    async def _revise_merges(self) -> bool:
+        """Whether some server gave the state at each."""
+        doubted = dict.fromkeys(self._errand.doubted)
+        for source in self._sources(self._errand.others):
+            with suppress(RemoteError):
+                for event_id in list(doubted):
+                    if (state := await source.state_before(event_id)) is not None:
+                        await self._cross(event_id, source, {WHOLE: state}, False)
+                        del doubted[event_id]
+        return not doubted
+
+    def _sources(self, servers: list[str]) -> list[Source]:
+        survey = self._errand.survey
+        return [Source(self._front, each, self._room_id, survey) for each in servers if survey]
 
     async def _cross(
-        self, blocked: Blocked, source: Source, states: dict[str, StateVersion], is_bypass: bool
+        self,
+        event_id: str,
+        source: Source,
+        states: States,
+        is_bypass: bool,
+        before_parents: States | None = None,
     ) -> bool:
         await source.keep_left_out()
-        crossing = blocked.event_id, states, source.lacking, is_bypass, source.server
+        crossing = event_id, states, source.lacking, is_bypass, source.server, before_parents
         return await self._call(cross, self._room_id, *crossing)
 
     def _awaits_keys(self, blocked: Blocked, source: Source) -> bool:

@@ -2,14 +2,14 @@
 
 import enum
 from collections.abc import Mapping
-from itertools import islice
 
 import msgspec
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.federation.inbound import merges
 from cairn.federation.inbound.arrivals import arrival_in
-from cairn.federation.inbound.built_on import copy_of, is_built_on
+from cairn.federation.inbound.built_on import is_built_on
 from cairn.federation.inbound.edu_barriers import Escorted
 from cairn.federation.inbound.inbox import ROW_BYTES, Inbox
 from cairn.federation.inbound.left_out_store import completed, note_omissions
@@ -24,18 +24,16 @@ from cairn.federation.inbound.releasing import (
 from cairn.federation.inbound.restoring import Point
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
-from cairn.protocol.identifiers import server_of
-from cairn.protocol.names import CREATE_KEY
-from cairn.protocol.power import privileged_creators
 from cairn.rooms.model import START, Missing, StateVersion
 from cairn.rooms.registry import require_room
 from cairn.rooms.remote.outsiders import spend
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
+from cairn.rooms.write import edges
 from cairn.rooms.write.arrival import WHOLE
+from cairn.rooms.write.provisional import given_for
 
 MAX_SOURCES = 5
-MAX_BETTER_SOURCES = 2
 MAX_EARLIEST = 20
 CHANGE_BYTES = 12
 """What a stored state takes for each key in which it differs from another."""
@@ -112,43 +110,40 @@ def cross(
     lacking: dict[StateVersion, list[str]],
     is_bypass: bool = False,
     source: str = "",
+    before_parents: dict[str, StateVersion] | None = None,
 ) -> bool:
     """Judge an event on the word of a peer about the state after its missing parents.
 
     `lacking` has the events that were left out of each of those states.
     With `is_bypass` the parents may be waiting themselves, and are left in the gap.
+    `before_parents` has the source's states at the missing parents of a merge. See `merges`.
     Whether it has stopped waiting for that, in this way or another.
     """
     room, inbox = require_room(shard, room_id), shard.local(Inbox)
     with room.writing():
         backlog = inbox.backlogs.get(room_id)
         waiter = backlog.waiters.get(event_id) if backlog else None
-        if backlog is None or waiter is None or not (is_bypass or backlog.is_first(waiter)):
+        is_arbiter = WHOLE in parent_states and source in merges.most_powerful(room)
+        if backlog is None or waiter is None:
+            if is_arbiter and merges.DOUBTED.get(shard, room_id, event_id):
+                merges.revise(room, event_id, _take(room, event_id, parent_states, lacking)[WHOLE])
             return True
-        if WHOLE in parent_states and source not in _most_powerful(room):
-            parent_states = {p: state for p, state in parent_states.items() if p != WHOLE}
-        whole = {}
-        for state in set(parent_states.values()):
-            whole[state] = completed(room, state, lacking.get(state, []))
-            point = Point(whole[state], room.current, room.last_number, event_id)
-            note_omissions(room, lacking.get(state, []), point)
-        release(room, judge(room, waiter, {p: whole[state] for p, state in parent_states.items()}))
+        if not (is_bypass or backlog.is_first(waiter)):
+            return True
+        states, is_doubted = _take(room, event_id, parent_states, lacking), False
+        if WHOLE in states and not is_arbiter:
+            whole, merge = states.pop(WHOLE), merges.waiting_merge(room, event_id)
+            if merge and not merges.resolves_to(room, merge, states, whole):
+                is_doubted = not merges.resolves_to(room, merge, before_parents or {}, whole)
+                states |= {} if is_doubted else {WHOLE: whole}
+        ready = judge(room, waiter, states)
+        if is_doubted:
+            merges.doubt(room, event_id)
+        release(room, ready)
+        if (record := room.events.find(event_id)) and (given := given_for(room, record.number)):
+            parents = given.states.keys() & parent_states.keys()
+            edges.note(room, {each: lacking.get(parent_states[each], []) for each in parents})
     return not waiter.copies
-
-
-@operation("federation.better_sources")
-def better_sources(shard: Shard, room_id: str, event_id: str, source: str) -> list[str]:
-    """Whom to ask for the state before a waiting merge, if this one's would be resolved again."""
-    room = require_room(shard, room_id)
-    backlog = shard.local(Inbox).backlogs.get(room_id)
-    waiter = backlog.waiters.get(event_id) if backlog else None
-    copy = copy_of(room, waiter) if waiter else None
-    if copy is None or len(absent_parents(room, copy[1])) == len(copy[1].prev_events):
-        return []
-    if source in (servers := _most_powerful(room)):
-        return []
-    others = (each for each in servers if each != shard.server_name and is_allowed(room, each))
-    return list(islice(others, MAX_BETTER_SOURCES))
 
 
 @operation("federation.unknown_events")
@@ -196,11 +191,19 @@ def add_history(
     events: list[Event],
     parent_states: dict[str, StateVersion],
     unproven: list[Event],
+    left_out: dict[str, list[str]],
 ) -> tuple[int, dict[str, list[str]]]:
-    """How many events the timeline has gained, and those that lack parents, oldest first."""
+    """How many events the timeline has gained, and those that lack parents, oldest first.
+
+    `left_out` has the events that each of `parent_states` has had to do without.
+    """
     room = require_room(shard, room_id)
     with room.writing():
         outcomes = room.backfill(events, parent_states, unproven)
+        if any(
+            not isinstance(each, Missing) and not each.is_duplicate for each in outcomes.values()
+        ):
+            edges.note(room, left_out, [*unproven, *(e for e in events if e.event_id in outcomes)])
         for event_id, outcome in outcomes.items():
             if not isinstance(outcome, Missing) and outcome.number:
                 release_later(shard, room_id, shard.local(Inbox).settle(room_id, event_id))
@@ -209,21 +212,19 @@ def add_history(
     return sum(bool(new.number) and not new.is_duplicate for new in stored), orphans
 
 
-def _most_powerful(room: Room) -> list[str]:
-    """Resolving a merged state again with the parents that we have can give a wrong one.
-
-    But taking it as it is lets its server drop whatever those parents hold. So that is done only
-    for these servers, which have a member whom nobody outranks.
-    """
-    levels, create = room.power_levels(), room.state_event(CREATE_KEY)
-    listed = levels.event.content.get("users") if levels.event else None
-    named = [*(listed if isinstance(listed, dict) else ())]
-    named += [create.sender, *privileged_creators(create, room.version)] if create else []
-    highest = max(map(levels.user, named), default=0)
-    if highest <= levels.needed("users_default"):
-        return []
-    chiefs = (u for u in named if levels.user(u) == highest and room.membership(u) == "join")
-    return list(dict.fromkeys(map(server_of, chiefs)))
+def _take(
+    room: Room,
+    event_id: str,
+    states: dict[str, StateVersion],
+    lacking: dict[StateVersion, list[str]],
+) -> dict[str, StateVersion]:
+    """A peer's states, with what has been verified since. Notes what they still lack."""
+    whole = {}
+    for state in set(states.values()):
+        whole[state] = completed(room, state, lacking.get(state, []))
+        point = Point(whole[state], room.current, room.last_number, event_id)
+        note_omissions(room, lacking.get(state, []), point)
+    return {parent: whole[state] for parent, state in states.items()}
 
 
 def _stays_refused(room: Room, event: Event) -> bool:

@@ -107,6 +107,8 @@ class News:
     """Rooms whose trays may have events that their backlogs lack."""
     stuck: set[str] = field(default_factory=set)
     """Rooms in which new events may be waiting behind a dead end."""
+    doubted: set[str] = field(default_factory=set)
+    """Rooms with a merge whose state is in doubt."""
 
 
 def _key(room_id: str, origin: str, depth: int, event_id: str) -> bytes:
@@ -258,6 +260,9 @@ class Inbox:
 
     def ask_to_verify(self, room_id: str, origin: str) -> None:
         self._tell().unverified.add((room_id, origin))
+
+    def ask_about_merges(self, room_id: str) -> None:
+        self._tell().doubted.add(room_id)
 
     def remove_unverified(self, room_id: str, origin: str, event_id: str) -> None:
         if row := UNVERIFIED.get(self._shard, key := key_of(room_id, origin, event_id)):

@@ -70,6 +70,8 @@ class Source:
     ) -> None:
         self.lacking: dict[StateVersion, list[str]] = {}
         """The events that each state which was named has had to do without."""
+        self.lacking_at: dict[str, list[str]] = {}
+        """The same by the event that was asked about, since states can differ in those alone."""
         self._front = front
         self.server = server
         self._room_id = room_id
@@ -169,7 +171,8 @@ class Source:
             return None
         sound = [event_id for event_id in state if event_id not in unsound]
         named = await self._front.cluster.call(name_state, self._room_id, self.server, sound)
-        self.lacking[named] = [*unsound]
+        self.lacking[named] = [*unsound.union(self.lacking.get(named, ()))]
+        self.lacking_at[event_id] = [*unsound]
         return named
 
     async def _own_part(self, event_id: str) -> list[Event] | None:

@@ -1,4 +1,4 @@
-"""Undoing folds. Format 4 gave all parked extremities the current state, once they had over 32."""
+"""Undoing folds, in which formats 4 and 5 gave all parked extremities the current state."""
 
 from collections import Counter
 

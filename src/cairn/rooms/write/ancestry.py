@@ -1,97 +1,103 @@
 """Whether one event descends from another, by following parents down to the other's depth.
 
-The walk stops at each multiple of `STRIDE` in depth. Parents never change, so what lies between
-two stops is read once, for all the events above it and all the ancestors below.
+The walk stops at each multiple of `STRIDE` in depth. What lies between two stops is read once,
+for all the events above it and all the ancestors below, until the next event goes into a gap.
 """
 
-from bisect import bisect_right
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from cairn.protocol.events import Event
+from cairn.rooms.store.record import KEPT, PLACED
 from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import edges
+from cairn.rooms.write.amended_states import RESTORED
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
 STRIDE = 64
-MAX_STOPS = 1024
-MAX_STRIDE_EVENTS = 256
 _EVENT_BYTES = 250
 
 Front = frozenset[tuple[int, str]]
 """Where all lines of parents have got to, as depths and IDs."""
 
 
-@dataclass(slots=True)
-class _Walk:
-    stops: list[tuple[int, Front]]
-    """Falling depths, each with the nearest ancestors that are no deeper."""
-    is_stuck: bool = False
+@dataclass(slots=True, frozen=True)
+class _Stride:
+    front: Front
+    restored: frozenset[str]
+    """The late-verified events that were met on the way."""
+    ends: Front
+    """The ancestors whose own parents are unknown, each with the depth of a child."""
 
 
-def _weigh_walk(_: object, walk: _Walk) -> int:
-    return sum(_EVENT_BYTES * (1 + len(front)) for _, front in walk.stops)
+def _weigh(_: object, stride: _Stride) -> int:
+    return _EVENT_BYTES * (3 + 2 * len(stride.front) + len(stride.restored) + len(stride.ends))
 
 
-_strides: Cache[tuple[int, int, Front], Front] = Cache(
-    MemoryClass("strides through ancestors", 4 * MIB),
-    lambda key, front: _EVENT_BYTES * (2 + len(key[2]) + len(front)),
+_strides: Cache[tuple[int, int, Front], _Stride] = Cache(
+    MemoryClass("strides through ancestors", 4 * MIB), _weigh
 )
-_walks: Cache[tuple[int, int, str], _Walk] = Cache(
-    MemoryClass("walks through ancestors", 4 * MIB), _weigh_walk
+_walks: Cache[tuple[int, int, str], _Stride] = Cache(
+    MemoryClass("walks through ancestors", 4 * MIB), _weigh
 )
 
 
-def may_descend(room: StoredRoom, event: Event, ancestor: Event) -> bool:
-    """False only if all its lines of parents are known to lead past the other. Pauses."""
-    if (start := _last_stop(room, event, ancestor.depth)) is None:
-        return True
-    front = _follow(room, start, ancestor.depth)
-    return front is None or (ancestor.depth, ancestor.event_id) in front
+def descends(
+    room: StoredRoom, event: Event, ancestor: Event, is_behind: Callable[[str], bool]
+) -> bool:
+    """From a late-verified event. `is_behind` decides where a line of parents ends. Pauses."""
+    key = room.history.owner, _revision(room), event.event_id
+    start = frozenset([(event.depth, event.event_id)])
+    walk = _walks.get(key) or _Stride(start, frozenset(), frozenset())
+    if _depth_of(walk.front) >= ancestor.depth:
+        walk = _walks[key] = _go_on(room, walk, ancestor.depth)
+    ends = (event_id for depth, event_id in walk.ends if depth > ancestor.depth)
+    return ancestor.event_id in walk.restored or any(map(is_behind, ends))
 
 
-def _last_stop(room: StoredRoom, event: Event, depth: int) -> Front | None:
-    """The nearest above a depth. None if the way there is unknown, or too long."""
-    key = room.history.owner, room.last_number, event.event_id
-    walk = _walks.get(key) or _Walk([(event.depth, frozenset([(event.depth, event.event_id)]))])
-    if _next_depth(walk.stops[-1][1]) >= depth and not walk.is_stuck:
-        walk = _walks[key] = _go_on(room, walk, depth)
-    index = bisect_right(walk.stops, -depth, key=lambda stop: -stop[0]) - 1
-    front = walk.stops[max(index, 0)][1]
-    return None if _next_depth(front) >= depth else front
+def _revision(room: StoredRoom) -> int:
+    return room.order.insertions + room.head.restorations
 
 
-def _go_on(room: StoredRoom, walk: _Walk, depth: int) -> _Walk:
-    stops = list(walk.stops)
-    while (level := _next_depth(front := stops[-1][1])) >= depth:
-        if len(stops) > MAX_STOPS or len(front) > MAX_STRIDE_EVENTS:
-            return _Walk(stops, is_stuck=True)
-        above = frozenset(each for each in front if each[0] > level)
-        if (below := _strides.get(key := (room.history.owner, level, above))) is None:
-            if (below := _follow(room, above, level)) is None:
-                return _Walk(stops, is_stuck=True)
-            _strides[key] = below
-        stops.append((level, front - above | below))
+def _depth_of(front: Front) -> int:
+    return max(front, default=(-1, ""))[0]
+
+
+def _go_on(room: StoredRoom, walk: _Stride, depth: int) -> _Stride:
+    """Until every line is below that depth."""
+    front, met, ends = walk.front, set(walk.restored), set(walk.ends)
+    while _depth_of(front) >= depth:
+        level = _depth_of(front) // STRIDE * STRIDE
+        above = frozenset(each for each in front if each[0] >= level)
+        if (stride := _strides.get(key := (room.history.owner, _revision(room), above))) is None:
+            stride = _strides[key] = _follow(room, above, level)
+        front = front - above | stride.front
+        met |= stride.restored
+        ends |= stride.ends
         room.shard.pause()
-    return _Walk(stops)
+    return _Stride(front, frozenset(met), frozenset(ends))
 
 
-def _next_depth(front: Front) -> int:
-    return (max(front, default=(0, ""))[0] - 1) // STRIDE * STRIDE
-
-
-def _follow(room: StoredRoom, start: Front, depth: int) -> Front | None:
-    """The nearest ancestors that are no deeper than this. None if one on the way is missing."""
-    reached = {each for each in start if each[0] <= depth}
-    pending = [event_id for _, event_id in start - reached]
-    seen = set(pending)
+def _follow(room: StoredRoom, start: Front, level: int) -> _Stride:
+    """To the nearest ancestors below a depth."""
+    pending = [event_id for _, event_id in start]
+    child_depths = {event_id: depth + 1 for depth, event_id in start}
+    front, met, ends = set(), set(), set()
     while pending:
+        room.shard.pause()
         record = room.events.find(event_id := pending.pop())
-        entry = room.entry(record.number) if record else None
-        if entry is None or len(seen) > MAX_STRIDE_EVENTS:
-            return None
-        if entry.event.depth <= depth:
-            reached.add((entry.event.depth, event_id))
+        if record and record.flags & KEPT and RESTORED.get(room.shard, room.room_id, record.number):
+            met.add(event_id)
+        edge = None if record and record.flags & PLACED else edges.edge_at(room, event_id)
+        if edge is None and record and (entry := room.entry(record.number)):
+            edge = edges.Edge(entry.event.depth, entry.event.prev_events)
+        if edge is None or edge.omissions is not None:
+            ends.add(event_id)
+        elif edge.depth < level:
+            front.add((edge.depth, event_id))
         else:
-            pending += (new := set(entry.event.prev_events) - seen)
-            seen |= new
-    return frozenset(reached)
+            pending += set(edge.parents).difference(child_depths)
+            for parent in edge.parents:
+                child_depths[parent] = min(edge.depth, child_depths.get(parent, edge.depth))
+    return _Stride(frozenset(front), frozenset(met), frozenset((child_depths[e], e) for e in ends))

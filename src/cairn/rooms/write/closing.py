@@ -7,6 +7,10 @@ that a peer gave for the gap is compared with the one that we can now work out:
 - They differ. The child and its descendants are judged again, and then those extremities go.
 - They differ, but ours rests on a later word of some peer, or the child has been compacted. The
   parent is treated as a fork of its own, so that a false state cannot take away what it holds.
+- They differ, and very many events have come since. The parent is such a fork only until
+  `long_corrections` has judged them all again.
+
+A better word for the state, in place of the first, is compared in the same way.
 
 Every step is harmless to repeat, so whoever next writes to the room finishes the work.
 """
@@ -19,7 +23,14 @@ from cairn.rooms.store.head import Tip
 from cairn.rooms.store.record import PLACED, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import extremities, latecomers, parking, provisional, restating
+from cairn.rooms.write import (
+    extremities,
+    latecomers,
+    long_corrections,
+    parking,
+    provisional,
+    restating,
+)
 from cairn.rooms.write.amended_states import amended_after
 from cairn.rooms.write.provisional import Given, Word
 
@@ -30,7 +41,7 @@ def check_next(room: StoredRoom) -> None:
     given = provisional.given_for(room, number)
     found = {each: room.events.find(each) for each in given.states} if given else {}
     arrived = {each: record for each, record in found.items() if record and record.flags & PLACED}
-    if given is None or not arrived:
+    if given is None or not (arrived or given.word is Word.REVISED):
         skip_next(room)
     elif _may_be_own_ancestor(room, number, given):
         _keep_apart(room, number, given, arrived, None)
@@ -40,14 +51,20 @@ def check_next(room: StoredRoom) -> None:
 
 
 def _compare(room: StoredRoom, number: int, given: Given, arrived: dict[str, Record]) -> None:
+    cursor, has_begun = room.order.cursor_of(number), room.head.is_restating
     if given.word is Word.JOIN or _agrees(room, number, given, arrived):
         _join_up(room, arrived, restating.Restated())
-    elif not restating.is_possible(room, number):
+    elif room.order.is_behind_cut(cursor) and not has_begun:
         _keep_apart(room, number, given, arrived, None)
-    elif obstacle := _later_word(room, number, given):
+    elif arrived and (obstacle := _later_word(room, number, given)):
         _keep_apart(room, number, given, arrived, obstacle)
-    else:
+    elif has_begun or restating.is_quick(room, cursor):
         _join_up(room, arrived, restating.restate(room, number, arrived))
+    else:
+        covered = provisional.covered_by(room, arrived.values())
+        long_corrections.begin(room, cursor, sorted(covered) if given.counts else [])
+        provisional.add_behind(room, number, covered)
+        _keep_apart(room, number, given, arrived, None)
 
 
 def skip_next(room: StoredRoom) -> None:

@@ -31,6 +31,8 @@ from cairn.rooms.write import (
     expired,
     failures,
     latecomers,
+    long_corrections,
+    parking,
     precautions,
     provisional,
     restating,
@@ -85,6 +87,8 @@ def receive(
             room.resolvers.note_state_before(arrival.before)
     if room.head.precautions and arrival.verdict is ACCEPTED:
         arrival.refuse(SOFT_FAILED, precautions.objection(room, event))
+    if room.is_unmergeable and not is_own and _is_surplus_fork(room, arrival):
+        arrival.refuse(SOFT_FAILED, parking.TOO_MANY_FORKS)
     if arrival.verdict is not ACCEPTED:
         is_void = event.state_key is None or arrival.verdict is REJECTED
         if is_own or (delivery and not delivery.keeps_refused(is_void)):
@@ -111,8 +115,14 @@ def _admit_shown(room: StoredRoom, arrival: Arrival, record: Record, is_pushed: 
     setting = precautions.visibility_in(room, PastState(record.before), record.number)
     is_open = visible(setting, None, joined_later=True)
     arrival.has_new_readers = not is_open and arrival.before != record.before
-    admit(room, arrival, is_pushed and not room.order.is_behind_cut(cursor))
+    is_tip = is_pushed and not room.order.is_behind_cut(cursor)
+    admit(room, arrival, is_tip and not (room.is_unmergeable and _is_surplus_fork(room, arrival)))
     return Received(arrival.verdict, record.number, arrival.reason)
+
+
+def _is_surplus_fork(room: StoredRoom, arrival: Arrival) -> bool:
+    covered = provisional.covered_by(room, arrival.parents)
+    return arrival.verdict is ACCEPTED and parking.is_one_fork_too_many(room, arrival, covered)
 
 
 def _is_outsiders(room: StoredRoom, event: Event) -> bool:
@@ -322,6 +332,7 @@ def take_place(
     arrival.cursor = planned
     if planned is not None:
         for number in filler.late_ancestors(arrival.event, planned):
+            long_corrections.note_move(room, planned[:NUMBER_BYTES])
             filler.pull(number, planned)
             if (entry := room.entry(number)) is not None:
                 INDEXERS.moved.run(room, entry)

@@ -136,7 +136,7 @@ def pardon_ancestors(room: StoredRoom, child: int, parents: Iterable[str]) -> No
         if then is not None and record.verdict is SOFT_FAILED and _came_after(room, number, since):
             state = record.before if number in informed else then
             if is_excused(room, room.event(number), record, state):
-                room.shard.atomically(_show, room, number)
+                room.shard.atomically(show, room, number)
         room.shard.pause()
 
 
@@ -190,8 +190,10 @@ def _passes_across_gap(room: StoredRoom, arrival: Arrival, state: StateVersion) 
     return not is_out and allows(room, arrival.event, state_before(room, {state, arrival.before}))
 
 
-def _show(room: StoredRoom, number: int) -> None:
+def show(room: StoredRoom, number: int) -> None:
+    """For a soft-failed event. It stays out of the extremities, like any that is displaced."""
     record = room.events.kept_record(number)
+    room.order.place(record, room.order.cursor_of(number), is_displaced=True)
     record.flags &= ~VERDICT
     room.events.save(record)
     announce(room, record)

@@ -5,8 +5,8 @@ newest are *parked*: each moves from the head to a row of its own, and the head 
 that share a state. A parked extremity counts in the current state until an event descends from it.
 
 Each different state costs time at every event, so `rooms.upkeep` merges them when there are many.
-Where it cannot, they are at last *folded*: all their extremities count as having the current state.
-That forgets the values that had lost, until their forks are cited.
+Where it cannot, an event that would add to them is at last soft-failed. So the current state is
+always the true resolution of the extremities.
 """
 
 from collections import Counter
@@ -17,15 +17,15 @@ from cairn.rooms.store.head import Head, Parked, Tip
 from cairn.rooms.store.schema import PARKED
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.amended_states import amended_after
+from cairn.rooms.write.arrival import Arrival
 from cairn.storage.engine import prefix_end
 
 MAX_TIPS = 64
 KEPT_TIPS = 32
 MAX_STATES = 512
 """Resolving them takes memory that grows with the square of this."""
-MAX_STATES_AFTER_FOLD = 32
-"""Each then costs far more, and exactness is lost already."""
 GROUP_BYTES = 4
+TOO_MANY_FORKS = "The room has too many forks, and no member of this server may merge them"
 
 
 def park_oldest(room: StoredRoom) -> None:
@@ -44,10 +44,25 @@ def park_oldest(room: StoredRoom) -> None:
             groups[tip.state] = group
         group.count += 1
         PARKED.put(room.shard, room.events.key(tip.number), group.id.to_bytes(GROUP_BYTES))
-    most = MAX_STATES_AFTER_FOLD if head.parked[0].is_folded else MAX_STATES
-    if len(head.parked) > most and head.target is None:
-        count = sum(group.count for group in head.parked)
-        head.parked = [Parked(head.parked[-1].id, head.current, count, is_folded=True)]
+
+
+def is_one_fork_too_many(room: StoredRoom, arrival: Arrival, covered: set[int]) -> bool:
+    """For an event that descends from the extremities in `covered`, in a room that we cannot merge.
+
+    The line of our own last event always goes on, and so does a fork with a state of its own.
+    """
+    head = room.head
+    if len(states := head.tip_states()) < MAX_STATES:
+        return False
+    if head.own_tip is not None and head.own_tip.number in covered:
+        return False
+    staying = {tip.state for tip in head.tips if tip.number not in covered}
+    if staying.union(states_without(room, covered)) != states:
+        return False
+    groups = parked_among(room, covered).values()
+    ended = [tip.state for tip in head.tips if tip.number in covered]
+    ended += [group.state for group in head.parked if group.id in groups]
+    return arrival.event.state_key is not None or arrival.before not in ended
 
 
 def parked_among(room: StoredRoom, numbers: Iterable[int]) -> dict[int, int]:
@@ -116,5 +131,5 @@ def _as_tip(room: StoredRoom, number: int) -> list[Tip]:
 
 
 def _group_of(head: Head, row: bytes) -> Parked:
-    """A fold gives its group the greatest ID of those that it replaces."""
+    """Before format 6, groups could be folded into one, which took the greatest of their IDs."""
     return next(group for group in head.parked if group.id >= int.from_bytes(row))

@@ -6,6 +6,7 @@ Reading stores nothing. For what is stored when an event is built on one, see `a
 from array import array
 from bisect import bisect_left
 from collections.abc import Iterable, Sequence
+from functools import partial
 from typing import Self
 
 from msgspec import Struct
@@ -15,11 +16,12 @@ from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER, StateKey
 from cairn.protocol.power import LenientLevels, PowerLevels
 from cairn.rooms.model import Entry, StateVersion
-from cairn.rooms.store.record import DISPLACED, Record
+from cairn.rooms.store.record import DISPLACED, PLACED, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import edges
 from cairn.rooms.write.amended_states import RESTORED, Restored, follows, was_stored_without
-from cairn.rooms.write.ancestry import may_descend
+from cairn.rooms.write.ancestry import descends
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
@@ -129,7 +131,20 @@ def _was_fetched_past(
         return False
     own = room.event(number)
     is_between = own.depth < entry.event.depth and (not held or room.event(held).depth < own.depth)
-    return is_between and may_descend(room, entry.event, own)
+    return is_between and descends(
+        room, entry.event, own, partial(_is_behind, room, number, restored)
+    )
+
+
+def _is_behind(room: StoredRoom, number: int, restored: Restored, end_id: str) -> bool:
+    """Whether a restored event belongs in the state after one that is missing or compacted."""
+    own, record = room.event(number), room.events.find(end_id)
+    if record and record.flags & (PLACED | DISPLACED) == PLACED:
+        is_held = room.state_number(own.key, record.after) == number
+        return is_held or was_stored_without(room, record, number, restored)
+    # Nothing is noted at our join, whose state had the event, nor at gaps from before format 6.
+    edge = edges.edge_at(room, end_id)
+    return not (edge and edge.omissions) or edges.was_left_out(room, edge.omissions, own.event_id)
 
 
 def _restored_under(room: StoredRoom, key: StateKey) -> list[int]:

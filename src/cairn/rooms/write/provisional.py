@@ -31,6 +31,8 @@ class Word(enum.IntEnum):
     """The state before the event itself, which stands until all its parents are here."""
     JOIN = 2
     """The answer to our join, which stands for good: it replaced all that we had."""
+    REVISED = 3
+    """Like `EVENT`, but it came later, in place of another server's word."""
 
 
 class Given(Struct, array_like=True):

@@ -29,7 +29,7 @@ from cairn.rooms.write.revising import announce
 from cairn.rooms.write.storing import store
 
 MAX_EVENTS = 100_000
-"""That have come since. The room takes no event while they are read."""
+"""The room takes no event while they are read. More are left to `long_corrections`."""
 
 
 class Restated(Struct):
@@ -40,10 +40,15 @@ class Restated(Struct):
     has_soft_failed: bool = False
 
 
-def is_possible(room: StoredRoom, number: int) -> bool:
-    cursor = room.order.cursor_of(number)
-    is_recent = room.head.last - int.from_bytes(cursor[:NUMBER_BYTES]) <= MAX_EVENTS
-    return room.head.is_restating or (is_recent and not room.order.is_behind_cut(cursor))
+def is_quick(room: StoredRoom, cursor: Cursor) -> bool:
+    return room.head.last - int.from_bytes(cursor[:NUMBER_BYTES]) <= MAX_EVENTS
+
+
+def forget_cached_states(room: StoredRoom) -> None:
+    room.head.restorations += bool(room.head.restorations)
+    room.save_head()
+    room.resolvers.forget()
+    room.order.insertions += 1
 
 
 def state_from_parents(
@@ -57,6 +62,8 @@ def state_from_parents(
     said = {k: state for k, state in given.states.items() if k not in arrived} if given else {}
     if given and said and given.word is Word.EVENT:
         return record.before
+    if given and said and given.word is Word.REVISED:
+        return next(iter(said.values()))
     states = set(said.values())
     for event_id in parents:
         if event_id not in said:
@@ -70,9 +77,7 @@ def restate(room: StoredRoom, number: int, arrived: Container[str]) -> Restated:
     """From an event whose missing parents `arrived`. It leaves the extremities to the caller."""
     head = room.head
     head.is_restating = True
-    head.restorations += bool(head.restorations)
-    room.save_head()
-    room.resolvers.forget()
+    forget_cached_states(room)
     restated = _walk(room, number, arrived, None)
     if not restated.has_soft_failed:
         return restated
@@ -89,7 +94,7 @@ def _walk(
     head, has_soft_failed = room.head, False
     tips, passed = dict[int, Tip](), set[int]()
     follows: dict[str, set[int]] = {}  # Each descendant, with the nearest revived ones behind it.
-    for entry in _entries_from(room, room.order.cursor_of(number)):
+    for entry in entries_from(room, room.order.cursor_of(number)):
         event, is_first = entry.event, entry.number == number
         if not is_first and follows.keys().isdisjoint(event.prev_events):
             continue
@@ -98,7 +103,7 @@ def _walk(
         if given and given.word is Word.JOIN:
             passed |= behind
             continue
-        record = _judge_again(room, entry, given, arrived if is_first else ())
+        record = judge_again(room, entry, given, arrived if is_first else ())
         if record.verdict is SOFT_FAILED:
             has_soft_failed = True
             # Its sender may have been put out only after it came.
@@ -108,7 +113,7 @@ def _walk(
                 arrival = Arrival(event, fingerprint, record, before=record.before)
                 record = room.shard.atomically(_revive, room, record, arrival)
         is_revived = record.number in head.revived
-        if is_revived or _is_extremity(room, record.number):
+        if is_revived or is_extremity(room, record.number):
             state = amended_after(room, record)
             tips[record.number] = Tip(record.number, event.event_id, event.depth, state)
             passed |= behind
@@ -150,7 +155,7 @@ def reinstate(room: StoredRoom, arrival: Arrival, old: Record) -> None:
     room.shard.atomically(commit)
 
 
-def _entries_from(room: StoredRoom, start: Cursor) -> Iterator[Entry]:
+def entries_from(room: StoredRoom, start: Cursor) -> Iterator[Entry]:
     while rows := room.order.rows(start, END, MAX_PAGE, backwards=False):
         for cursor, number in rows:
             room.shard.pause()
@@ -160,12 +165,12 @@ def _entries_from(room: StoredRoom, start: Cursor) -> Iterator[Entry]:
         start = rows[-1][0] + b"\0"
 
 
-def _is_extremity(room: StoredRoom, number: int) -> bool:
+def is_extremity(room: StoredRoom, number: int) -> bool:
     is_tip = any(tip.number == number for tip in room.head.tips)
     return is_tip or bool(room.head.parked and parking.parked_among(room, [number]))
 
 
-def _judge_again(
+def judge_again(
     room: StoredRoom, entry: Entry, given: Given | None, arrived: Container[str]
 ) -> Record:
     event, record = entry.event, room.events.kept_record(entry.number)

@@ -35,7 +35,15 @@ from cairn.rooms.store.record import (
 )
 from cairn.rooms.store.schema import FAR_CHILDREN, pack_numbers
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import after_restore, current, parking, provisional, redactions, unjudged
+from cairn.rooms.write import (
+    after_restore,
+    current,
+    edges,
+    parking,
+    provisional,
+    redactions,
+    unjudged,
+)
 from cairn.rooms.write.arrival import WHOLE, Arrival
 from cairn.rooms.write.provisional import Given, Word
 
@@ -274,6 +282,8 @@ def _place(
         order.place(record, cursor)
         if outcome.is_pushed:
             order.note_tips(slot)
+    if arrival.children or arrival.cursor is not None:
+        edges.forget(room, arrival.event.event_id)
     if arrival.children:
         order.close_gap(arrival.event.event_id, arrival.fingerprint, arrival.children)
     if arrival.absent_parents:
