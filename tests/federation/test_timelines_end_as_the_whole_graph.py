@@ -48,6 +48,7 @@ class Delivery(Story):
                 self.show: 0.5,
                 self.bypass: 0.1,
                 self.cut: 0.05,
+                self.read_back: 0.03,
                 self.deny: 0.05,
                 self.drop: 0.05,
             }
@@ -83,6 +84,14 @@ class Delivery(Story):
 
     def cut(self, room):
         compact_room(room.shard, room.room_id, self.chance.choice([0, 3, 10]))
+
+    def read_back(self, room):
+        missing = [parent for gap in whole_timeline(room, limit=100)[1] for parent in gap.missing]
+        if missing:
+            event = self.events[self.chance.choice(missing)]
+            gaps.add_history(
+                room.shard, room.room_id, [event], self.word_for(room, [event]), [], {}
+            )
 
     def deny(self, room):
         self.denied ^= {self.chance.choice(graphs.SERVERS)}
@@ -179,13 +188,15 @@ async def run_seeds(tmp_path, monkeypatch, version, seeds, forks=True):
     denied, counts = set(), Counter()
     monkeypatch.setitem(graphs._ACTIONS, Author._say, 90)
     monkeypatch.setitem(graphs._ACTIONS, Author._redact, 10)
+    monkeypatch.setattr(Author, "step", step_or_defy)
     if not forks:
         monkeypatch.setattr(Author, "_choose_parents", lambda author: author.tips)
     for module in (built_on, receiving):
         monkeypatch.setattr(module, "is_allowed", lambda _, server: server not in denied)
     # No member of ours is in these rooms. Events are released at once, so that a seed repeats.
     monkeypatch.setattr("cairn.rooms.room.Room.is_joined", True)
-    monkeypatch.setattr(releasing, "release_later", release_now)
+    for module in (releasing, gaps):
+        monkeypatch.setattr(module, "release_later", release_now)
     authors = {(a := contested_graph(seed, version)).graph.room_id: (a, seed) for seed in seeds}
     async with LocalCluster(tmp_path, shards=1) as local:
         for author, seed in authors.values():
@@ -201,6 +212,24 @@ async def run_seeds(tmp_path, monkeypatch, version, seeds, forks=True):
             await local.on_shard(0, story.audit)
             counts += story.counts
     return counts
+
+
+def step_or_defy(author, step=Author.step):
+    """Often, whoever has just lost the right to speak does so, citing what allowed it."""
+    oracle, tip = author.oracle, author.tips[-1]
+    pdu = author.graph.pdus[tip]
+    is_removal = pdu["content"].get("membership") in ("leave", "ban")
+    if not ((is_removal or pdu["type"] == LEVELS[0]) and author.random.random() < 0.6):
+        return step(author)
+    message = (
+        pdu["state_key"] if is_removal else author._someone("join"),
+        "m.room.message",
+        None,
+        {},
+    )
+    auth = author._auth_for(oracle.state_before[tip], *message)
+    author.tips = [*author.tips[:-1], author.send(*message, [tip], auth)]
+    return None
 
 
 def release_now(shard, room_id, waiters):

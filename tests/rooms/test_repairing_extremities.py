@@ -90,7 +90,8 @@ def test_an_extremity_behind_a_cut_is_merged_before_it_can_reset_anything(on_sha
     on_shard(check)
 
 
-def test_a_fold(on_shard, monkeypatch):
+@pytest.mark.parametrize("by_format_5", [False, True])
+def test_a_fold(on_shard, monkeypatch, by_format_5):
     monkeypatch.setattr(upkeep, "MAX_SENDERS_TRIED", 0)
 
     def check(shard):
@@ -102,11 +103,13 @@ def test_a_fold(on_shard, monkeypatch):
         receive(room, topic := adas.event(ADA, TOPIC, {}, ""), mods.event(MOD, TOPIC, {}, ""))
         receive(room, *(Branch(room, start).event(ADA, "x", {}, str(n)) for n in range(100)))
         groups = room.head.parked
-        room.head.parked = [Parked(groups[-1].id, room.current, sum(g.count for g in groups))]
+        room.head.parked = [
+            Parked(groups[-1].id, room.current, sum(g.count for g in groups), by_format_5)
+        ]
         receive(room, Branch(room, start).event(ADA, LEVELS, {"users": {ADA: 100}}, ""))
         assert state_ids(room)[TOPIC, ""] != topic.event_id
         assert verify_room(shard, room.room_id).problems
-        upgrade(shard)
+        (migrate_again(31) if by_format_5 else upgrade)(shard)
         assert state_ids(room)[TOPIC, ""] == topic.event_id
         assert verify_room(shard, room.room_id).problems == []
 

@@ -95,6 +95,7 @@ FEATURES = {
         "migrations.m06_unfinished_sign_outs",
         "migrations.m07_extremities",
         "migrations.m30_fetched_marks",
+        "migrations.m31_folds",
         "migrations.m40_handshakes",
         "migrations.m45_directory_words",
         "migrations.m46_erasures",

@@ -32,7 +32,7 @@ class Parked(Struct, array_like=True, gc=False):
     state: StateVersion
     count: int
     is_folded: bool = False
-    """Only format 5 set or read it."""
+    """Only format 5 set it. See `repair.folds`."""
 
 
 class SlotBlock(Struct, array_like=True, gc=False):
