@@ -1,10 +1,8 @@
-import random
 from itertools import product
 from types import SimpleNamespace
 
 from cairn.cluster.deployment.allowances import MIN_ETCD_NODE_BUDGET_BYTES, snapshot_entries
-from cairn.rooms.compaction.surveying import Ages
-from cairn.services.budget.policy import CLOSES_ABOVE, LEAD_S, LEAST_HEADROOM, Gauge, choose_cut
+from cairn.services.budget.policy import CLOSES_ABOVE, LEAD_S, LEAST_HEADROOM, Gauge
 
 SPACE = 1_000_000
 SHARES, OUTAGE = 300_000, 50_000
@@ -63,31 +61,6 @@ def test_an_outage_holds_sends_only_once_all_that_was_set_aside_is_spent():
     assert gauge(room, passing=SHARES + OUTAGE).pace(COSTS, False)[1] > 0
     spent = gauge(room, reserved=SHARES, passing=2 * OUTAGE)
     assert (spent.pace(COSTS, False)[1], spent.excess()) == (0, 0)
-
-
-def test_a_cut_through_a_burst_takes_about_its_share():
-    overshoots = []
-    for seed in range(200):
-        rng = random.Random(seed)
-        arrivals = {f"!{n}": sorted(rng.randrange(3) * 1000 for _ in range(160)) for n in range(7)}
-        rooms = [Ages(room, False, 640_000, at[15::16], None) for room, at in arrivals.items()]
-        share = rng.uniform(0.1, 0.5)
-        cut = choose_cut(rooms, share, latest_ms=10_000)
-        taken = sum(at < before for room, before in cut.items() for at in arrivals[room])
-        overshoots.append(taken / (7 * 160) - share)
-    assert max(overshoots) < 0.04
-    assert abs(sum(overshoots) / len(overshoots)) < 0.02
-
-
-def test_a_cut_spares_what_is_exempt_young_or_too_small_and_always_takes_one_step():
-    rooms = [
-        Ages("!exempt", True, 100_000, [0], None),
-        Ages("!young", False, 100_000, [9500], None),
-        Ages("!small", False, 1000, [0], None),
-        Ages("!old", False, 100_000, [1000, 5000], None),
-    ]
-    assert choose_cut(rooms, 1.0, latest_ms=10_000) == {"!old": 6000}
-    assert choose_cut(rooms, 0.001, latest_ms=10_000) == {"!old": 2000}
 
 
 def test_uploads_cost_no_history_while_nothing_is_set_aside():

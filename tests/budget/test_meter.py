@@ -160,10 +160,10 @@ async def test_shares_are_set_aside_only_on_a_reading_that_cannot_be_too_low(
 async def test_an_outage_that_uses_up_its_space_holds_sends_and_never_costs_history(
     cluster, monkeypatch, parts
 ):
-    async def cut_history(front, disk, wanted):
-        cuts.append(wanted)
+    async def share_out(_):
+        cuts.extend(filter(None, [disk.gauge().excess()]))
 
-    monkeypatch.setattr(governor, "cut_history", cut_history)
+    monkeypatch.setattr(governor.Governor, "_share_out", share_out)
     monkeypatch.setattr(governor.Governor, "_is_survey_due", lambda _: True)
     cuts, disk = [], meter.Meter.of(cluster.front)
     deciding, third = governor_of(cluster, disk), cluster.reports["n3"]

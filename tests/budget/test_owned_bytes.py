@@ -8,7 +8,7 @@ import pytest
 from cairn.accounts import backups
 from cairn.cluster.sealed import settle, upkeep
 from cairn.rooms.compaction.operations import compact_room
-from cairn.services.budget import owned
+from cairn.services.budget import owned, recounting
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import new_room, say
 
@@ -38,7 +38,7 @@ async def test_a_cut_counts_before_its_space_has_come_back(tmp_path, monkeypatch
 
 
 async def test_rows_count_only_while_they_live(tmp_path, monkeypatch):
-    monkeypatch.setattr(owned, "REST_FACTOR", 0)
+    monkeypatch.setattr(recounting, "REST_FACTOR", 0)
     table, rng = backups.ROOM_KEYS.table, random.Random(0)
 
     def work(shard):

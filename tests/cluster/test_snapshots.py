@@ -154,7 +154,7 @@ async def test_a_new_owner_is_asked_to_replace_a_snapshot_of_rows_that_are_gone(
         await scene.local.call(shed_garbage, 0)
         return scene.holding.shard.wants_snapshot
 
-    monkeypatch.setattr("cairn.services.budget.owned.REST_FACTOR", 0)
+    monkeypatch.setattr("cairn.services.budget.recounting.REST_FACTOR", 0)
     monkeypatch.setattr("cairn.services.budget.owned.limits_of", lambda _: Limits(0, 0, 0))
     await scene.write()
     await scene.archiver._snapshot()

@@ -13,7 +13,8 @@ from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.site import Site
 from cairn.protocol.errors import invalid_param
 from cairn.rooms.compaction.auditing import rooms_on
-from cairn.rooms.compaction.retention import RoomRule, list_rules, set_rule
+from cairn.rooms.compaction.growth import thaw
+from cairn.rooms.compaction.retention import RoomRule, list_rules, read_rule, set_rule
 from cairn.rooms.compaction.settings import HistorySettings
 from cairn.runtime.clock import now_ms
 from cairn.services.budget.by_hand import ByHand
@@ -22,6 +23,7 @@ from cairn.services.budget.holdings import class_reports, free_owner
 from cairn.services.budget.meter import Meter
 from cairn.services.budget.report import budget_report
 from cairn.services.budget.verifying import check_fragments, check_room
+from cairn.services.rooms.aliases import resolve_alias
 
 ADMIN = "/_cairn/admin/v1"
 MAX_OWNERS = 1000
@@ -93,13 +95,30 @@ async def room_ids(request: Request) -> Reply:
     }
 
 
+async def _room_id(request: Request, room: str) -> str:
+    return (await resolve_alias(request.front, room)).room_id if room.startswith("#") else room
+
+
+@route("GET", ADMIN + "/rooms/{room_id}/retention")
+async def get_rule(request: Request, room_id: str) -> Reply:
+    await require_admin(request)
+    return await request.front.cluster.call(read_rule, await _room_id(request, room_id))
+
+
+@route("POST", ADMIN + "/rooms/{room_id}/thaw")
+async def post_thaw(request: Request, room_id: str) -> Reply:
+    await require_admin(request)
+    await request.front.cluster.call(thaw, await _room_id(request, room_id))
+    return {}
+
+
 @route("PUT", ADMIN + "/rooms/{room_id}/retention")
 async def put_rule(request: Request, room_id: str) -> Reply:
     await require_admin(request)
     rule = await request.json(RoomRule)
     if rule.max_age_ms is not None and (rule.is_exempt or not 0 <= rule.max_age_ms < now_ms()):
         raise invalid_param("A room is either exempt or has an age limit, which cannot be negative")
-    await request.front.cluster.call(set_rule, room_id, rule)
+    await request.front.cluster.call(set_rule, await _room_id(request, room_id), rule)
     return rule
 
 
@@ -115,6 +134,7 @@ async def compact(request: Request, room_id: str) -> Reply:
     if is_spared := grace_ms > (age_ms or 0):
         age_ms = grace_ms
     before_ms = max(1000, await time_ago(front, age_ms)) if age_ms else None
+    room_id = await _room_id(request, room_id)
     request.is_dispensable = True
     done = await front.service(ByHand).compact(
         room_id, wish.keep_newest, before_ms, wish.dry_run, wish.unless_exempt
@@ -134,7 +154,7 @@ async def reclaim(request: Request) -> Reply:
 async def verify_room(request: Request, room_id: str) -> Reply:
     await require_admin(request)
     peer, anchors = request.param("against"), request.param("anchors") == "true"
-    return await check_room(request.front, room_id, peer, anchors)
+    return await check_room(request.front, await _room_id(request, room_id), peer, anchors)
 
 
 @route("POST", ADMIN + "/fragments/verify")

@@ -57,23 +57,44 @@ def set_size(size: int, directory: Path, yes: bool) -> None:
 
 
 @command.command()
-@click.argument("room_id")
+@click.argument("room_id", metavar="ROOM")
 @click.option("--keep", type=duration_ms, metavar="AGE", help="Drop messages older than AGE.")
 @click.option("--exempt", is_flag=True, help="Never compact this room to save space.")
+@click.option("--reset", is_flag=True, help="Remove the rule, so that it follows the budget.")
+@click.option("--thaw", is_flag=True, help="Unfreeze it, and let all rooms pay for its state.")
 @options.directory_option
 @yes_option
-def room(room_id: str, keep: int | None, exempt: bool, directory: Path, yes: bool) -> None:
-    """Set one room's rule. With no option, the room follows the budget like any other."""
+def room(
+    room_id: str,
+    keep: int | None,
+    exempt: bool,
+    reset: bool,
+    thaw: bool,
+    directory: Path,
+    yes: bool,
+) -> None:
+    """Show or set the rule of ROOM, which is an ID or an alias."""
+    if (keep is not None) + exempt + reset + thaw > 1:
+        raise click.UsageError("Give only one of --keep, --exempt, --reset and --thaw.")
     client, rule = AdminClient(directory), {"is_exempt": exempt, "max_age_ms": keep}
+    present = client.call("GET", room_path(room_id, "retention"))
 
-    def describe() -> str:
+    def describe() -> str | None:
+        if thaw:
+            return f"Other rooms may lose messages to make space for the state of {room_id}."
+        if keep is None:
+            is_lifted = reset and present.get("is_exempt")
+            return f"{room_id} is exempt, and may then lose messages." if is_lifted else None
         wish = {"older_than_ms": keep, "dry_run": True}
         events = client.call("POST", room_path(room_id, "compact"), wish)["events"]
         return f"If {room_id} {_describe(rule)}, {events} events go now, and others as they age."
 
-    confirm_loss(yes or keep is None, describe)
-    client.call("PUT", room_path(room_id, "retention"), rule)
-    click.echo(f"{room_id} {_describe(rule)}.")
+    confirm_loss(yes, describe)
+    if thaw:
+        client.call("POST", room_path(room_id, "thaw"), {})
+    elif keep is not None or exempt or reset:
+        present = client.call("PUT", room_path(room_id, "retention"), rule)
+    click.echo(f"{room_id} {_describe(present)}.")
 
 
 @command.command()

@@ -28,7 +28,8 @@ from cairn.rooms.registry import open_room
 from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
-from cairn.rooms.write import blank_copies, expired
+from cairn.rooms.store.frozen import is_frozen
+from cairn.rooms.write import blank_copies, expired, freezing
 from cairn.runtime import clock
 
 logger = logging.getLogger(__name__)
@@ -124,7 +125,7 @@ def set_aside(
         room = open_room(shard, room_id)
         if room is None or not room.is_joined or not is_allowed(room, escort.origin):
             return False
-        if escort.origin not in room.joined_servers:
+        if escort.origin not in room.joined_servers or is_frozen(shard, room_id):
             return False
         old = (event for event in events if room.head.horizon and event.room_id == room_id)
         if any(expired.is_hidden(room, event, escort.origin) for event in old):
@@ -160,6 +161,8 @@ def hold_unverified(shard: Shard, room_id: str, origin: str, event_id: str, json
         return NOT_IN_ROOM
     if room and not is_allowed(room, origin):
         return SHUT_OUT
+    if is_frozen(shard, room_id):
+        return freezing.FROZEN
     inbox = shard.local(Inbox)
     if refusal := inbox.refusal(room_id, origin, len(json)):
         return refusal
@@ -228,6 +231,8 @@ def _receive(
         blank_copies.offer(room, event)  # An empty copy shuts out the server that has the true one.
     if not is_allowed(room, origin):
         return SHUT_OUT
+    if not is_acknowledged and freezing.is_frozen_out(room, event):
+        return freezing.FROZEN
     if blank_copies.is_relayed_blank(event, room.version, origin):
         return blank_copies.RELAYED
     backlog = inbox.backlogs.get(room.room_id)

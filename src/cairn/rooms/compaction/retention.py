@@ -35,6 +35,12 @@ def set_rule(shard: Shard, room_id: str, rule: RoomRule) -> None:
         RULES.put(shard, room_id, value=rule)
 
 
+@operation("compaction.read_rule")
+def read_rule(shard: Shard, room_id: str) -> RoomRule:
+    require_room(shard, room_id)
+    return retention_of(shard, room_id)
+
+
 @operation("compaction.list_rules")
 def list_rules(shard: Shard, index: int) -> dict[str, RoomRule]:
     return {parts_of(key, str)[0]: rule for key, rule in RULES.under(shard)}

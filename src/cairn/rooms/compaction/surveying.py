@@ -8,10 +8,12 @@ from cairn.cluster.sealed import usage
 from cairn.cluster.sealed.upkeep import live_bytes
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.rooms.compaction.growth import floor_growth, floor_size, packed_size
 from cairn.rooms.compaction.retention import retention_of
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
+from cairn.rooms.store.frozen import is_frozen
 from cairn.runtime.cache import FixedCache, fixed_cache
 from cairn.runtime.memory import MIB, MemoryClass
 
@@ -42,7 +44,7 @@ class Stored(Struct, array_like=True):
 
 
 class Ages(Struct, array_like=True):
-    """A room's messages, as equal stretches."""
+    """A room's messages, as equal stretches, and its floor."""
 
     room_id: str
     is_exempt: bool
@@ -51,6 +53,11 @@ class Ages(Struct, array_like=True):
     ends_ms: list[int]
     """When the last event of each stretch arrived."""
     oldest_anchor_ms: int | None
+    packed_bytes: int = 0
+    """Of all its messages. This and the next two are estimates."""
+    floor_bytes: int = 0
+    floor_growth: int = 0
+    is_frozen: bool = False
 
 
 @operation("compaction.stored_layers")
@@ -96,6 +103,10 @@ def _ages(room: Room) -> Ages:
         stretch_bytes=size // max(1, len(ends)),
         ends_ms=[_arrival_ms(room, number) for number in ends],
         oldest_anchor_ms=_arrival_ms(room, head.horizon + 1) if cut > head.horizon else None,
+        packed_bytes=packed_size(size, count),
+        floor_bytes=floor_size(head.state_bytes, head.last),
+        is_frozen=is_frozen(room.shard, room.room_id),
+        floor_growth=floor_growth(room),
     )
 
 

@@ -11,15 +11,16 @@ from cairn.protocol.local_checks import check_local_event
 from cairn.protocol.names import ALIASES, CREATE_KEY, SERVER_ACL_KEY
 from cairn.rooms.store.record import KEPT
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import after_restore, authorship
+from cairn.rooms.write import after_restore, authorship, freezing
 
 
 def check(room: StoredRoom, event: Event, content: JsonObject) -> None:
-    """Raises a 400 or a 403, or a 429 soon after a restore."""
+    """Raises a 400 or a 403, or a 429 in a frozen room or soon after a restore."""
     # Catching up can itself make a member leave, and a peer's join only asks for a template.
     is_leaving = event.membership == "leave" and event.state_key == event.sender
     if not is_leaving and server_of(event.sender) == room.shard.server_name:
         after_restore.refuse_if_held(room)
+    freezing.refuse_if_frozen(room, event)
     check_local_event(event, room.version, room.ground[CREATE_KEY].event, content)
     if event.type == ALIASES and room.membership(event.sender) != "join":
         raise forbidden("You are not in this room")

@@ -4,13 +4,12 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 
-from humanfriendly import format_size
-
 from cairn.accounts.media.cache import evict_media
 from cairn.cluster.front import Front
 from cairn.cluster.shard.ages import read_aged_ms
 from cairn.cluster.site import Site
 from cairn.protocol.errors import MatrixError
+from cairn.rooms.compaction.growth import set_frozen
 from cairn.rooms.compaction.operations import expire_anchors, reclaim_anchors
 from cairn.rooms.compaction.retention import compact_unless_exempt
 from cairn.rooms.compaction.settings import HistorySettings
@@ -18,7 +17,9 @@ from cairn.rooms.compaction.surveying import Ages
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.meter import Meter
-from cairn.services.budget.policy import choose_cut, choose_horizon, share_to_cut
+from cairn.services.budget.policy import Cut, choose_horizon
+from cairn.services.budget.sharing import Sharing
+from cairn.services.budget.weights import room_weights
 
 logger = logging.getLogger(__name__)
 
@@ -33,20 +34,34 @@ async def evict_cache(front: Front, wanted: int) -> None:
     await front.cluster.call_all(evict_media, int(wanted / parity) // front.cluster.shard_count + 1)
 
 
-async def cut_history(front: Front, meter: Meter, wanted: int) -> bool:
-    """Whether there was anything to free."""
-    layers = await meter.layers()
-    rooms = await meter.ages()
+async def weigh_rooms(front: Front, meter: Meter) -> tuple[list[Ages], Sharing]:
+    """Rooms are read before sizes, so a cut that another hand makes meanwhile is not repeated."""
+    rooms, weights = await asyncio.gather(meter.ages(), room_weights(front.cluster))
     latest_ms = await time_ago(front, int(front.settings.of(HistorySettings).min_age * 1000))
-    cut = choose_cut(rooms, share_to_cut(wanted, layers["messages"]), latest_ms)
+    stored, _ = await asyncio.gather(meter.stored(), meter.survey())
+    sizes = [(name, int((each.sealed + each.hot) * meter.parity_cost())) for name, each in stored]
+    messages = sum(size for name, size in sizes if name == "messages")
+    floor = sum(size for _, size in sizes) - messages
+    return rooms, Sharing(rooms, weights, meter.gauge(), messages, floor, latest_ms)
+
+
+async def freeze_only(front: Front, rooms: list[Ages], frozen: set[str]) -> None:
+    for room in rooms:
+        if room.is_frozen != (is_frozen := room.room_id in frozen):
+            logger.warning("%s is %s", room.room_id, "frozen" if is_frozen else "thawed")
+            await front.cluster.call(set_frozen, room.room_id, is_frozen)
+
+
+async def cut_history(front: Front, cut: Cut) -> bool:
+    """Whether there was anything to cut."""
     if cut:
-        logger.info("Compacting %d rooms to free %s", len(cut), format_size(wanted))
+        logger.info("Compacting %d rooms", len(cut))
 
     async def compact(room_id: str) -> int:
         done = await front.cluster.call(compact_unless_exempt, room_id, None, cut[room_id], False)
         return done.events
 
-    return await _in_rooms(front, list(cut), compact) > 0 or await free_anchors(front, rooms)
+    return await _in_rooms(front, list(cut), compact) > 0
 
 
 async def free_anchors(front: Front, rooms: list[Ages]) -> bool:

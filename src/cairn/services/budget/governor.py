@@ -8,7 +8,13 @@ from cairn.cluster.ownership import directory
 from cairn.cluster.site import Site
 from cairn.runtime import clock
 from cairn.services.budget import forecast
-from cairn.services.budget.freeing import cut_history, evict_cache, free_anchors
+from cairn.services.budget.freeing import (
+    cut_history,
+    evict_cache,
+    free_anchors,
+    freeze_only,
+    weigh_rooms,
+)
 from cairn.services.budget.meter import MIN_SETTLING_S, Meter, floor_of
 from cairn.services.budget.owned import shed_garbage
 from cairn.services.budget.policy import ANCHOR_SHARE, Gauge
@@ -72,8 +78,8 @@ class Governor:
         self._throttle = front.service(Throttle)
         self._meter = self._throttle.meter
         self._cutting = asyncio.Lock()
-        self._surveyed_at = 0.0
-        self._surveyed = Gauge(0, 0)
+        self._surveyed_at = self._weighed_at = 0.0
+        self._surveyed = self._weighed = Gauge(0, 0)
         front.tasks.repeat(self._govern, TICK_S)
         front.tasks.repeat(self._shed, TICK_S)
         front.tasks.repeat(self._review, REVIEW_INTERVAL_S)
@@ -91,10 +97,26 @@ class Governor:
         # Apart, as a trickle of remote media must not put off a cut, nor stand in for one.
         if gauge.cache_excess():
             await evict_cache(self._front, gauge.cache_excess())
-        if wanted := gauge.excess():
+        if self._is_weighing_due(gauge):
             async with self._cutting:
-                await cut_history(self._front, self._meter, wanted)
-                await self._survey()
+                await self._share_out()
+
+    async def _share_out(self) -> None:
+        front, meter = self._front, self._meter
+        rooms, sharing = await weigh_rooms(front, meter)
+        self._weighed_at, self._weighed = clock.monotonic_s(), meter.gauge()
+        await freeze_only(front, rooms, sharing.frozen())
+        if self._weighed.excess(sharing.excused()):
+            if not await cut_history(front, sharing.cut()):
+                await free_anchors(front, rooms)
+            await self._survey()
+
+    def _is_weighing_due(self, now: Gauge) -> bool:
+        """With space to spare too, as a floor that has run away can never be freed."""
+        before, rest_s = self._weighed, clock.monotonic_s() - self._weighed_at
+        change = abs(now.lasting() - before.lasting()) + abs(now.room() - before.room())
+        longest_s = self._meter.settling_s() if now.excess() else REVIEW_INTERVAL_S
+        return change > NOTICEABLE_SHARE * now.space or rest_s > longest_s
 
     async def _shed(self) -> None:
         """Has crowded disks catch up with what the shards own."""

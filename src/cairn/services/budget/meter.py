@@ -32,7 +32,7 @@ from cairn.cluster.sealed.policy import Limits
 from cairn.cluster.settings import Settings
 from cairn.cluster.site import Site
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.compaction.surveying import Ages, message_ages, stored_layers
+from cairn.rooms.compaction.surveying import Ages, Stored, message_ages, stored_layers
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.owned import Survey, survey
 from cairn.services.budget.policy import OUTAGE_WRITES, Gauge
@@ -203,14 +203,18 @@ class Meter:
             {"messages": 0, "anchors": 0, "uploads": 0, "media cache": 0}
         )
         parity, hot_cost = self.parity_cost(), self._hot_cost()
-        for share in await self._cluster.call_all(stored_layers):
-            for name, stored in share.items():
-                layers[name] += int(stored.sealed * parity + stored.hot * hot_cost)
+        for name, stored in await self.stored():
+            layers[name] += int(stored.sealed * parity + stored.hot * hot_cost)
         gauge = self.gauge()
         layers["accounts and current state"] = self._row_cost()
         layers.update(self.reserved())
         layers["passing"] = max(0, gauge.data - layers.total())
         return {**layers, "logs": self.parts().total() - gauge.data}
+
+    async def stored(self) -> list[tuple[str, Stored]]:
+        """The layers of rooms, for each shard."""
+        shares = await self._cluster.call_all(stored_layers)
+        return [layer for share in shares for layer in share.items()]
 
     async def ages(self) -> list[Ages]:
         return [room for share in await self._cluster.call_all(message_ages) for room in share]

@@ -14,11 +14,9 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.overlay import Writes
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import TABLES, Table
-from cairn.runtime.clock import monotonic_s
 from cairn.services.budget.holdings import held_by_class
+from cairn.services.budget.recounting import recounted
 
-REST_FACTOR = 100
-"""Rows are counted again no sooner than this many times the length of the last count."""
 BATCH_BYTES = 64 << 10
 
 
@@ -42,37 +40,26 @@ class Survey(Struct, array_like=True):
     """By class."""
 
 
-class RowCount:
+@recounted
+def count_rows(shard: Shard) -> Rows:
     """Keeping a count at each write would cost a read of the row that the write replaces."""
+    sizes = [(size, len(encode_record(rows))) for size, rows in _batches(shard)]
+    return Rows(*map(sum, zip(*sizes, strict=True)))
 
-    def __init__(self, shard: Shard) -> None:
-        self._shard = shard
-        self._rows = Rows()
-        self._writes = -1
-        self._due_at = 0.0
 
-    def read(self) -> Rows:
-        shard = self._shard
-        with shard.lock(RowCount):
-            began, writes = monotonic_s(), shard.store.write_count
-            if writes != self._writes and began >= self._due_at:
-                sizes = [(size, len(encode_record(rows))) for size, rows in self._batches()]
-                self._rows, self._writes = Rows(*map(sum, zip(*sizes, strict=True))), writes
-                self._due_at = began + REST_FACTOR * (monotonic_s() - began)
-        return self._rows
-
-    def _batches(self) -> Iterator[tuple[int, Writes]]:
-        rows: Writes = {}
-        size = 0
-        for table in list(filter(_is_counted, TABLES.values())):
-            for key, value in table.under(self._shard):
-                rows[table.prefix + key] = value
-                size += len(table.prefix) + len(key) + len(value)
-                if size > BATCH_BYTES:
-                    yield size, rows
-                    rows, size = {}, 0
-                    self._shard.pause()
-        yield size, rows
+def _batches(shard: Shard) -> Iterator[tuple[int, Writes]]:
+    rows: Writes = {}
+    size = 0
+    for table in list(filter(_is_counted, TABLES.values())):
+        for key, value in table.under(shard):
+            rows[table.prefix + key] = value
+            size += len(table.prefix) + len(key) + len(value)
+            if size > BATCH_BYTES:
+                yield size, rows
+                rows, size = {}, 0
+                shard.pause()
+        shard.pause()
+    yield size, rows
 
 
 def _is_counted(table: Table) -> bool:
@@ -83,7 +70,7 @@ def _is_counted(table: Table) -> bool:
 @operation("budget.survey")
 def survey(shard: Shard, index: int) -> Survey:
     with shard.in_background():
-        rows, sealed = shard.local(RowCount).read(), live_bytes(shard)
+        rows, sealed = count_rows(shard), live_bytes(shard)
     tables = usage(shard).values()
     return Survey(
         sealed_bytes=sum(sealed.values()),
@@ -101,7 +88,7 @@ def shed_garbage(shard: Shard, index: int) -> None:
     with shard.in_background():
         seal_due_tables(shard)
         free_dropped(shard)
-        live = shard.local(RowCount).read().compressed + limits_of(shard).hot_bytes
+        live = count_rows(shard).compressed + limits_of(shard).hot_bytes
     live += sum(n for name, n in held_by_class(shard).items() if not CLASSES[name].is_in_vault)
     archived = shard.local(Archived)
     if archived.manifest.snapshot_bytes > 2 * live and not archived.is_shrinking:

@@ -1,10 +1,7 @@
-"""When to free space, how much, and what. Pure."""
+"""When to free space, and how much. Pure."""
 
-from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from itertools import pairwise
-from math import inf
 
 from cairn.rooms.compaction.surveying import Ages
 
@@ -28,9 +25,6 @@ LEAD_S = 2.5
 LEAST_HEADROOM, SHRINKING_HEADROOM = 0.02, 0.1
 """Shares of the space that stand for what is left: in an open lane, and while over budget."""
 ANCHOR_SHARE = 0.1
-SAFE_STEP = 0.2
-MIN_CUT_BYTES = 16_000
-"""Below this much JSON, a cut's checkpoint and pinned events cost more than it frees."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,9 +81,13 @@ class Gauge:
             is_borrowing=self.lasting() > self.room(),
         )
 
-    def excess(self) -> int:
+    def idle(self) -> int:
+        """What the classes leave unused of their shares."""
+        return max(0, self.shares + self.overdraft - (self.reserved - self.cached))
+
+    def excess(self, excused: int = 0) -> int:
         """How much history to cut now."""
-        lasting, room = self.lasting(), self.room()
+        lasting, room = self.lasting() - excused, self.room()
         return int(lasting - CUT_DOWN_TO * room) if lasting > room else 0
 
     def cache_excess(self) -> int:
@@ -131,39 +129,6 @@ class Gauge:
 
 Cut = dict[str, int]
 """Rooms, each with the time before which its events go."""
-
-
-def share_to_cut(wanted: int, message_bytes: int) -> float:
-    """A large excess is approached by halves. Part of it may be scratch, and a cut is for good."""
-    share = min(1.0, wanted / max(1, message_bytes))
-    return min(share, SAFE_STEP) + max(0.0, share - SAFE_STEP) / 2
-
-
-def choose_cut(rooms: Sequence[Ages], share: float, latest_ms: int) -> Cut:
-    """About this share of all messages, the oldest. Rooms that free most come first."""
-    wanted = share * sum(room.stretch_bytes * len(room.ends_ms) for room in rooms)
-    steps = sorted(step for room in rooms if not room.is_exempt for step in _steps(room))
-    freed: Counter[str] = Counter()
-    times: Cut = {}
-    total = 0
-    for before_ms, room_id, size in steps:
-        more = size - freed[room_id]
-        if before_ms > latest_ms or (total and total + more / 2 > wanted):
-            break
-        total += more
-        times[room_id], freed[room_id] = before_ms, size
-    return {room_id: times[room_id] for room_id, _ in freed.most_common()}
-
-
-def _steps(room: Ages) -> Iterator[tuple[int, str, int]]:
-    """Each time at which a cut is worth ending, with all that it frees.
-
-    Arrival times are kept to the second, so a cut also takes the start of the next stretch.
-    """
-    for count, (end_ms, next_ms) in enumerate(pairwise([*sorted(room.ends_ms), inf]), 1):
-        size = int(room.stretch_bytes * (count + 1000 / (next_ms - end_ms + 1000)))
-        if next_ms > end_ms and size >= MIN_CUT_BYTES:
-            yield int(end_ms) + 1000, room.room_id, size
 
 
 def choose_horizon(rooms: Sequence[Ages], latest_ms: int) -> Cut:

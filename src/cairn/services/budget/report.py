@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from cairn.cluster.budget.classes import UPLOADS
 from cairn.cluster.front import Front
 from cairn.cluster.ownership.directory import Pressure
+from cairn.rooms.compaction.growth import frozen_rooms
 from cairn.rooms.compaction.retention import RoomRule, list_rules
 from cairn.rooms.compaction.surveying import newest_cut_ms
 from cairn.runtime.clock import now_ms
@@ -16,6 +17,7 @@ from cairn.services.budget.loss import least_budget
 from cairn.services.budget.meter import Meter, floor_of
 
 WARNING_DAYS = 90
+NAMED_ROOMS = 5
 NEARLY_FULL = 0.9
 _ADVICE = "Raise the budget with cairn budget set, or lower history.min_age."
 _REFUSALS = {
@@ -45,6 +47,7 @@ class BudgetReport(Struct):
     """Every room has all of its messages from this time on. None if none was compacted."""
     refusing: str
     room_rules: dict[str, RoomRule]
+    frozen_rooms: list[str]
     warnings: list[str]
 
 
@@ -59,6 +62,7 @@ async def budget_report(front: Front) -> BudgetReport:
     left = gauge.room() + layers["logs"] - floor
     uploads_left = int(meter.shares()[UPLOADS.name] * gauge.space) - layers["uploads"]
     rules = await front.cluster.call_all(list_rules)
+    frozen = await front.cluster.call_all(frozen_rooms)
     # An arrival that was stamped by a clock that ran ahead was surely before now.
     cut_ms = min(max(await front.cluster.call_all(newest_cut_ms)), now_ms())
     report = BudgetReport(
@@ -78,6 +82,7 @@ async def budget_report(front: Front) -> BudgetReport:
         history_since_ms=cut_ms or None,
         refusing=("nothing", "uploads", "sends and uploads")[view.pressure],
         room_rules={room_id: rule for share in rules for room_id, rule in share.items()},
+        frozen_rooms=[room_id for share in frozen for room_id in share],
         warnings=[],
     )
     if view.pressure:
@@ -88,6 +93,14 @@ async def budget_report(front: Front) -> BudgetReport:
             "So uploads are refused once messages near their line. "
             "Run cairn budget set with 1.5 times the budget, or accept the cut by giving it the "
             "same with --yes."
+        )
+    if names := report.frozen_rooms:
+        more = f" and {len(names) - NAMED_ROOMS} more" if names[NAMED_ROOMS:] else ""
+        report.warnings.append(
+            f"Frozen for growing too fast for the budget: {', '.join(names[:NAMED_ROOMS])}{more}. "
+            "Such a room takes only leaves, bans and redactions. Ban whoever floods it. It thaws "
+            "when its messages can be compacted, or the budget is raised. To let all rooms pay "
+            "for its state instead, run cairn budget room ID --thaw."
         )
     report.warnings += _waiting_shares(meter)
     if left < 0:

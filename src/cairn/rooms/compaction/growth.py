@@ -1,0 +1,80 @@
+"""How much of a room's floor is new, and freezing a room that grows too fast."""
+
+from msgspec import Struct
+
+from cairn.cluster.budget.classes import DAY_MS
+from cairn.cluster.shard.ages import aged_ms
+from cairn.cluster.shard.operations import command, operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.rooms.registry import require_room
+from cairn.rooms.room import Room
+from cairn.rooms.store.frozen import FrozenRooms, is_frozen, save_frozen
+
+HALF_LIFE_DAYS = 30
+"""Of new floor, after which it counts as the room's size and no longer as its growth."""
+SMALL_FLOOR_BYTES = 16_000
+ENVELOPE_BYTES = 700
+"""About the JSON of an event besides its content."""
+PACKED_ENVELOPE, PACKED_CONTENT = 0.15, 0.75
+ANCHOR_BYTES = 20
+
+
+class Baseline(Struct, array_like=True):
+    """The part of a room that is not new."""
+
+    state_bytes: int
+    events: int
+    at_ms: int
+
+
+BASELINES = Records(170, "old floors of rooms", Baseline, Retention(Keep.FLOOR, "A row a room."))
+
+
+def packed_size(json_bytes: int, events: int) -> int:
+    """An estimate. Small events pack far better than large ones."""
+    content = max(0, json_bytes - ENVELOPE_BYTES * events)
+    return int(PACKED_ENVELOPE * (json_bytes - content) + PACKED_CONTENT * content)
+
+
+def floor_size(state_bytes: int, events: int) -> int:
+    return packed_size(state_bytes, events) + ANCHOR_BYTES * events
+
+
+def floor_growth(room: Room) -> int:
+    """What a room has when it is first measured, as after our join, is no growth. It may write."""
+    shard, head, now_ms = room.shard, room.head, aged_ms(room.shard)
+    if floor_size(head.state_bytes, head.last) < SMALL_FLOOR_BYTES:
+        return 0
+    if (old := BASELINES.get(shard, room.room_id)) is None or head.importing:
+        old = _accept_floor(room)
+    elif (days := (now_ms - old.at_ms) // DAY_MS) > 0:
+        aged = 0 if is_frozen(shard, room.room_id) else 1 - 0.5 ** (days / HALF_LIFE_DAYS)
+        old.state_bytes += int(aged * (head.state_bytes - old.state_bytes))
+        old.events += int(aged * (head.last - old.events))
+        old.at_ms += days * DAY_MS
+        BASELINES.put(shard, room.room_id, value=old)
+    return floor_size(head.state_bytes - old.state_bytes, head.last - old.events)
+
+
+def _accept_floor(room: Room) -> Baseline:
+    whole = Baseline(room.head.state_bytes, room.head.last, aged_ms(room.shard))
+    BASELINES.put(room.shard, room.room_id, value=whole)
+    return whole
+
+
+@command("compaction.set_frozen")
+def set_frozen(shard: Shard, room_id: str, frozen: bool) -> None:
+    save_frozen(shard, room_id, frozen)
+
+
+@command("compaction.thaw")
+def thaw(shard: Shard, room_id: str) -> None:
+    """The operator accepts the room's floor as it is, so all rooms now pay for it."""
+    _accept_floor(require_room(shard, room_id))
+    save_frozen(shard, room_id, False)
+
+
+@operation("compaction.frozen_rooms")
+def frozen_rooms(shard: Shard, index: int) -> list[str]:
+    return sorted(shard.local(FrozenRooms))

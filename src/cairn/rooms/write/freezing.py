@@ -1,0 +1,30 @@
+"""What a frozen room refuses. Leaving and moderating go on."""
+
+from cairn.protocol.errors import forbidden, retry_later
+from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
+from cairn.rooms.store.frozen import is_frozen
+from cairn.rooms.stored_room import StoredRoom
+
+FROZEN = "This room has grown too fast for this server's disk budget, and is frozen here for now"
+SMALL_BYTES = 2048
+RETRY_AFTER_MS = 5000
+
+
+def is_frozen_out(room: StoredRoom, event: Event) -> bool:
+    if not is_frozen(room.shard, room.room_id):
+        return False
+    if len(event.json) > SMALL_BYTES:
+        return True
+    if event.membership in ("leave", "ban") and event.state_key:
+        is_removal = room.membership(event.state_key) in ("join", "invite", "knock")
+        # Fetching its parents would bring in the flood.
+        return not is_removal or bool(room.events.unknown_among(event.prev_events))
+    is_own = server_of(event.sender) == room.shard.server_name
+    return not (is_own and event.redacts is not None and event.state_key is None)
+
+
+def refuse_if_frozen(room: StoredRoom, event: Event) -> None:
+    """A change of membership gets a 403, as its retries would hold up the member's other rooms."""
+    if is_frozen_out(room, event):
+        raise forbidden(FROZEN) if event.membership else retry_later(FROZEN, RETRY_AFTER_MS)

@@ -1,0 +1,164 @@
+"""Which rooms pay when messages and the floor outgrow their space. Pure.
+
+Each member has the same weight, divided among their rooms. A room's *share* is its weight's part
+of the space that old floors and exempt rooms leave. Its *growth* is what it has lately gained and
+no cut can take: new floor, and messages under age. Growth beyond its share is its *overdraft*.
+"""
+
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+from math import inf
+
+from cairn.rooms.compaction.surveying import Ages
+from cairn.services.budget.policy import Cut, Gauge
+
+MIN_CUT_BYTES = 16_000
+"""Below this much JSON, a cut's checkpoint and pinned events cost more than it frees."""
+SAFE_STEP = 0.2
+PROTECTED = 0.5
+"""Of its share. No other room's growth takes a room below this."""
+RUNAWAY = 1.5
+"""Of its share. Rooms that have grown by less have only outgrown the budget together."""
+TOLERATED, TOLERATED_FLOOR = 0.25, 0.5
+"""Of the other rooms' shares: all overdrafts once space has run out, and new floor at any time."""
+FREEZE_AT, EXCUSED_UP_TO = 0.25, 0.75
+"""Of what the classes leave unused, in which overdrafts lie so that no other room pays for them."""
+
+
+@dataclass(frozen=True, slots=True)
+class _Room:
+    """In bytes on disk."""
+
+    room_id: str
+    is_frozen: bool
+    weight: float
+    size: float
+    messages: float
+    growth: float
+    floor_growth: float
+    steps: list[tuple[int, float]]
+    """Each time at which a cut may end, with all that it frees."""
+
+    @property
+    def cuttable(self) -> float:
+        return self.steps[-1][1] if self.steps else 0
+
+
+class Sharing:
+    def __init__(
+        self,
+        rooms: Sequence[Ages],
+        weights: Mapping[str, float],
+        gauge: Gauge,
+        message_bytes: int,
+        floor_bytes: int,
+        latest_ms: int,
+    ) -> None:
+        """The rooms' own estimates are scaled to what all their messages and floors take."""
+        per_message = message_bytes / max(1, sum(room.packed_bytes for room in rooms))
+        per_floor = floor_bytes / max(1, sum(room.floor_bytes for room in rooms))
+        deserted = sum(room.room_id not in weights for room in rooms)
+        self._gauge, self._rooms = gauge, list[_Room]()
+        self._capacity = max(0, gauge.room() - gauge.lasting() + message_bytes + floor_bytes)
+        fixed = 0.0
+        for room in rooms:
+            messages, new_floor = room.packed_bytes * per_message, room.floor_growth * per_floor
+            steps = [(at_ms, part * messages) for at_ms, part in _steps(room) if at_ms <= latest_ms]
+            young = sum(end_ms + 1000 > latest_ms for end_ms in room.ends_ms)
+            growth = new_floor + messages * young / max(1, len(room.ends_ms))
+            size = messages + room.floor_bytes * per_floor
+            fixed += size - growth if room.is_exempt else size - messages - new_floor
+            self._rooms.append(
+                _Room(
+                    room_id=room.room_id,
+                    is_frozen=room.is_frozen,
+                    # The rooms that no member is in weigh as much together as one member.
+                    weight=weights.get(room.room_id) or 1 / deserted,
+                    size=size,
+                    messages=messages,
+                    growth=growth,
+                    floor_growth=new_floor,
+                    steps=[] if room.is_exempt else steps,
+                )
+            )
+        self._weight = sum(room.weight for room in self._rooms)
+        self._shared = max(0, self._capacity - fixed)
+        self._runaways = [room for room in self._rooms if room.growth > RUNAWAY * self._share(room)]
+
+    def excused(self) -> int:
+        overdrafts = sum(map(self._overdraft, self._rooms))
+        return int(min(overdrafts, EXCUSED_UP_TO * self._gauge.idle()))
+
+    def cut(self) -> Cut:
+        """The oldest messages of the rooms with most for their weight. The largest come first."""
+        # A large excess is approached by halves, as sizes are estimates and a cut is for good.
+        excess = self._gauge.excess(self.excused())
+        safe = SAFE_STEP * sum(room.messages for room in self._rooms)
+        wanted = min(excess, (excess + safe) / 2)
+        freed: Counter[str] = Counter()
+        times: Cut = {}
+        total = 0
+        for _, room_id, before_ms, more in sorted(self._offers()) if wanted else ():
+            if total and total + more / 2 > wanted:
+                break
+            total += more
+            freed[room_id] += more
+            times[room_id] = before_ms
+        return {room_id: times[room_id] for room_id, _ in freed.most_common()}
+
+    def frozen(self) -> set[str]:
+        """The rooms that must take no more events. One thaws at half of what would freeze it."""
+        overdrawn = [r for r in self._rooms if r.is_frozen and self._overdraft(r)]
+        frozen = overdrawn if self._is_last_resort(overdrawn, 0.5) else []
+        rising = sorted((r for r in self._runaways if not r.is_frozen), key=self._overdraft)
+        if self._is_last_resort(suspects := overdrawn + rising, 1):
+            frozen, tolerated = overdrawn, TOLERATED * self._others_part(suspects)
+            stopped, left = (sum(map(self._overdraft, rooms)) for rooms in (frozen, rising))
+            # What frozen rooms hold leaves less for the next flood.
+            while rising and left * (tolerated + stopped) > tolerated**2:
+                frozen.append(room := rising.pop())
+                stopped, left = stopped + self._overdraft(room), left - self._overdraft(room)
+        return {room.room_id for room in frozen}
+
+    def _is_last_resort(self, rooms: list[_Room], strictness: float) -> bool:
+        if not (others := self._others_part(rooms) * strictness):
+            return False
+        new_floor = sum(max(0, room.floor_growth - self._share(room)) for room in rooms)
+        gauge, overdrafts = self._gauge, sum(map(self._overdraft, rooms))
+        short = gauge.lasting() - sum(room.cuttable for room in rooms) - gauge.room()
+        is_full = short > FREEZE_AT * strictness * gauge.idle()
+        return new_floor > TOLERATED_FLOOR * others or (is_full and overdrafts > TOLERATED * others)
+
+    def _others_part(self, rooms: list[_Room]) -> int:
+        taken = sum(room.weight for room in rooms) / self._weight if rooms else 0
+        return int(self._capacity * (1 - taken))
+
+    def _offers(self) -> Iterator[tuple[float, str, int, int]]:
+        """Each step that a cut may take, under a key that sorts the highest level first."""
+        new_floor = sum(room.floor_growth for room in self._rooms)
+        protected = PROTECTED * max(self._shared - new_floor, self._shared / 2)
+        for room in self._rooms:
+            least = protected * room.weight / self._weight - room.floor_growth
+            for (_, before), (before_ms, after) in pairwise([(0, 0.0), *room.steps]):
+                if room.messages - (halfway := (before + after) / 2) > least:
+                    level = (room.size - halfway) / room.weight
+                    yield -level, room.room_id, before_ms, int(after - before)
+
+    def _share(self, room: _Room) -> float:
+        return self._shared * room.weight / self._weight
+
+    def _overdraft(self, room: _Room) -> float:
+        return max(0, room.growth - self._share(room))
+
+
+def _steps(room: Ages) -> Iterator[tuple[int, float]]:
+    """Each time at which a cut is worth ending, with the part of the messages that it frees.
+
+    Arrival times are kept to the second, so a cut also takes the start of the next stretch.
+    """
+    for count, (end_ms, next_ms) in enumerate(pairwise([*sorted(room.ends_ms), inf]), 1):
+        stretches = count + 1000 / (next_ms - end_ms + 1000)
+        if next_ms > end_ms and room.stretch_bytes * stretches >= MIN_CUT_BYTES:
+            yield int(end_ms) + 1000, stretches / len(room.ends_ms)

@@ -1,0 +1,64 @@
+"""One room's flood costs only that room, on a running server."""
+
+import asyncio
+from urllib.parse import quote
+
+import pytest
+
+from sim.remote.federation import Federation
+from sim.scenarios.abusers import junk
+from sim.target import Target
+from tests.budget.test_governor import until
+from tests.budget.test_shares import SMALL, is_kept
+from tests.federation.scenes import Scene, text
+from tests.rigs.waiting import eventually
+
+MOST_EVENTS = 600
+"""Together they are larger than the budget."""
+
+
+def rename(scene):
+    content = {"membership": "join", "org.example.more": junk()}
+    event = scene.room.build(
+        scene.peer.signer, scene.bob, "m.room.member", content, state_key=scene.bob
+    )
+    scene.room.publish(event)
+    return event
+
+
+def shout(scene):
+    return scene.say(junk()["body"])
+
+
+@pytest.mark.parametrize(
+    ("flood", "min_age", "freezes"),
+    [(shout, "0s", False), (shout, "24h", True), (rename, "0s", True)],
+)
+async def test_a_remote_flood_costs_no_other_room_a_message_or_a_send(
+    start_cairn, new_user, authority, flood, min_age, freezes
+):
+    cairn = start_cairn(budget="25MB", shards=2, settings=SMALL | {"history.min_age": min_age})
+    with Federation(authority.issue(), Target.of(cairn)) as peers:
+        scene = await Scene.set(alice := await new_user(cairn), peers)
+        private = await alice.create_room()
+        kept = [await alice.send(private, junk()) for _ in range(40)]
+        for _ in range(MOST_EVENTS // 5):
+            if errors := await scene.link.send([flood(scene) for _ in range(5)]):
+                break
+        await alice.send(private, text("still here"))
+        report = await asyncio.to_thread(cairn.report, "budget", "show")
+        assert await is_kept(alice, private, kept[0])
+        assert (bool(errors), report["frozen_rooms"]) == (freezes, [scene.room.id] * freezes)
+        if not freezes:
+            return
+
+        assert scene.room.id in "".join(report["warnings"])
+        reply = await scene.link.request(
+            "GET", f"/v1/make_join/{quote(scene.room.id)}/{scene.peer.user('eve')}?ver=11&ver=12"
+        )
+        assert (reply.status, "frozen" in reply.json()["error"]) == (403, True)
+        await asyncio.to_thread(cairn.run, "budget", "set", "1GB")
+        await until(lambda: not cairn.report("budget", "show")["frozen_rooms"])
+        assert await scene.link.send([scene.say("thawed")]) == {}
+        for event_id in errors:
+            await eventually(lambda event_id=event_id: is_kept(alice, scene.room.id, event_id))

@@ -1,0 +1,76 @@
+"""A room's weight and growth as the shards count them, and what a frozen room still takes."""
+
+import pytest
+
+from cairn.accounts.memberships import MEMBERSHIPS, Membership
+from cairn.cluster.budget.classes import DAY_MS
+from cairn.protocol.errors import MatrixError
+from cairn.rooms.compaction import growth
+from cairn.rooms.registry import require_room
+from cairn.services.budget.weights import weights_on
+from tests.rigs.local import LocalCluster
+from tests.rooms.room_rig import ADA, new_room, say
+
+EVE = "@eve:cairn.test"
+
+
+def send(room, *event):
+    with room.writing():
+        return room.send(*event)
+
+
+async def test_a_members_weight_is_split_among_the_rooms_that_they_are_in(tmp_path):
+    def work(shard):
+        rows = (ADA, "!a", "join"), (ADA, "!b", "invite"), (EVE, "!a", "join"), (EVE, "!b", "join")
+        for user_id, room_id, kind in rows:
+            MEMBERSHIPS.put(shard, user_id, room_id, value=Membership(kind, "$x", user_id))
+        return weights_on(shard, 0)
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        assert await local.on_shard(0, work) == {"!a": 1.5, "!b": 0.5}
+
+
+async def test_floor_is_new_only_for_a_while_unless_its_room_is_frozen(tmp_path, monkeypatch):
+    def work(shard):
+        def growth_after(days):
+            monkeypatch.setattr(growth, "aged_ms", lambda _: days * DAY_MS)
+            return growth.floor_growth(room)
+
+        room = new_room(shard)
+        send(room, ADA, "x", {"a": "a" * 60_000}, "1")
+        assert growth_after(0) == 0
+        send(room, ADA, "x", {"a": "a" * 60_000}, "2")
+        assert growth_after(0) == pytest.approx(45_000, rel=0.02)
+        assert (halved := growth_after(30)) == pytest.approx(22_500, rel=0.02)
+        growth.set_frozen(shard, room.room_id, True)
+        assert growth_after(300) == halved
+        growth.thaw(shard, room.room_id)
+        assert (growth_after(300), growth.frozen_rooms(shard, 0)) == (0, [])
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, work)
+
+
+async def test_a_frozen_room_can_still_be_moderated_and_left_after_a_failover(tmp_path):
+    def freeze(shard):
+        room = new_room(shard)
+        send(room, EVE, "m.room.member", {"membership": "join"}, EVE)
+        spam = say(room, sender=EVE).event.event_id
+        growth.set_frozen(shard, room.room_id, True)
+        return room.room_id, spam
+
+    def moderate(shard):
+        room, ban = require_room(shard, room_id), (ADA, "m.room.member", {"membership": "ban"}, EVE)
+        with pytest.raises(MatrixError, match="frozen") as refusal:
+            say(room)
+        assert refusal.value.status == 429
+        send(room, ADA, "m.room.redaction", {"redacts": spam})
+        send(room, *ban)
+        with pytest.raises(MatrixError, match="frozen"):
+            send(room, *ban)
+        send(room, ADA, "m.room.member", {"membership": "leave"}, ADA)
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        room_id, spam = await local.on_shard(0, freeze)
+        await local.reopen(0)
+        await local.on_shard(0, moderate)
