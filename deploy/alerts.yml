@@ -52,7 +52,7 @@ groups:
         expr: >
           sum without (node, part) (max without (instance) (cairn_disk_bytes))
           > 0.9 * max without (instance) (cairn_usable_bytes)
-          unless max without (instance) (cairn_history_start_timestamp_seconds)
+          unless max without (instance) (cairn_budget_cut_timestamp_seconds) > time() - 14 * 86400
         for: 30m
         labels: {severity: warning}
         annotations:
@@ -60,9 +60,9 @@ groups:
 
       - alert: CairnCompactionStarted
         expr: >
-          sum without (node) (max without (instance) (increase(cairn_checkpoints_total[6h]))) > 0
-          unless sum without (node) (max without (instance)
-          (increase(cairn_checkpoints_total[14d] offset 6h))) > 0
+          max without (instance) (cairn_budget_cut_timestamp_seconds) > time() - 6 * 3600
+          unless max without (instance)
+          (max_over_time(cairn_budget_cut_timestamp_seconds[1d] offset 6h)) > time() - 14 * 86400
         labels: {severity: warning}
         annotations:
           summary: Old messages are being dropped for good. cairn budget show says why.
@@ -76,6 +76,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: History is down to {{ $value | humanizeDuration }}, a fifth less than a week ago.
+
+      - alert: CairnRoomFrozen
+        expr: max without (instance) (cairn_frozen_rooms) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} rooms grew too fast and take no events. cairn status names them."
 
       - alert: CairnRoomsUnsound
         expr: >

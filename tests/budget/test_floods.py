@@ -5,6 +5,7 @@ from urllib.parse import quote
 
 import pytest
 
+from sim.clients import Client
 from sim.remote.federation import Federation
 from sim.scenarios.abusers import junk
 from sim.target import Target
@@ -35,11 +36,11 @@ def shout(scene):
     [(shout, "0s", False), (shout, "24h", True), (rename, "0s", True)],
 )
 async def test_a_remote_flood_costs_no_other_room_a_message_or_a_send(
-    start_cairn, new_user, authority, flood, min_age, freezes
+    start_cairn, authority, flood, min_age, freezes
 ):
     cairn = start_cairn(budget="25MB", shards=2, settings=SMALL | {"history.min_age": min_age})
     with Federation(authority.issue(), Target.of(cairn)) as peers:
-        scene = await Scene.set(alice := await new_user(cairn), peers)
+        scene = await Scene.set(alice := await Client(Target.of(cairn)).register("alice"), peers)
         private = await alice.create_room()
         kept = [await alice.send(private, junk()) for _ in range(40)]
         for _ in range(MOST_EVENTS // 5):

@@ -11,9 +11,11 @@ from cairn.cluster.ownership.directory import DIVIDED_KEY, View
 from cairn.cluster.settings import Settings
 from cairn.protocol.errors import MatrixError
 from cairn.services.budget import freeing, governor, meter
+from cairn.services.budget.declaring import own_shares
 from cairn.services.budget.owned import Rows, Survey
 
 GB = 10**9
+DEFAULTS = own_shares(Settings({}))
 
 
 class Charter(msgspec.Struct):
@@ -60,7 +62,9 @@ def cluster(monkeypatch):
         service=lambda kind: SimpleNamespace(access=access),
         settings=Settings({}),
         cluster=SimpleNamespace(
-            view=View(budget_bytes=100 * GB, is_divided=True), call_all=call_all
+            view=View(budget_bytes=100 * GB, is_divided=True, granted_shares=DEFAULTS),
+            call_all=call_all,
+            node="n1",
         ),
     )
     return SimpleNamespace(front=front, reports=reports, surveys=surveys, access=access)
@@ -216,16 +220,31 @@ async def test_a_room_that_fails_does_not_stop_the_others():
     ],
 )
 async def test_a_raised_share_is_granted_only_where_it_costs_no_history(cluster, shares, expected):
-    front, log = cluster.front, cluster.access.log
+    cluster.front.settings = Settings({"shares": shares})
+    granted = await grant(cluster)
+    assert (granted["uploads"], granted["to-device"]) == expected
 
-    async def govern(disk):
-        await read(disk)
-        await governor_of(cluster, disk)._grant_shares()
-        granted = msgspec.msgpack.decode(log.rows[0][1])
-        front.cluster.view = msgspec.structs.replace(front.cluster.view, granted_shares=granted)
-        assert disk.gauge().excess() == 0
-        return granted["uploads"], granted["to-device"]
 
-    assert await govern(meter.Meter.of(front)) == (0.2, 0.02)
-    front.settings = Settings({"shares": shares})
-    assert await govern(meter.Meter.of(front)) == expected
+async def grant(cluster, **view):
+    front, log, disk = cluster.front, cluster.access.log, meter.Meter.of(cluster.front)
+    front.cluster.view = msgspec.structs.replace(front.cluster.view, **view)
+    assert (await read(disk)).excess() == 0
+    await governor_of(cluster, disk)._grant_shares()
+    granted = msgspec.msgpack.decode(log.rows[0][1]) if log.rows else DEFAULTS
+    front.cluster.view = msgspec.structs.replace(front.cluster.view, granted_shares=granted)
+    assert disk.gauge().excess() == 0
+    return granted
+
+
+async def test_so_is_one_that_was_raised_with_the_upgrade_from_a_release_that_kept_no_record(
+    cluster,
+):
+    cluster.front.settings = Settings({"shares": {"uploads": 0.6}})
+    granted = await grant(cluster, granted_shares={})
+    assert granted == DEFAULTS | {"uploads": pytest.approx(0.24, abs=0.04)}
+
+
+async def test_one_machine_cannot_lower_a_share(cluster):
+    cluster.front.settings = Settings({"shares": {"outbound": 0.001}})
+    others = {"n2": msgspec.msgpack.encode({"shares.outbound": 0.03})}
+    assert await grant(cluster, declarations=others) == DEFAULTS

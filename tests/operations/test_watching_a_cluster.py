@@ -12,7 +12,11 @@ from tests.operations.watching import ADMIN, Metrics, ask, operator_token, watch
 from tests.rigs.waiting import eventually
 
 ALERTS = Path(__file__).parents[2] / "deploy/alerts.yml"
-LATER = {"cairn_floor_full_in_seconds", "cairn_history_start_timestamp_seconds"}
+LATER = {
+    "cairn_floor_full_in_seconds",
+    "cairn_history_start_timestamp_seconds",
+    "cairn_budget_cut_timestamp_seconds",
+}
 """They appear after an hour, and after a cut."""
 
 

@@ -94,8 +94,11 @@ def _contents(survey: Survey) -> Iterator[Metric]:
     if (days := budget.days_until_full) is not None:
         yield _gauge("floor_full_in_seconds", "Until the floor fills the budget", days * 86400)
     if since_ms := budget.history_since_ms:
-        meaning = "Every room has all its messages from this time on"
+        meaning = "Every room has all its messages from this time on, unless cut on purpose"
         yield _gauge("history_start_timestamp_seconds", meaning, since_ms / 1000)
+    if cut_ms := budget.cut_for_space_ms:
+        yield _gauge("budget_cut_timestamp_seconds", "The last cut for space", cut_ms / 1000)
+    yield _gauge("frozen_rooms", "Rooms that grew too fast", len(budget.frozen_rooms))
 
 
 def _move(move: Status) -> Iterator[Metric]:

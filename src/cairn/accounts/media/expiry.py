@@ -1,14 +1,20 @@
 """Deleting uploads: by age if `media.max_age` is set, or all of one user's."""
 
+import math
+
 from cairn.accounts.media.avatars import await_marks, is_avatar
 from cairn.accounts.media.files import FILES, ORIGINAL, QUARANTINED, UPLOADS, remove_medium
 from cairn.accounts.media.settings import MediaSettings
 from cairn.cluster.budget import classes
+from cairn.cluster.budget.agreed import agreed, cluster_of
 from cairn.cluster.budget.reservations import deletes, holders
 from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
+from cairn.runtime.clock import monotonic_s
+
+PASS_INTERVAL_S = 3600.0
 
 
 @deletes(classes.UPLOADS)
@@ -24,9 +30,18 @@ def delete_uploads(shard: Shard, user_id: str, before_ms: int) -> None:
         shard.pause()
 
 
-@job(3600.0)
+class _LastPass:
+    def __init__(self, shard: Shard) -> None:
+        self.at = -math.inf
+
+
+@job(10.0)
 def expire_uploads(shard: Shard) -> None:
-    if max_age := shard.settings.of(MediaSettings).max_age:
+    """Once an hour, from when every node has a limit."""
+    own, last = shard.settings.of(MediaSettings).upload_lifetime_s(), shard.local(_LastPass)
+    lifetime_s = agreed(cluster_of(shard), "media.max_age", own)
+    if lifetime_s < math.inf and monotonic_s() > last.at + PASS_INTERVAL_S:
         with shard.in_background():
             for user_id in holders(shard, classes.UPLOADS):
-                delete_uploads(shard, user_id, aged_ms(shard) - int(max_age * 1000))
+                delete_uploads(shard, user_id, aged_ms(shard) - int(lifetime_s * 1000))
+        last.at = monotonic_s()

@@ -1,5 +1,6 @@
 """The `media` settings."""
 
+import math
 from typing import ClassVar
 
 from cairn.cluster.settings import Age, Section, Size
@@ -31,3 +32,6 @@ class MediaSettings(Section, frozen=True):
 
     def __post_init__(self) -> None:
         parse_networks(self.allow_networks)
+
+    def upload_lifetime_s(self) -> float:
+        return float(self.max_age) or math.inf

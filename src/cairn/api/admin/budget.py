@@ -15,7 +15,7 @@ from cairn.protocol.errors import invalid_param
 from cairn.rooms.compaction.auditing import rooms_on
 from cairn.rooms.compaction.growth import thaw
 from cairn.rooms.compaction.retention import RoomRule, list_rules, read_rule, set_rule
-from cairn.rooms.compaction.settings import HistorySettings
+from cairn.rooms.compaction.settings import agreed_history
 from cairn.runtime.clock import now_ms
 from cairn.services.budget.by_hand import ByHand
 from cairn.services.budget.freeing import time_ago
@@ -60,7 +60,7 @@ async def get_budget(request: Request) -> Reply:
 async def put_budget(request: Request) -> Reply:
     await require_admin(request)
     wish = await request.json(_Budget)
-    shares = Meter.of(request.front).accepted_shares() if wish.set_aside else None
+    shares = Meter.of(request.front).configured_shares() if wish.set_aside else None
     try:
         await set_budget(request.front.service(Site).access, wish.budget_bytes, shares)
     except SetupError as error:
@@ -127,7 +127,7 @@ async def compact(request: Request, room_id: str) -> Reply:
     """With no limit given, it keeps what is younger than `history.min_age`."""
     await require_admin(request)
     front, wish = request.front, await request.json(_Compaction, empty=b"{}")
-    age_ms, settings = wish.older_than_ms, front.settings.of(HistorySettings)
+    age_ms, settings = wish.older_than_ms, agreed_history(front.cluster, front.settings)
     if age_ms is None and wish.keep_newest is None:
         age_ms = int(settings.min_age * 1000)
     grace_ms = 0 if wish.at_once else settings.delivery_grace_ms()

@@ -185,7 +185,8 @@ def _show(report: dict[str, Any]) -> None:
         growth = format_size(report["upload_growth_per_day"])
         console.print(f"They take {growth} more disk a day, and would fill that in {days} days.")
     if since_ms := report["history_since_ms"]:
-        console.print(f"Every room has its messages since {format_time(since_ms)}.")
+        others = ", unless cut on purpose" if report["rooms_cut_on_purpose"] else ""
+        console.print(f"Every room has its messages since {format_time(since_ms)}{others}.")
     for room_id, rule in report["room_rules"].items():
         console.print(f"{room_id} {_describe(rule)}.")
     for warning in report["warnings"]:

@@ -147,6 +147,7 @@ def _history(outlook: dict[str, Any]) -> dict[str, Any] | None:
     return {
         "as_of_ms": survey["time_ms"],
         "complete_since_ms": outlook["complete_since_ms"],
+        "rooms_cut_on_purpose": budget.get("rooms_cut_on_purpose", 0),
         "damaged_rooms": survey["damaged"]["count"],
         "restore": survey["restore"],
         "unverified_rooms": survey["unverified"]["room_count"],
@@ -220,6 +221,8 @@ def _describe_history(history: dict[str, Any] | None) -> str:
     ]:
         kept = f"kept since {format_time(since_ms)}" if since_ms else "nothing has been compacted"
         text = f"{kept}, but {' and '.join(flaws)}"
+    if singled_out := history["rooms_cut_on_purpose"]:
+        text += f", apart from {pluralize(singled_out, 'room')} cut on purpose"
     if restore := history["restore"]:
         text += f"; restored from a backup of {format_time(restore['backup_ms'])}"
     is_old = wall_s() - history["as_of_ms"] / 1000 > FRESH_S

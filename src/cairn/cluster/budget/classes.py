@@ -78,7 +78,7 @@ HISTORY = BudgetClass("history")
 FLOOR = BudgetClass("floor")
 """What must be kept. Its growth costs history, and is refused when there is none left to cut."""
 WORKING = BudgetClass("working")
-"""Rows that last minutes or have a fixed count. They are measured with the floor."""
+"""Rows that last minutes or have a fixed count. They lie in the margin, and cost no history."""
 
 UPLOADS = BudgetClass(
     "uploads",

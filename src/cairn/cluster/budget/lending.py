@@ -23,7 +23,7 @@ def capacity(host: Host, budget_class: BudgetClass) -> int:
     if not host.budget_bytes:  # a log in which no budget was ever set
         return UNLIMITED
     cost = host.vault.parity_cost() if budget_class.is_in_vault else ROW_COST
-    share = min(budget_class.share(host.settings), host.granted_shares.get(budget_class.name, 1))
+    share = host.granted_shares.get(budget_class.name, budget_class.share(host.settings))
     return int(share * host.budget_bytes / cost)
 
 

@@ -24,8 +24,9 @@ BUDGET_KEY = b"c/budget"
 DIVIDED_KEY = b"c/divided"
 """Exists once shares of the budget are set aside. That waits if it would cut history."""
 SHARES_KEY = b"c/shares"
-"""The most that each class's share may be, whatever the settings say. The governor raises it when
-that cuts no history. Without it, the settings count as they are."""
+"""The shares in force. The governor raises one when that cuts no history."""
+DECLARATION_PREFIX = b"c/k/"
+"""Each node's settings for what is deleted. See `cluster.budget.agreed`."""
 PACE_KEY = b"c/pace"
 ROTATIONS_KEY = b"c/rotations"
 """What makes each signing key after the first."""
@@ -171,6 +172,7 @@ class View(msgspec.Struct, frozen=True):
     rotations: bytes | None = None
     copying: bytes | None = None
     granted_shares: dict[str, float] = {}
+    declarations: dict[str, bytes] = {}
 
     @property
     def pressure(self) -> Pressure:
@@ -227,6 +229,11 @@ def parse_view(rows: list[Row]) -> View:
         rotations=values.get(ROTATIONS_KEY),
         copying=values.get(COPYING_KEY),
         granted_shares=decode(values.get(SHARES_KEY) or encode({}), type=dict[str, float]),
+        declarations={
+            key.removeprefix(DECLARATION_PREFIX).decode(): value
+            for key, value in rows
+            if key.startswith(DECLARATION_PREFIX)
+        },
     )
 
 
@@ -240,6 +247,10 @@ def parse_manifest(rows: list[Row]) -> Manifest:
 
 def worker_key(name: str) -> bytes:
     return WORKER_PREFIX + name.encode()
+
+
+def declaration_key(node: str) -> bytes:
+    return DECLARATION_PREFIX + node.encode()
 
 
 def expelled_key(incarnation: str) -> bytes:

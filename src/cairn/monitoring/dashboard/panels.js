@@ -30,9 +30,12 @@ export function tiles(overview) {
   const since = overview.outlook.complete_since_ms;
   const unverified = survey?.unverified.room_count;
   const damaged = survey?.damaged.count;
+  const singledOut = survey?.budget.rooms_cut_on_purpose;
+  const except = singledOut && `but for ${singledOut} of the rooms, cut on purpose`;
   const history = damaged ? ["Damaged", `in ${damaged} of the rooms`, "bad"]
     : unverified ? ["Unverified", `state missing in ${unverified} of the rooms`, "warn"]
-    : since ? [span(overview.time_ms - since), "in every room"] : ["Complete", "nothing compacted"];
+    : since ? [span(overview.time_ms - since), except || "in every room"]
+    : ["Complete", except || "nothing compacted"];
   return [
     tile("Nodes", `${up} of ${nodes.length} up`, `can lose ${can_lose} more`, up < nodes.length ? "warn" : ""),
     tile("Disk", `${Math.round((100 * used) / budget_bytes)}%`, `${bytes(used)} of ${bytes(budget_bytes)}`,

@@ -2,12 +2,14 @@
 
 from msgspec import Struct
 
+from cairn.cluster.budget.agreed import cluster_of
 from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.rooms.compaction.causes import SINGLED_OUT, compact_one_room
 from cairn.rooms.compaction.operations import Compaction, compact_room
-from cairn.rooms.compaction.settings import HistorySettings
+from cairn.rooms.compaction.settings import agreed_history
 from cairn.rooms.registry import open_room, require_room
 from cairn.runtime.clock import now_ms
 
@@ -53,17 +55,20 @@ def compact_unless_exempt(
     """For those who go through a list of rooms, which may be long out of date."""
     if retention_of(shard, room_id).is_exempt:
         return Compaction(room_id, 0, 0, None)
-    return compact_room(shard, room_id, keep_newest, before_ms, dry_run)
+    done = compact_room(shard, room_id, keep_newest, before_ms, dry_run)
+    if done.checkpoint:
+        SINGLED_OUT.delete(shard, room_id)
+    return done
 
 
 @job(10.0)
 def apply_rules(shard: Shard) -> None:
     """Checkpoints are kept for ever, so a room gets one a day, or one per age limit if less."""
-    grace_ms = shard.settings.of(HistorySettings).delivery_grace_ms()
+    grace_ms = agreed_history(cluster_of(shard), shard.settings).delivery_grace_ms()
     for room_id, rule in list_rules(shard, shard.index).items():
         if rule.max_age_ms is not None and (room := open_room(shard, room_id)):
             last = room.checkpoint
             if last is None or now_ms() > last.created_ts + min(DAY_MS, rule.max_age_ms):
                 age_ms = max(rule.max_age_ms, grace_ms)
-                compact_room(shard, room_id, before_ms=aged_ms(shard) - age_ms)
+                compact_one_room(shard, room_id, None, aged_ms(shard) - age_ms, False)
         shard.pause()

@@ -8,6 +8,7 @@ from cairn.cluster.sealed import usage
 from cairn.cluster.sealed.upkeep import live_bytes
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.rooms.compaction.causes import SINGLED_OUT
 from cairn.rooms.compaction.growth import floor_growth, floor_size, packed_size
 from cairn.rooms.compaction.retention import retention_of
 from cairn.rooms.registry import open_room, room_ids
@@ -80,10 +81,15 @@ def message_ages(shard: Shard, index: int) -> list[Ages]:
 
 @operation("compaction.newest_cut_ms")
 def newest_cut_ms(shard: Shard, index: int) -> int:
-    """When the last compacted event of any room arrived, or 0."""
+    """When the last compacted event of any room arrived, or 0. A room's own cuts are left out."""
     with shard.in_background():
         cut = (room for room in _rooms(shard) if room.head.cut)
-        return max((_arrival_ms(room, room.head.cut) for room in cut), default=0)
+        return max(map(_cut_ms, cut), default=0)
+
+
+def _cut_ms(room: Room) -> int:
+    earlier_ms = SINGLED_OUT.get(room.shard, room.room_id)
+    return _arrival_ms(room, room.head.cut) if earlier_ms is None else earlier_ms
 
 
 def _rooms(shard: Shard) -> Iterator[Room]:

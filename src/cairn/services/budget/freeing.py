@@ -9,10 +9,11 @@ from cairn.cluster.front import Front
 from cairn.cluster.shard.ages import read_aged_ms
 from cairn.cluster.site import Site
 from cairn.protocol.errors import MatrixError
+from cairn.rooms.compaction.causes import note_cut_for_space
 from cairn.rooms.compaction.growth import set_frozen
 from cairn.rooms.compaction.operations import expire_anchors, reclaim_anchors
 from cairn.rooms.compaction.retention import compact_unless_exempt
-from cairn.rooms.compaction.settings import HistorySettings
+from cairn.rooms.compaction.settings import agreed_history
 from cairn.rooms.compaction.surveying import Ages
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
@@ -37,7 +38,8 @@ async def evict_cache(front: Front, wanted: int) -> None:
 async def weigh_rooms(front: Front, meter: Meter) -> tuple[list[Ages], Sharing]:
     """Rooms are read before sizes, so a cut that another hand makes meanwhile is not repeated."""
     rooms, weights = await asyncio.gather(meter.ages(), room_weights(front.cluster))
-    latest_ms = await time_ago(front, int(front.settings.of(HistorySettings).min_age * 1000))
+    history = agreed_history(front.cluster, front.settings)
+    latest_ms = await time_ago(front, int(history.min_age * 1000))
     stored, _ = await asyncio.gather(meter.stored(), meter.survey())
     sizes = [(name, int((each.sealed + each.hot) * meter.parity_cost())) for name, each in stored]
     messages = sum(size for name, size in sizes if name == "messages")
@@ -61,11 +63,14 @@ async def cut_history(front: Front, cut: Cut) -> bool:
         done = await front.cluster.call(compact_unless_exempt, room_id, None, cut[room_id], False)
         return done.events
 
-    return await _in_rooms(front, list(cut), compact) > 0
+    if events := await _in_rooms(front, list(cut), compact):
+        await front.cluster.call(note_cut_for_space, 0)
+    return events > 0
 
 
 async def free_anchors(front: Front, rooms: list[Ages]) -> bool:
-    latest_ms = await time_ago(front, int(front.settings.of(HistorySettings).anchor_min_age * 1000))
+    history = agreed_history(front.cluster, front.settings)
+    latest_ms = await time_ago(front, int(history.anchor_min_age * 1000))
     horizon = choose_horizon(rooms, latest_ms)
     expired = await _in_rooms(
         front,

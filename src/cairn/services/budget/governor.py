@@ -77,6 +77,7 @@ class Governor:
         self._front = front
         self._throttle = front.service(Throttle)
         self._meter = self._throttle.meter
+        self._configured: dict[str, float] = {}
         self._cutting = asyncio.Lock()
         self._surveyed_at = self._weighed_at = 0.0
         self._surveyed = self._weighed = Gauge(0, 0)
@@ -143,9 +144,9 @@ class Governor:
     async def _grant_shares(self) -> None:
         """A lowered share is recorded too, as history grows into what it leaves."""
         granted, meter = self._front.cluster.view.granted_shares, self._meter
-        wanted = meter.with_shares(meter.configured_shares())
-        before = meter.with_shares(wanted.shares() | granted)
-        takes_nothing = wanted.divided_gauge().room() + ROUNDING >= before.divided_gauge().room()
+        self._configured = meter.configured_shares()
+        wanted = meter.with_shares(self._configured)
+        takes_nothing = wanted.divided_gauge().room() + ROUNDING >= meter.divided_gauge().room()
         shares = (wanted if takes_nothing or self._surely_has_room(wanted) else meter).shares()
         if shares != granted:
             key, old = directory.SHARES_KEY, directory.encode(granted) if granted else None
@@ -158,6 +159,8 @@ class Governor:
 
     def _is_survey_due(self) -> bool:
         """Often while the disks change, and seldom at rest."""
+        if self._configured != self._meter.configured_shares():
+            return True
         now, before = self._meter.gauge(), self._surveyed
         rests = (clock.monotonic_s() - self._surveyed_at) / self._meter.settling_s()
         change = abs(now.data - before.data) + abs(now.space - before.space)

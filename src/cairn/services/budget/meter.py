@@ -7,13 +7,15 @@ swollen logs, scratch space and garbage.
 
 import asyncio
 import copy
+from bisect import bisect_left
 from collections import Counter
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from cairn.accounts.media.files import MEDIA_CACHE
-from cairn.cluster.budget.classes import CLASSES, ROW_COST, SCRATCH, UPLOADS, shared_classes
+from cairn.cluster.budget.agreed import agreed
+from cairn.cluster.budget.classes import CLASSES, ROW_COST, UPLOADS
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, least_log_reserve, log_reserve
@@ -34,6 +36,7 @@ from cairn.cluster.site import Site
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.surveying import Ages, Stored, message_ages, stored_layers
 from cairn.runtime.errors import Unavailable
+from cairn.services.budget.declaring import own_shares, share_setting
 from cairn.services.budget.owned import Survey, survey
 from cairn.services.budget.policy import OUTAGE_WRITES, Gauge
 from cairn.storage.log import Change
@@ -78,28 +81,34 @@ class Meter:
         return other
 
     def configured_shares(self) -> dict[str, float]:
-        """By class. Scratch space is in the margin, and the cache gives way."""
-        return {
-            each.name: each.share(self._settings)
-            for each in shared_classes()
-            if each.share and each not in (SCRATCH, MEDIA_CACHE)
-        }
-
-    def accepted_shares(self) -> dict[str, float]:
-        """With every raise granted. None is lowered, as other machines' settings may differ."""
-        granted = self._cluster.view.granted_shares
-        return {
-            name: max(share, granted.get(name, 0))
-            for name, share in self.configured_shares().items()
-        }
+        """By class: the highest that any node asks for."""
+        own = own_shares(self._settings)
+        return {name: agreed(self._cluster, share_setting(name), own[name]) for name in own}
 
     def shares(self) -> dict[str, float]:
         """Those in force. A raise counts once the governor has granted it."""
         granted = self._cluster.view.granted_shares
-        return self._supposed_shares or {
-            name: min(share, granted.get(name, 1))
-            for name, share in self.configured_shares().items()
-        }
+        return self._supposed_shares or granted or self._fitting_shares()
+
+    def _fitting_shares(self) -> dict[str, float]:
+        """With none on record, any may just have been raised, so each gets only what fits.
+
+        None gets less than it holds, and a queue no less than its default.
+        """
+        wanted, held = self.configured_shares(), self.reserved()
+        gauge = self.with_shares(wanted).supposing(self.charter()).divided_gauge()
+        if not (self._cluster.view.is_divided and gauge.excess() and gauge.space):
+            return wanted
+        usual = own_shares(Settings({})) | {UPLOADS.name: 0}
+        spare = {n: max(0, wanted[n] - max(usual[n], held[n] / gauge.space)) for n in wanted}
+
+        def lowered(percent: int) -> dict[str, float]:
+            return {name: wanted[name] - spare[name] * percent / 100 for name in wanted}
+
+        def fits(percent: int) -> bool:
+            return self.with_shares(lowered(percent)).has_room_to_divide()
+
+        return lowered(bisect_left(range(100), True, key=fits))
 
     def charter(self) -> Charter:
         # The node's copy of the budget lags, and an old budget's overhead can dwarf a new one.
@@ -144,18 +153,18 @@ class Meter:
 
     def divided_gauge(self) -> Gauge:
         (space, swelling), parity, nodes = self._space(), self.parity_cost(), self._nodes()
-        reserved, hot = self.reserved(), self._most_hot_bytes()
+        reserved = self.reserved()
         # Lost engines are made again, and snapshots and segments are replaced by narrow stripes.
         lost, (engine, archive) = spares(nodes) / nodes, self._row_sizes()
-        remade = (engine + hot) * self._engine_copies() * lost
-        narrowing = (archive + hot) * (self._narrow_cost() - parity * (1 - lost))
+        remade = engine * self._engine_copies() * lost
+        narrowing = archive * (self._narrow_cost() - parity * (1 - lost))
         shares = {name: int(share * space) for name, share in self.shares().items()}
         return Gauge(
             space=space,
             data=self.data() + swelling,
             normal=self._sealed_cost() + self._row_cost() + reserved.total(),
             reserved=reserved.total(),
-            working=int(hot * self._hot_cost()),
+            working=int(self._usual_hot_bytes() * self._hot_cost()),
             cached=reserved[MEDIA_CACHE.name],
             shares=sum(shares.values()),
             overdraft=max(0, reserved[UPLOADS.name] - shares[UPLOADS.name]),
@@ -252,10 +261,11 @@ class Meter:
         engine, archive = self._row_sizes()
         return int(engine * self._engine_copies() + archive * self.parity_cost())
 
-    def _most_hot_bytes(self) -> int:
+    def _usual_hot_bytes(self) -> int:
+        """Each shard's hot rows grow to their cap and are then sealed. The margin takes peaks."""
         charter = self.charter()
         shards, size = charter.shard_count, charter.budget_bytes - least_log_reserve(charter)
-        return shards * Limits.of(size, shards).hot_bytes
+        return shards * Limits.of(size, shards).hot_bytes // 2
 
     def _hot_cost(self) -> float:
         return self._engine_copies() + self.parity_cost()

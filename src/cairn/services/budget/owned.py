@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from msgspec import Struct
 
-from cairn.cluster.budget.classes import CLASSES
+from cairn.cluster.budget.classes import CLASSES, FLOOR, HISTORY
 from cairn.cluster.commit.archiver import Archived
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.sealed import SealedTable, usage
@@ -21,7 +21,7 @@ BATCH_BYTES = 64 << 10
 
 
 class Rows(Struct, array_like=True, frozen=True):
-    """The bytes in tables that are never sealed, and that no class with a share pays for."""
+    """The bytes of history and the floor in tables that are never sealed."""
 
     plain: int = 0
     compressed: int = 0
@@ -63,8 +63,8 @@ def _batches(shard: Shard) -> Iterator[tuple[int, Writes]]:
 
 
 def _is_counted(table: Table) -> bool:
-    is_reserved = any(each.share for each in table.retention.classes())
-    return not (is_reserved or isinstance(table, SealedTable))
+    is_lasting = {FLOOR, HISTORY}.issuperset(table.retention.classes())
+    return is_lasting and not isinstance(table, SealedTable)
 
 
 @operation("budget.survey")

@@ -4,20 +4,24 @@ from humanfriendly import format_size
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cairn.cluster.budget.classes import UPLOADS
+from cairn.cluster.budget.classes import DAY_MS, UPLOADS
 from cairn.cluster.front import Front
 from cairn.cluster.ownership.directory import Pressure
+from cairn.rooms.compaction.causes import count_singled_out, last_cut_for_space
 from cairn.rooms.compaction.growth import frozen_rooms
 from cairn.rooms.compaction.retention import RoomRule, list_rules
 from cairn.rooms.compaction.surveying import newest_cut_ms
 from cairn.runtime.clock import now_ms
 from cairn.services.budget import forecast
+from cairn.services.budget.declaring import disagreements, share_setting
 from cairn.services.budget.holdings import ClassReport, class_reports
 from cairn.services.budget.loss import least_budget
 from cairn.services.budget.meter import Meter, floor_of
 
 WARNING_DAYS = 90
 NAMED_ROOMS = 5
+ROUTINE_MS = 14 * DAY_MS
+"""A server that has cut for space within this time needs no warning of its next cut."""
 NEARLY_FULL = 0.9
 _ADVICE = "Raise the budget with cairn budget set, or lower history.min_age."
 _REFUSALS = {
@@ -45,6 +49,10 @@ class BudgetReport(Struct):
     days_until_uploads_full: int | None
     history_since_ms: int | None
     """Every room has all of its messages from this time on. None if none was compacted."""
+    rooms_cut_on_purpose: int
+    """By their own rule, or by name. That time leaves those cuts out."""
+    cut_for_space_ms: int | None
+    """When the governor last dropped messages."""
     refusing: str
     room_rules: dict[str, RoomRule]
     frozen_rooms: list[str]
@@ -80,6 +88,8 @@ async def budget_report(front: Front) -> BudgetReport:
         upload_growth_per_day=upload_growth,
         days_until_uploads_full=forecast.days_left(uploads_left, upload_growth),
         history_since_ms=cut_ms or None,
+        rooms_cut_on_purpose=sum(await front.cluster.call_all(count_singled_out)),
+        cut_for_space_ms=await front.cluster.call(last_cut_for_space, 0),
         refusing=("nothing", "uploads", "sends and uploads")[view.pressure],
         room_rules={room_id: rule for share in rules for room_id, rule in share.items()},
         frozen_rooms=[room_id for share in frozen for room_id in share],
@@ -102,6 +112,7 @@ async def budget_report(front: Front) -> BudgetReport:
             "when its messages can be compacted, or the budget is raised. To let all rooms pay "
             "for its state instead, run cairn budget room ID --thaw."
         )
+    report.warnings += disagreements(view)
     report.warnings += _waiting_shares(meter)
     if left < 0:
         kept = format_size(floor)
@@ -113,7 +124,7 @@ async def budget_report(front: Front) -> BudgetReport:
 def _waiting_shares(meter: Meter) -> list[str]:
     wanted = meter.with_shares(meter.configured_shares())
     raised = [
-        f"shares.{name.replace('-', '_')} is still {share:g}"
+        f"{share_setting(name)} is still {share:g}"
         for name, share in meter.shares().items()
         if share < wanted.shares()[name]
     ]
@@ -121,7 +132,7 @@ def _waiting_shares(meter: Meter) -> list[str]:
         return []
     waiting = f"A raised share is not in force yet: {', '.join(raised)}."
     if wanted.has_room_to_divide():
-        return [f"{waiting} It will be, once every node has that setting and has been up a while."]
+        return [f"{waiting} It will be, once every shard has settled on its node."]
 
     def is_enough(size: int) -> bool:
         return wanted.supposing(replace(meter.charter(), budget_bytes=size)).has_room_to_divide()
@@ -143,6 +154,12 @@ def _early_warnings(report: BudgetReport, is_floor_full: bool) -> list[str]:
     warnings = []
     if not is_floor_full and (days := report.days_until_full) is not None and days < WARNING_DAYS:
         warnings.append(f"What must be kept will fill the budget in about {days} days.")
+    is_near = report.usable_bytes - report.disk_bytes < (1 - NEARLY_FULL) * report.room_bytes
+    if is_near and (report.cut_for_space_ms or 0) < now_ms() - ROUTINE_MS:
+        warnings.append(
+            "Old messages will soon be dropped for good, as they have nearly filled their space. "
+            "To keep them, use cairn budget set."
+        )
     uploads = report.classes[UPLOADS.name]
     advice = "Raise the budget or shares.uploads, set media.max_age, or see cairn budget owners."
     if uploads.held_bytes > NEARLY_FULL * uploads.capacity_bytes:
