@@ -57,6 +57,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [rewriting-what-was-about-to-die](rewriting-what-was-about-to-die.md) | Why repeated compaction packed each row three times over |
 | [budget-governor](budget-governor.md) | Measuring the disks, and not cutting too much |
 | [cutting-by-what-is-owned](cutting-by-what-is-owned.md) | Why no reading of a disk enters into a cut |
+| [cutting-by-room-and-weight](cutting-by-room-and-weight.md) | Making a flood cost only its own room |
 | [classes-of-the-budget](classes-of-the-budget.md) | Shares, loans to shards, and cutting history only for what lasts |
 | [pacing-near-the-line](pacing-near-the-line.md) | Why bystanders were late in an outage near the budget, and why it was not the copy |
 

@@ -1,17 +1,22 @@
 # A server whose to-device share is full has all its traffic refused
 
-K35, from the project's own papers, reproduced by an independent tester of the known bugs, a model: `known/k35_full_to_device_share_blocks_server`. **Open: no whole fix is possible.**
+K35, from the project's own papers, reproduced by an independent tester of the known bugs, a model: `known/k35_full_to_device_share_blocks_server`. **Fixed.**
 
-**How it shows.** One server's messages for offline devices fill its quarter of `shares.to_device` within a day. Each transaction with another such message gets a 429, and the room messages behind it wait.
-It ends when the devices sync, or when the oldest messages are a day old and [make way](to-device-dropped.md).
+**How it showed.** One server's messages for offline devices filled its quarter of `shares.to_device`. Each transaction with another such message got a 429, and the room messages behind it waited for up to a day.
 
-**Why.** A transaction's answer has errors for events and none for EDUs, and its sender repeats it until it gets a 200. So with no space, there are three choices: store the message and pass the budget,
-answer 200 and lose it, or refuse everything. Refusing is the only one that loses nothing and that the sender can see.
+**Our wrong guess** was that refusing loses nothing. After that day the oldest messages were dropped anyway, so the server both blocked and lost.
+
+**Fix.** A server may use the whole class. When the class is full, the server that holds most loses its oldest messages, which [cannot be avoided](to-device-dropped.md#what-no-server-can-avoid). So a flood pushes out its own sender's first.
+Members' messages are never dropped, so members together leave a quarter for servers, and servers give way to them down to that. Remembered transaction IDs can fill the class too, and then the older half of that server's go.
+This deleted the day of protection, the thinning of hoards, and the grading of owners.
 
 | Option that lost | Why |
 |---|---|
-| Store the transaction's events, and answer 429 | They would overtake their keys, and only that one transaction would gain |
-| Let one server use the whole class | It delays the stop fourfold, and then every other sender is refused too |
-| Take the space from history | Any server that shares a room could then delete our members' messages |
+| Dropping from the largest queue | A flood that is spread over many devices would push out other servers' messages |
+| Remembering which devices are syncing | It is lost in a failover, and a device that syncs without acknowledging could block a peer. Waiting 2 s for any new message needs no state |
+| Taking the space from history | Any server that shares a room could then delete our members' messages |
 
-**Test.** The expected failure is `tests/known_bugs/known/test_k35_full_to_device_share_blocks_server.py`.
+**Cost.** In a full class, a device that is away for only minutes can lose messages of the heaviest server. Many servers that each share a room with us can press an honest one down to their own size.
+A transaction that is repeated after its ID was forgotten is delivered twice. The operator is told of drops, but the member is not. Devices that have long been idle stay in the published list, so senders go on encrypting to them.
+
+**Test.** `tests/accounts/test_bounded_invites_and_messages.py`.

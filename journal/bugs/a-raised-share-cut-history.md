@@ -19,7 +19,9 @@ and a raised queue could then fill at history's cost. Refusing to start, which o
 **A hole in the first fix,** found by an independent tester of fixes, a model. The yes deleted the record, and only the governor's next survey wrote it again, up to 40 minutes later.
 A share that was raised at a restart in between left 663 of 850 messages. Now the yes writes the answering front's shares, and lowers none.
 
-**What remains.** `share-raised-at-upgrade`. 0.4 recorded no shares, so the first start of this release takes the settings as they are. Guessing the defaults instead would lower the share of
-a server that has long run with a larger one, and refuse its uploads.
+**With no record,** as after an upgrade from 0.4, the settings were at first taken as they were (`share-raised-at-upgrade`). Now the shares get only what fits beside present history, but never less than a class holds, or a queue's default.
+Guessing the defaults lost: it would lower the share of a server that has long run with a larger one.
+
+**Since then** the governor [counts live bytes](../cutting-by-what-is-owned.md), so a raise that fits no longer waits, and [all nodes have a say](one-machines-setting-cut-history.md).
 
 **Test.** `tests/budget/test_raised_shares.py`, and the last in `tests/budget/test_meter.py`.

@@ -1,6 +1,6 @@
 # One member's messages cost everyone else their history
 
-`known/k45_one_member_cuts_all_history`, `known/k45_remote_member_fills_the_floor` and K45, shown by an independent tester of the known bugs, a model. **Fixed for our own members.**
+`known/k45_one_member_cuts_all_history`, `known/k45_remote_member_fills_the_floor` and K45, shown by an independent tester of the known bugs, a model. **Fixed:** first for our own members, as told here, and then for anyone by [cutting by room and weight](../cutting-by-room-and-weight.md).
 
 **How it showed.** Within the rate limits, one member's 60 kB messages filled a budget of 30 MB in a minute. Another's private room kept 3 of its 45 messages.
 
@@ -17,7 +17,7 @@ A new room's state and invites count as events, and a member event's profile cou
 
 **Option that lost.** Cutting the heaviest sender's rooms first. It ends "oldest first", and her messages are the ones that are too young to cut.
 
-**What stays open: a remote member.** Each fix that we found breaks a promise or does nothing:
+**A remote member.** Each fix that charges the sender breaks a promise or does nothing:
 
 | Option | Why not |
 |---|---|
@@ -29,9 +29,15 @@ A new room's state and invites count as events, and a member event's profile cou
 With rate limits on, the private room then kept 200 of its 200 messages. But a tester, a model, showed an honest Synapse user's long encrypted messages stored empty for good, on a budget with room to spare (`honest_messages_stored_blank`).
 The error reaches neither the sender nor the readers. A repeated transaction also spent the allowance again, and a server that made up 150 members still cut the private room to 3 messages. Silent loss in plain use is worse than this bug.
 
-Valid state cannot be refused by a server that stays in the room. The remedy is a ban, or leaving. `tests/known_bugs/known/test_k45_remote_member_fills_the_floor.py` shows it.
-
 **Test.** `tests/budget/test_allowances.py`. Its first two cases fail without the fix.
 
 A later tester, a model, found that a large `/createRoom` was charged for its body and then refused by its own second charge. That charge now [refuses only later requests](forgotten-charge.md),
 as `test_a_new_room_is_not_refused_by_its_own_charge` shows. It failed without that.
+
+## What no server can avoid
+
+Take a remote member who sends member events for ever, each with new random content. Each is valid, and cites the one before as an auth event.
+A server that follows the room must hand the whole chain, signed, to any server that joins through it, and must judge a later event that cites any link of it. Even redacted, each link has a hash and a signature that cannot be derived from the others.
+So following the room takes space without bound. Refusing only that member's events does not help, since the other servers accept them, and their next events descend from them and are judged against a state that holds them.
+A server with a bounded disk must therefore stop following that room at some point, or stop altogether. The same holds for messages that come faster than the space can hold for `history.min_age`.
+The best is to stop that room alone, as late as the others can bear, and to say so. `tests/budget/test_floods.py` asserts that.

@@ -12,8 +12,16 @@
 
 **Later,** messages over 90 days old were kept too, until the class is crowded on their shard (`reservations.is_crowded`). `tests/cluster/test_wrong_clocks.py` now crowds it, or it would check nothing.
 
-**What remains.** A device may never return, so bounded storage must in the end drop its messages, or refuse everyone's for good. And a transaction has no error for one EDU, so with the class full a server must either lose a message or [have all its traffic refused](a-full-to-device-share-blocks-a-peer.md). Servers' messages still go then, if they have waited a day or their device hoards.
-
 **Tests replaced.** Two asserted the thinning at 32 MiB.
 
 **Test.** `test_a_device_keeps_all_that_its_class_has_room_for` and `test_a_members_messages_are_never_dropped_to_make_room` in `tests/accounts/test_bounded_invites_and_messages.py`.
+
+## What no server can avoid
+
+A device that has not synced for some time may return tomorrow or never, and the server cannot tell which. Other servers go on sending it encrypted messages, which cannot be merged or made again. So their sum passes any bound.
+At that bound a transaction with one more arrives. Its answer has no error for an EDU, and its sender repeats it, ahead of everything else, until it gets a 200.
+Never answering 200 cuts off every room of that server for as long as the device stays away, which may be for ever. Answering 200 loses that message or an earlier one. No third answer exists.
+Unlisting an idle device only slows this, since a sender may address any device.
+
+For a message of our own member the server can refuse, and does. But if nothing old ever went, devices and servers that never return would in the end hold the whole share, and every member would be refused for good.
+The best is to drop only when space is short, the oldest first, at the cost of [whoever holds most](a-full-to-device-share-blocks-a-peer.md). `tests/accounts/test_bounded_invites_and_messages.py` and `tests/federation/test_parked_messages_expire.py` assert that.

@@ -1,5 +1,6 @@
 """What others can leave in a user's account is bounded, paid for, and goes again."""
 
+import asyncio
 import json
 from functools import partial
 from itertools import count
@@ -148,16 +149,15 @@ async def test_a_members_messages_are_never_dropped_to_make_room(local, advance)
     assert await inbox(local) == ["a", "b"]
 
 
-async def test_a_sender_with_no_space_is_refused_until_its_messages_are_old(local, advance):
-    """A sender may hold 25,000 bytes here."""
-    for name in "ab":
+async def test_a_server_uses_all_idle_space_and_then_loses_its_own_oldest(local, advance):
+    """The class has 100,000 bytes."""
+    await send(local, "near.test", "first", 1000)
+    for name in "abcdefghi":
         await send(local, "far.test", name, 10_000)
-    with pytest.raises(MatrixError) as refusal:
-        await send(local, "far.test", "c", 9000)
-    assert refusal.value.status == 429
-    advance(2)
-    await send(local, "far.test", "c", 9000)
-    assert await inbox(local) == ["b", "c"]
+    assert await inbox(local) == ["first", *"abcdefghi"]
+    await send(local, "far.test", "j", 10_000)
+    dropped = (await local.call(to_device.dropped_messages, 0)).count
+    assert (dropped <= 2, await inbox(local)) == (True, ["first", *"abcdefghij"[dropped:]])
     advance(93)
     await local.on_shard(0, to_device.expire_messages)
     assert (await inbox(local), await held(local, TO_DEVICE)) == ([], 0)
@@ -169,37 +169,58 @@ async def test_a_stranger_is_refused_even_what_could_never_fit(local):
         await local.call(deliver_each, 0, deliveries, False)
 
 
-async def test_a_full_class_refuses_heavy_senders_first_and_drops_nothing_new(local, advance):
-    """The class has 100,000 bytes, and no device holds a quarter of it."""
-    devices, taken = [f"D{number}" for number in range(8)], []
-    for device_id in devices:
-        await local.call(sign_in, ADA, NewDevice(device_id, device_id.encode(), None, ""), None)
+async def test_a_syncing_device_loses_nothing_of_a_burst_that_is_larger_than_the_class(
+    local, monkeypatch
+):
+    monkeypatch.setattr(to_device, "FETCHING_S", 10)
+    payer, got = Payer(TO_DEVICE.name, "far.test"), []
+    burst = [(ADA, b"%d" % n, {"A": b"%10000d" % n}, payer) for n in range(15)]
+    sending = asyncio.ensure_future(local.call(deliver_each, 0, burst, False))
 
-    async def post(server, number, size):
-        messages = {devices[number % 8]: str(number).encode().ljust(size)}
-        payer = Payer(TO_DEVICE.name, server)
-        await local.call(to_device.deliver_messages, ADA, b"%d" % number, messages, payer)
-        taken.append(number)
+    def sync(shard):
+        got.extend(map(int, to_device.read_messages(shard, ADA, "A", 0, None)[0]))
+        to_device.read_messages(shard, ADA, "A", shard.position, None)
+        return 14 in got
 
-    async def waiting():
-        found = [await local.call(account_changes, ADA, each, 0) for each in devices]
-        return sorted(int(event) for each in found for event in each.to_device)
+    await eventually(lambda: local.on_shard(0, sync))
+    await sending
+    assert got == list(range(15))
 
+
+async def test_members_and_servers_cannot_shut_each_other_out(local, monkeypatch):
+    monkeypatch.setattr(to_device, "FETCHING_S", 0)
+    taken = []
+    for number in range(40):
+        await send(local, "far.test", f"early {number}", 3000)
     with pytest.raises(MatrixError, match="no more space"):
-        for number in range(100):
-            await post(f"{number % 6}.test", number, 2000)
-    await post("near.test", 100, 3000)
-    with pytest.raises(MatrixError, match="no more space"):
-        await post("far.test", 101, 9000)
-    assert await waiting() == taken
-    advance(2)
-    await post("far.test", 101, 9000)
-    assert (await waiting())[-2:] == [100, 101]
+        for number in range(40):
+            await send(local, f"@{number}:cairn.test", str(number), 3000)
+            taken.append(str(number))
+    for number in range(40):
+        await send(local, "far.test", f"late {number}", 3000)
+    assert len(taken) > 20
+    assert {*taken, *(f"late {number}" for number in range(35, 40))} <= set(await inbox(local))
+
+
+async def test_remembered_transactions_block_no_server(local, monkeypatch):
+    def talk(shard):
+        for number in range(2000):
+            to_device.deliver_messages(shard, ADA, b"%64d" % number, {"A": b"key"}, payer)
+            assert to_device.read_messages(shard, ADA, "A", 0, None)[0] == [b"key"]
+            to_device.empty_inbox(shard, ADA, "A")
+
+    monkeypatch.setattr(to_device, "FETCHING_S", 0)
+    payer = Payer(TO_DEVICE.name, "far.test")
+    await local.on_shard(0, talk)
+    assert await held(local, TO_DEVICE) <= 100_000
 
 
 @pytest.mark.parametrize("is_lent_out", [False, True])
-async def test_senders_who_fill_the_class_do_not_shut_out_a_lighter_one(tmp_path, is_lent_out):
+async def test_senders_who_fill_the_class_cost_a_lighter_one_nothing(
+    tmp_path, is_lent_out, monkeypatch
+):
     """The class has 4 MB. The honest server is no newcomer, and the others get ever lighter."""
+    monkeypatch.setattr(to_device, "FETCHING_S", 0)
     devices, numbers = [f"D{number}" for number in range(16)], count()
 
     def post(shard, server, size):
@@ -209,9 +230,8 @@ async def test_senders_who_fill_the_class_do_not_shut_out_a_lighter_one(tmp_path
         shard.pause()
 
     def flood(shard, server):
-        with pytest.raises(MatrixError, match="no more space"):
-            while True:
-                post(shard, server, 4000)
+        for _ in range(300):
+            post(shard, server, 4000)
         return reservations.held(shard, TO_DEVICE, server)
 
     def talk(shard, server, messages):
@@ -229,11 +249,11 @@ async def test_senders_who_fill_the_class_do_not_shut_out_a_lighter_one(tmp_path
         taken = [await run(partial(flood, server=f"hog{n}.test")) for n in range(3)]
         assert min(taken) > 150_000
         await run(lambda shard: talk(shard, "honest.test", 5))
-        for number in range(3, 12):
+        for number in range(3, 9):
             await run(partial(flood, server=f"hog{number}.test"))
         await run(lambda shard: talk(shard, "new.test", 5))
-        waiting = await run(lambda shard: len(list(to_device.MESSAGES.under(shard))))
-        assert waiting == next(numbers) - 12
+        waiting = await run(lambda shard: list(to_device.MESSAGES.under(shard)))
+        assert sum(len(message.event) == 1000 for _, message in waiting) == 70
 
 
 async def test_an_unused_device_does_not_get_all_who_write_to_it_refused(local):

@@ -1,14 +1,14 @@
 """Each device's inbox of to-device messages, kept until a sync shows that they arrived.
 
-Every message is paid for by its sender: a local user, or another server. When the budget's share
-runs short, heavy senders are refused first. A member's message is never dropped to make room.
-A server can be refused only with all that it sends, so as a last resort the heaviest servers lose
-their own messages: those that have waited a day, or are for a device that hoards too much.
+Every message is paid for by its sender: a local user, or another server. A member who does not fit is
+refused, and a member's message is never dropped for room. A server can be refused only with all
+that it sends, so in a full share the server that holds most loses its oldest messages instead.
 """
 
-from collections import Counter
+import asyncio
+import logging
+import math
 from functools import partial
-from heapq import nlargest
 
 import msgspec
 
@@ -23,6 +23,9 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, Table, parts_of
 from cairn.protocol.errors import too_large
 from cairn.protocol.identifiers import is_user_id
+from cairn.runtime.clock import monotonic_s
+
+logger = logging.getLogger(__name__)
 
 ALL_DEVICES = "*"
 MAX_STEP_BYTES = 2 << 20
@@ -33,12 +36,14 @@ ORDINARY_BYTES = 8 << 10
 whereas waiting for a larger message would let one sender stop their whole server."""
 MESSAGE_LIFETIME_MS = 90 * DAY_MS
 TRANSACTION_LIFETIME_MS = DAY_MS
-PROTECTED_MS = DAY_MS
-"""A server is refused, rather than have its own or another's messages dropped before this age."""
-LEAST_HOARD_SHARE = 1 / 8
-"""Of one owner's share. A smaller inbox is never thinned to make room."""
-MOST_LOSERS = 16
-"""The servers among whose messages old ones are looked for."""
+MEMBER_SHARE = 0.25
+"""Of the class: the most that one member may hold, and the most for one message."""
+SERVERS_PER_MEMBERS = 1 / 3
+"""Members leave this much for other servers, for each byte that they hold."""
+FETCHING_S = 2.0
+"""A syncing device has fetched a message by then. A call waits so long before it drops a newer."""
+FREED_AHEAD = 1 / 256
+"""Of what a server holds, so that not every message has to look for space."""
 ROW_BYTES = 48
 """About what a row takes besides its names and its event."""
 
@@ -49,6 +54,13 @@ class Message(msgspec.Struct, array_like=True, gc=False):
     """As clients get it."""
     payer: Payer | None = None
     """None if it was stored before format 4."""
+
+
+class Dropped(msgspec.Struct, array_like=True):
+    """Messages that made way for newer ones."""
+
+    count: int = 0
+    last_ms: int = 0
 
 
 _CLASSES = (TO_DEVICE, STRANGERS)
@@ -62,13 +74,19 @@ DELIVERED = Table(97, "to-device transactions", Retention(Keep.EXPIRES, "One day
 """Kept beside the recipient, so that a repeat is harmless wherever the first attempt stopped.
 
 A row has the time in 8 bytes, and from format 4 on its `Payer`."""
+DROPPED = Records(340, "dropped to-device messages", Dropped, Retention(Keep.FLOOR, "One row."))
 
 _decode_payer = msgspec.msgpack.Decoder(Payer).decode
 
 
 @operation("accounts.deliver_messages")
 def deliver_messages(
-    shard: Shard, user_id: str, transaction: bytes, messages: dict[str, bytes], payer: Payer
+    shard: Shard,
+    user_id: str,
+    transaction: bytes,
+    messages: dict[str, bytes],
+    payer: Payer,
+    began_s: float | None = None,
 ) -> None:
     """Put events in the inboxes of a user's devices, once for each `transaction` digest."""
     if is_repeat(shard, transaction):
@@ -77,13 +95,13 @@ def deliver_messages(
     if ALL_DEVICES in messages:
         messages = dict.fromkeys(list_devices(shard, user_id), messages[ALL_DEVICES]) | messages
     known = {name: event for name, event in messages.items() if DEVICES.get(shard, user_id, name)}
-    most = min(MAX_STEP_BYTES, reservations.most_for_one(shard, payer.budget_class))
-    if _cost_of_all(user_id, known, payer) > most:
+    most, deadline_s = _largest(shard, payer), (began_s or monotonic_s()) + FETCHING_S
+    if _cost_of_all(user_id, known, payer) > min(MAX_STEP_BYTES, most):
         for name, event in known.items():
-            _deliver(shard, user_id, transaction + name.encode(), {name: event}, payer)
+            _deliver(shard, user_id, transaction + name.encode(), {name: event}, payer, deadline_s)
             shard.pause()
     elif known:
-        _deliver(shard, user_id, transaction, known, payer)
+        _deliver(shard, user_id, transaction, known, payer, deadline_s)
 
 
 def is_repeat(shard: Shard, transaction: bytes) -> bool:
@@ -123,10 +141,15 @@ def empty_inbox(shard: Shard, user_id: str, device_id: str) -> None:
 
 
 def _deliver(
-    shard: Shard, user_id: str, transaction: bytes, messages: dict[str, bytes], payer: Payer
+    shard: Shard,
+    user_id: str,
+    transaction: bytes,
+    messages: dict[str, bytes],
+    payer: Payer,
+    deadline_s: float,
 ) -> None:
     if not is_repeat(shard, transaction):
-        _find_room(shard, user_id, messages, payer)
+        _find_room(shard, payer, _checked_cost(shard, user_id, messages, payer), deadline_s)
     # Finding room may have let other operations run.
     if is_repeat(shard, transaction):
         shard.await_effects()
@@ -143,100 +166,133 @@ def _deliver(
     remember(shard, transaction, payer)
 
 
-def _find_room(shard: Shard, user_id: str, messages: dict[str, bytes], payer: Payer) -> None:
-    """Or refuse. Messages for devices that nobody uses any more must not shut a server out."""
-    budget_class, owner = payer.budget_class, payer.owner
-    size, most = _cost_of_all(user_id, messages, payer), reservations.most_for_one(shard, TO_DEVICE)
+def _largest(shard: Shard, payer: Payer) -> int:
+    most = reservations.most_for_one(shard, payer.budget_class)
+    return int(most * MEMBER_SHARE) if payer.budget_class is TO_DEVICE else most
+
+
+def _checked_cost(shard: Shard, user_id: str, messages: dict[str, bytes], payer: Payer) -> int:
+    size = _cost_of_all(user_id, messages, payer)
     # A stranger is told to retry even then, as it has more space once it shares a room. So is a
     # server whose message is of an ordinary size: it cannot be refused in any other way.
-    is_owed_room = not is_user_id(owner) and max(map(len, messages.values())) <= ORDINARY_BYTES
-    if budget_class is TO_DEVICE and size > most and is_owed_room:
-        raise reservations.no_room(budget_class, owner)
-    if budget_class is TO_DEVICE and size > most:
+    if payer.budget_class is TO_DEVICE and size > _largest(shard, payer):
+        if not is_user_id(payer.owner) and max(map(len, messages.values())) <= ORDINARY_BYTES:
+            raise reservations.no_room(TO_DEVICE, payer.owner)
         raise too_large("The message is larger than one sender's share of this server's disk")
-    if reservations.make_room(shard, budget_class, owner, size):
-        return
-    if budget_class is TO_DEVICE and not is_user_id(owner):
-        holders = {
-            holder: held
-            for holder, held in reservations.holders(shard, budget_class).items()
-            if not is_user_id(holder)
-        }
-        is_within_share = holders.get(owner, 0) + size <= most
-        heaviest = (
-            nlargest(MOST_LOSERS, holders, key=holders.__getitem__) if is_within_share else []
-        )
-        lacking = size
-        for loser in [*heaviest, owner]:
-            lacking -= _drop_sent_by(
-                budget_class, shard, loser, aged_ms(shard) - PROTECTED_MS, lacking
-            )
-            if lacking <= 0:
-                return
-        before = reservations.held(shard, budget_class)
-        # Or else one unused device would have the transactions of all who write to it refused.
-        for device_id in messages if is_within_share else ():
-            if _is_hoard(shard, stored := INBOX_SIZES.get(shard, user_id, device_id) or 0, most):
-                _thin_inbox(shard, user_id, device_id, size + stored // 8)
-        is_made_up_for = before - reservations.held(shard, budget_class) >= lacking
-        if is_made_up_for or reservations.make_room(shard, budget_class, owner, size):
-            return
-    raise reservations.no_room(budget_class, owner)
+    return size
 
 
-def _is_hoard(shard: Shard, stored: int, most: int) -> bool:
-    """Whether an inbox has more than one owner's share of the class, or of what waits here.
+def _find_room(shard: Shard, payer: Payer, size: int, deadline_s: float) -> None:
+    """Or refuse. Refusing a stranger holds up no room."""
+    budget_class, owner = payer.budget_class, payer.owner
+    if budget_class is not TO_DEVICE:
+        fits = reservations.make_room(shard, budget_class, owner, size)
+    elif is_user_id(owner):
+        fits = _has_room_for_member(shard, owner, size, deadline_s)
+    else:
+        fits = _push_out(shard, owner, size, deadline_s)
+    if not fits:
+        raise reservations.no_room(budget_class, owner)
 
-    The first alone is not enough: the class also pays for indexes and remembered transactions, and
-    one shard gets only a part of it, so it can be full while no inbox is that large.
-    """
-    if stored <= most * LEAST_HOARD_SHARE:
+
+def _has_room_for_member(shard: Shard, user_id: str, size: int, deadline_s: float) -> bool:
+    if reservations.held(shard, TO_DEVICE, user_id) + size > _largest(shard, _payer(user_id)):
         return False
-    waiting = sum(size for _, size in INBOX_SIZES.under(shard))
-    return stored > min(most, waiting * TO_DEVICE.owner_share)
+    total = reservations.held(shard, TO_DEVICE) + size
+    if reservations.has_room(shard, TO_DEVICE, user_id, size + int(total * SERVERS_PER_MEMBERS)):
+        return True
+    of_servers = sum(_held_by_servers(shard).values())
+    if (kept := int((total - of_servers) * SERVERS_PER_MEMBERS) - of_servers) > -size:
+        return reservations.make_room(shard, TO_DEVICE, user_id, size + max(0, kept))
+    return _push_out(shard, user_id, size, deadline_s)
+
+
+def _push_out(shard: Shard, sender: str, size: int, deadline_s: float) -> bool:
+    """Whether there is room, if need be at the cost of the servers that hold most."""
+    freed = 0
+    while freed < size and not reservations.make_room(shard, TO_DEVICE, sender, size):
+        if not (servers := _held_by_servers(shard)):
+            return False
+        loser = _payer(max(servers, key=servers.__getitem__))
+        wanted = size - freed + int(FREED_AHEAD * servers[loser.owner])
+        is_patient = monotonic_s() < deadline_s
+        before_ms = stamp_ms(shard) - FETCHING_S * 1000 if is_patient else math.inf
+        if costs := _drop_sent_by(shard, loser, before_ms, wanted):
+            _count_drops(shard, loser.owner, len(costs))
+            freed += sum(costs)
+        elif is_patient:
+            shard.pause()
+            shard.wait(asyncio.sleep(FETCHING_S / 10))
+        elif released := _forget_older_transactions(shard, loser):
+            freed += released
+        else:
+            return False
+    return True
+
+
+def _payer(owner: str) -> Payer:
+    return Payer(TO_DEVICE.name, owner)
+
+
+def _held_by_servers(shard: Shard) -> dict[str, int]:
+    holders = reservations.holders(shard, TO_DEVICE)
+    return {owner: size for owner, size in holders.items() if not owner.startswith("@")}
+
+
+def _count_drops(shard: Shard, server: str, count: int) -> None:
+    dropped, now_ms = dropped_messages(shard, shard.index), stamp_ms(shard)
+    if now_ms > dropped.last_ms + 60_000:
+        logger.warning("shares.to_device is full, so the oldest messages from %s go", server)
+    DROPPED.put(shard, value=Dropped(dropped.count + count, now_ms))
+    shard.pause()
+
+
+@operation("accounts.dropped_messages")
+def dropped_messages(shard: Shard, index: int) -> Dropped:
+    return DROPPED.get(shard) or Dropped()
+
+
+def _forget_older_transactions(shard: Shard, payer: Payer) -> int:
+    """Half of a server's, which repeats only its last. Gives the bytes that this released."""
+    stamps, encoded = [], msgspec.msgpack.encode(payer)
+    for key, row in DELIVERED.under(shard):
+        if row[8:] == encoded:
+            stamps.append((row[:8], key))
+        shard.pause()
+    return sum(_forget(shard, key) for _, key in sorted(stamps)[: (len(stamps) + 1) // 2])
+
+
+def _forget(shard: Shard, transaction: bytes) -> int:
+    if (row := DELIVERED.get(shard, transaction)) is None:
+        return 0
+    DELIVERED.delete(shard, transaction)
+    if row[8:]:
+        _decode_payer(row[8:]).charge(shard, -len(transaction) - len(row))
+    shard.pause()
+    return len(transaction) + len(row)
 
 
 def _drop_sent_by(
-    budget_class: BudgetClass, shard: Shard, owner: str, before_ms: int, enough: int | None = None
-) -> int:
-    """The oldest first. Gives the bytes that this released."""
-    released = 0
-    for key, (user_id, device_id) in BY_PAYER.under(shard, budget_class.name, owner):
+    shard: Shard, payer: Payer, before_ms: float, enough: float = math.inf
+) -> list[int]:
+    """The oldest first. Gives the bytes that each released."""
+    costs: list[int] = []
+    for key, (user_id, device_id) in BY_PAYER.under(shard, payer.class_name, payer.owner):
         if message := MESSAGES.get(shard, user_id, device_id, position := int.from_bytes(key)):
-            if message.sent_ms >= before_ms or (enough is not None and released >= enough):
+            if message.sent_ms >= before_ms or enough <= 0:
                 break
-            released += _delete(shard, user_id, device_id, position, message)
+            costs.append(_delete(shard, user_id, device_id, position, message))
+            enough -= costs[-1]
         shard.pause()
-    return released
+    return costs
 
 
 def _free(budget_class: BudgetClass, shard: Shard, owner: str, before_ms: int) -> None:
-    _drop_sent_by(budget_class, shard, owner, before_ms)
+    _drop_sent_by(shard, Payer(budget_class.name, owner), before_ms)
 
 
 for _each in _CLASSES:
     reservations.deletes(_each)(partial(_free, _each))
-
-
-def _thin_inbox(shard: Shard, user_id: str, device_id: str, excess: int) -> None:
-    """Drop other servers' messages. Ask for more than is needed, as it reads all of them."""
-    sizes: Counter[Payer] = Counter()
-    queues: dict[Payer, list[tuple[int, int]]] = {}
-    for key, message in MESSAGES.under(shard, user_id, device_id):
-        if message.payer and not is_user_id(message.payer.owner):
-            sizes[message.payer] += len(message.event)
-            queues.setdefault(message.payer, []).append((int.from_bytes(key), len(message.event)))
-        shard.pause()
-    oldest_first = {payer: iter(queue) for payer, queue in queues.items()}
-    excess = min(excess, sizes.total())
-    while excess > 0:
-        [(heaviest, _)] = sizes.most_common(1)
-        position, size = next(oldest_first[heaviest])
-        sizes[heaviest] -= size
-        excess -= size
-        if held := MESSAGES.get(shard, user_id, device_id, position):
-            _delete(shard, user_id, device_id, position, held)
-        shard.pause()
 
 
 def _drop_oldest(
@@ -290,7 +346,5 @@ def expire_messages(shard: Shard) -> None:
         shard.pause()
     for key, row in DELIVERED.under(shard):
         if int.from_bytes(row[:8]) < now - TRANSACTION_LIFETIME_MS:
-            DELIVERED.delete(shard, key)
-            if row[8:]:
-                _decode_payer(row[8:]).charge(shard, -len(key) - len(row))
+            _forget(shard, key)
         shard.pause()

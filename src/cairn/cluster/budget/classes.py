@@ -66,8 +66,6 @@ class BudgetClass:
     """What is older than this is deleted."""
     is_in_vault: bool = False
     """Its bytes are blobs, which cost only their parity."""
-    is_graded: bool = False
-    """As it fills, it refuses its owners in the order of what they hold, the heaviest first."""
 
     def __post_init__(self) -> None:
         CLASSES[self.name] = self
@@ -92,9 +90,7 @@ INBOX = BudgetClass("inbox", lambda s: s.of(ShareSettings).inbox, owner_share=0.
 """Owned by the origin."""
 OUTBOUND = BudgetClass("outbound", lambda s: s.of(ShareSettings).outbound)
 """Owned by the destination, or by `EVERYONE` where destinations share a row."""
-TO_DEVICE = BudgetClass(
-    "to-device", lambda s: s.of(ShareSettings).to_device, owner_share=0.25, is_graded=True
-)
+TO_DEVICE = BudgetClass("to-device", lambda s: s.of(ShareSettings).to_device)
 """Owned by the sender: a local user, or a server."""
 INVITES = BudgetClass(
     "invites", lambda s: s.of(ShareSettings).invites, owner_share=0.25, lifetime_ms=365 * DAY_MS

@@ -12,7 +12,6 @@ import asyncio
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
-from math import log
 
 from cairn.cluster.budget.classes import SCRATCH, BudgetClass, shared_classes
 from cairn.cluster.budget.lending import LENDER, capacity, common_part, set_loans
@@ -34,8 +33,6 @@ AWAITED_S = 30.0
 SPARE_SHARE = 1 / 16
 """The most of a class that a shard borrows ahead of need."""
 UNCROWDED_SHARE = 1 / 32
-LIGHT_BYTES = 4096
-"""In a class that `is_graded`, an owner with no more than this may take the last of the space."""
 
 HELD = Table(157, "reserved bytes", Retention(Keep.FLOOR, "A row for each owner that holds any."))
 
@@ -211,22 +208,10 @@ class Account:
         owned, owner_share = self.owners.get(owner, 0) + size, self.budget_class.owner_share
         # One owner may use up what can be borrowed, but not the shard's own part.
         return (
-            self.total + size + self.headroom(owned) <= self.own_part + self.loan
+            self.total + size <= self.own_part + self.loan
             and owned <= self.own_part * owner_share + self.loan
             and owned <= self.capacity * owner_share
         )
-
-    def headroom(self, owned: int) -> int:
-        """What an owner of this size leaves free for lighter ones: as much again for each doubling.
-
-        So no number of owners can shut out one that is well below all of them.
-        """
-        most = self.capacity * self.budget_class.owner_share
-        light = max(1.0, min(LIGHT_BYTES, most / 8))
-        if not self.budget_class.is_graded or owned <= light or most <= light:
-            return 0
-        grade = min(1.0, log(owned / light) / log(most / light))
-        return int(grade * self.spare(self.own_part // 2))
 
     def spare(self, size: int) -> int:
         """To borrow ahead of need. Whoever writes a blob can wait for a loan instead."""

@@ -24,6 +24,7 @@ from cairn.protocol.identifiers import fits_identifier, is_user_id, server_of
 from cairn.protocol.signing import encode_base64
 from cairn.rooms.remote.outbound import queue_edu
 from cairn.rooms.remote.outbound_log import OutboundLog
+from cairn.runtime.clock import monotonic_s
 from cairn.services.accounts.authenticator import Requester
 from cairn.services.federation.strangers import Strangers
 
@@ -126,10 +127,10 @@ async def receive_messages(front: Front, origin: str, contents: list[JsonObject]
 @operation("accounts.deliver_each", binds_request=True)
 def deliver_each(shard: Shard, index: int, deliveries: list[Delivery], tells_refusal: bool) -> None:
     """In order. One that is refused holds up no other."""
-    refusals = []
+    refusals, began_s = [], monotonic_s()
     for delivery in deliveries:
         try:
-            deliver_messages(shard, *delivery)
+            deliver_messages(shard, *delivery, began_s)
         except MatrixError as refusal:
             if is_passing(refusal):
                 raise

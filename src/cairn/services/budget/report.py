@@ -4,6 +4,7 @@ from humanfriendly import format_size
 from msgspec import Struct
 from msgspec.structs import replace
 
+from cairn.accounts.to_device import dropped_messages
 from cairn.cluster.budget.classes import DAY_MS, UPLOADS
 from cairn.cluster.front import Front
 from cairn.cluster.ownership.directory import Pressure
@@ -111,6 +112,13 @@ async def budget_report(front: Front) -> BudgetReport:
             "Such a room takes only leaves, bans and redactions. Ban whoever floods it. It thaws "
             "when its messages can be compacted, or the budget is raised. To let all rooms pay "
             "for its state instead, run cairn budget room ID --thaw."
+        )
+    drops = await front.cluster.call_all(dropped_messages)
+    if max(each.last_ms for each in drops) > now_ms() - DAY_MS:
+        report.warnings.append(
+            "shares.to_device is full, so other servers' oldest messages for absent devices are "
+            f"being dropped: {sum(each.count for each in drops)} so far. Those devices may lack "
+            "room keys. Raise that share, or sign out devices that are no longer used."
         )
     report.warnings += disagreements(view)
     report.warnings += _waiting_shares(meter)
