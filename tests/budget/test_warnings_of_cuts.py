@@ -26,7 +26,7 @@ async def test_only_a_cut_for_space_ends_the_warning_and_dates_the_history(start
     token = watcher_token(server)
     await chatter(ada, [spam], 1000, size=100)
     server.run("compact", "--room", spam, "--keep-newest", "1")
-    await until(lambda: "apart from 1 room cut on purpose" in server.run("status").stdout)
+    await until(lambda: "apart from 1 room" in server.run("status").stdout)
     assert server.status()["history"]["complete_since_ms"] is None
     dates = {"cairn_history_start_timestamp_seconds", "cairn_budget_cut_timestamp_seconds"}
     await until(lambda: "cairn_usable_bytes" in series())

@@ -147,7 +147,9 @@ class Governor:
         self._configured = meter.configured_shares()
         wanted = meter.with_shares(self._configured)
         takes_nothing = wanted.divided_gauge().room() + ROUNDING >= meter.divided_gauge().room()
-        shares = (wanted if takes_nothing or self._surely_has_room(wanted) else meter).shares()
+        shares = wanted.shares()
+        if not (takes_nothing or self._surely_has_room(wanted)):
+            shares = {name: min(share, shares[name]) for name, share in meter.shares().items()}
         if shares != granted:
             key, old = directory.SHARES_KEY, directory.encode(granted) if granted else None
             change = Change([(key, old)], [(key, directory.encode(shares))])
