@@ -15,10 +15,9 @@ from cairn.protocol.errors import invalid_param
 from cairn.rooms.compaction.auditing import rooms_on
 from cairn.rooms.compaction.growth import thaw
 from cairn.rooms.compaction.retention import RoomRule, list_rules, read_rule, set_rule
-from cairn.rooms.compaction.settings import agreed_history
 from cairn.runtime.clock import now_ms
 from cairn.services.budget.by_hand import ByHand
-from cairn.services.budget.freeing import time_ago
+from cairn.services.budget.freeing import history_of, time_ago
 from cairn.services.budget.holdings import class_reports, free_owner
 from cairn.services.budget.meter import Meter
 from cairn.services.budget.report import budget_report
@@ -127,10 +126,10 @@ async def compact(request: Request, room_id: str) -> Reply:
     """With no limit given, it keeps what is younger than `history.min_age`."""
     await require_admin(request)
     front, wish = request.front, await request.json(_Compaction, empty=b"{}")
-    age_ms, settings = wish.older_than_ms, agreed_history(front.cluster, front.settings)
+    age_ms = wish.older_than_ms
     if age_ms is None and wish.keep_newest is None:
-        age_ms = int(settings.min_age * 1000)
-    grace_ms = 0 if wish.at_once else settings.delivery_grace_ms()
+        age_ms = int(history_of(front).min_age * 1000)
+    grace_ms = 0 if wish.at_once else history_of(front).delivery_grace_ms()
     if is_spared := grace_ms > (age_ms or 0):
         age_ms = grace_ms
     before_ms = max(1000, await time_ago(front, age_ms)) if age_ms else None

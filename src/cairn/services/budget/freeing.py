@@ -13,7 +13,7 @@ from cairn.rooms.compaction.causes import note_cut_for_space
 from cairn.rooms.compaction.growth import set_frozen
 from cairn.rooms.compaction.operations import expire_anchors, reclaim_anchors
 from cairn.rooms.compaction.retention import compact_unless_exempt
-from cairn.rooms.compaction.settings import agreed_history
+from cairn.rooms.compaction.settings import HistorySettings, agreed_history
 from cairn.rooms.compaction.surveying import Ages
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
@@ -23,6 +23,10 @@ from cairn.services.budget.sharing import Sharing
 from cairn.services.budget.weights import room_weights
 
 logger = logging.getLogger(__name__)
+
+
+def history_of(front: Front) -> HistorySettings:
+    return agreed_history(front.cluster, front.settings)
 
 
 async def time_ago(front: Front, age_ms: int) -> int:
@@ -38,8 +42,7 @@ async def evict_cache(front: Front, wanted: int) -> None:
 async def weigh_rooms(front: Front, meter: Meter) -> tuple[list[Ages], Sharing]:
     """Rooms are read before sizes, so a cut that another hand makes meanwhile is not repeated."""
     rooms, weights = await asyncio.gather(meter.ages(), room_weights(front.cluster))
-    history = agreed_history(front.cluster, front.settings)
-    latest_ms = await time_ago(front, int(history.min_age * 1000))
+    latest_ms = await time_ago(front, int(history_of(front).min_age * 1000))
     stored, _ = await asyncio.gather(meter.stored(), meter.survey())
     sizes = [(name, int((each.sealed + each.hot) * meter.parity_cost())) for name, each in stored]
     messages = sum(size for name, size in sizes if name == "messages")
@@ -69,8 +72,7 @@ async def cut_history(front: Front, cut: Cut) -> bool:
 
 
 async def free_anchors(front: Front, rooms: list[Ages]) -> bool:
-    history = agreed_history(front.cluster, front.settings)
-    latest_ms = await time_ago(front, int(history.anchor_min_age * 1000))
+    latest_ms = await time_ago(front, int(history_of(front).anchor_min_age * 1000))
     horizon = choose_horizon(rooms, latest_ms)
     expired = await _in_rooms(
         front,

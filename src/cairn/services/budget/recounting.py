@@ -1,6 +1,8 @@
 """Figures that take a pass over a shard's rows, and so are worked out only now and then."""
 
+import asyncio
 from collections.abc import Callable
+from functools import partial
 from typing import TypeVar
 
 from cairn.cluster.shard.shard import Shard
@@ -13,19 +15,26 @@ REST_FACTOR = 100
 
 
 def recounted(count: Callable[[Shard], T]) -> Callable[[Shard], T]:
-    class Last:
-        value: T
+    """The pass is an operation of its own, so a long one ends even if each caller gives up."""
 
+    class Last:
         def __init__(self, shard: Shard) -> None:
+            self.result: asyncio.Future[T] | None = None
             self.writes, self.due_at = -1, 0.0
 
+    def run(shard: Shard, last: Last) -> T:
+        busy_s, writes = shard.busy_s, shard.store.write_count
+        with shard.in_background():
+            value = count(shard)
+        last.writes, last.due_at = writes, monotonic_s() + REST_FACTOR * (shard.busy_s - busy_s)
+        return value
+
     def read(shard: Shard) -> T:
+        shard.pause()
         last = shard.local(Last)
-        with shard.lock(Last):
-            busy_s, writes = shard.busy_s, shard.store.write_count
-            if writes != last.writes and monotonic_s() >= last.due_at:
-                last.value, last.writes = count(shard), writes
-                last.due_at = monotonic_s() + REST_FACTOR * (shard.busy_s - busy_s)
-        return last.value
+        is_due = shard.store.write_count != last.writes and monotonic_s() >= last.due_at
+        if last.result is None or (is_due and last.result.done()):
+            last.result = shard.run(partial(run, shard, last))
+        return shard.wait(last.result)
 
     return read

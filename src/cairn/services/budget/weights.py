@@ -24,8 +24,7 @@ def _count_weights(shard: Shard) -> dict[str, float]:
 
 @operation("budget.weights_on")
 def weights_on(shard: Shard, index: int) -> dict[str, float]:
-    with shard.in_background():
-        return _count_weights(shard)
+    return _count_weights(shard)
 
 
 async def room_weights(cluster: Cluster) -> dict[str, float]:
