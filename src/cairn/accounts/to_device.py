@@ -1,6 +1,6 @@
 """Each device's inbox of to-device messages, kept until a sync shows that they arrived.
 
-Every message is paid for by its sender: a local user, or another server. A member who does not fit is
+Every message is paid for by its sender: a member, or another server. A member with no space is
 refused, and a member's message is never dropped for room. A server can be refused only with all
 that it sends, so in a full share the server that holds most loses its oldest messages instead.
 """

@@ -27,6 +27,7 @@ from cairn.rooms.remote.expected_invites import expect, is_judged
 from cairn.rooms.remote.publishing import publish
 from cairn.rooms.remote.servers import check_acl
 from cairn.rooms.room import Room
+from cairn.rooms.write import freezing
 
 JOIN_PIN_S = 6 * 3600
 """A server that joined with partial state asks for the rest at the join's parents."""
@@ -159,6 +160,8 @@ def _admit(room: Room, origin: str, event: Event) -> Entry:
     elif (refusal := check_against_state(event, room.version, room.state_lookup())) is not None:
         # Otherwise it would be stored as refused, and anyone could fill the room with such events.
         raise forbidden(refusal)
+    else:
+        freezing.refuse_if_frozen(room, event)
     outcome = room.receive(event)
     if isinstance(outcome, Missing):
         raise forbidden("The event cites events that this server does not have")
