@@ -32,12 +32,14 @@ def _partition(
         rig.linger(10, 20)
 
 
-def _cut_links(rig: Rig) -> None:
+def _cut_links(rig: Rig, name: str, *, both_ways: bool) -> None:
     """No clean sides: each node loses its way to one other."""
     hosts = _hosts(rig, rig.pick(len(rig.cluster.nodes())))
-    with rig.fault("cut single links"), contextlib.ExitStack() as cuts:
+    with rig.fault(name), contextlib.ExitStack() as cuts:
         for host, other in zip(hosts[::2], hosts[1::2], strict=False):
             cuts.enter_context(host.unheard_by([other]))
+            if both_ways:
+                cuts.enter_context(other.unheard_by([host]))
         rig.linger(10, 20)
 
 
@@ -115,7 +117,8 @@ HOST_FAULTS: dict[str, Fault] = {
     "partition-leader": lambda rig: _partition(rig, "partition leader", [rig.leader()]),
     "mute": lambda rig: _partition(rig, "minority cannot send", rig.minority(), deaf=False),
     "deaf": lambda rig: _partition(rig, "minority cannot hear", rig.minority(), mute=False),
-    "cut-links": _cut_links,
+    "cut-links": lambda rig: _cut_links(rig, "cut single links", both_ways=False),
+    "cut-links-both-ways": lambda rig: _cut_links(rig, "cut links both ways", both_ways=True),
     "slow-links": _slow_links,
     "slow-disks": _slow_disks,
     "clocks": _jump_clocks,

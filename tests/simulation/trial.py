@@ -6,7 +6,7 @@ import shutil
 from collections import Counter
 
 from cairn.cluster.client import Cluster
-from cairn.cluster.commit.ensembles import Ensemble, serve_ledger
+from cairn.cluster.commit.ensembles import Ensemble, Ledgers, relay_fence, serve_ledger
 from cairn.cluster.ownership.directory import BUDGET_KEY, COPYING_KEY, ENSEMBLE_SPAN, decode
 from cairn.cluster.ownership.viewing import POLL_INTERVAL_S, ViewFollower
 from cairn.cluster.settings import Settings
@@ -115,6 +115,7 @@ class Trial(logging.Handler):
             self.boots[node] = ledger.boot
             self.kept.append(tasks := Tasks())
             serve_ledger(server, ledger, disks.Log(self.storage), tasks)
+            server.provide(Ledgers(Dialer(None), LEDGERS.__getitem__), relay_fence)
             await server.listen(LEDGERS[node], None)
 
         Process(self.world, f"l{node[1]}").create_task(start())

@@ -262,7 +262,7 @@ class Worker:
 
     async def _open(self):
         tenure = tenure_of(self.epoch)
-        await ensembles.recover(self.wire, self.wire, str, SHARD, tenure)
+        await ensembles.recover(self.wire, ensembles.Ledgers(self.wire, str), SHARD, tenure)
         if not self.script:
             return
         keys = directory.head_key(SHARD), directory.manifest_key(SHARD)

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from cairn.cluster.commit import ensembles
 from cairn.cluster.commit.replica import extend_digest
+from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry, Roster
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Head, Manifest
 from cairn.move import state as move_state
@@ -173,7 +174,9 @@ class Search:
     def _start(self):
         given, none = self.scenario, frozenset()
         budgets = given.failures, given.restarts, given.releases, given.seals
-        world = World(_claimed(none, 1), (0,) * given.nodes, (0,), none, none, none, *budgets)
+        roster = Roster(1, [NodeEntry(name, name, 0, 0, 0) for name in self.nodes])
+        log = _claimed(frozenset({(ROSTER_KEY, directory.encode(roster))}), 1)
+        world = World(log, (0,) * given.nodes, (0,), none, none, none, *budgets)
         for actions in range(given.settled, -1, -1):
             while pending := self.workers[0].states[world.workers[0]].pending:
                 world, reply = self._deliver(world, pending[0])
@@ -288,13 +291,16 @@ class Search:
         return frozenset.intersection(*outcomes)
 
     def _recover(self, log, heard):
-        """What a new owner gets, if it opens, and whether only a minority is down or restarted."""
+        """What a new owner gets, if it opens, and whether it should have opened."""
         members = _decoded(log, ENSEMBLE, ensembles.Ensemble).members
         well = [n for n, reply in heard if ensembles.fence.decode_result(reply).boot == members[n]]
         is_due = len(members) - len(well) <= spares(len(self.nodes))
+        # An even cluster can do without one node, however many have restarted.
+        is_due |= len(members) - len(heard) == 1 and len(self.nodes) % 2 == 0
         wire = PromptWire(log, heard)
         try:
-            run_at_once(ensembles.recover(wire, wire, str, SHARD, tenure_of(99)))
+            ledgers = ensembles.Ledgers(wire, str)
+            run_at_once(ensembles.recover(wire, ledgers, SHARD, tenure_of(99)))
         except Unavailable:
             return None, is_due
         return saved_in(wire.log), is_due

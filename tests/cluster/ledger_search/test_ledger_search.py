@@ -92,14 +92,14 @@ def no_fence(monkeypatch):
 def trusting_a_restarted_ledger(monkeypatch):
     is_enough = ensembles.is_enough
 
-    def whatever_its_boot(ensemble, boots):
-        return is_enough(ensemble, {node: ensemble.members[node] for node in boots})
+    def whatever_its_boot(ensemble, boots, most_bad_disks):
+        return is_enough(ensemble, {node: ensemble.members[node] for node in boots}, most_bad_disks)
 
     monkeypatch.setattr(ensembles, "is_enough", whatever_its_boot)
 
 
 def never_trusting_a_restarted_ledger(monkeypatch):
-    def only_unrestarted(ensemble, boots):
+    def only_unrestarted(ensemble, boots, _):
         return len(ensemble.members.items() - boots.items()) < ensemble.needed
 
     monkeypatch.setattr(ensembles, "is_enough", only_unrestarted)

@@ -6,8 +6,10 @@ With no ensemble named, the log's head is the shard's last record.
 """
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass
 
 import msgspec
 from msgspec.structs import replace
@@ -17,13 +19,17 @@ from cairn.cluster.deployment.roster import ROSTER_KEY, Roster
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Head
 from cairn.net.rpc.peers import Dialer, Server, remote
+from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.runtime.tasks import Tasks
 from cairn.storage.ledger import Entry, Ledger, Receipt, Testimony
 from cairn.storage.log import Change, Log, read_key, read_keys
+from cairn.storage.vault.placement import spares
 
 RELEASE_INTERVAL_S = 1.0
+RELAY_AFTER_S = 0.25
+"""How long a living ledger may be silent before one more node is asked to pass the fence on."""
 CHUNK_BYTES, CHUNK_RECORDS = 512 << 10, 1024
 LOST = ""
 """In place of the boot of a member whose node the operator has declared lost."""
@@ -55,6 +61,25 @@ async def fence(ledger: Ledger, shard: int, epoch: int, after: int) -> Testimony
     return ledger.fence(shard, epoch, after)
 
 
+@dataclass(frozen=True, slots=True)
+class Ledgers:
+    """A process's way to the nodes' ledgers."""
+
+    dialer: Dialer
+    address_of: Callable[[str], str]
+
+    async def fence(self, node: str, shard: int, epoch: int, after: int) -> Testimony:
+        if not (address := self.address_of(node)):
+            raise Unavailable(f"{node} is not a node of the cluster")
+        return await self.dialer.call(address, fence, shard, epoch, after)
+
+
+@remote("cluster.relay_fence")
+async def relay_fence(ledgers: Ledgers, node: str, shard: int, epoch: int, after: int) -> Testimony:
+    """For a new owner whose own link to the node is cut."""
+    return await ledgers.fence(node, shard, epoch, after)
+
+
 def serve_ledger(
     server: Server,
     ledger: Ledger,
@@ -76,18 +101,20 @@ def serve_ledger(
     tasks.repeat(release, RELEASE_INTERVAL_S)
 
 
-def is_enough(ensemble: Ensemble, boots: Mapping[str, str]) -> bool:
+def is_enough(ensemble: Ensemble, boots: Mapping[str, str], most_bad_disks: int) -> bool:
     """Whether the ledgers that answered a fence, with these boots, hold every committed record.
 
-    One that has not restarted has forgotten nothing, so it is enough that the rest are too few to
-    have committed a record alone. One that has restarted proves nothing, as its disk may be old.
-    But fewer than `needed` disks are old or lost, so once all have answered, a good one has.
-    Either way, too few are left unfenced for the old owner to commit anything more.
+    A ledger that has not restarted has forgotten nothing. One that has restarted may have an old
+    disk, but at most a minority of the nodes does. So it is enough that the silent ledgers and the
+    possibly old ones are too few to have committed a record alone. A ledger that was declared lost
+    is one of that minority. Either way, too few are left unfenced for the old owner to commit more.
     """
-    doubtful = [node for node, boot in ensemble.members.items() if boots.get(node) != boot]
-    unheard = [node for node in doubtful if node not in boots and ensemble.members[node] != LOST]
-    lost = list(ensemble.members.values()).count(LOST)
-    return len(doubtful) < ensemble.needed or (not unheard and lost < ensemble.needed)
+    members = ensemble.members
+    silent = [node for node in members if node not in boots]
+    restarted = [node for node in members if boots.get(node, members[node]) != members[node]]
+    is_awaited = any(members[node] != LOST for node in silent)
+    old = min(len(restarted), most_bad_disks) if is_awaited else 0
+    return len(silent) + old < ensemble.needed
 
 
 def successors(head: Head, testimonies: Iterable[Testimony]) -> list[Entry]:
@@ -112,38 +139,76 @@ def head_at(entry: Entry) -> bytes:
 
 
 async def recover(
-    log: Log, dialer: Dialer, address_of: Callable[[str], str], index: int, tenure: bytes
+    log: Log, ledgers: Ledgers, index: int, tenure: bytes, living: Callable[[], set[str]] = set
 ) -> None:
-    """For a new owner: fence an earlier one's ensemble, and put its records into the log."""
+    """For a new owner: fence an earlier one's ensemble, and put its records into the log.
+
+    `living` gives the nodes that have heartbeats. All of their ledgers are heard, since a machine
+    that was rolled back with its memory keeps its boot, and would pass for one that forgot nothing.
+    """
     keys = directory.ensemble_key(index), directory.head_key(index), ROSTER_KEY
     stored, stored_head, roster = await read_keys(log, *keys)
     if stored is None:
         return
     ensemble = directory.decode(stored, type=Ensemble)
+    most_bad_disks = ensemble.needed - 1
     if roster is not None:
         nodes = {node.name for node in directory.decode(roster, type=Roster).storage()}
         ensemble = _without(ensemble, ensemble.members.keys() - nodes)
+        most_bad_disks = spares(len(nodes))
     head = directory.decode(stored_head, type=Head) if stored_head else Head()
+    heard = await _hear(ledgers, ensemble, index, head, most_bad_disks, living)
+    if not await dissolve(log, index, tenure, stored, stored_head, successors(head, heard)):
+        raise Unavailable(f"Shard {index} changed while it was recovered")
+
+
+async def _hear(
+    ledgers: Ledgers,
+    ensemble: Ensemble,
+    index: int,
+    head: Head,
+    most_bad_disks: int,
+    living: Callable[[], set[str]],
+) -> list[Testimony]:
+    """Fence the ensemble, and return once enough of its ledgers, and all living ones, answered."""
+    question = index, ensemble.epoch, head.sequence
+    members = [node for node, boot in ensemble.members.items() if boot != LOST]
     heard: dict[str, Testimony] = {}
+    relays: dict[str, set[str]] = {node: set() for node in members}
 
     async def ask(node: str) -> None:
-        if address := address_of(node):
-            heard[node] = await dialer.call(address, fence, index, ensemble.epoch, head.sequence)
+        heard[node] = await ledgers.fence(node, *question)
 
-    tasks = Tasks()
-    asking = {tasks.spawn(ask(node)) for node, boot in ensemble.members.items() if boot != LOST}
+    async def ask_through(relay: str, node: str) -> None:
+        with contextlib.suppress(MatrixError):
+            address = ledgers.address_of(relay)
+            heard[node] = await ledgers.dialer.call(address, relay_fence, node, *question)
+
+    def unheard_living() -> list[str]:
+        return sorted(living().intersection(members) - heard.keys())
+
+    def has_enough() -> bool:
+        boots = {node: each.boot for node, each in heard.items()}
+        return is_enough(ensemble, boots, most_bad_disks) and not unheard_living()
+
+    tasks, is_quiet = Tasks(), False
+    asking = {tasks.spawn(ask(node)) for node in members}
     try:
-        while not is_enough(ensemble, {node: each.boot for node, each in heard.items()}):
+        while not has_enough():
+            for node in unheard_living() if is_quiet or not asking else ():
+                if relay := min(heard.keys() - relays[node], default=None):
+                    relays[node].add(relay)
+                    asking.add(tasks.spawn(ask_through(relay, node)))
             if not asking:
                 missing = ", ".join(sorted(ensemble.members.keys() - heard.keys()))
                 raise Unavailable(f"Shard {index} waits for the ledgers of {missing}")
-            _, asking = await asyncio.wait(asking, return_when=asyncio.FIRST_COMPLETED)
+            ended, asking = await asyncio.wait(
+                asking, timeout=RELAY_AFTER_S, return_when=asyncio.FIRST_COMPLETED
+            )
+            is_quiet = not ended
     finally:
         tasks.cancel()
-    if not await dissolve(
-        log, index, tenure, stored, stored_head, successors(head, heard.values())
-    ):
-        raise Unavailable(f"Shard {index} changed while it was recovered")
+    return list(heard.values())
 
 
 async def dissolve(

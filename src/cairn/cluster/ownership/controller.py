@@ -9,7 +9,7 @@ from math import inf
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.commit.archiver import Archiver
-from cairn.cluster.commit.ensembles import recover
+from cairn.cluster.commit.ensembles import Ledgers, recover
 from cairn.cluster.commit.holding import Holding
 from cairn.cluster.commit.replica import Replica
 from cairn.cluster.ownership import directory
@@ -218,9 +218,12 @@ class ShardController:
         return claim
 
     async def _recover(self, claim: Tenure) -> None:
-        dialer, tenure = self._cluster.dialer, directory.encode(claim)
+        def living() -> set[str]:
+            return {worker.node for worker in self._cluster.view.workers.values()}
+
+        ledgers = Ledgers(self._cluster.dialer, self._supervisor_of)
         try:
-            await recover(self._log, dialer, self._supervisor_of, self.index, tenure)
+            await recover(self._log, ledgers, self.index, directory.encode(claim), living)
         except Unavailable as error:
             if monotonic_s() > self._complain_at:
                 self._complain_at = monotonic_s() + COMPLAINT_INTERVAL_S

@@ -1,0 +1,51 @@
+"""A machine that is rolled back with its memory keeps its ledger's boot, and has forgotten records.
+
+Ledgers b and c acknowledged a record, a lagged, and b was then rolled back. So only c has it.
+"""
+
+import asyncio
+
+import pytest
+
+from cairn.cluster.commit import ensembles
+from cairn.cluster.commit.replica import extend_digest
+from cairn.cluster.ownership import directory
+from cairn.runtime.errors import Unavailable
+from cairn.storage import ledger
+from tests.cluster.ledger_search.search import PromptWire
+
+RECORD = ledger.Entry(0, 1, 1, extend_digest(0, b"record"), b"record")
+
+
+class Network:
+    def __init__(self, link_to_c):
+        self._link_to_c = link_to_c
+
+    async def call(self, node, function, *arguments):
+        if function is ensembles.relay_fence and self._link_to_c != "dead":
+            node = arguments[0]
+        elif node == "c" and self._link_to_c == "refused":
+            raise Unavailable("Connection refused")
+        elif node == "c" or function is ensembles.relay_fence:
+            await (asyncio.sleep(0.01) if self._link_to_c == "slow" else asyncio.Event().wait())
+        return ledger.Testimony("boot", [RECORD] if node == "c" else [])
+
+
+async def take_over(link_to_c, living):
+    ensemble = directory.encode(ensembles.Ensemble(1, 0, 2, dict.fromkeys("abc", "boot")))
+    rows = {directory.ensemble_key(0): ensemble, directory.tenure_key(0): b"tenure"}
+    log = PromptWire(frozenset(rows.items()))
+    await ensembles.recover(log, ensembles.Ledgers(Network(link_to_c), str), 0, b"tenure", living)
+    return dict(log.log)
+
+
+@pytest.mark.parametrize("link_to_c", ["slow", "cut", "refused"])
+async def test_the_record_is_found_on_the_last_ledger_to_answer(link_to_c):
+    rows = await take_over(link_to_c, lambda: set("abc"))
+    assert rows[directory.record_key(0, 1)] == b"record"
+
+
+async def test_the_wait_ends_when_the_silent_nodes_heartbeats_do():
+    living = set("abc")
+    asyncio.get_running_loop().call_later(0.01, living.remove, "c")
+    assert directory.ensemble_key(0) not in await take_over("dead", lambda: living)
