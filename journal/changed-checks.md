@@ -6,5 +6,4 @@ Most are as strict, stricter, or assert the opposite of a behaviour that was cha
 | Where | What was given up |
 |---|---|
 | `sim/promises/rig.py`, `healing.py` | A cluster counts as healed though the load's own unproven rooms keep it from being healthy. Past the ten rooms that the status lists they are only counted, so another such room could hide among them |
-| `sim/promises/host_faults.py` | `write-across-cuts` now shows its bug at 1d82e6c, but other clients wait during its cuts. So no fault cuts one link both ways under load |
 | `tests/rooms/test_room_lapsing.py` | Its test of a crash at each pause went with lapsing, and was the only one found over `expiry.expire` |

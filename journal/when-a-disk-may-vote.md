@@ -57,3 +57,4 @@ Their size, 64 MB, is not a setting, and it fixes the smallest budget of a clust
 
 **Since then.** [A late removal](bugs/a-late-removal-emptied-two-seats.md) can no longer empty a second seat,
 and [a joining node](bugs/a-joining-node-counted-as-a-lost-disk.md) no longer counts as a lost disk.
+With no leader, old disks no longer start at all: see [generations](generations-of-the-log.md).

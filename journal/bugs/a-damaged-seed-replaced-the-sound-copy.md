@@ -17,3 +17,5 @@ A second tester, a model, showed a case that takes four faults, listed under `pa
 By reading, a seed whose etcd fails twice after its leap could do the same. A leap whenever a witness knows of one above the best copy's term should mend it. That was not tried, and neither case has a test.
 
 **Test.** `test_a_seed_that_knows_of_its_damage_replaces_no_sound_copy` in `tests/node/test_node_declared_lost_is_shut_out.py`, seen to fail without the fix. In the tester's script the sound copy is now kept, and the cluster still does not serve.
+
+**Since 0.6.0**, [generations](../generations-of-the-log.md) have replaced this fix, and closed what it left open.

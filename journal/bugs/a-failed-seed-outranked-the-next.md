@@ -24,3 +24,5 @@ Witnesses are a majority, so each plan hears one of the last.
 - A seed that was only cut off still leads itself. A node that starts as the link is mended can join it, until the seed's supervisor has heard of its declaration and set its data aside.
 
 **Test.** `test_a_seed_that_failed_alone_ranks_below_the_next_whatever_its_term` in `tests/node/test_node_declared_lost_is_shut_out.py`, seen to fail without the fix. The tester's script now keeps every write.
+
+**Since 0.6.0**, [generations](../generations-of-the-log.md) have replaced this fix, and closed what it left open.

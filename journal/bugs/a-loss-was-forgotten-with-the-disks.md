@@ -14,3 +14,5 @@ In one refill of four, a successor also heard of the old declaration late, and s
 **Option that lost.** Keeping them in the log. The node that must ask has not joined it, and the declaration is made while there is none.
 
 **Test.** The last in `tests/node/test_node_declared_lost_returns.py`. The late word to a successor has the same cause, and no test of its own.
+
+**Since 0.6.0**, [generations](../generations-of-the-log.md) have replaced this fix, and closed what it left open.

@@ -29,3 +29,5 @@ the leader can count it for entries that it lacks until its supervisor has heard
 
 **Test.** `tests/node/test_node_declared_lost_is_shut_out.py`, seen to fail without the fix, and a case in `test_node_recovery_rules.py`. All the tester's variants ended healthy with every write, so their steps for a cluster that stays down did not run.
 The tests in which a lost node's etcd is sent a database now use five nodes, as one of three is no longer sent any.
+
+**Since 0.6.0**, [generations](../generations-of-the-log.md) have replaced this fix, and closed what it left open.

@@ -1,16 +1,24 @@
-# After a power cut, one dead machine keeps the cluster down
+# After a power cut, one dead machine kept the cluster down
 
-K37, from the project's own papers. An independent storage tester, a model, saw it too. **It is open, and no fix keeps the other promises.**
+K37, from the project's own papers. An independent storage tester, a model, saw it too. **Fixed where a start is safe. The rest is inherent.**
 
-Take three nodes, of which a and b return after a power cut, with copies that agree. They see the same in two worlds:
+**Our wrong guess.** 0.5.0 proved on three nodes that no start is safe, and applied that to every size. But on twelve nodes a write is on seven, and at most five disks are old. One silent node leaves a good copy among the rest.
 
-1. c is dead, and a and b have every write. Starting is right.
-2. a was down for the last writes, which b and c acknowledged. b's disk has gone back to before them, and c is slow to boot. Starting loses those writes, though only one disk is bad.
+**Fix.** The log (`recovery._holds_every_write`) and each shard's ledgers (`ensembles.is_enough`) go on when the silent nodes, plus the restarted ones up to a largest minority, are fewer than a write's copies.
+During a rejoin a write used to be on only six of eleven voters, so the old seat now stays, empty, until the new one votes. The rule still reads the real voters from the best copy, since a node that was just added has no seat.
+`start.wait` forces a start for those who want one. It is off, because of the second world below.
 
-No timeout tells the two apart, as c can be later than any. A mark of a clean stop does not either, since an old disk can hold one.
-A counter outside the disks would, such as a TPM or a witness on another site, and that is a new feature.
+**Cost.** While a node of twelve rejoins, the log needs seven of the other eleven, as when it is down, and not six. In an even cluster, the last node to boot joins as a learner.
 
-So the cluster waits, `cairn status` names the node, and `cairn node lost` is the operator's word that it is the first world.
+## Why the rest is inherent
 
-**Test.** `tests/known_bugs/storage/test_dead_machine_keeps_the_cluster_down.py` shows the first world. The second is
-`test_a_write_survives_the_schedule_on_which_stock_etcd_loses_it` in `tests/node/test_node_old_disks.py`, which any automatic start would fail.
+Let n nodes acknowledge a write once q have it, and let up to m disks be old. To serve with any m nodes down, q is at most n − m. After a power cut, s nodes are silent and s + m ≥ q.
+Take the silent nodes, and enough of the others to make q: at most m more. The nodes that answer see the same disks in two worlds:
+
+1. Nothing was written after those disks' state, and the silent nodes are dead.
+2. Those q nodes alone acknowledged one more write. The ones among them that answer were rolled back, and the silent nodes are slow to boot.
+
+The second has at most m bad disks, so the promise covers its write. Whatever starts in the first world starts in the second, and loses it. No timeout separates them, as a boot can be later than any, and no mark on a disk, as it is rolled back too.
+With m the largest minority, q − m is 1 for odd n and 2 for even n. So s may be 0 or 1, which is what Cairn allows. Two nodes have no majority without both. Only state outside the disks, such as a TPM's counter, could do better.
+
+**Tests.** `tests/node/test_node_unattended_start.py`. The wait is asserted, in the second world, by `test_a_write_survives_the_schedule_on_which_stock_etcd_loses_it` in `tests/node/test_node_old_disks.py`.

@@ -13,9 +13,14 @@ The kernel does that for a paused process.
 
 Every running node makes the same test (`node/life_signs.py`), as a node that was cut off from the command's machine alone used to pass, and have its ledger given up.
 
-**Still open.** A node that is cut off from all, or whose whole machine is suspended, looks exactly like a dead one. Only the operator can know.
-A wrong word costs data only beside a second bad disk, since any write is on two of three. The others cannot see that second fault: [dead-machine-at-start.md](dead-machine-at-start.md).
-`tests/known_bugs/storage/test_node_declared_lost_returns_with_the_only_copy.py` shows that those writes are not served. It is strict: it was a race only while the node could return before every shard had gone on without its ledger.
+**Inherent.** A node that is cut off from all, or suspended, sends what a dead one sends: nothing. So the operator's word that it is lost cannot be checked. Suppose that it alone has a write, because the other holders' disks are old.
+The nodes that answer then see what they would see if that write had never been made ([the two worlds](dead-machine-at-start.md)). Either the word is never obeyed, and one dead machine stops the cluster for ever, or they go on without the write.
+Once they have, they answer from a state that lacks it, and may acknowledge writes that contradict it, such as the same user name for someone else. No later state can honour both. So the best is to keep the later writes, keep the node's copy, and say so.
+
+**Since 0.6.0** the rest is fixed by [generations](../generations-of-the-log.md), and the mechanisms below are gone but for the copy itself. The old member cannot talk to the new ones, so nothing replaces its files.
+A forced start's mark outranks any number or term that the node reached. The declaration is a row of the log, loaded with the generation, so no old or full disk can forget it.
+
+## In 0.5.0
 
 **The returning node no longer erases its copy** (`node/set_aside.py`). Each supervisor stores a declaration before it acts on it, and the cluster goes on only with a majority of them.
 Before a node drops its log, frees ledger entries or deletes a fragment, it must have heard from half of the nodes within the last second. If one knows of a new declaration about it,
@@ -33,7 +38,7 @@ That costs one small call a second between each two storage nodes, and disk outs
 **A node that was only cut off still runs its etcd**, which asks nobody. A developer let that hear the others before its supervisor did. Their leader sent a database, which replaced the only one with an acknowledged row before it was set aside.
 So each supervisor keeps etcd's files open as they were when it last heard from half of the nodes (`node/etcd/held_files.py`), and sets aside those that have gone since, as `etcd-replaced/`.
 That costs a few descriptors, and the room of replaced files for as long as the node hears from too few.
-A replaced file is still lost if the supervisor dies before it has heard: `tests/known_bugs/storage/test_lost_node_restarts_after_its_etcd_returned.py`.
+A replaced file is still lost if the supervisor dies before it has heard.
 It could also [win an election](a-lost-node-won-the-next-election.md). Since that fix, the membership is rebuilt after all if a largest minority is declared lost, and only a node that kept its seat is sent a database.
 
 | Option that lost | Why |

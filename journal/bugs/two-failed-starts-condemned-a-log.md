@@ -11,3 +11,5 @@
 **Cost.** A testimony gains a field. **Left as it is:** a refused copy is still erased once the others have started, so it counts among the bad disks.
 
 **Test.** `test_copies_that_etcd_refused_for_a_passing_reason_are_tried_again` in `tests/node/test_node_log_restarts.py`.
+
+**Since 0.6.0**, [generations](../generations-of-the-log.md) have replaced this fix, and closed what it left open.

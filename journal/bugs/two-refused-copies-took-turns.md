@@ -11,3 +11,5 @@
 **Cost.** A retrial can come up to 10 s later.
 
 **Test.** `test_a_refused_copy_rests_from_when_it_is_first_missed` in `tests/node/test_node_log_restarts.py`. It failed without the fix. The first test is unchanged.
+
+**Since 0.6.0**, [generations](../generations-of-the-log.md) have replaced this fix, and closed what it left open.

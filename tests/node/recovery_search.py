@@ -2,7 +2,8 @@
 
 A history is a run of the real steps of `seats.py`, each followed by an acknowledged write. Then
 every node stops. Each sound disk may lag as far as Raft allows, and each bad one is empty, declared
-lost, or as it was at any earlier time. `python -m tests.node.recovery_search` prints the tally.
+lost, or as it was at any earlier time. Besides those, any node may be silent.
+`python -m tests.node.recovery_search` prints the tally.
 """
 
 import itertools
@@ -10,12 +11,12 @@ from collections import Counter
 from dataclasses import dataclass, replace
 
 from cairn.node.etcd import recovery
-from cairn.node.etcd.recovery import LogCopy, Reseed, Wait, decide, quorum
-from cairn.node.etcd.seats import Add, Readdress, Remove, Seat, admission_step
+from cairn.node.etcd.recovery import Generation, LogCopy, Wait, decide, quorum
+from cairn.node.etcd.seats import Add, Readdress, Remove, Seat, admission_step, tidying_step
 from cairn.storage.vault.placement import spares
 
 TERM, MOST_NODES = 2, 5
-EMPTY, DECLARED = "empty", "declared lost"
+EMPTY, DECLARED, SILENT = "empty", "declared lost", "silent"
 
 
 @dataclass(frozen=True)
@@ -47,11 +48,11 @@ class History:
     def voters(self, step):
         return [seat.member_id for seat in self.seats[step] if not seat.is_learner]
 
-    def copy(self, member_id, position):
+    def copy(self, position):
         """A member does not yet know that the last entry in its log is committed."""
         known, last = max(position - 1, 0) // 2, position // 2
         electorates = [self.voters(step) for step in range(known, last + 1)]
-        return LogCopy(member_id, (TERM, position), electorates, list(self.placeholders[known]))
+        return LogCopy(Generation(), (TERM, position), electorates, list(self.placeholders[known]))
 
     def could_commit(self, ends):
         """Whether a quorum took each entry, given where the members' logs end."""
@@ -73,6 +74,10 @@ def founded(count):
     return History(nodes, (seats,), ((),), tuple(Life(s.address, s.member_id, 1) for s in seats))
 
 
+def addresses_of(nodes):
+    return {name: name.upper() for name in nodes}
+
+
 def successors(history):
     seats, end = history.seats[-1], history.end
     if len(history.nodes) < MOST_NODES:
@@ -83,6 +88,9 @@ def successors(history):
         if seat.is_learner and seat.member_id in running:
             promoted = [replace(each, is_learner=False) for each in seats]
             yield history.after(f"promote {seat.address}", promoted, history.lives)
+    if isinstance(step := tidying_step(seats, addresses_of(history.nodes)), Remove):
+        kept = [seat for seat in seats if seat.member_id != step.member_id]
+        yield history.after("remove the spare of a", kept, history.lives)
     # Nodes that nothing has happened to are alike, so only the first of them need restart.
     touched = {words[-1] for words in history.story}
     for node in sorted({*touched, *[name for name in history.nodes if name not in touched][:1]}):
@@ -90,7 +98,7 @@ def successors(history):
             replace(life, last=end) if life.node == node and life.last is None else life
             for life in history.lives
         ]
-        match admission_step(seats, history.nodes, node):
+        match admission_step(seats, addresses_of(history.nodes), node):
             case Remove(member_id):
                 lives = [
                     replace(life, last=life.last or end) if life.member_id == member_id else life
@@ -165,31 +173,16 @@ def cases(history, most_faults):
 
 def outcome(history, disks):
     heard = {
-        node: recovery.Testimony(None if disk == EMPTY else history.copy(*disk), has_remains=True)
+        node: recovery.Testimony(None, has_remains=True)
+        if disk == EMPTY
+        else recovery.Testimony(history.copy(disk[1]), [disk[0]])
         for node, disk in disks.items()
-        if disk != DECLARED
+        if disk not in (DECLARED, SILENT)
     }
-    plan = decide(history.nodes, heard, [node for node in disks if node not in heard])
+    plan = decide(history.nodes, heard, [node for node in disks if disks[node] == DECLARED])
     if isinstance(plan, Wait):
         return "waits"
-    if isinstance(plan, Reseed):
-        leaders = [heard[plan.node].copy]
-    else:
-        running = [heard[node].copy for node in plan.nodes]
-        assert not {copy.member_id for copy in running} & {
-            each for copy in running for each in copy.placeholders
-        }
-        leaders = [copy for copy in running if _can_be_elected(copy, running)]
-    is_whole = all(copy.position[1] == history.end for copy in leaders)
-    return "stalls" if not leaders else "starts whole" if is_whole else "loses a write"
-
-
-def _can_be_elected(candidate, running):
-    votes = {copy.member_id for copy in running if copy.position <= candidate.position}
-    return any(
-        candidate.member_id in voters and 2 * len(votes.intersection(voters)) > len(voters)
-        for voters in candidate.electorates
-    )
+    return "starts whole" if heard[plan.node].copy.position[1] == history.end else "loses a write"
 
 
 def search(count, depth, extra_faults):
@@ -205,9 +198,13 @@ def search(count, depth, extra_faults):
             kind = "a minority" if faults <= minority else "more, some old" if old else "more, lost"
             absent = sum(disk in (EMPTY, DECLARED) for disk in disks.values())
             missing = "few copies missing" if absent <= spares(len(disks)) else "many missing"
-            line = kind, missing, outcome(history, disks)
-            tally[line] += 1
-            examples.setdefault(line, (history.story, disks))
+            trials = [(kind, disks)]
+            if faults <= minority:
+                trials += [("a minority, and one silent", disks | {n: SILENT}) for n in disks]
+            for words, found in trials:
+                line = words, missing, outcome(history, found)
+                tally[line] += 1
+                examples.setdefault(line, (history.story, found))
     return tally, examples
 
 

@@ -137,10 +137,10 @@ async def test_a_read_from_before_a_commit_is_refused():
     revisions = iter([10, 9, 10])
 
     async def transact(request, metadata):
-        header = SimpleNamespace(raft_term=2, revision=next(revisions))
+        header = SimpleNamespace(cluster_id=1, raft_term=2, revision=next(revisions))
         found = SimpleNamespace(kvs=[SimpleNamespace(key=b"k", value=b"%d" % header.revision)])
         each = SimpleNamespace(response_txn=SimpleNamespace(succeeded=True), response_range=found)
-        return SimpleNamespace(header=header, responses=[each])
+        return SimpleNamespace(header=header, responses=[each], succeeded=True)
 
     log = EtcdLog(lambda: ["member"], EtcdTls(b"", b"", b""), 1 << 20)
     log._member = lambda _: SimpleNamespace(transact=transact, status=asyncio.Event().wait)
@@ -155,9 +155,9 @@ async def test_one_members_leap_does_not_bar_every_later_read(monkeypatch):
     revisions = itertools.chain([1 << 24], itertools.count(10))
 
     async def transact(request, metadata):
-        header = SimpleNamespace(raft_term=2, revision=next(revisions))
+        header = SimpleNamespace(cluster_id=1, raft_term=2, revision=next(revisions))
         each = SimpleNamespace(response_range=SimpleNamespace(kvs=[]))
-        return SimpleNamespace(header=header, responses=[each])
+        return SimpleNamespace(header=header, responses=[each], succeeded=True)
 
     monkeypatch.setattr("cairn.storage.logs.etcd.PAST_ANSWERS_S", 0.05)
     log = EtcdLog(lambda: ["member"], EtcdTls(b"", b"", b""), 1 << 20)

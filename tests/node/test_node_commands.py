@@ -169,7 +169,13 @@ def test_internal_ports_admit_only_members(start_cairn, authority):
         node.log_peer_address,
     ):
         assert [is_admitted(address, context, 30) for context in contexts] == [False, False]
-        assert is_admitted(address, member.context(is_server=False), 1)
+        # Only its own generation's members may talk to a member of etcd as its peers.
+        is_peers = address == node.log_peer_address
+        patience_s = 30 if is_peers else 1
+        assert is_admitted(address, member.context(is_server=False), patience_s) != is_peers
+    run = server.nodes()[1].directory / "run"
+    contexts[0].load_cert_chain(run / "etcd-cert-file.pem", run / "etcd-key-file.pem")
+    assert is_admitted(node.log_peer_address, contexts[0], 1)
 
 
 def is_admitted(address, context, patience_s):

@@ -31,6 +31,14 @@ async def store_row(server):
     await access.close()
 
 
+async def outrun_followers(server, node):
+    """Write until the leader can bring a member that is absent up to date only by a snapshot."""
+    control, filler = control_of(server, node), Change(put=[(b"t/filler", b"")])
+    for _ in range(80):
+        await asyncio.gather(*[persist(lambda: control.commit(filler), 0.1) for _ in range(100)])
+    await control.close()
+
+
 async def value_on(server, node):
     control = control_of(server, node)
     try:

@@ -1,18 +1,13 @@
 """A record that is damaged on etcd's leader never gets a majority through a node that joins."""
 
-import asyncio
-
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.ownership.directory import Head, encode, head_key, record_key
 from cairn.node.etcd.record_check import looks_sound
-from cairn.runtime.retrying import persist
-from cairn.storage.log import Change
 from cairn.storage.logs.etcd import is_leader
 from tests.node import test_node_damaged_database as rows
 from tests.node.notes import healthy
 from tests.node.test_node_old_disks import control_of
 
-WRITES_BEFORE_A_SNAPSHOT_IS_SENT = 6400
 RECORD = encode_record({b"key": b"a value that is nowhere else"})
 
 
@@ -36,9 +31,7 @@ async def test_a_joiner_gets_a_sound_copy_of_the_record(start_cairn, monkeypatch
     server = start_cairn(nodes=3, shards=1)
     await rows.store_row(server)
     nodes = server.nodes()
-    control, filler = control_of(server, nodes[0]), Change(put=[(b"t/filler", b"")])
-    for _ in range(WRITES_BEFORE_A_SNAPSHOT_IS_SENT // 100):
-        await asyncio.gather(*[persist(lambda: control.commit(filler), 0.1) for _ in range(100)])
+    await rows.outrun_followers(server, nodes[0])
     leads = [is_leader(await control_of(server, node).status(30)) for node in nodes]
     joiner, _, leader = (nodes[n] for n in sorted(range(3), key=leads.__getitem__))
     await rows.damage(server, leader)

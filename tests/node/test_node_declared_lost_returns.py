@@ -1,8 +1,7 @@
 """A node that was declared lost comes back, and may have the only copy of acknowledged writes."""
 
 import shutil
-from asyncio import gather, to_thread
-from functools import partial
+from asyncio import to_thread
 
 import psutil
 import pytest
@@ -10,15 +9,10 @@ import pytest
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
 from cairn.node.changes import replace_node
-from cairn.node.etcd.standing import declare_lost
-from cairn.node.set_aside import Declaration
-from cairn.runtime.retrying import persist
-from cairn.storage.log import Change
+from cairn.node.etcd.copy_files import read_copy
 from tests.node.notes import Notes, healthy, says, status_when
-from tests.node.test_node_damaged_database import VALUE, store_row
+from tests.node.test_node_damaged_database import KEY, VALUE, outrun_followers, store_row
 from tests.node.test_node_declared_lost_is_shut_out import age_disks, go_on_without
-from tests.node.test_node_old_disks import control_of
-from tests.rigs.waiting import eventually
 
 
 def files_in(directory):
@@ -56,52 +50,35 @@ async def test_it_erases_nothing_that_it_held_and_says_so(start_cairn):
 async def test_so_does_one_whose_machine_was_only_suspended(start_cairn):
     """The command refuses a node that is paused on its own machine, so its word is sent here."""
     server = start_cairn(nodes=3, shards=1)
-    away, *others = server.nodes()
-    access = Access(Home(server.data))
-    server.pause(away)
-    for node in others:
-        address, word = access.supervisor_of(node.name), [Declaration(away.name, 0, "test")]
-        await persist(partial(access.dialer.call, address, declare_lost, word), 0.1, 60)
-    await access.close()
+    server.pause(away := server.nodes()[0])
+    await go_on_without(server, away)
     server.resume(away)
     await status_when(server, says(f"{away.name} came back"))
     assert any(away.directory.glob("set-aside/*/log/etcd/member/wal/*.wal"))
 
 
-async def wake_only_etcd(server, tmp_path):
-    """A lost node is left paused, once it has been sent a database without a row that it had.
-
-    That takes five nodes, as one of three loses its seat when it is declared lost.
-    """
-    database = server.nodes()[0].directory / "log/etcd/member/snap/db"
-
-    async def store(*_):
-        await store_row(server)
-        await eventually(lambda: VALUE in database.read_bytes())
-
-    away, others = await age_disks(server, tmp_path, store)
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_so_does_one_whose_etcd_wakes_first(start_cairn, tmp_path, is_restarted):
+    """Its member hears nothing of the new generation, and misleads no node that joins meanwhile."""
+    server = start_cairn(nodes=5, shards=1)
+    away, others = await age_disks(server, tmp_path, lambda *_: store_row(server))
     await go_on_without(server, away)
-    control = control_of(server, others[0])
-    write = partial(control.commit, Change(put=[(b"t/other", b"")]))
-    for _ in range(80):  # Until the leader keeps no entry that the other could go on from.
-        await gather(*[persist(write, 0.1, 60) for _ in range(100)])
-    await control.close()
+    await outrun_followers(server, others[0])
 
     (etcd,) = [each for each in psutil.Process(away.pid).children() if each.name() == "etcd"]
     etcd.resume()
-    await eventually(lambda: VALUE not in database.read_bytes(), 120)
-    return away
-
-
-async def has_set_the_row_aside(server, node):
-    await status_when(server, says(f"{node.name} came back"))
-    return any(VALUE in path.read_bytes() for path in node.directory.glob("set-aside/**/db"))
-
-
-async def test_so_does_one_whose_etcd_hears_of_the_others_first(start_cairn, tmp_path):
-    server = start_cairn(nodes=5, shards=1)
-    server.resume(away := await wake_only_etcd(server, tmp_path))
-    assert await has_set_the_row_aside(server, away)
+    server.kill(joiner := server.nodes()[-1])
+    server.restart(joiner)
+    await status_when(server, lambda status: status["nodes"][-1]["log"] == "voting")
+    if is_restarted:
+        server.kill(away)
+        server.restart(away)
+    else:
+        server.resume(away)
+    await status_when(server, says(f"{away.name} came back"))
+    (kept,) = away.directory.glob("set-aside/*/log/etcd")
+    assert read_copy(kept).rows[KEY] == VALUE
+    await healthy(server)
 
 
 @pytest.mark.parametrize("way", ["return, remove", "remove", "replace", "replace elsewhere"])

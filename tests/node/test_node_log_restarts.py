@@ -7,15 +7,14 @@ import shutil
 import signal
 import socket
 from functools import partial
-from types import SimpleNamespace
 
 import pytest
 from aetcd import rpc
 
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.deployment.roster import ROSTER_KEY, Roster
-from cairn.node.directories import NodeDirectory
-from cairn.node.etcd import process, wal
+from cairn.cluster.deployment.roster import ROSTER_KEY
+from cairn.node.etcd import wal
+from cairn.node.etcd.copy_files import read_copy
 from cairn.node.etcd.seats import Readdress, Remove
 from cairn.runtime.retrying import persist
 from cairn.storage.logs.etcd import is_leader
@@ -50,16 +49,18 @@ async def test_a_seat_that_was_given_up_is_known_from_the_files(start_cairn):
     server.kill(c)
     control, data = control_of(server, a), a.directory / "log" / "etcd"
     await persist(lambda: control.read(ROSTER_KEY), 0.1, 60)
-    assert wal.read_copy(data, entries).placeholders == []
+    assert read_copy(data, entries).summary.placeholders == []
     # The warden would tidy the seat away, so it is held still. etcd is another process.
     with supervisors_paused(server):
         await control.take(Readdress(seat, "127.0.0.1:1"))
-        await eventually(lambda: wal.read_copy(data, entries).placeholders == [seat])
+        await eventually(lambda: read_copy(data, entries).summary.placeholders == [seat])
         earlier = set(data.glob("member/snap/*.snap"))
         while len(set(data.glob("member/snap/*.snap")) - earlier) < 2:
             await control._keys.Put(rpc.PutRequest(key=b"t"))
-        assert wal.read_copy(data, entries).placeholders == [seat], "from a snapshot"
-        assert wal.read_copy(data, entries[:2]).placeholders == [], "a node that left may run on"
+        assert read_copy(data, entries).summary.placeholders == [seat], "from a snapshot"
+        assert read_copy(data, entries[:2]).summary.placeholders == [], (
+            "a node that left may run on"
+        )
 
 
 @contextlib.contextmanager
@@ -81,7 +82,7 @@ def take_port(address):
         return socket.create_server((host, int(port)))
 
 
-async def test_copies_that_etcd_refused_for_a_passing_reason_are_tried_again(start_cairn):
+async def test_members_that_failed_to_start_for_a_passing_reason_are_tried_again(start_cairn):
     server = start_cairn(nodes=3, shards=3)
     notes = await Notes(server).register()
     await notes.write()
@@ -91,25 +92,10 @@ async def test_copies_that_etcd_refused_for_a_passing_reason_are_tried_again(sta
         for entry in entries[:2]:
             held.enter_context(await eventually(partial(take_port, entry.log_address)))
         server.restart(*nodes)
-        status = await status_when(server, says("too few copies of the log can be used"))
+        status = await status_when(server, says("too few members of the log have started"))
         assert not says("restore")(status)
     await healthy(server)
     await notes.check()
-
-
-async def test_a_refused_copy_rests_from_when_it_is_first_missed(tmp_path, monkeypatch):
-    now_s = 1.0
-    monkeypatch.setattr(process, "monotonic_s", lambda: now_s)
-    access = SimpleNamespace(charter=SimpleNamespace(roster=Roster(1, [])))
-    etcd = process.EtcdProcess(access, NodeDirectory(Home(tmp_path), "a"), print)
-    etcd.condemn("its port is taken")
-    now_s += 2 * process.RETRIAL_REST_S
-    etcd.allow_retrial()
-    with pytest.raises(process.UnusableCopy):
-        await etcd.read_copy()
-    now_s += 2 * process.RETRIAL_REST_S
-    etcd.allow_retrial()
-    await etcd.read_copy()
 
 
 async def test_a_file_that_one_node_cannot_read_stops_no_other(start_cairn):

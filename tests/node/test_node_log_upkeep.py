@@ -4,12 +4,10 @@ import asyncio
 import contextlib
 import os
 
-import grpc
-import pytest
 from aetcd import rpc
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.allowances import MIN_ETCD_NODE_BUDGET_BYTES
+from cairn.cluster.deployment.allowances import MIN_ETCD_NODE_BUDGET_BYTES, allowances
 from cairn.cluster.deployment.home import Home
 from cairn.node.disk import allocated_bytes
 from cairn.node.etcd.control import Control
@@ -44,19 +42,17 @@ async def test_traffic_beyond_the_budget_passes_through_the_log(start_cairn):
         assert peak < MIN_ETCD_NODE_BUDGET_BYTES
 
 
-async def test_a_full_log_shrinks_and_clears_its_alarm(start_cairn):
+async def test_a_log_that_was_filled_far_past_its_allowance_shrinks(start_cairn):
     async with smallest_cluster(start_cairn) as (server, _):
         notes, node = await Notes(server).register(), server.nodes()[0]
         access = Access(Home(server.data), node.name)
         control = Control(access.entry().log_address, access.credentials)
 
-        # Only a plain write is held to etcd's quota.
         def put(key, value):
             return control._keys.Put(rpc.PutRequest(key=key, value=value), timeout=60)
 
-        with pytest.raises(grpc.aio.AioRpcError, match="space exceeded"):
-            for number in range(100):
-                await put(b"t%d" % number, bytes(4 << 20))
+        for number in range(2 * allowances(access.charter).log // (4 << 20)):
+            await put(b"t%d" % number, bytes(4 << 20))
         await control._keys.DeleteRange(rpc.DeleteRangeRequest(key=b"t", range_end=b"u"))
         async with asyncio.timeout(120):
             while not await is_well(control):

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import secrets
+import struct
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
+from cairn.node.etcd import wal
 from cairn.runtime.retrying import persist
 from cairn.storage.log import Change
 from tests.node.notes import healthy
@@ -23,18 +25,29 @@ def holders(server, secret):
 
 async def test_a_deleted_record_leaves_the_write_ahead_files_and_the_database(start_cairn):
     server = start_cairn(nodes=3, shards=3, budget="1500MB")
-    access, secret = Access(Home(server.data)), secrets.token_hex(16).encode()
+    secret = secrets.token_hex(16).encode()
 
-    async def commit(change):
-        await persist(lambda: access.log.commit([change]), 0.1, 60)
+    async def put_and_delete():
+        access, putting = Access(Home(server.data)), Change(put=[(b"t", secret * 20_000)])
+        await persist(lambda: access.log.commit([putting]), 0.1, 60)
+        await eventually(lambda: {path.suffix for path in holders(server, secret)} >= {"", ".wal"})
+        await persist(lambda: access.log.commit([Change(delete=[(b"t", b"u")])]), 0.1, 60)
+        await access.close()
 
-    await commit(Change(put=[(b"t", secret * 20_000)]))
-    await eventually(lambda: {path.suffix for path in holders(server, secret)} >= {"", ".wal"})
-    await commit(Change(delete=[(b"t", b"u")]))
-    await access.close()
-
+    await put_and_delete()
     marks = [node.directory / "log" / "etcd-wiped" for node in server.nodes()]
     await eventually(lambda: all(mark.exists() for mark in marks))
+    server.kill(*(nodes := server.nodes()))
+    for data in [node.directory / "log/etcd" for node in nodes]:
+        # A power cut. etcd would mend such a file, and keep a copy of it for ever.
+        with wal.files(data)[-1].open("r+b") as file:
+            file.seek(wal.read(data).end)
+            file.write(struct.pack("<Q", 8000) + b"\x08\x02\x10\x01\x1a\xb9\x3e" + b"x" * 1000)
+    server.restart(*nodes)
+    await healthy(server)
+    assert not holders(server, secret)
+
+    await put_and_delete()
     for mark in marks:
         mark.write_text(f"{int(mark.read_text()) - 1}\n")
 

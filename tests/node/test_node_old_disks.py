@@ -9,6 +9,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
 from cairn.cluster.deployment.roster import ROSTER_KEY
 from cairn.node.etcd.control import Control
+from cairn.node.etcd.copy_files import known_generation
 from cairn.node.etcd.seats import Remove
 from cairn.runtime.retrying import persist
 from cairn.storage.logs.etcd import is_leader
@@ -122,7 +123,7 @@ async def test_the_log_is_rebuilt_when_a_minority_is_lost_while_a_seat_is_empty(
     server.restart(joiner, *victims)
     await healthy(server)
     await notes.check()
-    assert "Rebuilding it" in server.log.read_text()
+    assert known_generation(joiner.directory / "log/etcd").number > 1
 
 
 async def test_flipped_bytes_in_one_copy_of_the_log(start_cairn):

@@ -7,14 +7,12 @@ import pytest
 
 from cairn.node.etcd.recovery import (
     Found,
+    Generation,
     LogCopy,
-    Reseed,
-    Resume,
     Wait,
     decide,
     excuse,
     quorum,
-    term_after_leap,
 )
 from cairn.node.etcd.recovery import Testimony as Word
 from cairn.node.etcd.seats import (
@@ -23,23 +21,27 @@ from cairn.node.etcd.seats import (
     Remove,
     Seat,
     admission_step,
-    is_durable,
-    padding_step,
     tidying_step,
 )
-from tests.node.recovery_search import search
+from tests.node.recovery_search import addresses_of, search
 
 NAMES = list("abcdefghijkl")
 
 
-def word(name, index, count=3, *, is_unbroken=False, term=5, voters=None):
+def word(name, index, count=3, *, is_unbroken=False, term=5, voters=None, number=1, marks=""):
     electorate = [NAMES.index(each) + 1 for each in voters or NAMES[:count]]
-    return Word(LogCopy(NAMES.index(name) + 1, (term, index), [electorate]), is_unbroken)
+    copy = LogCopy(Generation(number, frozenset(marks)), (term, index), [electorate])
+    return Word(copy, [NAMES.index(name) + 1], is_voting=is_unbroken, is_unbroken=is_unbroken)
+
+
+def is_durable(seats, nodes):
+    """Whether a committed write is on a majority of the nodes."""
+    return quorum(sum(not seat.is_learner for seat in seats)) >= quorum(len(nodes))
 
 
 def test_a_new_cluster_waits_for_every_founder():
     assert decide("abc", {"a": Word(None), "b": Word(None)}, lost=["c"]) == Wait("waiting for c")
-    assert decide("abc", {"a": Word(None), "b": Word(None), "c": word("c", 3, term=1)}) == Found()
+    assert decide("abc", {"a": Word(None), "b": Word(None), "c": Word(None, [3])}) == Found("a")
 
 
 def test_a_new_log_is_never_started_over_remains():
@@ -50,7 +52,7 @@ def test_a_new_log_is_never_started_over_remains():
 def test_lost_disks_are_spoken_of_only_once_a_second_round_has_found_the_same():
     # The first two answered before they had started, and the third after the first election.
     outcome = decide("abc", {"a": Word(None), "b": Word(None), "c": word("c", 4, term=2)})
-    for previous in (None, Found(), Wait("waiting for c")):
+    for previous in (None, Found("a"), Wait("waiting for c")):
         assert "disks" not in excuse(outcome, previous)
     assert excuse(outcome, outcome).endswith("disks is gone, so restore one of: a, b")
     assert excuse(Wait("waiting for c"), None) == "waiting for c"
@@ -59,35 +61,47 @@ def test_lost_disks_are_spoken_of_only_once_a_second_round_has_found_the_same():
 def test_a_majority_of_suspect_disks_waits_for_the_rest():
     heard = {"b": word("b", 10), "c": word("c", 10)}
     assert decide("abc", heard) == Wait("waiting for a")
-    assert decide("abc", heard, lost=["a"]) == Reseed("c")
-    assert decide("abc", {**heard, "a": word("a", 20)}) == Resume(["a", "c"])
+    assert decide("abc", heard, lost=["a"]) == Found("c", is_forced=True)
+    assert decide("abc", {**heard, "a": word("a", 20)}) == Found("a")
+
+
+@pytest.mark.parametrize("count", range(2, 13))
+def test_after_a_power_cut_an_even_cluster_starts_without_one_node(count):
+    names = NAMES[:count]
+    for silent in range(count):
+        plan = decide(names, {name: word(name, 10, count) for name in names[silent:]})
+        may_start = silent == 0 or (silent == 1 and count % 2 == 0 and count > 2)
+        assert plan == Found(names[-1]) if may_start else isinstance(plan, Wait)
+
+
+def test_a_node_that_has_left_the_roster_but_still_votes_counts_as_silent():
+    assert decide("abcd", {name: word(name, 10, 5) for name in "bcd"}) == Wait("waiting for a")
 
 
 def test_a_node_that_was_declared_lost_ranks_below_those_that_went_on():
-    heard = {name: word(name, 10, 5) for name in "bcde"}
-    assert decide("abcde", heard, lost=["a"]) == Resume(list("bcde"), leaps=True)
-    del heard["b"]
-    assert decide("abcde", heard, lost=["a", "b"]) == Reseed("e")
+    heard = {name: word(name, 12, 5, marks="x") for name in "bcde"}
+    assert decide("abcde", {**heard, "a": word("a", 9000, 5, term=900, number=70)}) == Found("e")
 
-    term = term_after_leap(5, now_ms=0)
-    heard = {name: word(name, 12, 5, term=term) for name in "bcde"}
-    assert decide("abcde", {**heard, "a": word("a", 9000, 5, term=900)}) == Resume(list("bcde"))
-    assert term_after_leap(5, now_ms=61_000) > term_after_leap(5, now_ms=1000) + 900
+
+def test_the_operator_chooses_between_two_forced_starts_that_know_nothing_of_each_other():
+    heard = {"b": word("b", 9, marks="y"), "c": word("c", 9, marks="y")}
+    assert "in two ways" in decide("abc", {**heard, "a": word("a", 99, marks="x")}).reason
+    assert decide("abc", heard, lost=["a"]) == Found("c", is_forced=True)
 
 
 def test_half_of_twelve_unbroken_need_only_one_more():
     heard = {name: word(name, 50, 12, is_unbroken=True) for name in "abcdef"}
     heard |= {"g": word("g", 9, 12), "h": word("h", 8, 12)}
-    assert decide(NAMES, heard) == Resume(["g"])
+    assert decide(NAMES, heard) == Found("f")
     del heard["a"]
     assert decide(NAMES, heard) == Wait("waiting for a, i, j, k, l")
 
 
-def test_without_a_quorum_of_copies_the_best_one_seeds_a_new_membership():
+def test_without_a_quorum_of_copies_the_best_one_is_enough():
     heard = {"a": word("a", 30, voters="ab"), "b": Word(None), "c": word("c", 20)}
-    assert decide("abc", heard) == Reseed("a")
+    assert decide("abc", heard) == Found("a")
     # Both voters took every write, and c is between seats.
-    assert decide("abc", {**heard, "c": Word(None)}) == Reseed("a")
+    assert decide("abc", {**heard, "c": Word(None)}) == Found("a")
     assert "more than a minority" in decide("abc", {**heard, "a": Word(None)}).reason
 
 
@@ -101,15 +115,15 @@ def test_every_small_case_of_lost_old_and_joining_disks(count, steps):
     assert ("a minority", "many missing", "starts whole") in examples
 
 
-def test_a_copy_that_etcd_refused_is_named_in_place_of_advice_to_restore():
-    refused = Word(None, has_remains=True, trouble="the port is in use")
+def test_a_damaged_copy_is_named_in_place_of_advice_to_restore():
+    refused = Word(None, has_remains=True, trouble="a file is damaged")
     reason = decide("abc", {"a": refused, "b": refused, "c": word("c", 9)}).reason
-    assert "on a, the port is in use" in reason
+    assert "on a, a file is damaged" in reason
     assert "restore" not in reason
 
 
 @pytest.mark.parametrize("count", [2, 3, 4, 5, 7, 12])
-def test_whoever_can_be_elected_holds_every_acknowledged_write(count):
+def test_the_founder_holds_every_acknowledged_write(count):
     names, acknowledged, started = NAMES[:count], 100, 0
     for seed in range(1500):
         rng = random.Random(seed)
@@ -126,17 +140,10 @@ def test_whoever_can_be_elected_holds_every_acknowledged_write(count):
             if n not in silent
         }
         plan = decide(names, heard)
-        assert isinstance(plan, Resume) or (silent and isinstance(plan, Wait)), (seed, plan)
-        if isinstance(plan, Resume):
+        assert isinstance(plan, Found) or (silent and isinstance(plan, Wait)), (seed, plan)
+        if isinstance(plan, Found):
             started += 1
-            running = {*plan.nodes, *unbroken}
-            electable = [
-                name
-                for name in running
-                if sum(index[other] <= index[name] for other in running) >= quorum(count)
-            ]
-            assert electable, seed
-            assert all(index[name] >= acknowledged for name in electable), seed
+            assert index[plan.node] >= acknowledged, seed
     assert started > 500
 
 
@@ -148,33 +155,35 @@ def take(seats, step, ids):
             return [
                 Seat(member_id, address, False) if s.member_id == member_id else s for s in seats
             ]
-        case Add(address, is_learner):
-            return [*seats, Seat(next(ids), address, is_learner)]
+        case Add(address):
+            return [*seats, Seat(next(ids), address, True)]
 
 
 @pytest.mark.parametrize("count", [3, 4, 12])
-def test_joiners_that_die_at_any_step_never_leave_two_seats_empty(count):
+def test_joiners_that_die_at_any_step_never_shrink_the_quorum(count):
     rng, ids, names = random.Random(count), itertools.count(1), NAMES[:count]
-    seats = [Seat(next(ids), name, False) for name in names]
+    seats, addresses = [Seat(next(ids), name, False) for name in names], addresses_of(names)
     for _ in range(3000):
         joiner, step = rng.choice(names), None
         while not isinstance(step, Add) and rng.random() < 0.8:
-            seats = take(seats, step := admission_step(seats, names, joiner), ids)
-            assert is_durable(seats, names)
-            assert len({seat.address for seat in seats}) == len(seats) <= count
+            seats = take(seats, step := admission_step(seats, addresses, joiner), ids)
+            assert quorum(sum(not seat.is_learner for seat in seats)) == quorum(count)
+            assert len({seat.address for seat in seats}) == len(seats) <= count | 1
         if isinstance(step, Add) and rng.random() < 0.5:
             seats = [Seat(seat.member_id, seat.address, False) for seat in seats]
-            assert len(seats) == count
+        while rng.random() < 0.5 and (step := tidying_step(seats, addresses)):
+            seats = take(seats, step, ids)
+        assert is_durable(seats, names)
 
 
 def test_a_seat_follows_its_node_to_a_new_host_and_goes_when_the_node_does():
     seats = [Seat(1, "a", False), Seat(2, "b", False), Seat(3, "c", False)]
-    assert tidying_step(seats, ["a", "b", "c"]) is None
-    assert tidying_step(seats, ["a", "b", "z"]) == Readdress(3, "z")
-    assert tidying_step(seats, ["a", "b"]) == Remove(3)
+    assert tidying_step(seats, addresses_of("abc")) is None
+    assert tidying_step(seats, addresses_of("abz")) == Readdress(3, "z")
+    assert tidying_step(seats, addresses_of("ab")) == Remove(3)
 
 
-def test_placeholders_never_cost_the_quorum():
-    seats = [Seat(1, "a", False), Seat(2, "b", False)]
-    assert padding_step(seats, NAMES[:5], live_voters=2) == Add("c", is_learner=False)
-    assert padding_step([*seats, Seat(3, "c", False)], NAMES[:5], live_voters=2) is None
+def test_a_spare_seat_goes_only_once_the_learner_votes():
+    seats = [Seat(number, address, False) for number, address in enumerate("abcA")]
+    assert tidying_step([*seats, Seat(4, "d", True)], addresses_of("abcd")) is None
+    assert tidying_step([*seats, Seat(4, "d", False)], addresses_of("abcd")) == Remove(3)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from cairn.cluster.deployment.home import Home
 from cairn.node.etcd import wal
+from cairn.node.etcd.copy_files import read_copy
 from tests.node.notes import Notes, healthy
 
 HEADER_FRAMES = 3
@@ -44,8 +45,8 @@ async def test_a_member_stopped_as_it_made_its_files_does_not_bar_the_founding(s
         end += 8 + (length & 0xFFFFFFFF) + (length >> 56 & 7)
 
     path.write_bytes(content[:end] + bytes(64) + content[end + 64 :])
-    assert wal.read_copy(data) is None
-    assert not wal.is_blank(data), "A damaged log must still bar it"
+    assert read_copy(data).summary is None
+    assert read_copy(data).is_torn, "A damaged log must still bar it"
 
     path.write_bytes(content[:end].ljust(len(content), b"\0"))
     server.restart(*nodes)

@@ -18,8 +18,8 @@ from cairn.cluster.settings import Settings
 from cairn.node import identity
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd import joining, pulse, standing
-from cairn.node.etcd.member import FIRST_PATIENCE_S, Member
-from cairn.node.etcd.recovery import Resume
+from cairn.node.etcd.member import Member
+from cairn.node.etcd.recovery import Generation
 from cairn.node.etcd.seats import Seat
 from cairn.node.etcd.standing import Phase, Standing
 from cairn.node.etcd.warden import Warden
@@ -78,31 +78,6 @@ async def test_a_silent_etcd_stops_counting_as_a_vote_before_it_is_ended():
         await member._pulse.probe(may_lag=False)
     assert (member.is_voting, member._pulse.is_hung) == (False, False)
     assert member.state == "its etcd does not answer"
-
-
-@pytest.mark.parametrize(
-    ("failure", "barred_s"),
-    [(Unavailable("No space left"), [17, 17, 17, 17]), (TimeoutError(), [17, 32, 62, 122])],
-    ids=["fails", "is-slow"],
-)
-async def test_only_a_start_that_ran_out_of_time_bars_other_plans_for_longer(failure, barred_s):
-    asked, member = [], object.__new__(Member)
-
-    async def endorse(address, function, plan, seconds):
-        asked.append(seconds)
-        return True
-
-    async def carry_out(*_):
-        raise failure
-
-    member._entry, member._patience_s, member._say = NODES[0], FIRST_PATIENCE_S, lambda _: None
-    member._dialer, member._carry_out = SimpleNamespace(call=endorse), carry_out
-    member._process = SimpleNamespace(choose_program=lambda _: asyncio.sleep(0))
-    member._deliberate = lambda _: asyncio.sleep(0, (Resume(["a"]), NODES[:1]))
-    for _ in barred_s:
-        with pytest.raises(Unavailable):
-            await member._recover({})
-    assert asked == barred_s
 
 
 async def test_a_node_whose_disk_has_died_stops(start_cairn, tmp_path, monkeypatch):
@@ -216,17 +191,15 @@ async def test_a_supervisor_makes_that_check_before_it_opens_a_port(tmp_path):
 async def test_a_joiner_makes_sure_of_room_before_it_asks_for_a_seat(directory):
     roster, member = Roster(1, NODES), object.__new__(Member)
 
-    async def survey():
-        return {"b": Standing(Phase.VOTING, True, True, roster, database_bytes=1 << 60)}
-
     async def nothing(_):
         pass
 
     member._access = SimpleNamespace(charter=SimpleNamespace(roster=roster))
     member._process = SimpleNamespace(choose_program=nothing)
-    member._joining, member._survey, member._join = joining.Joining(directory), survey, nothing
+    member._joining = joining.Joining(directory)
+    leader = Standing(Phase.VOTING, True, True, roster, "", 1 << 60, generation=Generation())
     with pytest.raises(Unavailable, match="too full"):
-        await member._enter()
+        await member._join({"b": leader})
 
 
 async def test_a_second_process_under_a_running_nodes_name_takes_nothing(start_cairn, tmp_path):

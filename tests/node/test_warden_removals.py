@@ -8,10 +8,10 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.cluster.deployment.roster import NodeEntry, Roster
-from cairn.node.etcd.seats import Removal, Remove, Seat, is_durable, is_unfinished
+from cairn.node.etcd.seats import Removal, Remove, Seat, is_unfinished
 from cairn.node.etcd.warden import Warden
 from cairn.runtime.errors import Unavailable
-from tests.node.test_node_recovery_rules import take
+from tests.node.test_node_recovery_rules import is_durable, take
 
 NODES = [NodeEntry(name, name, 7400, 8008, 8448) for name in "abcde"]
 ADDRESSES = [node.log_peer_address for node in NODES]

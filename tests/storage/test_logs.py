@@ -5,7 +5,9 @@ import sys
 import time
 from contextlib import contextmanager, suppress
 
+import grpc
 import pytest
+from aetcd import rpc
 
 from cairn.cluster.commit.log_service import RemoteLog, serve_log
 from cairn.cluster.deployment import certificates
@@ -16,6 +18,7 @@ from cairn.runtime.errors import Unavailable
 from cairn.storage.log import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, Change, Span, read_key
 from cairn.storage.logs.embedded import EmbeddedLog
 from cairn.storage.logs.etcd import REQUIRED_FLAGS, EtcdLog, EtcdTls
+from cairn.storage.logs.etcd_requests import OPEN_KEY
 from cairn.storage.logs.grouping import GroupCommit
 from sim.servers.ports import free_port
 from tests.rigs.waiting import eventually
@@ -51,6 +54,9 @@ def etcd_members(directory, count):
         command = [find_etcd().path, *flags, *REQUIRED_FLAGS, "--pre-vote", "--client-cert-auth"]
         members[endpoint] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
     try:
+        credentials = grpc.ssl_channel_credentials(issued.authority, issued.key, issued.certificate)
+        with grpc.secure_channel(endpoint, credentials, [("grpc.enable_http_proxy", 0)]) as channel:
+            rpc.KVStub(channel).Put(rpc.PutRequest(key=OPEN_KEY), timeout=60, wait_for_ready=True)
         yield members, EtcdTls(issued.authority, issued.certificate, issued.key)
     finally:
         for process in members.values():

@@ -5,6 +5,7 @@ import contextlib
 import secrets
 import shutil
 from collections.abc import Callable, Mapping
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -25,7 +26,13 @@ from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.standing import ask_each, declare_lost
 from cairn.node.founding import check_roster, create_access_secrets
 from cairn.node.life_signs import find_living
-from cairn.node.set_aside import Declaration, Keeper, kept_copies
+from cairn.node.set_aside import (
+    DECLARATIONS_KEY,
+    Declaration,
+    Keeper,
+    kept_copies,
+    record_declarations,
+)
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.storage.files import sync_directory
@@ -121,10 +128,10 @@ async def give_up_on(access: Access, names: list[str], progress: Progress) -> No
         if health.is_ready():
             return
         progress(" ".join(health.obstacles()))
-        told = await ask_each(nodes, lambda at: access.dialer.call(at, declare_lost, declarations))
-        if len(told) > len(nodes) // 2:  # So that a node which returns is sure to hear of it.
-            with contextlib.suppress(Unavailable):
-                await write_off(access.log, names)
+        await ask_each(nodes, lambda at: access.dialer.call(at, declare_lost, declarations))
+        with contextlib.suppress(Unavailable):
+            await record_declarations(access.log, declarations)
+            await write_off(access.log, names)
         await asyncio.sleep(POLL_S)
 
 
@@ -262,7 +269,7 @@ async def _await_quorum_without(access: Access, name: str, progress: Progress) -
         control = Control(living[0].log_address, access.credentials)
         try:
             with contextlib.suppress(Unavailable):
-                if len(await control.seats()) <= len(others) + 1:
+                if len(await control.voters()) <= len(others) + 1:
                     return
         finally:
             await control.close()
@@ -292,7 +299,9 @@ async def _set_aside_if_lost(access: Access, node: NodeEntry) -> None:
     with contextlib.suppress(OSError):  # Its disk is dead.
         if access.charter.has_etcd and directory.log.exists():
             directory.check_belonging(access.charter.cluster_id)
-            await Keeper(access, directory, node).before_erasing()
+            reading = partial(read_key, access.log, DECLARATIONS_KEY)
+            row = await persist(reading, POLL_S, LOG_PATIENCE_S)
+            await Keeper(access, directory, node).heed(row)
 
 
 async def _require_room_to_grow(access: Access) -> None:

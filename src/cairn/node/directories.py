@@ -72,7 +72,6 @@ class NodeDirectory:
         self.run = RunDirectory(self.path)
         self.log = self.path / "log"
         self.etcd = self.log / "etcd"
-        self.etcd_audit = self.etcd / "audit"
         self.etcd_release = self.log / "etcd-release"
         self.etcd_wiped = self.log / "etcd-wiped"
         self.ledger = self.log / "ledger"
@@ -80,7 +79,6 @@ class NodeDirectory:
         self.vault = self.path / "vault"
         self.process_logs = self.path / "process-logs"
         self.declared_lost = self.path / "declared-lost"
-        self.last_leap = self.path / "last-leap"
         self.set_aside = self.path / SET_ASIDE
 
     def check_belonging(self, cluster_id: str) -> None:
@@ -105,8 +103,7 @@ class NodeDirectory:
         """
         with contextlib.suppress(OSError):  # It is on another machine, or its disk is dead.
             self.check_belonging(cluster_id)
-        records = {self.declared_lost, self.last_leap}
-        self.clear_all_but({self.vault, self.log, self.ledger, self.set_aside, *records})
+        self.clear_all_but({self.vault, self.log, self.ledger, self.set_aside, self.declared_lost})
 
     def clear_all_but(self, kept: set[Path]) -> None:
         for folder in (self.path, self.log):

@@ -10,6 +10,7 @@ from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.ownership.links import LinkWatch
 from cairn.net.rpc.peers import Server
 from cairn.node.directories import NodeDirectory
+from cairn.node.settings import StartSettings
 from cairn.storage.logs.embedded import DamagedLog, EmbeddedLog
 
 
@@ -79,6 +80,7 @@ def log_part(
     links: LinkWatch,
     on_line: Callable[[str, bytes], None],
     run_id: str,
+    start: StartSettings,
 ) -> LogPart:
     if not access.entry().is_storage:
         return NoPart()
@@ -87,4 +89,4 @@ def log_part(
     # gRPC is slow to import, and a server of one node never needs it.
     from cairn.node.etcd.member import Member
 
-    return Member(access, directory, links, on_line, run_id)
+    return Member(access, directory, links, on_line, run_id, start.wait)

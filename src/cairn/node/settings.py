@@ -56,6 +56,18 @@ class TlsSettings(Section, frozen=True):
             raise ValueError("Give both tls.certificate and tls.key, or neither")
 
 
+class StartSettings(Section, frozen=True):
+    table = "start"
+
+    wait: Seconds = Seconds(0)
+    """How long a majority waits for silent nodes before it declares them lost. 0 is for ever.
+
+    It brings a cluster back from a power cut with no operator. It is off because a silent node may
+    have the only copy of a write, if another's disk is old. Use it where disks are never rolled
+    back. See journal/bugs/dead-machine-at-start.md.
+    """
+
+
 class UpSettings(Section, frozen=True):
     table = "up"
 

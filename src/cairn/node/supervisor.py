@@ -39,7 +39,7 @@ from cairn.node.log_parts import log_part
 from cairn.node.ports import Lane, bind_address, is_loopback, open_lanes
 from cairn.node.process_logs import NodeLog, start_logging
 from cairn.node.set_aside import kept_copies
-from cairn.node.settings import HttpSettings, ProcessSettings, TlsSettings
+from cairn.node.settings import HttpSettings, ProcessSettings, StartSettings, TlsSettings
 from cairn.node.sizing import worker_counts
 from cairn.node.workers import Workers
 from cairn.runtime.tasks import Tasks
@@ -80,7 +80,14 @@ class Supervisor:
         self._links = LinkWatch(
             self._access.dialer, self._tasks, name, own_address, self._other_stores
         )
-        self._log_part = log_part(self._access, directory, self._links, log.take_line, self._run.id)
+        self._log_part = log_part(
+            self._access,
+            directory,
+            self._links,
+            log.take_line,
+            self._run.id,
+            settings.of(StartSettings),
+        )
         self._meter = DiskMeter(directory.path)
         self._server = Server()
         self._server.provide(

@@ -73,7 +73,7 @@ class _File:
 class Ledger:
     def __init__(self, directory: Path, crowded_bytes: int) -> None:
         """Its files take up to about twice `crowded_bytes`, and its memory once."""
-        self.boot = secrets.token_hex(8)
+        self.draw_boot()
         self.is_offered: Callable[[], bool] = lambda: True
         """Otherwise it answers fences, but takes on no writer and leaves its files as they are."""
         self._directory = directory
@@ -105,6 +105,10 @@ class Ledger:
     @property
     def is_empty(self) -> bool:
         return not any(file.size or file.live for file in self._files) and len(self._files) == 1
+
+    def draw_boot(self) -> None:
+        """Fence every writer."""
+        self.boot = secrets.token_hex(8)
 
     async def append(self, boot: str, entries: list[Entry]) -> Receipt:
         """Return once these, and all that came before them, are on disk."""
@@ -179,7 +183,7 @@ class Ledger:
                 failure = Unavailable(f"The ledger cannot be written: {error}")
                 logger.warning("%s", failure)
                 # As after a restart. Those who wait for the next write rely on this one too.
-                self.boot = secrets.token_hex(8)
+                self.draw_boot()
                 waiting, self._waiting, self._unwritten = waiting + self._waiting, [], []
                 self._start_file()
             for synced in waiting:

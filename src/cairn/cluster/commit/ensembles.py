@@ -23,6 +23,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.runtime.tasks import Tasks
+from cairn.storage.engine import Row
 from cairn.storage.ledger import Entry, Ledger, Receipt, Testimony
 from cairn.storage.log import Change, Log, read_key, read_keys
 from cairn.storage.vault.placement import spares
@@ -237,13 +238,17 @@ async def dissolve(
 async def write_off(log: Log, nodes: Collection[str]) -> None:
     """Let shards be recovered without these nodes' ledgers."""
     (rows,) = await log.read([directory.ENSEMBLE_SPAN])
-    changes = []
-    for key, stored in rows:
-        changed = directory.encode(_without(directory.decode(stored, type=Ensemble), nodes))
-        if changed != stored:
-            changes.append(Change([(key, stored)], [(key, changed)]))
-    if changes:
-        await log.commit(changes)
+    stored = dict(rows)
+    if changed := written_off(rows, nodes):
+        await log.commit([Change([(key, stored[key])], [(key, value)]) for key, value in changed])
+
+
+def written_off(rows: Iterable[Row], nodes: Collection[str]) -> list[Row]:
+    """Those of the log's rows that `write_off` would change, with their new values."""
+    span = directory.ENSEMBLE_SPAN
+    found = {k: directory.decode(v, type=Ensemble) for k, v in rows if span.start <= k < span.end}
+    changed = {key: _without(ensemble, nodes) for key, ensemble in found.items()}
+    return [(key, directory.encode(each)) for key, each in changed.items() if each != found[key]]
 
 
 async def read_ensembles(log: Log) -> dict[int, Ensemble]:

@@ -4,7 +4,7 @@ import msgspec
 
 ROSTER_KEY = b"n/roster"
 
-_LOG_CLIENT, _LOG_PEER, _LOG_SEED, _FIRST_WORKER = 1, 2, 9, 10
+_LOG_CLIENT, _LOG_PEER, _LOG_SPARE, _FIRST_WORKER = 1, 2, 9, 10
 
 
 class NodeEntry(msgspec.Struct, frozen=True):
@@ -38,8 +38,9 @@ class NodeEntry(msgspec.Struct, frozen=True):
         return self.address(_LOG_PEER)
 
     @property
-    def log_seed_address(self) -> str:
-        return self.address(_LOG_SEED)
+    def log_spare_address(self) -> str:
+        """For an empty seat in the log. Nothing answers there."""
+        return self.address(_LOG_SPARE)
 
     def worker_address(self, index: int) -> str:
         return self.address(_FIRST_WORKER + index)

@@ -10,13 +10,12 @@ from cairn.cluster.deployment.certificates import MEMBER_NAME, Credentials
 from cairn.node.etcd.seats import Add, Readdress, Remove, Seat, Step
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, Span
-from cairn.storage.logs.etcd_requests import commit_request, read_request, voters_in
+from cairn.storage.logs.etcd_requests import commit_request, read_request, require_open, voters_in
 
 CALL_TIMEOUT_S = 3.0
 QUICK_TIMEOUT_S = 0.7
 DEFRAGMENT_TIMEOUT_S = 120.0
 _SCHEME = "https://"
-_NO_MEMBER = 1
 _CHANNEL_OPTIONS = (
     ("grpc.ssl_target_name_override", MEMBER_NAME),
     ("grpc.enable_http_proxy", 0),
@@ -42,22 +41,20 @@ class Control:
     async def status(self, timeout_s: float = QUICK_TIMEOUT_S) -> Any:
         return await _call(self._maintenance.Status, rpc.StatusRequest(), timeout_s)
 
-    async def read(self, key: bytes, status_timeout_s: float = QUICK_TIMEOUT_S) -> bytes | None:
+    async def read(self, key: bytes) -> bytes | None:
         """Succeeds only if there is a quorum, and this member has all that it has committed."""
-        request = rpc.RangeRequest(key=key)
-        # A full etcd refuses every transaction, and a barred one refuses every plain read.
-        if has_alarm(await self.status(status_timeout_s), "CORRUPT"):
-            wrapped = rpc.TxnRequest(success=[rpc.RequestOp(request_range=request)])
-            reply = (await _call(self._keys.Txn, wrapped)).responses[0].response_range
-        else:
-            reply = await _call(self._keys.Range, request)
+        reply = await _call(self._keys.Range, rpc.RangeRequest(key=key))
         return next((row.value for row in reply.kvs), None)
 
     async def read_spans(self, spans: Sequence[Span], revision: int) -> Any:
-        return await _call(self._keys.Txn, read_request(spans, revision=revision))
+        return require_open(await _call(self._keys.Txn, read_request(spans, revision=revision)))
 
-    async def commit(self, change: Change) -> bool:
-        reply = await _call(self._keys.Txn, commit_request([change]))
+    async def commit(self, change: Change, *, is_loading: bool = False) -> bool:
+        """A change that `is_loading` may be made before the generation is open."""
+        request = commit_request([change])
+        if is_loading:
+            del request.compare[:]
+        reply = require_open(await _call(self._keys.Txn, request))
         return bool(reply.responses[0].response_txn.succeeded)
 
     async def seats(self) -> list[Seat]:
@@ -75,8 +72,8 @@ class Control:
             case Readdress(member_id, address):
                 update = rpc.MemberUpdateRequest(ID=member_id, peerURLs=[_SCHEME + address])
                 await _call(self._cluster.MemberUpdate, update)
-            case Add(address, is_learner):
-                addition = rpc.MemberAddRequest(peerURLs=[_SCHEME + address], isLearner=is_learner)
+            case Add(address):
+                addition = rpc.MemberAddRequest(peerURLs=[_SCHEME + address], isLearner=True)
                 await _call(self._cluster.MemberAdd, addition)
 
     async def promote(self, member_id: int) -> None:
@@ -97,27 +94,8 @@ class Control:
         finally:
             self.is_defragmenting = False
 
-    async def bar_writes(self) -> None:
-        """Raise the one alarm that stops every write. The quota's lets nested transactions by."""
-        await self._alarm(rpc.AlarmRequest.ACTIVATE, _NO_MEMBER, rpc.CORRUPT)
-
-    async def allow_writes(self) -> None:
-        await self._alarm(rpc.AlarmRequest.DEACTIVATE, _NO_MEMBER, rpc.CORRUPT)
-
-    async def clear_quota_alarms(self) -> None:
-        for raised in (await self._alarm(rpc.AlarmRequest.GET, 0, rpc.NOSPACE)).alarms:
-            await self._alarm(rpc.AlarmRequest.DEACTIVATE, raised.memberID, rpc.NOSPACE)
-
     async def close(self) -> None:
         await self._channel.close()
-
-    async def _alarm(self, action: int, member_id: int, kind: int) -> Any:
-        request = rpc.AlarmRequest(action=action, memberID=member_id, alarm=kind)
-        return await _call(self._maintenance.Alarm, request)
-
-
-def has_alarm(status: Any, kind: str) -> bool:
-    return any(kind in error for error in status.errors)
 
 
 async def _call(method: Any, request: Any, timeout_s: float = CALL_TIMEOUT_S) -> Any:

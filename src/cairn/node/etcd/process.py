@@ -1,20 +1,15 @@
-"""The etcd process of one node, and its directory."""
+"""The etcd process of one node."""
 
 import asyncio
 import contextlib
-import logging
-import os
 import re
-import shutil
 import signal
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
-from cairn.cluster.deployment.roster import ROSTER_KEY
 from cairn.node.children import Child
 from cairn.node.directories import NodeDirectory
-from cairn.node.etcd import wal
 from cairn.node.etcd.binary import (
     Release,
     find_etcd,
@@ -22,26 +17,15 @@ from cairn.node.etcd.binary import (
     stored_obstacle,
     succession_obstacle,
 )
-from cairn.node.etcd.control import Control
 from cairn.node.etcd.program import etcd_program
-from cairn.node.etcd.recovery import LogCopy
-from cairn.node.ports import bind_address
-from cairn.runtime.clock import monotonic_s, now_ms
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
-
-logger = logging.getLogger(__name__)
 
 POLL_S = 0.05
 START_PATIENCE_S = 300.0
 RESIGN_PATIENCE_S = 2.0
-FAILED_STARTS_OF_A_DAMAGED_COPY = 2
-RETRIAL_REST_S = 10.0
 MAX_REASON_BYTES = 400
 _FATAL = re.compile(rb'^(panic:|flag provided)|"level":"(fatal|panic)"')
-
-
-class UnusableCopy(Unavailable):
-    """It cannot be read, or etcd keeps refusing it. The others go on without it if they can."""
 
 
 class EtcdProcess:
@@ -56,11 +40,6 @@ class EtcdProcess:
         self._on_line = on_line
         self._child: Child | None = None
         self._life: asyncio.Task[int] | None = None
-        self._reading = asyncio.Lock()
-        self._copy: tuple[object, LogCopy | None] = (None, None)
-        self._failed_starts = 0
-        self._failure = ""
-        self._retrial_at: float | None = None
         self._last_words = ""
 
     @property
@@ -70,7 +49,7 @@ class EtcdProcess:
     async def choose_program(self, peers: Iterable[str] | None) -> None:
         """Call before anything is changed, as the program may have been replaced since it last ran.
 
-        `peers` are the releases of the members to be joined, or None for a start from the disk.
+        `peers` are the releases of the members to be joined, or None for a new generation.
         """
         try:
             etcd = await asyncio.to_thread(find_etcd)
@@ -86,99 +65,37 @@ class EtcdProcess:
             raise Unavailable(obstacle)
         self._etcd, self.has_had_fit_program = etcd, True
 
-    def has_files(self) -> bool:
-        return bool(wal.files(self.data))
-
-    async def has_ever_written(self) -> bool:
-        try:
-            return self.has_files() and not await asyncio.to_thread(wal.is_blank, self.data)
-        except FileNotFoundError:
-            raise Unavailable("The log's files are changing") from None
-        except OSError as error:
-            raise UnusableCopy(f"the log cannot be read: {error}") from None
-
-    async def read_copy(self) -> LogCopy | None:
-        if self._failed_starts >= FAILED_STARTS_OF_A_DAMAGED_COPY:
-            raise UnusableCopy(self._failure)
-        async with self._reading:
-            nodes = self._access.charter.roster.storage()
-            try:
-                stamp = nodes, [(path, path.stat().st_mtime_ns) for path in wal.files(self.data)]
-                if stamp != self._copy[0]:
-                    self._copy = (stamp, await asyncio.to_thread(wal.read_copy, self.data, nodes))
-            except FileNotFoundError:
-                raise Unavailable("The log's files are changing") from None
-            except OSError as error:
-                raise UnusableCopy(f"the log cannot be read: {error}") from None
-            return self._copy[1]
-
-    def condemn(self, reason: str) -> None:
-        """End etcd, and offer its copy no more."""
-        self._failed_starts = FAILED_STARTS_OF_A_DAMAGED_COPY
-        self._failure, self._retrial_at = reason, None
-        if self._child is not None:
-            self._child.send(signal.SIGKILL)
-
-    def allow_retrial(self) -> None:
-        """For when the others cannot go on without this copy. What stopped etcd may have passed.
-
-        The rest begins only now. Two such copies would otherwise take turns, with no rest between
-        in which to tell the operator.
-        """
-        self._retrial_at = self._retrial_at or monotonic_s() + RETRIAL_REST_S
-        if monotonic_s() > self._retrial_at:
-            self._failed_starts = min(self._failed_starts, FAILED_STARTS_OF_A_DAMAGED_COPY - 1)
-
-    async def start_empty(self, peers: Mapping[str, str], *, is_founding: bool) -> None:
-        await asyncio.to_thread(shutil.rmtree, self.data, ignore_errors=True)
-        if os.path.exists(self.data):  # etcd would start from what is left, in its old seat.
-            raise Unavailable(f"{self.data} cannot be erased")
-        self._failed_starts = 0
-        await self._start(peers, f"--initial-cluster-state={'new' if is_founding else 'existing'}")
-
-    async def start_from_disk(self, *flags: str) -> None:
-        if not self.has_files():
-            raise Unavailable("the copy of the log has gone")
-        node = self._access.entry()
-        await self._start({node.name: node.log_peer_address}, *flags)
-
-    async def leap(self, known_term: int, *, commits_all: bool) -> int:
-        if not self.has_files():
-            raise Unavailable("the copy of the log has gone")
-        return await asyncio.to_thread(
-            wal.leap, self.data, known_term, now_ms(), commits_all=commits_all
+    async def start(self, peers: Mapping[str, str], generation: str, *, is_founding: bool) -> None:
+        await self.kill()
+        await asyncio.to_thread(note_release, self._directory, self._etcd.release)
+        program = etcd_program(
+            self._etcd, self._access, self._directory, peers, generation, is_founding=is_founding
         )
-
-    async def make_seed(self) -> None:
-        """Make the copy a cluster of one that refuses writes, on a port that no worker uses.
-
-        It must first `leap`, and commit all.
-        """
-        address = self._access.entry().log_seed_address
-        control = Control(address, self._access.credentials)
-        try:
-            private = f"--listen-client-urls=https://{bind_address(self._access.charter, address)}"
-            await self.start_from_disk("--force-new-cluster", private)
-            await self.persist(lambda: control.read(ROSTER_KEY))
-            await self.persist(control.bar_writes)
-        finally:
-            await self.kill()
-            await control.close()
+        self._child = Child(program, self._take_line)
+        self._last_words = "see the node's process log"
+        self._life = self._child.launch()
 
     async def persist(self, attempt: Callable[[], Awaitable[object]]) -> None:
         """Repeat `attempt` until it succeeds, for as long as etcd runs."""
         deadline = monotonic_s() + START_PATIENCE_S
         while self.is_running and monotonic_s() < deadline:
             with contextlib.suppress(Unavailable):
-                await attempt()
-                self._failed_starts = 0
-                return
+                return await self.unless_ended(attempt())
             await asyncio.sleep(POLL_S)
         code = self._life.result() if self._life and self._life.done() else None
-        self._failed_starts += code is not None and code > 0
-        self._failure = f"etcd did not start (exit code {code}): {self._last_words}"
-        self._retrial_at = None
-        raise Unavailable(self._failure)
+        raise Unavailable(f"etcd did not start (exit code {code}): {self._last_words}")
+
+    async def unless_ended(self, work: Awaitable[object]) -> None:
+        """Await `work`, but give it up with `Unavailable` if etcd ends first."""
+        working = asyncio.ensure_future(work)
+        try:
+            if self._life is not None:
+                await asyncio.wait([working, self._life], return_when=asyncio.FIRST_COMPLETED)
+            if not working.done():
+                raise Unavailable("etcd has ended")
+            working.result()
+        finally:
+            working.cancel()
 
     async def outlasts(self, seconds: float | None) -> bool:
         if self._life is not None:
@@ -203,18 +120,13 @@ class EtcdProcess:
             if child is not None:
                 child.send(signal.SIGCONT)
 
-    async def kill(self) -> None:
+    def abort(self) -> None:
         if self._child is not None:
             self._child.send(signal.SIGKILL)
-        await self.outlasts(None)
 
-    async def _start(self, peers: Mapping[str, str], *flags: str) -> None:
-        await self.kill()
-        await asyncio.to_thread(note_release, self._directory, self._etcd.release)
-        program = etcd_program(self._etcd, self._access, self._directory, peers, *flags)
-        self._child = Child(program, self._take_line)
-        self._last_words = "see the node's process log"
-        self._life = self._child.launch()
+    async def kill(self) -> None:
+        self.abort()
+        await self.outlasts(None)
 
     def _take_line(self, name: str, line: bytes) -> None:
         if _FATAL.search(line):

@@ -3,7 +3,8 @@
 from collections.abc import Mapping
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.allowances import allowances, snapshot_entries
+from cairn.cluster.deployment.allowances import snapshot_entries
+from cairn.cluster.deployment.certificates import issue
 from cairn.cluster.deployment.home import write_whole
 from cairn.node.children import Program
 from cairn.node.directories import NodeDirectory
@@ -11,7 +12,6 @@ from cairn.node.etcd.binary import Etcd, etcd_environment
 from cairn.node.ports import bind_address
 from cairn.storage.logs.etcd import REQUIRED_FLAGS
 
-QUOTA_FACTOR = 2
 # Membership is shown by the certificate alone, as source addresses may be translated on the way.
 _OPTIONS_BY_MINOR_VERSION = {
     4: {
@@ -25,9 +25,15 @@ _OPTIONS_BY_MINOR_VERSION = {
 
 
 def etcd_program(
-    etcd: Etcd, access: Access, directory: NodeDirectory, peers: Mapping[str, str], *flags: str
+    etcd: Etcd,
+    access: Access,
+    directory: NodeDirectory,
+    peers: Mapping[str, str],
+    generation: str,
+    *,
+    is_founding: bool,
 ) -> Program:
-    """`peers` gives members' names and peer addresses. It matters only on an empty directory."""
+    """`peers` gives members' names and peer addresses, and `generation` is its name."""
     node, charter = access.entry(), access.charter
     options = {
         "name": node.name,
@@ -37,37 +43,34 @@ def etcd_program(
         "listen-peer-urls": f"https://{bind_address(charter, node.log_peer_address)}",
         "initial-advertise-peer-urls": f"https://{node.log_peer_address}",
         "initial-cluster": ",".join(f"{name}=https://{at}" for name, at in peers.items()),
-        "initial-cluster-token": charter.cluster_id,
+        "initial-cluster-token": f"{charter.cluster_id}-{generation}",
+        "initial-cluster-state": "new" if is_founding else "existing",
         "pre-vote": "true",
         # The supervisors decide which changes of membership are safe.
         "strict-reconfig-check": "false",
-        "quota-backend-bytes": _quota_bytes(access, directory),
+        # None: writers hold back by themselves, and a replay cannot tell what a quota refused.
+        "quota-backend-bytes": -1,
         "snapshot-count": snapshot_entries(charter),
         # The write-ahead log makes commits durable. Each flush of the database holds them all up.
         "backend-batch-interval": "500ms",
-        "max-wals": 0,  # See `upkeep.purge_released_files`.
+        "max-wals": 0,  # See `upkeep.released_files`.
         "max-snapshots": 2,
         "enable-grpc-gateway": "false",
         "logger": "zap",
         "log-level": "warn",
-        **_tls_options(access, directory),
+        **_tls_options(access, directory, generation),
         **_OPTIONS_BY_MINOR_VERSION[etcd.release.minor],
     }
     arguments = [f"--{name}={value}" for name, value in options.items()]
-    command = [etcd.path, *arguments, *REQUIRED_FLAGS, *flags]
+    command = [etcd.path, *arguments, *REQUIRED_FLAGS]
     return Program("etcd", command, environment=etcd_environment(), inherits=False)
 
 
-def _quota_bytes(access: Access, directory: NodeDirectory) -> int:
-    """Not what bounds the log, as most releases exempt nested transactions. Writers hold back."""
-    database = directory.etcd / "member" / "snap" / "db"
-    size = database.stat().st_size if database.exists() else 0
-    return QUOTA_FACTOR * max(allowances(access.charter).log, size)
-
-
-def _tls_options(access: Access, directory: NodeDirectory) -> dict[str, object]:
-    own = access.credentials
-    options: dict[str, object] = {}
+def _tls_options(access: Access, directory: NodeDirectory, generation: str) -> dict[str, object]:
+    """A joiner believes the first member that answers, so no other generation's may be heard."""
+    generation_name = f"g{generation}.cairn.invalid"
+    own = issue(access.home, access.entry().host, generation_name)
+    options: dict[str, object] = {"peer-cert-allowed-hostname": generation_name}
     files = {"trusted-ca-file": own.authority, "cert-file": own.certificate, "key-file": own.key}
     for name, content in files.items():
         path = directory.run.path / f"etcd-{name}.pem"

@@ -41,7 +41,7 @@ class Pulse:
         self._silent = 0
         try:
             if not may_lag:
-                await self._control.read(ROSTER_KEY, CALL_TIMEOUT_S)
+                await self._control.read(ROSTER_KEY)
             self._out_of_touch = 0
         except Unavailable:
             self._out_of_touch += not self._control.is_defragmenting

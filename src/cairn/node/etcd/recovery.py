@@ -1,94 +1,85 @@
-"""Who may start when the log has no leader. Pure: no I/O and no clock.
+"""When a log that has no leader may start again, and from which copy. Pure: no I/O and no clock.
 
-Raft trusts each member's disk. A disk that was rolled back votes for a log that lacks writes which
-it once acknowledged, and those writes are then lost. A node cannot tell that its own disk is old,
-so every disk of a member that has stopped is suspect. Two things make a start safe:
+Raft trusts each member's disk, but a node cannot tell that its own disk was rolled back. So no
+member is ever restarted. The log goes on as a new *generation*: a new cluster of etcd, loaded with
+the rows of the most advanced copy. Members of different generations cannot talk to each other.
 
-1. The most advanced log that was heard of holds every acknowledged write. That is so if every node
-   was heard, as at most a minority of disks is bad. It is also so if the members that never
-   stopped overlap every quorum.
-2. No member with a shorter log can win an election among those that run.
+That copy holds every acknowledged write if the silent nodes and the possibly old disks are too few
+to have committed one. At most a minority of the disks is old, and none whose node never stopped.
 
-A node that was declared lost was not heard, so it may hold a longer log and a higher term than any
-that was, and its member may still run. So the log leaps to a term that it cannot have reached,
-and its copy ranks below every later one, in Raft and here. If a largest minority was declared
-lost, one old disk can make the two logs differ, so the log is reseeded and their seats go too.
+Any other start is *forced*, on the operator's word. A silent node may then have a generation with a
+higher number than any that was heard. So a forced start draws a *mark*, which every later
+generation inherits, and a copy ranks below any that has all its marks and more.
 
-More than a minority of bad disks cannot always be seen. Where lost ones could have committed a
-write by themselves, nothing starts. `tests/node/recovery_search.py` tries every small case.
+`tests/node/recovery_search.py` and `generation_search.py` try every small case.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import msgspec
 
 from cairn.storage.vault.placement import spares
 
-_BOOTSTRAP_TERM = 1
-"""The term of the entries that a founding member writes before any election."""
-_TERM_LEAP = 1_000_000
-"""More elections than an old disk can have missed. Terms further apart have a leap between."""
+
+class Generation(msgspec.Struct, frozen=True):
+    """The defaults describe a log from before format 6."""
+
+    number: int = 0
+    marks: frozenset[str] = frozenset()
+    name: str = ""
+    """Random, and the mark of a forced start. etcd derives the cluster's ID from it."""
 
 
 class LogCopy(msgspec.Struct, frozen=True):
-    member_id: int
+    generation: Generation
     position: tuple[int, int]
     """The term and index of the last entry, by which Raft compares logs."""
     electorates: list[list[int]]
     """The voters as of the last entry known to be committed, then after each later change."""
     placeholders: list[int] = []
     """Seats that their members gave up. This copy holds all that they ever acknowledged."""
+    is_verified: bool = True
+    """Otherwise its rows rest on etcd's database, which has no checksums."""
 
 
 class Testimony(msgspec.Struct, frozen=True):
     copy: LogCopy | None
+    seats: list[int] = []
+    """Members that ran on this disk, and acknowledged no write that `copy` lacks."""
+    known: Generation = Generation()
+    """Covers every generation in which the node has started a member."""
+    is_voting: bool = False
     is_unbroken: bool = False
-    """The member has run without a stop since it was last known to be up to date."""
+    """The node has run without a stop since its copy was last known to be up to date."""
     has_remains: bool = False
     """The node has fragments or a log that it cannot read, or knows that the log has run."""
     trouble: str = ""
     """Why the copy that the node has cannot be used."""
 
 
-class Wait(msgspec.Struct, frozen=True, tag=True):
+class Wait(msgspec.Struct, frozen=True):
     reason: str
     is_alarming: bool = False
     """Nodes testify at different moments, so a log that is just being founded can look like this.
     By the next round a quorum has copies, as they have elected a leader."""
 
 
-class Found(msgspec.Struct, frozen=True, tag=True):
-    """Every node starts a new, empty log."""
-
-
-class Resume(msgspec.Struct, frozen=True, tag=True):
-    """These nodes start from their disks. The rest join later, as learners."""
-
-    nodes: list[str]
-    leaps: bool = False
-    """Each first raises its term with `term_after_leap`, as a seed always does."""
-
-
-class Reseed(msgspec.Struct, frozen=True, tag=True):
-    """Everyone stops, and this node's log starts a new membership."""
+class Found(msgspec.Struct, frozen=True):
+    """This node founds the next generation from its own copy, which is empty in a new cluster."""
 
     node: str
-
-
-Plan = Found | Resume | Reseed
+    is_forced: bool = False
 
 
 def decide(
     nodes: Sequence[str], heard: Mapping[str, Testimony], lost: Collection[str] = ()
-) -> Plan | Wait:
+) -> Found | Wait:
     """`nodes` are the storage nodes, and `lost` those that the operator says will not return."""
-    copies = {name: each.copy for name, each in heard.items() if each.copy and name in nodes}
-    unbroken = {name: copy for name, copy in copies.items() if heard[name].is_unbroken}
+    copies = {name: each.copy for name, each in heard.items() if each.copy}
     silent = [name for name in nodes if name not in heard]
-    missing = [name for name in silent if name not in lost]
-    if any(_can_win(copy, unbroken.values(), copy.electorates[0]) for copy in unbroken.values()):
+    if _can_elect([each for each in heard.values() if each.is_voting]):
         return Wait("waiting for an election")
-    if all(copy.position[0] <= _BOOTSTRAP_TERM for copy in copies.values()):
+    if not copies:
         if any(each.has_remains for each in heard.values()):
             advice = (
                 "mount or put back their nodes/ directories, use cairn restore, "
@@ -96,34 +87,37 @@ def decide(
             )
             reason = f"no node that answers has a readable copy of the log, so {advice}"
             return Wait(_troubles(heard) or reason)
-        return _wait_for(silent) if silent else Found()
-    voters = [name for name, copy in copies.items() if copy.member_id in copy.electorates[-1]]
-    best = max(voters, key=lambda name: (copies[name].position, name), default=None)
-    if silent and best and (topped_up := _top_up(copies, unbroken, copies[best])):
-        return topped_up
-    if missing:
-        return _wait_for(missing)
-    if best is None or _has_lost_too_many(len(nodes), copies.values(), copies[best]):
+        return _wait_for(silent) if silent else Found(min(nodes))
+    best = max(copies, key=lambda name: (_rank(copies[name]), name))
+    is_forced = bool(silent) and not _holds_every_write(copies[best], len(nodes), heard.values())
+    if len(heard) < quorum(len(nodes)) or (is_forced and not set(silent) <= set(lost)):
+        return _wait_for([name for name in silent if name not in lost] or silent)
+    if _has_lost_too_many(copies[best], len(nodes), heard.values()):
         empty = ", ".join(name for name in nodes if name not in copies)
         reason = f"more than a minority of the disks is gone, so restore one of: {empty}"
         return Wait(_troubles(heard) or reason, is_alarming=True)
-    # Not while another disk may still fail, as the seed's is for a moment the only copy.
-    if silent and len(silent) >= spares(len(nodes)):
-        return Reseed(best)
-    resumed = _resume(copies, unbroken, copies[best])
-    return Resume(resumed.nodes, leaps=bool(silent)) if resumed else Reseed(best)
+    marks = copies[best].generation.marks
+    if rivals := sorted(name for name, copy in copies.items() if copy.generation.marks - marks):
+        return Wait(
+            f"the log was forced to start in two ways, of which {best} has one and "
+            f"{', '.join(rivals)} the other. Stop the nodes that have the unwanted one, and give "
+            "them up with cairn node lost"
+        )
+    return Found(best, is_forced)
 
 
-def term_after_leap(last_term: int, now_ms: int) -> int:
-    """A term above that of any copy which was not heard.
-
-    The clock matters only if that copy took part in a leap which every disk here has forgotten.
-    `last_term` includes the leaps that the witnesses were told of.
-    """
-    return max(last_term, now_ms) + 2 * _TERM_LEAP
+def next_generation(heard: Collection[Testimony], name: str, is_forced: bool) -> Generation:
+    last = covering([*(t.known for t in heard), *(t.copy.generation for t in heard if t.copy)])
+    return Generation(last.number + 1, last.marks | {name} if is_forced else last.marks, name)
 
 
-def excuse(wait: Wait, previous: Plan | Wait | None) -> str:
+def covering(generations: Collection[Generation]) -> Generation:
+    """What a later generation must know of these, to rank above them all."""
+    marks = frozenset(mark for each in generations for mark in each.marks)
+    return Generation(max(each.number for each in generations), marks)
+
+
+def excuse(wait: Wait, previous: Found | Wait | None) -> str:
     """What to tell the operator, given the outcome of the round before."""
     is_confirmed = isinstance(previous, Wait) and previous.is_alarming
     return "comparing the copies" if wait.is_alarming and not is_confirmed else wait.reason
@@ -133,78 +127,48 @@ def quorum(voter_count: int) -> int:
     return voter_count // 2 + 1
 
 
-def _has_lost_too_many(node_count: int, copies: Collection[LogCopy], best: LogCopy) -> bool:
-    """Whether a write may have been committed that none of the copies holds."""
+def _rank(copy: LogCopy) -> tuple[int, int, tuple[int, int], bool]:
+    return len(copy.generation.marks), copy.generation.number, copy.position, copy.is_verified
+
+
+def _holds_every_write(best: LogCopy, node_count: int, heard: Collection[Testimony]) -> bool:
+    """Whether the first write that `best` lacks would be on a disk that was heard, and is good."""
+    restarted = [each for each in heard if not each.is_unbroken]
+    emptied = sum(each.copy is None for each in restarted)
+    doubtful = node_count - len(heard) + max(emptied, min(len(restarted), spares(node_count)))
+    for voters in best.electorates:
+        # A node that has left the roster is not asked, but votes until its seat is removed.
+        departed = max(0, len(set(voters) - set(best.placeholders)) - node_count)
+        if doubtful + departed >= quorum(min(len(voters), node_count)):
+            return False
+    return True
+
+
+def _has_lost_too_many(best: LogCopy, node_count: int, heard: Collection[Testimony]) -> bool:
+    """Whether the disks that are gone could have committed a write by themselves."""
+    gone = node_count - sum(each.copy is not None for each in heard)
     # One node may be between seats. Any more that have none add nothing to a write's safety.
-    if node_count - len(copies) <= spares(min(node_count, len(best.electorates[-1]) + 1)):
+    if gone <= spares(min(node_count, len(best.electorates[-1]) + 1)):
         return False
     # A node that is between seats, or has never had one, has no copy and has lost nothing.
-    known = {*best.placeholders, *(copy.member_id for copy in copies)}
+    known = {*best.placeholders, *(seat for each in heard for seat in each.seats)}
     return any(len(set(each) - known) >= quorum(len(each)) for each in best.electorates)
+
+
+def _can_elect(voting: Iterable[Testimony]) -> bool:
+    members = [(each.seats[-1], each.copy) for each in voting if each.copy]
+    for seat, copy in members:
+        voters = copy.electorates[0]
+        votes = {other for other, its in members if its.position <= copy.position}
+        if seat in voters and len(votes.intersection(voters)) >= quorum(len(voters)):
+            return True
+    return False
 
 
 def _troubles(heard: Mapping[str, Testimony]) -> str:
     """A copy that may yet be usable is better than any that could be restored."""
     found = [f"on {name}, {each.trouble}" for name, each in sorted(heard.items()) if each.trouble]
     return f"too few copies of the log can be used: {'; '.join(found)}" if found else ""
-
-
-def _top_up(
-    copies: Mapping[str, LogCopy], unbroken: Mapping[str, LogCopy], best: LogCopy
-) -> Resume | None:
-    """With half of the voters unbroken, add one suspect. It alone cannot outvote a write."""
-    ids = {copy.member_id for copy in unbroken.values()}
-    if any(len(ids & set(each)) <= len(each) - quorum(len(each)) for each in best.electorates):
-        return None
-    for name in _candidates(copies, unbroken, best):
-        running = [*unbroken.values(), copies[name]]
-        if _is_safe(running, best) and _can_lead(running, best):
-            return Resume([name])
-    return None
-
-
-def _resume(
-    copies: Mapping[str, LogCopy], unbroken: Mapping[str, LogCopy], best: LogCopy
-) -> Resume | None:
-    """Start as many as is safe, since each one that is left out must copy the log again."""
-    # A lone voter may be a seed that was cut short before it barred writes.
-    if len(best.electorates[-1]) == 1:
-        return None
-    running, chosen = list(unbroken.values()), []
-    for name in _candidates(copies, unbroken, best):
-        copy = copies[name]
-        if copy.member_id in best.electorates[-1] and _is_safe([*running, copy], best):
-            running.append(copy)
-            chosen.append(name)
-    return Resume(sorted(chosen)) if _can_lead(running, best) else None
-
-
-def _candidates(
-    copies: Mapping[str, LogCopy], running: Collection[str], best: LogCopy
-) -> list[str]:
-    """The most advanced first. A seat that was given up must never acknowledge anything again.
-
-    Nor may a copy from before a leap, which may have committed other entries than the best one.
-    """
-    recent = [name for name in copies if best.position[0] - copies[name].position[0] < _TERM_LEAP]
-    stopped = [name for name in recent if name not in running]
-    names = [name for name in stopped if copies[name].member_id not in best.placeholders]
-    return sorted(names, key=lambda name: (copies[name].position, name), reverse=True)
-
-
-def _is_safe(running: Collection[LogCopy], best: LogCopy) -> bool:
-    behind = [copy for copy in running if copy.position < best.position]
-    return not any(_can_win(copy, running, each) for copy in behind for each in copy.electorates)
-
-
-def _can_lead(running: Collection[LogCopy], best: LogCopy) -> bool:
-    ahead = [copy for copy in running if copy.position >= best.position]
-    return any(all(_can_win(copy, running, each) for each in copy.electorates) for copy in ahead)
-
-
-def _can_win(candidate: LogCopy, running: Collection[LogCopy], voters: Collection[int]) -> bool:
-    votes = {copy.member_id for copy in running if copy.position <= candidate.position}
-    return candidate.member_id in voters and len(votes & set(voters)) >= quorum(len(voters))
 
 
 def _wait_for(names: Sequence[str]) -> Wait:

@@ -1,10 +1,11 @@
 """Changing etcd's membership one step at a time. Pure: no I/O and no clock.
 
-A node that returns gives up its old seat and takes a new one as a learner. The voters never fall
-more than one below the storage nodes, so that a quorum always outnumbers the largest minority.
+A node that returns gives up its old seat and takes a new one as a learner. A quorum of the voters
+stays a majority of the storage nodes throughout. So in an even cluster the old seat stays, empty
+and at a spare address, until the new one votes.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from cairn.node.etcd.recovery import quorum
@@ -32,8 +33,9 @@ class Readdress:
 
 @dataclass(frozen=True, slots=True)
 class Add:
+    """A learner."""
+
     address: str
-    is_learner: bool
 
 
 Step = Remove | Readdress | Add
@@ -62,46 +64,34 @@ def is_unfinished(removal: Removal, seats: Sequence[Seat]) -> bool:
     return {removal.member_id, *removal.voters} <= {seat.member_id for seat in seats}
 
 
-def admission_step(seats: Sequence[Seat], addresses: Sequence[str], joiner: str) -> Step:
-    """The next step to a learner's seat for the joiner. Any present learner has given up."""
+def admission_step(seats: Sequence[Seat], addresses: Mapping[str, str], joiner: str) -> Step:
+    """The next step to a learner's seat for the joiner. Any present learner has given up.
+
+    `addresses` maps each storage node's address to its spare one, at which nothing answers.
+    """
     if learner := next((seat for seat in seats if seat.is_learner), None):
         return Remove(learner.member_id)
     if old := next((seat for seat in seats if seat.address == joiner), None):
         return _vacate(old, seats, addresses)
-    return Add(joiner, is_learner=True)
+    return Add(joiner)
 
 
-def tidying_step(seats: Sequence[Seat], addresses: Sequence[str]) -> Step | None:
-    """The next step to be rid of seats whose nodes have left or moved."""
-    stray = next((seat for seat in seats if seat.address not in addresses), None)
-    if stray is None:
-        return None
-    return Remove(stray.member_id) if stray.is_learner else _vacate(stray, seats, addresses)
-
-
-def padding_step(seats: Sequence[Seat], addresses: Sequence[str], live_voters: int) -> Step | None:
-    """A placeholder that enlarges the quorum, if the live voters can still make one."""
-    unseated = _unseated(seats, addresses)
-    if unseated and live_voters >= quorum(_voters(seats) + 1):
-        return Add(unseated[0], is_learner=False)
+def tidying_step(seats: Sequence[Seat], addresses: Mapping[str, str]) -> Step | None:
+    """The next step to be rid of seats whose nodes have left or moved, and of needless spares."""
+    for stray in [seat for seat in seats if seat.address not in addresses]:
+        step = Remove(stray.member_id) if stray.is_learner else _vacate(stray, seats, addresses)
+        if isinstance(step, Remove) or not {stray.address, step.address} <= {*addresses.values()}:
+            return step
     return None
 
 
-def is_durable(seats: Sequence[Seat], addresses: Sequence[str]) -> bool:
-    """Whether a committed write would outlive any minority of the storage nodes."""
-    return _voters(seats) >= len(addresses) - 1
-
-
-def _vacate(seat: Seat, seats: Sequence[Seat], addresses: Sequence[str]) -> Step:
-    unseated = _unseated(seats, addresses)
-    if unseated and _voters(seats) <= len(addresses) - (seat.address in addresses):
-        return Readdress(seat.member_id, unseated[0])
+def _vacate(seat: Seat, seats: Sequence[Seat], addresses: Mapping[str, str]) -> Remove | Readdress:
+    taken, voters = {each.address for each in seats}, _voters(seats)
+    free = [address for address in (*addresses, *addresses.values()) if address not in taken]
+    is_wanted = bool(addresses.keys() - taken) and voters <= len(addresses.keys() - {seat.address})
+    if is_wanted or quorum(voters - 1) < quorum(len(addresses)):
+        return Readdress(seat.member_id, free[0])
     return Remove(seat.member_id)
-
-
-def _unseated(seats: Sequence[Seat], addresses: Sequence[str]) -> list[str]:
-    taken = {seat.address for seat in seats}
-    return [address for address in addresses if address not in taken]
 
 
 def _voters(seats: Sequence[Seat]) -> int:

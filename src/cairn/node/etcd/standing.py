@@ -9,7 +9,7 @@ import msgspec
 
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.net.rpc.peers import remote
-from cairn.node.etcd.recovery import Plan, Testimony
+from cairn.node.etcd.recovery import Generation, Testimony
 from cairn.node.set_aside import Declaration
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
@@ -22,7 +22,7 @@ QUICK_ANSWER_S = 1.0
 class Phase(Enum):
     OUTSIDE = "outside"
     STARTING = "starting"
-    """Running from a suspect disk, under a plan."""
+    """A founding member of a generation that is not yet open."""
     LEARNING = "learning"
     VOTING = "voting"
 
@@ -37,6 +37,27 @@ class Standing(msgspec.Struct, frozen=True):
     database_bytes: int = 0
     is_stalled: bool = False
     """It is a learner that has long received nothing."""
+    generation: Generation | None = None
+    """That of its member, if one is running."""
+    is_founding: bool = False
+    failure: str = ""
+    """Why its last member did not start."""
+
+
+class Ticket(msgspec.Struct, frozen=True):
+    number: str
+    """Good for one `begin`, and only for as long as the testimony is true."""
+    testimony: Testimony
+    declarations: list[Declaration]
+    """Before format 6, they were kept by the nodes and not in the log."""
+
+
+class Founding(msgspec.Struct, frozen=True):
+    generation: Generation
+    peers: dict[str, str]
+    """Every member's name and peer address."""
+    declarations: bytes | None
+    """The row that names the nodes which were declared lost."""
 
 
 class Admission(msgspec.Struct, frozen=True):
@@ -52,10 +73,12 @@ class Peer(Protocol):
 
     async def testimony(self) -> Testimony: ...
 
-    async def endorse(self, plan: Plan, seconds: float) -> bool: ...
+    async def end_member(self) -> Ticket: ...
 
-    async def note_idle_seats(self) -> None: ...
+    async def begin(self, ticket: str, founding: Founding) -> bool: ...
 
+
+class Listener(Protocol):
     def declare_lost(self, declarations: list[Declaration]) -> None: ...
 
 
@@ -75,20 +98,20 @@ async def testimony(peer: Peer) -> Testimony:
     return await peer.testimony()
 
 
-@remote("etcd.endorse")
-async def endorse(peer: Peer, plan: Plan, seconds: float) -> bool:
-    """Promise to back no other plan for this long. Two plans together could be unsafe."""
-    return await peer.endorse(plan, seconds)
+@remote("etcd.end_member")
+async def end_member(peer: Peer) -> Ticket:
+    return await peer.end_member()
 
 
-@remote("etcd.note_idle_seats")
-async def note_idle_seats(peer: Peer) -> None:
-    await peer.note_idle_seats()
+@remote("etcd.begin")
+async def begin(peer: Peer, ticket: str, founding: Founding) -> bool:
+    """Whether the ticket was good. The node may still have failed to start its member."""
+    return await peer.begin(ticket, founding)
 
 
 @remote("etcd.declare_lost")
-async def declare_lost(peer: Peer, declarations: list[Declaration]) -> None:
-    peer.declare_lost(declarations)
+async def declare_lost(listener: Listener, declarations: list[Declaration]) -> None:
+    listener.declare_lost(declarations)
 
 
 @remote("etcd.admit")

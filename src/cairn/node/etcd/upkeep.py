@@ -42,21 +42,18 @@ async def defragment(control: Control, rejoin: Callable[[], Awaitable[None]]) ->
             await rejoin()
 
 
-def purge_released_files(data: Path) -> None:
-    """Delete the write-ahead files that a running etcd has unlocked.
+def released_files(data: Path) -> list[Path]:
+    """The write-ahead files that a running etcd has unlocked.
 
-    etcd would do so every 30 seconds, in which time a busy log outgrows a small budget.
+    etcd must not delete them: it would not wait for the base, and looks only every 30 seconds.
     """
     paths = wal.files(data)
-    released = []
+    released: list[Path] = []
     for path in paths:
         with path.open("r+b") as file:
             try:
                 fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except OSError:
-                break
+                return released
         released.append(path)
-    else:
-        return  # No file is locked, so etcd has died, and its silence releases nothing.
-    for path in released:
-        path.unlink()
+    return []  # No file is locked, so etcd has died, and its silence releases nothing.

@@ -10,7 +10,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry, Roster
 from cairn.cluster.ownership.directory import VIEW_SPAN, decode, encode, parse_view
-from cairn.node.etcd.control import Control, has_alarm
+from cairn.node.etcd.control import Control
 from cairn.node.etcd.leading import LOOKS_TO_HAND_OVER, better_leader
 from cairn.node.etcd.seats import (
     Add,
@@ -19,10 +19,8 @@ from cairn.node.etcd.seats import (
     Seat,
     Step,
     admission_step,
-    is_durable,
     is_unfinished,
     next_removal,
-    padding_step,
     tidying_step,
 )
 from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each, standing
@@ -99,15 +97,10 @@ class Warden:
         if not is_leader(status):
             return
         await self._compact(status)
-        if has_alarm(status, "NOSPACE"):
-            # Members shrink their own files. One that is still too large raises it again.
-            await self._control.clear_quota_alarms()
         async with self._lock:
             roster, seats = await self._take_stock()
             if step := tidying_step(seats, _addresses(roster)):
                 await self._take(step, seats)
-            elif has_alarm(status, "CORRUPT"):
-                await self._end_reseeding(roster, seats)
 
     async def hand_over_if_slow(self) -> None:
         heir = None
@@ -146,16 +139,6 @@ class Warden:
         if others and (is_reserved or any(map(_is_learning, await self._standings(others)))):
             raise Unavailable(f"{others[0].name} is joining first")
 
-    async def _end_reseeding(self, roster: Roster, seats: list[Seat]) -> None:
-        """Writes stay barred until the quorum is as large as the promise needs."""
-        if is_durable(seats, _addresses(roster)):
-            await self._control.allow_writes()
-            return
-        phases = [each.phase for each in await self._standings(roster.storage())]
-        is_complete = all(phase is Phase.VOTING for phase in phases)
-        if is_complete and (step := padding_step(seats, _addresses(roster), len(phases))):
-            await self._take(step, seats)
-
     async def _compact(self, status: Any) -> None:
         """Nothing reads or watches old revisions.
 
@@ -168,7 +151,7 @@ class Warden:
         )
         if is_due and (revision := status.header.revision) > self._compacted:
             self._compacted, self._compact_at = revision, self._clock() + COMPACT_INTERVAL_S
-            with contextlib.suppress(Unavailable):  # Refused if done already, or writes are barred.
+            with contextlib.suppress(Unavailable):  # Refused if done already.
                 await self._control.compact(revision)
 
     async def _standings(self, nodes: Iterable[NodeEntry]) -> list[Standing]:
@@ -181,8 +164,7 @@ class Warden:
     async def _take(self, step: Step, seats: list[Seat]) -> None:
         """The step rests on this member's word, and a learner will be sent its database."""
         await self._require_sound()
-        # While writes are barred nothing is committed, so no number of voters is too few.
-        if isinstance(step, Remove) and not has_alarm(await self._control.status(), "CORRUPT"):
+        if isinstance(step, Remove):
             removal = encode(next_removal(self._last_removal(), seats, step))
             change = Change([(REMOVAL_KEY, self._removal)], [(REMOVAL_KEY, removal)])
             if not await self._control.commit(change):
@@ -195,5 +177,5 @@ def _is_learning(other: Standing) -> bool:
     return other.phase is Phase.LEARNING and not other.is_stalled
 
 
-def _addresses(roster: Roster) -> list[str]:
-    return [node.log_peer_address for node in roster.storage()]
+def _addresses(roster: Roster) -> dict[str, str]:
+    return {node.log_peer_address: node.log_spare_address for node in roster.storage()}

@@ -23,7 +23,13 @@ from cairn.runtime.randomness import chance
 from cairn.storage.engine import Row
 from cairn.storage.log import Change, Span
 from cairn.storage.logs.corroboration import NOW, Reading, corroborate
-from cairn.storage.logs.etcd_requests import commit_request, read_request, rows_of, voters_in
+from cairn.storage.logs.etcd_requests import (
+    commit_request,
+    read_request,
+    require_open,
+    rows_of,
+    voters_in,
+)
 from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
 
 logger = logging.getLogger(__name__)
@@ -127,7 +133,8 @@ class EtcdLog:
         self._quota_bytes = quota_bytes
         self._members: dict[str, _Member] = {}
         self._current = endpoints()[0]
-        self._term = self._revision = 0
+        self._cluster_id = self._term = self._revision = 0
+        """Of the generation that last answered through a quorum."""
         self._past_since: float | None = None
         self._used_bytes = 0
         self._is_led_here = False
@@ -155,7 +162,11 @@ class EtcdLog:
         return (await asyncio.shield(self._reading))[first : first + len(spans)]
 
     async def glance(self, spans: Sequence[Span]) -> list[list[Row]]:
-        return rows_of((await self._transact(read_request(spans, is_local=True))).responses)
+        reply = await self._transact(read_request(spans, is_local=True), is_local=True)
+        # A member of an earlier generation may still run, and hold writes that were given up.
+        if reply.header.cluster_id != self._cluster_id:
+            reply = await self._transact(read_request(spans))
+        return rows_of(reply.responses)
 
     async def _read_together(self, spans: list[Span]) -> _Rows:
         self._reading = None
@@ -196,6 +207,7 @@ class EtcdLog:
             reply = await self._member(endpoint).transact(request, metadata=_ONLY_WITH_LEADER)
         except (grpc.aio.AioRpcError, grpc.aio.UsageError):
             raise Unavailable(f"etcd at {endpoint} did not answer") from None
+        require_open(reply)
         return Reading(endpoint, revision or reply.header.revision, rows_of(reply.responses))
 
     def _is_same(self, one: _Rows, other: _Rows) -> bool:
@@ -206,10 +218,10 @@ class EtcdLog:
         return one == other or lasting(one) == lasting(other)
 
     async def _read_current(self, spans: list[Span]) -> Reading[_Rows]:
-        known, endpoint = self._revision, self._current
+        cluster_id, known, endpoint = self._cluster_id, self._revision, self._current
         reply = await self._transact(read_request(spans))
         # Before 3.4.42, 3.5.28 and 3.6.9, a leader that was paused can answer from its past.
-        if reply.header.revision < known:
+        if reply.header.cluster_id == cluster_id and reply.header.revision < known:
             self._check_at, self._past_since = 0.0, self._past_since or monotonic_s()
             if monotonic_s() > self._past_since + PAST_ANSWERS_S:
                 self._revision = 0
@@ -229,7 +241,7 @@ class EtcdLog:
         for member in list(self._members.values()):
             await member.channel.close()
 
-    async def _transact(self, request: Any) -> Any:
+    async def _transact(self, request: Any, is_local: bool = False) -> Any:
         if self._watcher is None:
             self._watcher = asyncio.create_task(self._watch())
         call = _Call(self._current, self._term, monotonic_s(), asyncio.timeout(ANSWER_TIMEOUT_S))
@@ -237,12 +249,11 @@ class EtcdLog:
         try:
             async with call.deadline:
                 member = self._member(call.endpoint)
-                reply = await member.transact(request, metadata=_ONLY_WITH_LEADER)
-        except (grpc.aio.AioRpcError, grpc.aio.UsageError, TimeoutError) as error:
+                reply = require_open(await member.transact(request, metadata=_ONLY_WITH_LEADER))
+        except (grpc.aio.AioRpcError, grpc.aio.UsageError, TimeoutError, Unavailable) as error:
             failure = error
         else:
-            self._term = max(self._term, reply.header.raft_term)
-            self._revision = max(self._revision, reply.header.revision)
+            self._note(reply.header, is_local)
             return reply
         finally:
             self._calls.discard(call)
@@ -252,6 +263,17 @@ class EtcdLog:
         await asyncio.sleep(REFUSAL_PAUSE_S)
         reason = failure.details() if isinstance(failure, grpc.aio.AioRpcError) else "no answer"
         raise Unavailable(f"etcd at {call.endpoint}: {reason}")
+
+    def _note(self, header: Any, is_local: bool) -> None:
+        """Terms and revisions begin again in each generation."""
+        if header.cluster_id != self._cluster_id and not is_local:
+            self._cluster_id, self._term, self._revision = header.cluster_id, 0, 0
+        if header.cluster_id == self._cluster_id:
+            self._term = max(self._term, header.raft_term)
+            self._revision = max(self._revision, header.revision)
+
+    def _is_behind(self, status: Any) -> bool:
+        return bool(status.header.cluster_id == self._cluster_id and status.raftTerm < self._term)
 
     def _member(self, endpoint: str) -> _Member:
         if endpoint not in self._members:
@@ -276,7 +298,7 @@ class EtcdLog:
         statuses = await asyncio.gather(*(self._member(e).status() for e in usual))
         well = [(e, status) for e, status in zip(usual, statuses, strict=True) if status]
         # A member that is cut off or catching up may still believe in an old leader.
-        well = [(e, status) for e, status in well if status.raftTerm >= self._term]
+        well = [(e, status) for e, status in well if not self._is_behind(status)]
         wanted = [e for e in endpoints if self._avoid_until.get(e, 0) < monotonic_s()]
         chosen = next((each for each in well if each[0] in wanted), None)
         if chosen is None:
@@ -284,7 +306,8 @@ class EtcdLog:
         if chosen is None:
             return
         self._current, status = chosen
-        self._term = max(self._term, status.raftTerm)
+        if status.header.cluster_id == self._cluster_id:
+            self._term = max(self._term, status.raftTerm)
         self._used_bytes = status.dbSizeInUse
         # Even while that member is avoided, or a slow spell would end the commit proxy.
         self._is_led_here = any(e == endpoints[0] and is_leader(own) for e, own in well)

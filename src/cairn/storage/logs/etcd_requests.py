@@ -5,16 +5,19 @@ from typing import Any
 
 from aetcd import rpc
 
+from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Row
 from cairn.storage.log import Change, Span
 
+OPEN_KEY = b"\xff\xffopen"
+"""A new generation of the log gets this row once it has all the others. Every call requires it."""
 _LEAST_KEY = b"\0"
 """etcd has no empty key, and reads this one as "no bound" when it ends a range."""
 
 
 def commit_request(changes: Sequence[Change]) -> Any:
     """One transaction that holds one for each change, so that each has its own guards."""
-    request = rpc.TxnRequest()
+    request = _guarded()
     for change in changes:
         inner = request.success.add().request_txn
         inner.SetInParent()
@@ -33,7 +36,7 @@ def commit_request(changes: Sequence[Change]) -> Any:
 
 
 def read_request(spans: Sequence[Span], is_local: bool = False, revision: int = 0) -> Any:
-    request = rpc.TxnRequest()
+    request = _guarded()
     for span in spans:
         wanted = request.success.add().request_range
         wanted.serializable, wanted.revision = is_local, revision
@@ -44,6 +47,12 @@ def read_request(spans: Sequence[Span], is_local: bool = False, revision: int = 
     return request
 
 
+def require_open(reply: Any) -> Any:
+    if not reply.succeeded:
+        raise Unavailable("The log is still being loaded")
+    return reply
+
+
 def rows_of(responses: Any) -> list[list[Row]]:
     return [[(kv.key, kv.value) for kv in each.response_range.kvs] for each in responses]
 
@@ -52,6 +61,12 @@ def voters_in(member_list: Any) -> list[str]:
     """Each one's endpoint, which is empty if it has never run."""
     urls = [next(iter(each.clientURLs), "") for each in member_list.members if not each.isLearner]
     return [url.removeprefix("https://") for url in urls]
+
+
+def _guarded() -> Any:
+    request = rpc.TxnRequest()
+    request.compare.add(key=OPEN_KEY, target=rpc.Compare.VALUE, value=b"")
+    return request
 
 
 def _deletions(change: Change) -> Iterator[tuple[bytes, bytes]]:
