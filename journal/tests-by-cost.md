@@ -18,6 +18,9 @@ Every run measures each test's time and CPU, and the next is planned from a chec
 `--quick` is a budget of time, and not a threshold for each test, so that it stays three minutes as the suite grows. The cost is that two machines run different sets.
 The factor of two between a test's use and its share is a guess that keeps the machine about half idle. The CPU of a process whose parent was killed is not counted, so tests that kill nodes seem lighter than they are.
 
+On four cores, `--quick` ran 874 tests in 3 min 9 s. By the table it chooses about 1,800 on 16 cores and 2,000 on 32.
+The first 2,062 tests to be measured took 58 minutes of workers' time and 45 of CPU, so they had been given five times the cores that they use.
+
 **A wrong guess.** An unmeasured test is taken to be long, and so is run apart from the rest of its file. With an empty table, every short test then started its file's server again, and 51 tests took about two minutes on four cores.
 That is still the right guess for a few new tests. Never delete the table to start afresh.
 
