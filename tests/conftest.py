@@ -4,10 +4,10 @@ import pytest
 
 from cairn.node.features import load_features
 from sim.servers.authority import Authority
-from tests.known_bugs.rigs.servers import World
+from tests.rigs.servers import World
 
 pytest_plugins = [
-    "tests.known_bugs.rigs.marks",
+    "tests.rigs.known_bugs",
     "tests.rigs.cairn",
     "tests.rigs.synapse",
     "tests.runner.plugin",

@@ -1,8 +1,8 @@
 """A real Synapse stores every event of a backlog, and other rooms do not wait for that."""
 
 from tests.federation.test_replay_to_a_real_peer import has_written_off
-from tests.known_bugs.rigs.basics import need, until
-from tests.known_bugs.rigs.members import Member
+from tests.rigs.basics import need, until
+from tests.rigs.members import Member
 
 
 def refuse_transactions(request):

@@ -3,8 +3,8 @@ the compacted answer for the rest. The log says so."""
 
 from tests.federation.scenes import COMPACTED
 from tests.federation.test_replay_to_a_real_peer import has_logged, has_written_off
-from tests.known_bugs.rigs.basics import need, q, until
-from tests.known_bugs.rigs.graphs import Federation, Graph, Local
+from tests.rigs.basics import need, q, until
+from tests.rigs.graphs import Federation, Graph, Local
 
 
 def test_cut_outgrows_the_outbound_share(world):

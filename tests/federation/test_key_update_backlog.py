@@ -3,8 +3,8 @@
 import threading
 import time
 
-from tests.known_bugs.rigs.basics import need, q, until
-from tests.known_bugs.rigs.members import Member
+from tests.rigs.basics import need, q, until
+from tests.rigs.members import Member
 
 
 def test_messages_and_receipts_wait_a_few_round_trips_for_many_updates(world):

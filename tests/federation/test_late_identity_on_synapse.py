@@ -11,8 +11,8 @@ import orjson
 from nacl.signing import SigningKey
 
 from tests.federation.test_replay_to_a_real_peer import has_written_off
-from tests.known_bugs.rigs.basics import b64, need, q, until
-from tests.known_bugs.rigs.members import Member, proof
+from tests.rigs.basics import b64, need, q, until
+from tests.rigs.members import Member, proof
 
 
 def test_a_late_update_restores_no_identity(world):

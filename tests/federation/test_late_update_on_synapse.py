@@ -8,12 +8,11 @@ transaction, as a pause there would, while the sender is replaced.
 import threading
 import time
 
-from tests.known_bugs.conftest import world  # noqa: F401
-from tests.known_bugs.rigs.basics import need, q, until
-from tests.known_bugs.rigs.members import Member
+from tests.rigs.basics import need, q, until
+from tests.rigs.members import Member
 
 
-def test_a_late_update_revives_no_device(world):  # noqa: F811
+def test_a_late_update_revives_no_device(world):
     home, away = world.cairn(), world.gated(world.synapse())
     world.start()
     alice, bob = Member(home, "alice").upload_keys(), Member(away, "bob")

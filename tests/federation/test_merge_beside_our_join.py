@@ -1,10 +1,9 @@
 """An event that merges our join's parent with a sibling of that parent. We have neither."""
 
-from tests.known_bugs.conftest import world  # noqa: F401
-from tests.known_bugs.rigs.graphs import TOPIC, Federation, Graph, Local
+from tests.rigs.graphs import TOPIC, Federation, Graph, Local
 
 
-def test_the_room_goes_on(world):  # noqa: F811
+def test_the_room_goes_on(world):
     home = world.cairn().start()
     peer, alice = Federation(world, home).peer(), Local(home)
     room = Graph(peer)

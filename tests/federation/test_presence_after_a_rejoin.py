@@ -1,11 +1,10 @@
 """Another Cairn's user is online, and shows so once we have left and rejoined her room."""
 
-from tests.known_bugs.conftest import world  # noqa: F401
-from tests.known_bugs.rigs.basics import need, q, until
-from tests.known_bugs.rigs.members import Member
+from tests.rigs.basics import need, q, until
+from tests.rigs.members import Member
 
 
-def test_presence_is_shown_after_a_rejoin(world):  # noqa: F811
+def test_presence_is_shown_after_a_rejoin(world):
     home, far = world.cairn(), world.cairn()
     world.start()
     ada, fay = Member(home, "ada"), Member(far, "fay")

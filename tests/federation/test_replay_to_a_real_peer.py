@@ -1,8 +1,7 @@
 """A server that was written off is sent all that it missed, so that no later cut can take it."""
 
-from tests.known_bugs.conftest import world  # noqa: F401
-from tests.known_bugs.rigs.basics import until
-from tests.known_bugs.rigs.graphs import Federation, Graph, Local
+from tests.rigs.basics import until
+from tests.rigs.graphs import Federation, Graph, Local
 
 
 def has_logged(home, text):
@@ -14,7 +13,7 @@ def has_written_off(home):
     return has_logged(home, b"is written off")
 
 
-def test_every_page_is_sent_on_its_return(world):  # noqa: F811
+def test_every_page_is_sent_on_its_return(world):
     home = world.cairn(settings={"federation.patience": "2s"}).start()
     peer, alice = Federation(world, home).peer(), Local(home)
     alice.join(room := Graph(peer))

@@ -3,12 +3,11 @@ The messages of a member who left in the gap are shown all the same."""
 
 import threading
 
-from tests.known_bugs.conftest import world  # noqa: F401
-from tests.known_bugs.rigs.basics import later, need, until
-from tests.known_bugs.rigs.graphs import MEMBER, Federation, Graph, Local
+from tests.rigs.basics import later, need, until
+from tests.rigs.graphs import MEMBER, Federation, Graph, Local
 
 
-def test_a_leavers_messages_outlast_a_crash_in_a_walk(world):  # noqa: F811
+def test_a_leavers_messages_outlast_a_crash_in_a_walk(world):
     home = world.cairn().start()
     peers, alice = Federation(world, home), Local(home)
     peer, slow = peers.peer(), peers.peer()

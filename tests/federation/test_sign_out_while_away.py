@@ -4,14 +4,13 @@ update and fetches an empty list, and its clients are told all the same.
 
 import time
 
-from tests.known_bugs.conftest import world  # noqa: F401
-from tests.known_bugs.rigs.basics import need, q, until
-from tests.known_bugs.rigs.members import Member
+from tests.rigs.basics import need, q, until
+from tests.rigs.members import Member
 
 ENCRYPTED = {"type": "m.room.encryption", "content": {"algorithm": "m.megolm.v1.aes-sha2"}}
 
 
-def test_the_last_sign_out_is_announced(world):  # noqa: F811
+def test_the_last_sign_out_is_announced(world):
     home, away = world.cairn({"federation.patience": "1s"}), world.gated(world.synapse())
     world.start()
     ada, fay = Member(home, "ada").upload_keys(), Member(away, "fay").upload_keys()

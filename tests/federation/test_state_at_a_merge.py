@@ -8,8 +8,7 @@ from itertools import count
 import pytest
 
 from tests.federation.scenes import Scene
-from tests.known_bugs.conftest import world  # noqa: F401
-from tests.known_bugs.rigs.graphs import Federation, Graph, Local
+from tests.rigs.graphs import Federation, Graph, Local
 from tests.rigs.waiting import eventually
 
 TOPIC, LEVELS = ("m.room.topic", ""), ("m.room.power_levels", "")
@@ -68,7 +67,7 @@ async def test_the_true_state_is_found(cairn, peers, new_user, word):
     assert await is_true()
 
 
-def test_an_admin_is_not_asked_where_resolving_again_changes_nothing(world):  # noqa: F811
+def test_an_admin_is_not_asked_where_resolving_again_changes_nothing(world):
     home = world.cairn().start()
     peers, alice = Federation(world, home), Local(home)
     admins, peer = peers.peer(), peers.peer()

@@ -4,9 +4,9 @@ import threading
 
 import pytest
 
-from tests.known_bugs.rigs.basics import count, q, until
-from tests.known_bugs.rigs.members import Member
-from tests.known_bugs.rigs.servers import World
+from tests.rigs.basics import count, q, until
+from tests.rigs.members import Member
+from tests.rigs.servers import World
 
 
 @pytest.fixture(scope="module")

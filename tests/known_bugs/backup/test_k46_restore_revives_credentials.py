@@ -3,10 +3,10 @@
 In the control the changes come before the backup.
 """
 
-from tests.known_bugs.rigs.basics import q
-from tests.known_bugs.rigs.marks import CONTROL, bug_if, known_bug
-from tests.known_bugs.rigs.members import PASSWORD, Member, sign_in
-from tests.known_bugs.rigs.web import call
+from tests.rigs.basics import q
+from tests.rigs.known_bugs import CONTROL, bug_if, known_bug
+from tests.rigs.members import PASSWORD, Member, sign_in
+from tests.rigs.web import call
 
 
 @known_bug("restored-credentials")

@@ -9,10 +9,10 @@ import os
 import time
 from types import SimpleNamespace
 
-from tests.known_bugs.rigs.basics import need, until
-from tests.known_bugs.rigs.marks import CONTROL, known_bug, verdict
-from tests.known_bugs.rigs.members import Member, section
-from tests.known_bugs.rigs.peers import Guest
+from tests.rigs.basics import need, until
+from tests.rigs.known_bugs import CONTROL, known_bug, verdict
+from tests.rigs.members import Member, section
+from tests.rigs.peers import Guest
 
 
 @known_bug("late-remote-typing", strict=False)

@@ -11,8 +11,8 @@ import subprocess
 
 from nacl.signing import SigningKey
 
-from tests.known_bugs.rigs.basics import CAIRN, b64
-from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
+from tests.rigs.basics import CAIRN, b64
+from tests.rigs.known_bugs import CONTROL, bug_unless, known_bug
 
 
 @known_bug("removed-machine")

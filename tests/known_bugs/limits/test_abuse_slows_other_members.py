@@ -9,8 +9,8 @@ import subprocess
 import sys
 
 from sim.scenarios.abuse import KILLED
-from tests.known_bugs.rigs.basics import need
-from tests.known_bugs.rigs.marks import CONTROL, bug_if, known_bug
+from tests.rigs.basics import need
+from tests.rigs.known_bugs import CONTROL, bug_if, known_bug
 
 
 @known_bug("abuse-slows-others", slow=True, strict=False)

@@ -6,8 +6,8 @@ from cairn.cluster.budget.classes import INBOX
 from cairn.cluster.budget.reservations import held, release
 from cairn.federation.inbound import brief_refusals
 from cairn.rooms.client import early_receipts
-from tests.known_bugs.rigs.basics import need
-from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
+from tests.rigs.basics import need
+from tests.rigs.known_bugs import CONTROL, bug_unless, known_bug
 from tests.rigs.local import LocalCluster
 from tests.rooms.test_early_receipts_in_a_full_share import EARLY, overdrawn_room, status_of_receipt
 

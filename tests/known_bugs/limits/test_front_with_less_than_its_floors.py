@@ -7,9 +7,9 @@ import socket
 from contextlib import suppress
 
 from cairn.runtime.memory import MIB
-from tests.known_bugs.rigs.basics import q
-from tests.known_bugs.rigs.marks import CONTROL, bug_if, known_bug, verdict
-from tests.known_bugs.rigs.members import Member
+from tests.rigs.basics import q
+from tests.rigs.known_bugs import CONTROL, bug_if, known_bug, verdict
+from tests.rigs.members import Member
 
 
 @known_bug("memory-bounds")

@@ -8,8 +8,8 @@ import os
 import subprocess
 import sys
 
-from tests.known_bugs.rigs.basics import need
-from tests.known_bugs.rigs.marks import CONTROL, bug_if, known_bug
+from tests.rigs.basics import need
+from tests.rigs.known_bugs import CONTROL, bug_if, known_bug
 
 ASKERS = 24 if CONTROL else 1000
 

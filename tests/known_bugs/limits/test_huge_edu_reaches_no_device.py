@@ -6,9 +6,9 @@ sends a small one.
 import pytest
 
 from tests.federation.scenes import to_device_edu
-from tests.known_bugs.rigs.marks import CONTROL, known_bug, verdict
-from tests.known_bugs.rigs.members import Member
-from tests.known_bugs.rigs.peers import Guest
+from tests.rigs.known_bugs import CONTROL, known_bug, verdict
+from tests.rigs.members import Member
+from tests.rigs.peers import Guest
 
 
 @known_bug("huge-edu")

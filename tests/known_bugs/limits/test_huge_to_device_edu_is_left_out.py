@@ -3,7 +3,7 @@
 import orjson
 
 from cairn.federation.inbound.large_transactions import parsed_in_parts, split
-from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
+from tests.rigs.known_bugs import CONTROL, bug_unless, known_bug
 
 
 @known_bug("huge-edu")

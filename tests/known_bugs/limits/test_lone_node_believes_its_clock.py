@@ -5,7 +5,7 @@ from cairn.cluster.budget.reservations import charge
 from cairn.cluster.shard.ages import aged_ms
 from cairn.federation.outbound import absences
 from cairn.rooms.remote.outbound_rows import DurableEdu
-from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
+from tests.rigs.known_bugs import CONTROL, bug_unless, known_bug
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import pass_time, set_wall_clock
 

@@ -5,7 +5,7 @@ acknowledged and dropped. In the control the share is empty.
 from cairn.cluster.budget.classes import STRANGERS
 from cairn.cluster.budget.reservations import charge, most_for_one, own_part
 from cairn.rooms.client import early_receipts
-from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
+from tests.rigs.known_bugs import CONTROL, bug_unless, known_bug
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import new_room
 from tests.rooms.test_early_receipts_in_a_full_share import EARLY, status_of_receipt

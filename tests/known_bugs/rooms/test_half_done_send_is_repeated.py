@@ -3,10 +3,10 @@
 In the control the room was not damaged, and the request is simply made twice.
 """
 
-from tests.known_bugs.rigs.marks import CONTROL, known_bug, verdict
 from tests.operations.conftest import unpack  # noqa: F401
 from tests.operations.keepsake import KEEPSAKES, OPTIONS, Member
 from tests.rigs.cairn import running_cairn
+from tests.rigs.known_bugs import CONTROL, known_bug, verdict
 from tests.rigs.waiting import eventually
 
 

@@ -5,7 +5,7 @@ bug is mended. No such bug is known, so one is planted. In the control there is 
 from cairn.cluster.shard import outbox
 from tests.cluster import ledger
 from tests.cluster.test_undeliverable_messages import FAULTS, post_one_that_stumbles
-from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
+from tests.rigs.known_bugs import CONTROL, bug_unless, known_bug
 from tests.rigs.local import LocalCluster
 
 

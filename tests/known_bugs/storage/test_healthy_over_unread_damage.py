@@ -5,9 +5,9 @@ The control runs `cairn verify` first.
 
 from asyncio import to_thread
 
-from tests.known_bugs.rigs.marks import CONTROL, bug_if, known_bug
 from tests.node.fragments import Uploads, damage_uploads
 from tests.node.notes import healthy
+from tests.rigs.known_bugs import CONTROL, bug_if, known_bug
 
 
 @known_bug("status-gaps", strict=False)

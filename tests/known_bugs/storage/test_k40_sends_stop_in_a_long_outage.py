@@ -7,9 +7,9 @@ import os
 import threading
 import time
 
-from tests.known_bugs.rigs.basics import count, q
-from tests.known_bugs.rigs.machines import Machines, Visitor
-from tests.known_bugs.rigs.marks import CONTROL, bug_if, known_bug
+from tests.rigs.basics import count, q
+from tests.rigs.known_bugs import CONTROL, bug_if, known_bug
+from tests.rigs.machines import Machines, Visitor
 
 MESSAGES = 7000
 

@@ -6,7 +6,7 @@ its memory. In the control the shard then opens again, as it does from a disk al
 """
 
 from cairn.cluster.shard.eras import era_of, is_in_history
-from tests.known_bugs.rigs.marks import CONTROL, bug_if, known_bug
+from tests.rigs.known_bugs import CONTROL, bug_if, known_bug
 from tests.rigs.local import LocalCluster
 
 

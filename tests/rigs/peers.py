@@ -7,8 +7,8 @@ from urllib.parse import unquote
 from sim.matrix.events import Event, countersign, event_id_of, redact, with_hash
 from sim.matrix.signing import Signer, canonical
 from sim.remote.room import Room
-from tests.known_bugs.rigs.basics import b64, canon, count, need, now_ms, q
-from tests.known_bugs.rigs.web import JSON, Listener, call
+from tests.rigs.basics import b64, canon, count, need, now_ms, q
+from tests.rigs.web import JSON, Listener, call
 
 NOT_FOUND = 404, {"errcode": "M_NOT_FOUND"}
 

@@ -12,8 +12,8 @@ from xxhash import xxh3_64_intdigest
 from sim.servers.cairn import Cairn
 from sim.servers.processes import allocated_bytes, environment, log_tail
 from sim.servers.synapse import Synapse
-from tests.known_bugs.rigs.basics import CAIRN, NAME, SETTINGS, need, outcome_of, parallel, until
-from tests.known_bugs.rigs.web import Gate, call
+from tests.rigs.basics import CAIRN, NAME, SETTINGS, need, outcome_of, parallel, until
+from tests.rigs.web import Gate, call
 
 RATE_LIMITS = {"limits.rate": "true"}
 

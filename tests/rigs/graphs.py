@@ -4,9 +4,9 @@ import json
 from types import SimpleNamespace
 from urllib.parse import parse_qs, unquote, urlsplit
 
-from tests.known_bugs.rigs.basics import count, need, now_ms, q, until
-from tests.known_bugs.rigs.members import Member, text
-from tests.known_bugs.rigs.peers import Peer, hashed, id_of, ids, redacted
+from tests.rigs.basics import count, need, now_ms, q, until
+from tests.rigs.members import Member, text
+from tests.rigs.peers import Peer, hashed, id_of, ids, redacted
 
 MEMBER, LEVELS = "m.room.member", "m.room.power_levels"
 TOPIC, MESSAGE = "m.room.topic", "m.room.message"

@@ -10,7 +10,7 @@ import traceback
 from contextlib import closing
 from types import SimpleNamespace
 
-from tests.known_bugs.rigs.basics import canon
+from tests.rigs.basics import canon
 
 V3 = "/_matrix/client/v3"
 JSON = "application/json"

@@ -13,9 +13,9 @@ import subprocess
 from contextlib import suppress
 
 from sim.servers.processes import environment
-from tests.known_bugs.rigs.basics import CAIRN, NAME, SETTINGS, need, outcome_of, sh, until
-from tests.known_bugs.rigs.members import Member
-from tests.known_bugs.rigs.servers import kill_group, shard_of
+from tests.rigs.basics import CAIRN, NAME, SETTINGS, need, outcome_of, sh, until
+from tests.rigs.members import Member
+from tests.rigs.servers import kill_group, shard_of
 
 NET = "10.77.0"
 HERE = f"{NET}.254"

@@ -9,7 +9,7 @@ import threading
 import time
 from contextlib import suppress
 
-from tests.known_bugs.rigs.basics import need
+from tests.rigs.basics import need
 
 
 def wrong_clock(offset):

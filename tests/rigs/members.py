@@ -7,8 +7,8 @@ import threading
 import time
 from urllib.parse import urlencode
 
-from tests.known_bugs.rigs.basics import b64, count, digest, junk, need, parallel, q
-from tests.known_bugs.rigs.web import call, may_retry
+from tests.rigs.basics import b64, count, digest, junk, need, parallel, q
+from tests.rigs.web import call, may_retry
 
 PASSWORD = "a long password"
 SLIDING = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync"

@@ -13,8 +13,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from sim.servers.ports import free_ports
-from tests.known_bugs.rigs.basics import CAIRN, NAME, SETTINGS, need, outcome_of, parallel, q, until
-from tests.known_bugs.rigs.members import Member, download_path
+from tests.rigs.basics import CAIRN, NAME, SETTINGS, need, outcome_of, parallel, q, until
+from tests.rigs.members import Member, download_path
 
 
 class Machines:
