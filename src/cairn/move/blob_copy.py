@@ -11,6 +11,9 @@ from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault.striped import StripedVault
 
+HURRIED_REST_S, CALM_REST_S = 0.25, 0.85
+"""Between rounds, with and without a cutover near. Each round costs every node of both logs, and
+must come before the old cluster trims the records that it wants."""
 COPIES_PER_LANE = 4
 NAMES_PER_COMPARISON = 1000
 THROTTLE_POLL_S = 0.05
@@ -42,6 +45,15 @@ class Pipe:
         self.bulk_lane = asyncio.Semaphore(COPIES_PER_LANE)
         self._bytes_per_s = bytes_per_s
         self._paid_until = 0.0
+        self._round: asyncio.Event | None = None
+
+    async def next_round(self) -> None:
+        """A worker's shards follow in step, so that they share frames, reads and commits."""
+        if self._round is None or self._round.is_set():
+            self._round = asyncio.Event()
+            rest_s = HURRIED_REST_S if self.is_hurried() else CALM_REST_S
+            asyncio.get_running_loop().call_later(rest_s, self._round.set)
+        await self._round.wait()
 
     async def carry(self, name: str, gives_way: bool) -> int:
         pieces: list[bytes] = []

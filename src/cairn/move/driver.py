@@ -10,7 +10,7 @@ from cairn.move import custody, cutover, target
 from cairn.move.channel import Peer
 from cairn.move.cutover import Phase, Reply
 from cairn.move.source import Source
-from cairn.move.state import HURRIED_POLL_S, Watch, carry_out, read_sighting
+from cairn.move.state import HURRIED_POLL_S, Watch, carry_out, read_sighting, rest_after_poll
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.tasks import Tasks
 from cairn.storage.log import read_key
@@ -51,6 +51,7 @@ class Driver:
             if self._waited_s() < HELP_AFTER_S[phase]:
                 return
             await asyncio.sleep(HELPER_REST_S)
+        began_s = monotonic_s()
         sighting = await read_sighting(log, front.cluster.shard_count)
         is_readying = sighting.departure.phase is Phase.READYING
         if is_readying:
@@ -70,6 +71,8 @@ class Driver:
         if phase is Phase.READYING and self._waited_s() < ALERTING_S:
             await asyncio.sleep(min(HELPER_REST_S, ALERTING_S - self._waited_s()))
             return
+        if is_readying and not replies:
+            await rest_after_poll(began_s)
         for reply in replies:
             sighting = await read_sighting(log, front.cluster.shard_count)
             for swap in cutover.on_reply(sighting, reply, keys, self._waited_s()):

@@ -11,6 +11,7 @@ from cairn.move import inspection
 from cairn.move.blob_copy import Pipe
 from cairn.move.channel import Peer
 from cairn.move.claims import Claimant, ClaimKeeper, claim_space, finish_claim
+from cairn.move.log_copy import GroupCommit
 from cairn.move.mirror import Mirror, Progress
 from cairn.move.pairing import derive, stored_terms
 from cairn.move.state import ARRIVING, HURRIED_POLL_S, Watch
@@ -38,6 +39,7 @@ class Follower:
         self.mirrors: dict[int, Mirror] = {}
         self._worker = worker
         self._access = access
+        self._commits = GroupCommit(worker.log)
         self._bytes_per_s = 1
         self._pipe: Pipe | None = None
         self._connected_at = 0.0
@@ -98,7 +100,7 @@ class Follower:
             self.mirrors.pop(index).stop()
         for index in mine - self.mirrors.keys():
             replica = worker.controllers[index].replica
-            self.mirrors[index] = Mirror(replica, worker.log, self._pipe, worker.has_lease)
+            self.mirrors[index] = Mirror(replica, self._commits, self._pipe, worker.has_lease)
 
     def _disconnect(self) -> None:
         while self.mirrors:

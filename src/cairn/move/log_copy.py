@@ -5,6 +5,7 @@ which the ordinary restore path reads. Every write is guarded by the seal that a
 """
 
 import asyncio
+import contextlib
 
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Head, Manifest
@@ -12,15 +13,60 @@ from cairn.move.source import Excerpt
 from cairn.move.state import ARRIVING, parse_head
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Row
-from cairn.storage.log import Change, Log, read_keys
+from cairn.storage.log import (
+    MAX_COMMIT_BYTES,
+    MAX_COMMIT_OPERATIONS,
+    Change,
+    Log,
+    read_keys,
+)
+from cairn.storage.logs.limits import measure_commit
+
+
+class GroupCommit:
+    """Changes of different shards that arrive during one commit share the next."""
+
+    def __init__(self, log: Log) -> None:
+        self.log = log
+        self._waiting: dict[asyncio.Future[bool], Change] = {}
+        self._committing = asyncio.Lock()
+
+    async def commit(self, change: Change) -> bool:
+        """False if it did not apply, or that is not known."""
+        self._waiting[outcome := asyncio.get_running_loop().create_future()] = change
+        try:
+            async with self._committing:
+                while not outcome.done():
+                    await self._commit_some()
+            return bool(outcome.result())
+        finally:
+            self._waiting.pop(outcome, None)
+
+    async def _commit_some(self) -> None:
+        group: dict[asyncio.Future[bool], Change] = {}
+        size = operations = 0
+        for outcome, change in list(self._waiting.items()):
+            size += measure_commit([change])
+            operations += len(change.expect) + len(change.put) + len(change.delete)
+            if group and (size > MAX_COMMIT_BYTES // 2 or operations > MAX_COMMIT_OPERATIONS):
+                break
+            group[outcome] = self._waiting.pop(outcome)
+        applied = [False] * len(group)
+        try:
+            with contextlib.suppress(Unavailable):
+                applied = await self.log.commit(list(group.values()))
+        finally:
+            for outcome, has_applied in zip(group, applied, strict=True):
+                outcome.set_result(has_applied)
 
 
 class LogCopy:
-    def __init__(self, index: int, log: Log) -> None:
+    def __init__(self, index: int, group: GroupCommit) -> None:
         self.head = Head()
         self.manifest = Manifest()
         self._index = index
-        self._log = log
+        self._group = group
+        self._log = group.log
         self._keys = directory.head_key(index), directory.manifest_key(index)
         self._stored: list[bytes | None] = [None, None]
         self._writing = asyncio.Lock()
@@ -68,7 +114,9 @@ class LogCopy:
 
     async def _commit(self, rows: list[Row], deleted: list[tuple[bytes, bytes]]) -> None:
         guards = [*zip(self._keys, self._stored, strict=True), (directory.SEAL_KEY, ARRIVING)]
-        if not await directory.commit_for_certain(self._log, Change(guards, rows, deleted)):
+        change = Change(guards, rows, deleted)
+        has_applied = await self._group.commit(change)
+        if not (has_applied or await directory.commit_for_certain(self._log, change)):
             await self._load()
             raise Unavailable("Another worker has been copying the shard")
         written = dict(rows)

@@ -14,21 +14,18 @@ from cairn.move import source, space
 from cairn.move.blob_copy import Pipe, Shelf
 from cairn.move.claims import FULL
 from cairn.move.inspection import read_catalogue
-from cairn.move.log_copy import LogCopy
+from cairn.move.log_copy import GroupCommit, LogCopy
 from cairn.move.state import ARRIVING
 from cairn.move.verifier import Mismatch, Verifier
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.runtime.tasks import Tasks
-from cairn.storage.log import Log, read_key
+from cairn.storage.log import read_key
 
 logger = logging.getLogger(__name__)
 
 FOLLOW_INTERVAL_S = 0.25
-CALM_EXTRA_S = 0.6
-"""More rest between steps while no cutover is near, as each step costs every node of both logs.
-With it, a step still comes before the old cluster trims the records that it wants."""
 BLOB_INTERVAL_S = 0.05
 PREFETCH_INTERVAL_S = 1.0
 PIN_INTERVAL_S = 5.0
@@ -57,14 +54,14 @@ def _marks(head: Head, manifest: Manifest) -> tuple[int, ...]:
 
 class Mirror:
     def __init__(
-        self, replica: Replica, log: Log, pipe: Pipe, has_lease: Callable[[], bool]
+        self, replica: Replica, commits: GroupCommit, pipe: Pipe, has_lease: Callable[[], bool]
     ) -> None:
         self._index = replica.index
         self._replica = replica
-        self._log = log
+        self._log = commits.log
         self._pipe = pipe
         self._has_lease = has_lease
-        self._copy = LogCopy(replica.index, log)
+        self._copy = LogCopy(replica.index, commits)
         self._shelf = Shelf(replica.index, pipe)
         self._verifier = Verifier(replica)
         self._offered = Manifest()
@@ -139,7 +136,7 @@ class Mirror:
         await persist(self._shelf.take_stock, FOLLOW_INTERVAL_S)
         self._is_loaded = True
         self._replica.on_replay = self._note_blobs
-        self._tasks.repeat(self._try_to_follow, FOLLOW_INTERVAL_S)
+        self._tasks.repeat(self._try_to_follow, 0)
         self._tasks.repeat(self._copy_owed, BLOB_INTERVAL_S)
         self._tasks.repeat(self._tend_archive, FOLLOW_INTERVAL_S)
         self._tasks.repeat(self._prefetch, PREFETCH_INTERVAL_S)
@@ -157,14 +154,14 @@ class Mirror:
         return self._copy.head.sequence < self._offered.trimmed
 
     async def _try_to_follow(self) -> None:
+        is_verified = self._verifier.start is None
+        await (self._pipe.next_round() if is_verified else asyncio.sleep(FOLLOW_INTERVAL_S))
         try:
             await self._follow()
         except Exception as error:
             self._obstacle = str(error)
             raise
         self._obstacle = ""
-        if self._verifier.start is None and not self._pipe.is_hurried():
-            await asyncio.sleep(CALM_EXTRA_S)
 
     async def _follow(self) -> None:
         async with self._stepping:
@@ -247,6 +244,9 @@ class Mirror:
                 return False
             async with self._pipe.space.claiming(row_bytes=sum(map(len, excerpt.records))):
                 await self._copy.append(after, excerpt)
+            is_durable = self._copy.head.sequence == after + len(excerpt.records)
+            if is_durable and excerpt.records and self._verifier.start is None:
+                await self._replica.take_records(after, excerpt.records)
         return True
 
     async def _list_blobs(self) -> None:
@@ -277,6 +277,7 @@ class Mirror:
 
     async def _prefetch(self) -> None:
         """Copy blobs as they are written, so that a large merge is here before it is published."""
+        await self._pipe.next_round()
         inventory = await self._pipe.peer.call(source.read_inventory, self._index)
         await self._shelf.fetch(inventory.staged, self._pipe.bulk_lane)
 

@@ -24,6 +24,7 @@ ARRIVING, LEAVING = b"arriving", b"leaving"
 """The values of the seal. They differ, so that a copy's late write cannot land in a later move."""
 
 CALM_POLL_S, HURRIED_POLL_S = 0.1, 0.025
+REST_PER_POLL, LONGEST_REST_S = 4, 0.5
 HURRY_S = 20.0
 """How long the new cluster stays alert after it is told of a cutover."""
 
@@ -97,6 +98,11 @@ async def carry_out(log: Log, swap: Swap[State], also: Sequence[Row] = ()) -> bo
     return (await log.commit([change]))[0]
 
 
+async def rest_after_poll(began_s: float) -> None:
+    """A slow answer means a busy cluster, on which every process's polls would add to the delay."""
+    await asyncio.sleep(min(LONGEST_REST_S, REST_PER_POLL * (monotonic_s() - began_s)))
+
+
 class Watch:
     """Costs nothing while the cluster's view shows no change, and polls the log in a cutover."""
 
@@ -124,12 +130,12 @@ class Watch:
         return self.standing.phase in (Phase.READYING, Phase.SEALED)
 
     async def step(self) -> None:
-        view = self._view()
+        view, began_s = self._view(), monotonic_s()
         if self.is_hurried or [view.departure, view.arrival] != self._values:
             await self.refresh()
         elif not self._is_handled:
             await self._handle()
-        await asyncio.sleep(0 if self.is_hurried else CALM_POLL_S)
+        await (rest_after_poll(began_s) if self.is_hurried else asyncio.sleep(CALM_POLL_S))
 
     async def refresh(self) -> None:
         async with self._reading:
