@@ -147,6 +147,28 @@ def test_a_kick_cancels_an_open_invite_and_the_next_waits_for_the_withdrawal(hom
 
 
 @pytest.mark.parametrize("version", ["1", "12"])
+@pytest.mark.parametrize("meanwhile", ["kick", "join and leave"])
+def test_an_open_invite_that_the_room_overtakes_is_withdrawn(home, far, version, meanwhile):
+    ada, dan = members(home, far)
+    dan.join(room := invited(ada, dan, version=version), home)
+    ada.do(room, "kick", dan.id)
+    agree(dan, ada, room, "leave")
+    ada.do(room, "invite", dan.id)
+    time_out(far, "/v2/invite/")
+    assert post(ada, room, "invite", user_id=dan.id, reason="Again") == 502
+    if meanwhile == "kick":
+        ada.do(room, "kick", dan.id)
+    else:
+        dan.join(room, home)
+        dan.do(room, "leave")
+    agree(dan, ada, room, "leave")
+    earlier = len(far.gate.log)
+    far.gate.open()
+    assert until(lambda: any("/withdrawal-" in each.path for each in far.gate.log[earlier:]))
+    agree(dan, ada, room, "leave")
+
+
+@pytest.mark.parametrize("version", ["1", "12"])
 @pytest.mark.parametrize("is_taken", [False, True])
 def test_a_join_that_times_out_is_finished_with_the_newest_state(home, far, version, is_taken):
     ada, fay = members(home, far)

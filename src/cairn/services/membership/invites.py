@@ -160,7 +160,8 @@ def settle_invite(shard: Shard, room_id: str, event: Event, outcome: Outcome) ->
         is_invite = event.membership == "invite"
         is_stored = is_invite and outcome is Outcome.TAKEN and _store(room, event)
         seen: machine.Observation = Heard(event_id, Outcome.STORED if is_stored else outcome)
-        if is_invite and not is_stored and machine.may_be_shown(row.signed, outcome):
+        is_void = not is_stored or room.membership(invitee) == "leave"  # A later event has won.
+        if is_invite and is_void and machine.may_be_shown(row.signed, outcome):
             place = event_id, event.depth, event.origin_server_ts
             seen = machine.Failed(event_id, withdrawal_of(room, event.sender, invitee, *place))
         rows.advance(shard, room_id, invitee, seen)
@@ -222,19 +223,21 @@ def _repeats(shard: Shard, invite: Event, last: Event) -> bool:
 def _is_allowed(room: Room, invite: Event) -> bool:
     if not room.is_joined or check_against_state(invite, room.version, room.state_lookup()):
         return False
-    return not _would_undo_kick(room, invite)
+    return not _is_overtaken(room, invite)
 
 
-def _would_undo_kick(room: Room, invite: Event) -> bool:
+def _is_overtaken(room: Room, invite: Event) -> bool:
     """The invite goes on a fork from before its handshake, and resolution applies a kick first.
 
-    So a kick counts even if a knock or another member event has followed it.
+    So a kick counts even if a knock or another member event has followed it. The user's own leave
+    counts if it is later than the invite.
     """
     event = room.state_event(invite.key)
     for _ in range(MAX_CHANGES_MEANWHILE):
         if event is None or event.event_id in invite.auth_events:
             return False
-        if event.membership in ("leave", "ban") and event.sender != invite.key[1]:
+        is_later = event.origin_server_ts > invite.origin_server_ts
+        if event.membership in ("leave", "ban") and (is_later or event.sender != invite.key[1]):
             return True
         cited = (
             each.entry.event
