@@ -146,6 +146,21 @@ def test_a_kick_cancels_an_open_invite_and_the_next_waits_for_the_withdrawal(hom
     agree(dan, ada, room, "invite")
 
 
+def test_a_withdrawal_waits_until_its_server_knows_that_it_is_out_of_the_room(home, far):
+    ada, dan = members(home, far)
+    dan.join(room := invited(ada, dan), home)
+    time_out(far, "/")
+    ada.do(room, "kick", dan.id)
+    assert post(ada, room, "invite", user_id=dan.id) == 502
+    ada.do(room, "kick", dan.id)
+    far.gate.rule = lambda each: 503 if each.is_send and "withdrawal" not in each.path else None
+    assert post(ada, room, "invite", user_id=dan.id) == 429
+    earlier = len(far.gate.log)
+    far.gate.open()
+    assert until(lambda: any("/withdrawal-" in each.path for each in far.gate.log[earlier:]), 60)
+    agree(dan, ada, room, "leave")
+
+
 @pytest.mark.parametrize("version", ["1", "12"])
 @pytest.mark.parametrize("meanwhile", ["kick", "join and leave"])
 def test_an_open_invite_that_the_room_overtakes_is_withdrawn(home, far, version, meanwhile):

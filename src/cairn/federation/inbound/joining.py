@@ -58,12 +58,12 @@ def lag_of(shard: Shard, room_id: str, resident: str, join: Event) -> Lag:
     rule = join_rule_of({key: entry.event for key, entry in cited.items()}.get)
     bars = is_stale and is_restricted(rule, room.version) and JOIN_AUTHORISER not in join.content
     may_replace = not room.is_joined and not set(room.extremities) <= set(join.auth_events)
-    if (bars or may_replace) and _is_owed(shard, room_id, resident):
+    if (bars or may_replace) and is_owed(shard, room_id, resident):
         return Lag.UNDELIVERED
     return Lag.UNJUDGED_AND_BARRING if bars else Lag.UNJUDGED if is_stale else Lag.NONE
 
 
-def _is_owed(shard: Shard, room_id: str, resident: str) -> bool:
+def is_owed(shard: Shard, room_id: str, resident: str) -> bool:
     is_in_debt = DEBTS.get(shard, room_id, resident) is not None
     return is_in_debt or shard.local(OutboundLog).is_owed(room_id, resident)
 

@@ -8,6 +8,7 @@ from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.client import endpoint
+from cairn.federation.inbound.joining import is_owed
 from cairn.federation.inbound.releasing import release_children
 from cairn.federation.signer import Signer
 from cairn.protocol.auth import check_against_state
@@ -24,6 +25,7 @@ from cairn.rooms.model import Found, Missing, Verdict
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote.admission import JOIN_PIN_S, preview_of
 from cairn.rooms.remote.expected_invites import is_judged
+from cairn.rooms.remote.servers import REMOVALS
 from cairn.rooms.room import Room
 from cairn.rooms.write.after_restore import refuse_if_held
 from cairn.services.membership import store
@@ -138,6 +140,9 @@ def unsettled_invite(
         if is_judged(room, event) if is_invite else not _can_withdraw(room, invitee):
             rows.advance(shard, room_id, invitee, Heard(event.event_id, Outcome.STORED))
             return None
+        was_removed = not is_invite and REMOVALS.get(shard, room_id, signed.server) is not None
+        if was_removed and is_owed(shard, room_id, signed.server):
+            raise store.overtaken()  # It may think that it is in the room, and add the leave there.
         preview = preview_of(room, [(MEMBER, event.sender)]) if is_invite else []
         if is_invite and not _is_allowed(room, event):
             if not (is_in_the_way or _can_withdraw(room, invitee)):
