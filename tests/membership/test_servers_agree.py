@@ -271,3 +271,10 @@ def test_the_same_invite_before_a_decline_arrives_ends_on_both_sides(home, far):
     agree(ada, fay, room, "leave")
     fay.do(room, "invite", ada.id)
     agree(ada, fay, room, "invite")
+
+
+def test_a_real_servers_preview_is_believed(home, far):
+    ada, fay = members(home, far)
+    room = invited(fay, ada, version="12")
+    events = ada.sync_since()["rooms"]["invite"][room]["invite_state"]["events"]
+    assert {"m.room.create", "m.room.join_rules"} <= {event["type"] for event in events}

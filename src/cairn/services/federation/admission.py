@@ -23,7 +23,7 @@ from cairn.rooms.remote.admission import Door
 from cairn.rooms.remote.state_reads import WholeState
 from cairn.services.accounts.limits import Rate, limit_rate
 from cairn.services.federation.history import History, stream_object
-from cairn.services.federation.previews import stripped_state
+from cairn.services.federation.previews import verified_preview
 from cairn.services.federation.strangers import Strangers
 from cairn.services.membership.retries import hasten_invite
 
@@ -124,7 +124,8 @@ async def accept_invite(
     if await call(read_account, invitee) is None:
         raise forbidden("There is no such user")
     payer = await front.service(Strangers).payer(invite.sender, INVITES)
-    membership = remote_membership(invite, version_name, stripped_state(preview), payer)
+    shown = await verified_preview(front, invite, version, preview)
+    membership = remote_membership(invite, version_name, shown, payer)
     if not await call(admission.consider_invite, room_id, invite, membership):
         await call(admit_invite, invitee, room_id, membership)
     return orjson.Fragment(front.service(Signer).countersign(invite, version))

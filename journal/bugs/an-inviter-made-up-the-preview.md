@@ -1,0 +1,13 @@
+# An inviter could make up a room's creator
+
+**Found by** a tester, a model, by reading the specification: since Matrix 1.16 an invite's preview holds whole signed events.
+
+**Fix.** From room version 12, the create event and other servers' events are shown only if they verify and belong to the room (`services/federation/previews.py`).
+
+**Option that lost.** Refusing the invite, as the specification suggests. Servers that still send stripped events could then invite nobody, and Synapse 1.167 only logs it too.
+
+**Cost.** An invite can wait 2 s for keys, and an event of a server that is gone is not shown.
+
+**What it does not prove.** A signature does not show that an event is in the room's state, so the inviter's server can still sign any name as its own user. Older room versions, and answers to knocks, are not checked.
+
+**Test.** `tests/membership/test_previews.py`.
