@@ -1,7 +1,6 @@
 """Making the moves that one of our members' rows calls for, for a client or as a retry."""
 
 import asyncio
-import logging
 from collections.abc import Sequence
 from http import HTTPStatus
 
@@ -26,8 +25,6 @@ from cairn.services.federation.previews import stripped_state
 from cairn.services.membership import requests, store
 from cairn.services.membership.joins import Join, Unverifiable, send_join
 from cairn.services.membership.requests import PATIENCE_S, POLL_S, outcome_of
-
-logger = logging.getLogger(__name__)
 
 _TRY_ANOTHER = ("M_UNABLE_TO_AUTHORISE_JOIN", "M_UNABLE_TO_GRANT_JOIN", "M_UNRECOGNIZED")
 
@@ -108,18 +105,18 @@ class Driver:
 
     async def retry(self) -> Doubt | None:
         """Settle what no client waits for. Gives the row's doubt, if only that is left."""
-        row, _ = await self._look()
-        if isinstance(move := machine.next_move(row, None), Doubt):
-            return move
-        try:
-            await self._try_each(row)
-        except MatrixError as error:
-            if isinstance(move, Draft) and _is_final(error):
-                await self._observe(
-                    machine.NoRemedy(row.turn, move.membership, error.status == 403)
-                )
-            raise
-        return None
+        while True:
+            row, _ = await self._look()
+            if isinstance(move := machine.next_move(row, None), Doubt):
+                return move
+            try:
+                await self._try_each(row)
+                return None
+            except MatrixError as error:
+                kind = move.membership if isinstance(move, Draft) else ""
+                refused = machine.NoRemedy(row.turn, kind, error.status == HTTPStatus.FORBIDDEN)
+                if not _is_final(error) or await self._observe(refused) == row:
+                    raise
 
     async def _try_each(self, row: Row) -> None:
         """A resident's clear refusal is final. Anything else is a reason to try the next."""
