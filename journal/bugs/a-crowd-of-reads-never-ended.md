@@ -26,6 +26,9 @@ And a pusher asked for a timeline with a filter that matches nothing, which read
 
 **Options that lost.** A longer timer only moves the threshold. Counting every call, blocked or not, lets one room's long resolution shut out the worker's other rooms.
 
+**A wrong guess.** Bounding calls is not enough for a read that takes several. When 1,500 members asked for `/members` of a room of 4,000, each second call queued behind all the first ones, and none was answered in 6 s.
+Follow-up calls now go first.
+
 **Cost.** Each held call carries its member's or room's ID. A crowd that arrives within 10 s is all queued, and those whose turn is over 50 s away get a 429 only then.
 
 **Two faults of push, fixed with it.** An invite's notification lacked `membership`, without which Sygnal shows nothing on iOS, and the count left invites out.

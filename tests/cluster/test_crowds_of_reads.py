@@ -29,6 +29,11 @@ def long_read(shard: Shard, index: int, member: str, is_blocked: bool = False) -
         INSIDE[member] -= 1
 
 
+@operation("test.read_page")
+def read_page(shard: Shard, index: int, member: str) -> None:
+    time.sleep(0.001)
+
+
 async def until(condition):
     async with asyncio.timeout(60):
         while not condition():
@@ -38,7 +43,8 @@ async def until(condition):
 @pytest.fixture
 async def local(tmp_path, monkeypatch):
     policy = queue.Policy(queue.READS, 60, lambda _, member, *rest: queue.Ticket(member))
-    monkeypatch.setitem(queue.HELD, long_read.name, policy)
+    for held in long_read, read_page:
+        monkeypatch.setitem(queue.HELD, held.name, policy)
     monkeypatch.setattr(queue, "OVERLOADED_AFTER_S", 1.5)
     INSIDE.clear()
     MAY_END.clear()
@@ -72,6 +78,7 @@ async def test_one_members_reads_keep_no_other_member_out(local):
     await until(INSIDE.total)
     MAY_END.add("modest")
     await asyncio.wait_for(local.call(long_read, 0, "modest"), 30)
+    assert INSIDE["greedy"] <= 4
 
 
 async def test_reads_that_are_given_up_stop(local):
@@ -96,3 +103,20 @@ async def test_a_shard_that_closes_gives_its_places_back(local):
     await local.reopen(0)
     MAY_END.add("later")
     await asyncio.wait_for(local.call(long_read, 0, "later"), 30)
+
+
+async def test_reads_of_several_calls_end_before_the_whole_crowd_has_begun(local, monkeypatch):
+    def ticket_of(index, member):
+        return queue.Ticket(
+            member, queue.Stage.FOLLOW_UP if member in begun else queue.Stage.OPENING
+        )
+
+    async def read(member):
+        for _ in range(3):
+            await local.call(read_page, 0, member)
+            begun.add(member)
+        return len(begun)
+
+    begun = set()
+    monkeypatch.setitem(queue.HELD, read_page.name, queue.Policy(queue.READS, 60, ticket_of))
+    assert min(await asyncio.gather(*map(read, map(str, range(400))))) < 300

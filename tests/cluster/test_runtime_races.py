@@ -89,7 +89,7 @@ async def test_a_caller_paused_between_tries_does_not_outlive_its_receipt(monkey
     """Stored replies expire, so a command that was sent again too late would happen twice."""
     clock, tries = [0.0], []
 
-    async def call(name, body, patience_s):
+    async def call(name, body, patience_s, is_read):
         tries.append(clock[0])
         asyncio.get_running_loop().call_soon(clock.__setitem__, 0, 2 * receipts.GENERATION_S)
         raise Unavailable("The reply was lost")

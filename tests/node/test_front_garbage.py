@@ -21,7 +21,7 @@ REQUESTS = {
     "a write": b"PUT /x HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}",
     "a large write": b"PUT /x HTTP/1.1\r\nContent-Length: 50000\r\n\r\n" + bytes(50_000),
     "a body that is broken off": b"PUT /x HTTP/1.1\r\nContent-Length: 50000\r\n\r\n{",
-    "a poll that is given up": b"GET /sync HTTP/1.1\r\n\r\n",
+    "a poll that is given up": b"GET /_matrix/client/v3/sync HTTP/1.1\r\n\r\n",
     "a refusal": b"GET /unknown HTTP/1.1\r\n\r\n",
 }
 
@@ -30,14 +30,18 @@ REQUESTS = {
 def test_a_request_leaves_no_cycle(kind):
     async def endpoint(request):
         await request.body()
-        await asyncio.sleep(60 if request.path == "/sync" else 0)
+        await asyncio.sleep(60 if request.path == "/_matrix/client/v3/sync" else 0)
         return {}
 
     async def garbage():
         usher = SimpleNamespace(
             stage=Stage.SERVING, on_retirement=[], arrivals=Exit(), departures=Exit()
         )
-        routes = [("GET", "/x", endpoint), ("PUT", "/x", endpoint), ("GET", "/sync", endpoint)]
+        routes = [
+            ("GET", "/x", endpoint),
+            ("PUT", "/x", endpoint),
+            ("GET", "/_matrix/client/v3/sync", endpoint),
+        ]
         front, listener = bare_front(), socket.create_server(("127.0.0.1", 0), backlog=100)
         server = http_server(front, Gate(front, Router(routes), usher).answer)
         address = listener.getsockname()

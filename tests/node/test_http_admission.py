@@ -22,7 +22,11 @@ async def serve():
     servers, writers = [], []
 
     def start(endpoint):
-        routes = [(method, path, endpoint) for method in ("GET", "PUT") for path in ("/x", "/sync")]
+        routes = [
+            (method, path, endpoint)
+            for method in ("GET", "PUT")
+            for path in ("/x", "/_matrix/client/v3/sync")
+        ]
         listener = socket.create_server(("127.0.0.1", 0), backlog=1000)
         address = listener.getsockname()
         servers.append(bare_server(routes))
@@ -205,7 +209,7 @@ async def test_a_turn_starts_few_requests_and_writes_go_ahead_of_reads(serve, mo
 async def test_polls_get_their_share_of_the_time_however_costly_they_turn_out(
     serve, monkeypatch, poll_us, fewest, most
 ):
-    poll = b"GET /sync?later=true&us=%d" % poll_us
+    poll = b"GET /_matrix/client/v3/sync?later=true&us=%d" % poll_us
     requests = [(1, b"PUT /x?us=2000")] * 300 + [(1, poll)] * 200
     methods = [each.method for _, each in await offer_at_once(serve, monkeypatch, requests)]
     assert fewest <= 200 - methods[::-1].index("PUT") <= most
@@ -218,7 +222,7 @@ async def test_polls_get_their_share_of_the_time_however_costly_they_turn_out(
 async def test_polls_give_way_to_writes_that_have_waited_but_not_for_ever(
     serve, monkeypatch, waited_s, fewest, most
 ):
-    requests = [(1, b"PUT /x?us=1000")] * 150 + [(1, b"GET /sync?us=1000")] * 300
+    requests = [(1, b"PUT /x?us=1000")] * 150 + [(1, b"GET /_matrix/client/v3/sync?us=1000")] * 300
     started = await offer_at_once(serve, monkeypatch, requests, waited_s)
     methods = [each.method for _, each in started]
     assert fewest <= 300 - methods[::-1].index("PUT") <= most

@@ -4,10 +4,9 @@ These are the calls whose number follows the load that is offered, and not what 
 """
 
 from collections.abc import Callable
-from math import inf
 from typing import Any
 
-from cairn.cluster.admission_queue import HELD, INGEST, READS, Kind, Policy, Ticket
+from cairn.cluster.admission_queue import HELD, INGEST, READS, Kind, Policy, Stage, Ticket
 from cairn.cluster.shard.operations import Operation
 from cairn.federation.inbound.receiving import receive_events
 from cairn.protocol.events import Event
@@ -44,7 +43,12 @@ def _by_viewer(subject: str | int, viewer: Viewer, *_: object) -> Ticket:
 
 
 def _by_asker(index: int, question: Question) -> Ticket:
-    return Ticket(question.viewer.user_id, question.since is None or question.full_state)
+    stage = Stage.OPENING if question.since is None or question.full_state else Stage.WHOLE
+    return Ticket(question.viewer.user_id, Stage.FOLLOW_UP if question.through else stage)
+
+
+def _by_page(room_id: str, user_id: str, selection: object, place: object) -> Ticket:
+    return Ticket(user_id, Stage.OPENING if place is None else Stage.FOLLOW_UP)
 
 
 def _hold(
@@ -60,5 +64,5 @@ _hold(READS, CLIENT_PATIENCE_S, _by_viewer, read_messages, read_pages_ahead, rea
 _hold(READS, CLIENT_PATIENCE_S, _by_viewer, read_relations, read_threads)
 _hold(READS, CLIENT_PATIENCE_S, _by_viewer, count_unread, read_notifications, list_notifications)
 _hold(READS, CLIENT_PATIENCE_S, _by_user, find_by_date, tracked_changes)
-# A large state is streamed, and a refusal of a later page would cut the reply short.
-_hold(READS, inf, _by_user, read_state, read_listed)
+_hold(READS, CLIENT_PATIENCE_S, _by_page, read_state)
+HELD[read_listed.name] = Policy(READS, CLIENT_PATIENCE_S, _by_page, read_state.name)

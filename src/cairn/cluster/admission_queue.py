@@ -13,9 +13,11 @@ a call never waits for a place that is held by calls which wait for it.
 """
 
 import asyncio
+import enum
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from math import inf
 from operator import attrgetter
 
 from msgspec import Raw, Struct
@@ -50,12 +52,20 @@ class Kind:
 INGEST, READS = Kind(128 << 10, 4 << 20, 128 << 10), Kind(32 << 10, 128 << 10, 4 << 10)
 
 
+class Stage(enum.IntEnum):
+    """Each has a line of its own, so that quick calls pass long ones."""
+
+    WHOLE = 0
+    OPENING = 1
+    """Of a long read. It waits for the follow-ups, or a crowd would all begin and none finish."""
+    FOLLOW_UP = 2
+
+
 class Ticket(Struct, array_like=True, frozen=True, gc=False):
     """The caller works it out, so that the worker need not decode a call that has to wait."""
 
     party: str = ""
-    is_bulky: bool = False
-    """Such calls have a line of their own, so that the operation's quick calls pass them."""
+    stage: Stage = Stage.WHOLE
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,6 +75,8 @@ class Policy:
     """The wait past which new callers are refused."""
     ticket_of: Callable[..., Ticket]
     """Takes the call's arguments."""
+    goes_on_from: str = ""
+    """The operation whose lines it shares, if its calls only ever follow that one's."""
 
 
 HELD: dict[str, Policy] = {}
@@ -83,8 +95,8 @@ class _Party:
 
 @dataclass(slots=True, eq=False)
 class _Line:
-    key: tuple[int, str, bool]
-    """A shard, an operation, and whether its calls are bulky."""
+    key: tuple[int, str, Stage]
+    """A shard, an operation and a stage."""
     parties: dict[str, _Party] = field(default_factory=dict)
     turns: dict[_Party, None] = field(default_factory=dict)
     """The parties that have a call waiting, in the order of their turns."""
@@ -108,7 +120,7 @@ class CallQueue:
         self._kind = kind
         self._inside: dict[_Visitor, tuple[Shard, Call] | None] = {}
         self._blocked: set[_Visitor] = set()
-        self._lines: dict[tuple[int, str, bool], _Line] = {}
+        self._lines: dict[tuple[int, str, Stage], _Line] = {}
         self._turns: dict[_Line, None] = {}
         """The lines that have a call waiting, the least recently served first."""
         self._inside_weight = self._blocked_weight = self._waiting_weight = 0
@@ -124,10 +136,13 @@ class CallQueue:
         number: int,
         body: Raw,
     ) -> None:
-        now, key = monotonic_s(), (shard, name, ticket.is_bulky)
+        now, policy = monotonic_s(), HELD[name]
+        key = shard, policy.goes_on_from or name, ticket.stage
+        # A refusal of a follow-up would waste the work so far, or cut a streamed reply short.
+        patience_s = inf if ticket.stage is Stage.FOLLOW_UP else policy.patience_s
         line = self._lines.get(key) or _Line(key)
         party = line.parties.get(ticket.party) or _Party(ticket.party)
-        if line.turns and self._is_too_long(line, party, now - HELD[name].patience_s):
+        if line.turns and self._is_too_long(line, party, now - patience_s):
             raise retry_later("The server is busy", RETRY_AFTER_MS)
         self._lines[key], line.parties[party.name] = line, party
         weight = max(len(body), LEAST_WEIGHT)
@@ -167,6 +182,11 @@ class CallQueue:
     def _is_open(self, line: _Line) -> bool:
         """A line holds no more than it leaves free, so a stalled line cannot take everything."""
         return line.inside_weight < max(1, self._kind.ceiling - self._inside_weight)
+
+    def _gives_way(self, line: _Line) -> bool:
+        shard, name, stage = line.key
+        ahead = self._lines.get((shard, name, Stage.FOLLOW_UP)) if stage is Stage.OPENING else None
+        return ahead is not None and self._next_party(ahead) is not None
 
     def _has_share(self, party: _Party) -> bool:
         return party.inside_weight < self._kind.party_share
@@ -227,6 +247,8 @@ class CallQueue:
 
     def _take_next(self) -> _Visitor | None:
         for line in sorted(self._turns, key=attrgetter("inside_weight")):
+            if self._gives_way(line):
+                continue
             if self._is_open(line) and (party := self._next_party(line)):
                 visitor = party.calls.popleft()
                 party.waiting_weight -= visitor.weight
