@@ -27,7 +27,7 @@ It refuted two of my versions:
 | Walk back from the closing gap, and stop at whatever came before it | 21 of 400, some through the check | A gap behind a refused event can close before anything descends from it. And an event that follows all that we knew was held to our older state |
 
 The final version passed 398 of 400 rooms, in versions 6, 10, 11 and 12. The other two are the last case under Cost, which the check now excuses.
-With scrollback, version 2 and senders who defy a ban added, it passed 500 of 500. It fails when any one of five rules is taken out.
+With scrollback, version 2 and senders who defy a ban added, it passed 800 of 800. It fails when any one of five rules is taken out.
 
 ## Options that lost
 

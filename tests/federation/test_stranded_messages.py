@@ -379,3 +379,16 @@ async def test_going_past_a_waiting_message_does_not_hide_it(scene, link, parent
     await is_shown(scene, said)
     if link == "waits too" and parent == "never comes":
         assert (await last_events(scene, 2))[0] == [said, later]
+
+
+async def test_its_state_withdraws_it_though_an_auth_event_still_waits(scene):
+    async def is_rejected():
+        return await verdicts(scene, said) == [Verdict.REJECTED]
+
+    branch, fork = await branch_in(scene), await in_room(scene, Branch)
+    _, name = fork.say(CAROL), fork.member(CAROL, displayname="new")
+    missing, branch.state = branch.member(CAROL, "ban", ADA), fork.state
+    await scene.push("a.test", name, said := branch.say(CAROL))
+    await is_shown(scene, said)
+    await scene.push("a.test", missing)
+    await eventually(is_rejected)

@@ -90,10 +90,14 @@ def _count_tips(room: Room) -> int:
 @job(1.0, follows_writes=True)
 def correct_false_states(shard: Shard) -> None:
     """Rooms take turns, and so do each room's writers."""
-    while room_ids := [parts_of(key, str)[0] for key, _ in CORRECTIONS.under(shard)]:
-        for room_id in room_ids:
-            with (room := require_room(shard, room_id)).writing():
-                advance(room, settle)
+    put_off = set[bytes]()
+    while keys := [key for key, _ in CORRECTIONS.under(shard) if key not in put_off]:
+        for key in keys:
+            try:
+                with (room := require_room(shard, parts_of(key, str)[0])).writing():
+                    advance(room, settle)
+            except MatrixError:  # A room that takes no writes just now must not hold up the rest.
+                put_off.add(key)
             shard.pause()
 
 

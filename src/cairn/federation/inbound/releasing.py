@@ -97,7 +97,6 @@ def verdict_on(
         passed_over[room.room_id, event.event_id] = outcome.state_after, is_whole
         if room.head.stranded_needs:
             unjudged.note_arrival(room, room.events.fingerprint(event.event_id))
-            room.save_head()
     if room.head.has_left_out:
         restore(room, [event.event_id])
     return outcome

@@ -17,11 +17,13 @@ from cairn.federation.inbound.built_on import copy_of
 from cairn.federation.inbound.edu_barriers import Escorted
 from cairn.federation.inbound.inbox import Inbox
 from cairn.federation.inbound.releasing import release_children, verdict_on
+from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Received
 from cairn.rooms.registry import OpenRooms, require_room
 from cairn.rooms.room import Room
+from cairn.rooms.store.schema import PREFIX_BYTES
 from cairn.rooms.write import stranded, unjudged
 from cairn.rooms.write.latecomers import overtaken_at
 from cairn.runtime import clock
@@ -61,15 +63,21 @@ def show_stranded(shard: Shard, room_id: str) -> None:
 @job(1.0, follows_writes=True)
 def judge_stranded(shard: Shard) -> None:
     """From the room's own copy: the inbox's may have gone for space, for age or by an ACL."""
-    while due := unjudged.next_due(shard):
-        room, number = shard.local(OpenRooms).by_prefix(due[0]), due[1]
-        with room.writing():
-            if (entry := room.entry(number)) and room.events.kept_record(number).is_stranded:
-                event, states = entry.event, arrival_in(room).parent_states
-                if isinstance(verdict_on(room, server_of(event.sender), event, states), Received):
-                    release_children(room, event.event_id)
-            unjudged.note_tried(room, number)
-        shard.pause()
+    put_off = set[bytes]()
+    while keys := [key for key, _ in unjudged.DUE.under(shard) if key not in put_off]:
+        for key in keys:
+            try:
+                with (room := shard.local(OpenRooms).by_prefix(key[:PREFIX_BYTES])).writing():
+                    unjudged.try_next(room, key, partial(_judge, room))
+            except MatrixError:  # A room that takes no writes just now must not hold up the rest.
+                put_off.add(key)
+            shard.pause()
+
+
+def _judge(room: Room, event: Event) -> None:
+    states = arrival_in(room).parent_states
+    if isinstance(verdict_on(room, server_of(event.sender), event, states), Received):
+        release_children(room, event.event_id)
 
 
 def _not_yet_offered(shard: Shard, backlog: Backlog) -> dict[Waiter, Hole]:

@@ -235,7 +235,7 @@ def _judge(
         return Received(REJECTED, 0, failures.REASON)
     states = find_parents(room, arrival, supplied)
     missing_auth = check_auth_events(room, arrival)
-    if states is None or missing_auth:
+    if states is None or (missing_auth and not (record and record.is_stranded)):
         return Missing(_without(arrival.absent_parents, supplied), list(missing_auth))
     if len(states) == 1:
         (before,) = states
@@ -248,6 +248,8 @@ def _judge(
         check_state(room, arrival, arrival.before, REJECTED)
         if arrival.reason is not None:
             reconsider(room, arrival)
+    if missing_auth and arrival.verdict is ACCEPTED:  # Its state alone can only withdraw it.
+        return Missing([], list(missing_auth))
     if room.head.gaps:
         arrival.children = room.order.waiting_children(arrival.fingerprint)
     return arrival

@@ -234,8 +234,7 @@ def _note_gaps(room: StoredRoom, arrival: Arrival, number: int, outcome: Outcome
     own = Given(arrival.event.prev_events, states, outcome.is_tip, word, counts_from=room.head.last)
     provisional.save(room, number, own)
     children = provisional.judged(room, arrival.children)
-    # Format 5 noted no needs of a stranded message but its gap.
-    unjudged.queue(room, set(arrival.children).difference(children))
+    unjudged.note_old_children(room, arrival.fingerprint, set(arrival.children) - set(children))
     for child in children:
         given = provisional.awaiting(room, child, event_id)
         if outcome.is_pushed and not outcome.is_tip:
