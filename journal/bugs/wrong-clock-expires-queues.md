@@ -20,3 +20,10 @@ Tokens, keys, the media cache and the deadlines for erasing stay on the wall clo
 **Tests replaced.** Four tests let days pass by moving the wall clock alone, which is now the fault itself. They move the monotonic clock too (`tests/rigs/time_passing.py`), and assert what they did.
 
 **Test.** `tests/cluster/test_wrong_clocks.py`.
+
+## 0.6.0: a clock that stays wrong
+
+The shard's clock now remembers each jump that it accepted, and queues are aged by `ago_ms`, which leaves those spans out. So a queue gets its whole lifetime in running time, and only rows that lived through a stop wait longer.
+Stamps are still dates, so no row changed. Stamping rows with running time lost: some stamps are also shown, or compared with events' dates.
+Limits that are promises about dates, such as a room's `--keep` and `media.max_age`, still follow the calendar after the day of doubt.
+The test that a long stop expires a queue after one day demanded the bug. Its replacement checks the exact day on which rows from before and after the jump go.

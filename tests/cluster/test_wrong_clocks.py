@@ -6,14 +6,16 @@ from cairn.accounts import to_device
 from cairn.accounts.changes import account_changes
 from cairn.accounts.lifecycle import create_account
 from cairn.accounts.users import Account
-from cairn.cluster.budget.classes import TO_DEVICE
+from cairn.cluster.budget.classes import OUTBOUND, TO_DEVICE
 from cairn.cluster.budget.reservations import charge
 from cairn.cluster.commit.archiver import Archived
 from cairn.cluster.ownership.agreed_time import AgreedTime
 from cairn.cluster.ownership.directory import View, WorkerInfo
 from cairn.cluster.shard import ages
+from cairn.federation.outbound import absences
 from cairn.rooms.actions import transactions
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.remote.outbound_rows import DurableEdu
 from cairn.runtime import clock
 from tests.accounts.test_account_retention import ADA, FAR, device
 from tests.rigs.local import LocalCluster
@@ -81,14 +83,20 @@ async def test_a_clock_that_is_behind_stamps_nothing_as_old(local, monkeypatch):
     assert await kept(local, name) == ([b"1"], "$a")
 
 
-async def test_after_a_long_stop_all_waits_a_day_and_what_is_new_stays(local, monkeypatch):
+async def test_a_queue_ages_only_while_its_shard_runs(local, monkeypatch):
     await send(local, b"1")
     set_wall_clock(monkeypatch, 100 * DAY_S)
-    name = await send(local, b"2")
-    for hours, expected in (23, [b"1", b"2"]), (24.1, [b"2"]):
-        pass_time(monkeypatch, hours * 3600)
-        set_wall_clock(monkeypatch, 100 * DAY_S + hours * 3600)
+    await sweep(local)
+
+    async def run_until(days):
+        pass_time(monkeypatch, days * DAY_S)
+        set_wall_clock(monkeypatch, (100 + days) * DAY_S)
         await sweep(local)
+
+    await run_until(2)
+    name, kept_days = await send(local, b"2"), to_device.MESSAGE_LIFETIME_MS / 1000 / DAY_S
+    for days, expected in (-0.1, [b"1", b"2"]), (0.1, [b"2"]), (2.1, []):
+        await run_until(kept_days + days)
         assert (await kept(local, name))[0] == expected
 
 
@@ -113,3 +121,14 @@ def test_one_node_does_not_move_the_agreed_time(errors_s, monkeypatch):
         }
         agreed.follow(View(workers))
     assert abs(agreed.now_ms() - true_ms) < 60_000
+
+
+async def test_a_lone_clock_that_stays_wrong_drops_nothing_owed_to_a_server(local, monkeypatch):
+    await local.call(absences.write_off, "b.test", {}, [DurableEdu([], b"key", "")])
+    await local.on_shard(0, lambda shard: charge(shard, OUTBOUND, "c.test", 20 << 20))
+    set_wall_clock(monkeypatch, 35 * DAY_S)
+    await local.on_shard(0, ages.aged_ms)
+    pass_time(monkeypatch, 25 * 3600)
+    set_wall_clock(monkeypatch, 36 * DAY_S)
+    await local.on_shard(0, absences.drop_stale_edus)
+    assert (await local.call(absences.owed_to, "b.test")).edus

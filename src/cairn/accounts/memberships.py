@@ -24,7 +24,7 @@ from cairn.cluster.budget.classes import DAY_MS, INVITES, STRANGERS, WORKING, Bu
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.budget.reservations import deletes
 from cairn.cluster.client import Cluster
-from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -362,7 +362,7 @@ def forget_expired_invites(shard: Shard) -> None:
         known = MEMBERSHIPS.get(shard, user_id, room_id)
         if known is None or known.position != EXPIRED.get(shard, user_id, room_id):
             EXPIRED.delete(shard, user_id, room_id)
-        elif known.recorded_ms < aged_ms(shard) - EXPIRED_KEPT_MS:
+        elif known.recorded_ms < ago_ms(shard, EXPIRED_KEPT_MS):
             _count(shard, user_id, room_id, known, -1)
             MEMBERSHIPS.delete(shard, user_id, room_id)
             EXPIRED.delete(shard, user_id, room_id)

@@ -17,7 +17,7 @@ from cairn.accounts.stream import announce
 from cairn.cluster.budget import reservations
 from cairn.cluster.budget.classes import DAY_MS, STRANGERS, TO_DEVICE, BudgetClass
 from cairn.cluster.budget.payers import Payer
-from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, Table, parts_of
@@ -337,14 +337,13 @@ def _resize(shard: Shard, user_id: str, device_id: str, change: int) -> None:
 
 @job(3600.0)
 def expire_messages(shard: Shard) -> None:
-    now = aged_ms(shard)
     for key, _ in INBOX_SIZES.under(shard):
         user_id, device_id = parts_of(key, str, str)
         if not reservations.is_crowded(shard, TO_DEVICE):
             break
-        _drop_oldest(shard, user_id, device_id, sent_before_ms=now - MESSAGE_LIFETIME_MS)
+        _drop_oldest(shard, user_id, device_id, sent_before_ms=ago_ms(shard, MESSAGE_LIFETIME_MS))
         shard.pause()
     for key, row in DELIVERED.under(shard):
-        if int.from_bytes(row[:8]) < now - TRANSACTION_LIFETIME_MS:
+        if int.from_bytes(row[:8]) < ago_ms(shard, TRANSACTION_LIFETIME_MS):
             _forget(shard, key)
         shard.pause()

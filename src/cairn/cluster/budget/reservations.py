@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 
 from cairn.cluster.budget.classes import SCRATCH, BudgetClass, shared_classes
 from cairn.cluster.budget.lending import LENDER, capacity, common_part, set_loans
-from cairn.cluster.shard.ages import aged_ms
+from cairn.cluster.shard.ages import ago_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.outbox import OutboxSender
 from cairn.cluster.shard.shard import Shard
@@ -311,5 +311,5 @@ def expire_reservations(shard: Shard) -> None:
         if budget_class.lifetime_ms is not None:
             for owner in holders(shard, budget_class):
                 for delete in deleters:
-                    delete(shard, owner, aged_ms(shard) - budget_class.lifetime_ms)
+                    delete(shard, owner, ago_ms(shard, budget_class.lifetime_ms))
                     shard.pause()

@@ -4,7 +4,8 @@ It is stored with the shard, and follows the time on which most nodes agree whil
 it. Across a jump, as after a long stop, it gains only the time that its owners see pass, and it
 accepts the new time once the difference has lasted a day.
 
-Stamp with `stamp_ms`, and compare with `aged_ms`. Then nothing seems older than it is.
+Stamp with `stamp_ms`. Compare what is queued with `ago_ms`, which leaves every such jump out, so
+that even a clock that stays wrong drops nothing early. Compare deadlines and dates with `aged_ms`.
 """
 
 from msgspec import Struct
@@ -18,11 +19,14 @@ TOLERANCE_MS = 15 * 60_000
 """A smaller step is believed at once, so a failover or a restart loses no time."""
 DOUBT_MS = 86_400_000
 SAVE_INTERVAL_MS, SAVE_IN_DOUBT_MS = TOLERANCE_MS // 3, 30_000
+MAX_JUMPS = 32
 
 
 class _Reading(Struct, array_like=True):
     time_ms: int
     doubted_since_ms: int | None = None
+    jumps: list[tuple[int, int]] = []
+    """The spans of time that were skipped, the oldest first."""
 
 
 READING = Records(160, "shard clock", _Reading, Retention(Keep.FLOOR, "One row."))
@@ -35,6 +39,7 @@ class _Clock:
         last = self.saved or _Reading(self._host.agreed_ms())
         self._origin_ms = last.time_ms - int(monotonic_s() * 1000)
         self.doubted_since_ms = last.doubted_since_ms
+        self.jumps = last.jumps
 
     def start_by(self, latest_ms: int) -> None:
         if self.saved is None:
@@ -47,8 +52,15 @@ class _Clock:
                 self.doubted_since_ms = own_ms
             if own_ms < self.doubted_since_ms + DOUBT_MS:
                 return own_ms
+            self._note_jump(own_ms, agreed_ms)
         self._origin_ms, self.doubted_since_ms = self._origin_ms + agreed_ms - own_ms, None
         return agreed_ms
+
+    def _note_jump(self, from_ms: int, to_ms: int) -> None:
+        spans = [*self.jumps, (from_ms, to_ms)]
+        self.jumps = [(start, min(end, to_ms)) for start, end in spans if start < to_ms]
+        if len(self.jumps) > MAX_JUMPS:
+            self.jumps[:2] = [(self.jumps[0][0], self.jumps[1][1])]
 
 
 def note_last_write(shard: Shard, latest_ms: int) -> None:
@@ -59,6 +71,15 @@ def note_last_write(shard: Shard, latest_ms: int) -> None:
 def aged_ms(shard: Shard) -> int:
     """The time that has surely come."""
     return shard.local(_Clock).read()
+
+
+def ago_ms(shard: Shard, running_ms: int) -> int:
+    """The time at which the shard had run for this much less than it has now."""
+    then_ms = aged_ms(shard) - running_ms
+    for start_ms, end_ms in reversed(shard.local(_Clock).jumps):
+        if then_ms < end_ms:
+            then_ms -= end_ms - start_ms
+    return then_ms
 
 
 def stamp_ms(shard: Shard) -> int:
@@ -74,7 +95,7 @@ def read_aged_ms(shard: Shard, index: int) -> int:
 @job(SAVE_IN_DOUBT_MS / 1000)
 def save_clock(shard: Shard) -> None:
     clock = shard.local(_Clock)
-    reading = _Reading(clock.read(), clock.doubted_since_ms)
+    reading = _Reading(clock.read(), clock.doubted_since_ms, clock.jumps)
     interval_ms = SAVE_INTERVAL_MS if reading.doubted_since_ms is None else 1
     if clock.saved is None or abs(reading.time_ms - clock.saved.time_ms) >= interval_ms:
         READING.put(shard, value=reading)

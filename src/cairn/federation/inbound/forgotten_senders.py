@@ -12,7 +12,7 @@ from functools import partial
 from itertools import islice, takewhile
 
 from cairn.cluster.front import Front, standing
-from cairn.cluster.shard.ages import aged_ms
+from cairn.cluster.shard.ages import aged_ms, ago_ms
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.errors import RemoteError
@@ -143,7 +143,7 @@ def end_search_try(shard: Shard, room_id: str, row: Unproven, is_over: bool) -> 
     age_ms = max(0, aged_ms(shard) - row.came_ms)
     if room and sender and server_of(sender) == row.server:
         announce(room, row.number, row.target_id)
-    elif sender or is_over or age_ms > LONGEST_SEARCH_MS:
+    elif sender or is_over or row.came_ms < ago_ms(shard, LONGEST_SEARCH_MS):
         logger.info("A redaction of %s in %s stays withheld", row.target_id, room_id)
     else:
         row.due_ms = aged_ms(shard) + min(age_ms + 1000, LONGEST_REST_MS)

@@ -22,7 +22,7 @@ from cairn.cluster.budget.reservations import (
     most_for_one,
     release,
 )
-from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import (
@@ -441,7 +441,7 @@ def _contents(row: bytes) -> bytes:
 @job(3600.0)
 def expire_inbox(shard: Shard) -> None:
     if any(TRAY_BYTES.under(shard)):
-        shard.local(Inbox).expire(aged_ms(shard) - LIFETIME_MS)
+        shard.local(Inbox).expire(ago_ms(shard, LIFETIME_MS))
 
 
 @deletes(INBOX)

@@ -17,7 +17,7 @@ from cairn.cluster.budget.reservations import (
     most_for_one,
     release,
 )
-from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -196,7 +196,7 @@ def drop_stale_edus(shard: Shard) -> None:
     for key, _ in ABSENCES.under(shard):
         if not is_crowded(shard, OUTBOUND):
             return
-        drop_parked(shard, parts_of(key, str)[0], aged_ms(shard) - OWED_FOR_MS)
+        drop_parked(shard, parts_of(key, str)[0], ago_ms(shard, OWED_FOR_MS))
         shard.pause()
 
 

@@ -13,7 +13,7 @@ from cairn.accounts.cross_signing import MASTER, SELF_SIGNING, signing_keys_of
 from cairn.accounts.device_lists import SIGNING_UPDATE
 from cairn.cluster.budget.classes import OUTBOUND
 from cairn.cluster.budget.reservations import deletes
-from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.ages import aged_ms, ago_ms, stamp_ms
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
@@ -84,7 +84,7 @@ def _follow_up(shard: Shard, server: str, name: str, row: Refused) -> None:
         if ABSENCES.get(shard, server) is None:
             _forget(shard, server, name, row)
             return
-    elif row.since_ms < aged_ms(shard) - OWED_FOR_MS:
+    elif row.since_ms < ago_ms(shard, OWED_FOR_MS):
         logger.warning("%s has refused an item for 30 days, so it is dropped", server)
         _give_up(shard, server, name, row)
         return

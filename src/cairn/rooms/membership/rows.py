@@ -5,7 +5,7 @@ from collections import Counter, deque
 
 from cairn.accounts.errands import RETRY_HANDSHAKE, offer_errand
 from cairn.cluster.budget.classes import DAY_MS, WORKING
-from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -106,11 +106,11 @@ def offer_retries(shard: Shard) -> None:
         shard.pause()
         if (stored := HANDSHAKES.get(shard, *key)) is None:
             continue
-        (room_id, member), age_ms = key, aged_ms(shard) - stored[1]
-        if age_ms > LIFETIME_MS:
+        (room_id, member), since_ms = key, stored[1]
+        if since_ms < ago_ms(shard, LIFETIME_MS):
             logger.warning("No server has settled the handshake of %s in %s", member, room_id)
             save(shard, room_id, member, Row())
-        elif age_ms > DAY_MS:
+        elif since_ms < ago_ms(shard, DAY_MS):
             advance(shard, room_id, member, Aged())
         has_move = next_move(read(shard, room_id, member), None) is not None
         if has_move and not offer_errand(shard, room_id, RETRY_HANDSHAKE, member.encode()):

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator
 from msgspec import Struct
 
 from cairn.cluster.budget.classes import DAY_MS, WORKING
-from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.ages import aged_ms, ago_ms, stamp_ms
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -164,7 +164,7 @@ def essentials_owed(shard: Shard, room_id: str, cut: int, in_log_from: int | Non
         number = int.from_bytes(key)
         is_in_log = in_log_from is not None and number >= in_log_from
         is_missed = debts.get(each.server, number + 1) <= number
-        if is_in_log or (is_missed and each.sent_ms > aged_ms(shard) - OWED_FOR_MS):
+        if is_in_log or (is_missed and each.sent_ms > ago_ms(shard, OWED_FOR_MS)):
             yield number
         elif number <= cut:
             ESSENTIALS.delete(shard, room_id, number)

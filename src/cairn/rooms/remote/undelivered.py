@@ -26,7 +26,7 @@ from cairn.cluster.budget.reservations import (
     release,
 )
 from cairn.cluster.sealed import SealedTable
-from cairn.cluster.shard.ages import aged_ms
+from cairn.cluster.shard.ages import ago_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention
@@ -80,7 +80,7 @@ def keep_through(room: StoredRoom, cut: int) -> None:
     shard = room.shard
     if (first := _first_owed(shard, room.room_id)) is None or first > cut:
         return
-    too_old = room.events.last_at_time((aged_ms(shard) - OWED_FOR_MS) // 1000)
+    too_old = room.events.last_at_time(ago_ms(shard, OWED_FOR_MS) // 1000)
     numbers = list(_own_events(room, max(first, room.head.cut + 1, too_old + 1), cut))
     space = MOST_OF_SHARE * most_for_one(shard, OUTBOUND)
     # If not all fit, the newest serve those servers that have been away for the shortest time.
@@ -138,7 +138,7 @@ def drop_delivered(shard: Shard) -> None:
         for key, copy in COPIES.under(shard, room_id):
             first = first or _first_owed(shard, room_id)
             is_owed = first is not None and first <= max(copy.entry.number, copy.needed_by)
-            if is_owed and copy.received_ms > aged_ms(shard) - OWED_FOR_MS:
+            if is_owed and copy.received_ms > ago_ms(shard, OWED_FOR_MS):
                 break
             _drop(shard, room_id, int.from_bytes(key))
             shard.pause()
