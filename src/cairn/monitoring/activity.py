@@ -128,5 +128,5 @@ async def read_activity(board: Board, with_rows: bool) -> NodeActivity:
 
 
 async def post_activity(access: Access, worker: str, backlogs: list[Backlog]) -> None:
-    address = access.address_of(access.entry())
+    address = access.supervisor_of(access.node)
     await access.dialer.call(address, add_activity, worker, COUNTS.take(), backlogs)

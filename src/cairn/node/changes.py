@@ -64,11 +64,16 @@ async def add_node(access: Access, node: NodeEntry) -> None:
 async def remove_nodes(access: Access, names: list[str], progress: Progress) -> None:
     """Nodes leave the roster only when the others can do without their fragments."""
     await _catch_up(access)
-    nodes = [find_node(access, name) for name in names]
+    roster = access.charter.roster
+    gone = [name for name in names if roster.find_evicted(name)]
+    nodes = [find_node(access, name) for name in names if name not in gone]
+    if any(node.name in names for node in roster.evicted):
+        await edit_roster(access, partial(_without_evicted, frozenset(names)))
+    names = [node.name for node in nodes]
     if any(node.is_storage for node in nodes):
         await _require_majority_without(access, names)
         await _edit_nodes(access, names, is_leaving=True)
-        await _await_departure(access, names, progress)
+        await await_departure(access, names, progress)
     left = list(dict.fromkeys(names))
     while left:
         reports = await gather_reports(access)
@@ -85,6 +90,12 @@ async def replace_node(access: Access, name: str, host: str | None) -> None:
     if access.charter.has_etcd or not find_node(access, name).is_storage:
         # That a majority lives also shows that this disk does not have the last copy of the log.
         await _catch_up(access)
+    if evicted := access.charter.roster.find_evicted(name):
+        await set_aside_if_lost(access, evicted)
+        NodeDirectory(access.home, name).clear_data()
+        heir = replace(evicted, host=host or evicted.host, generation=evicted.generation + 1)
+        await add_node(access, heir)
+        return
     node, directory = find_node(access, name), NodeDirectory(access.home, name)
     if await _find_living(access, [node], await gather_reports(access)):
         raise SetupError(
@@ -94,13 +105,15 @@ async def replace_node(access: Access, name: str, host: str | None) -> None:
         raise SetupError(f"{name} holds the only copy of the data, so nothing can replace it.")
     if host in (None, node.host):
         try:
-            await _set_aside_if_lost(access, node)
+            await set_aside_if_lost(access, node)
         except Unavailable as error:
             raise SetupError(
                 f"{name} was not replaced, as {error}. Mend that, or move {directory.path} away."
             ) from error
         directory.clear_for_successor(access.charter.cluster_id)
-    await _edit_nodes(access, [name], host=host or node.host, generation=node.generation + 1)
+    is_leaving = node.is_leaving and name not in access.charter.roster.being_evicted()
+    changes = {"host": host or node.host, "generation": node.generation + 1}
+    await _edit_nodes(access, [name], is_leaving=is_leaving, **changes)
 
 
 async def give_up_on(access: Access, names: list[str], progress: Progress) -> None:
@@ -200,7 +213,7 @@ def export_home(home: Home, target: Path) -> None:
         sync_directory(target.parent)
 
 
-async def _await_departure(access: Access, names: list[str], progress: Progress) -> None:
+async def await_departure(access: Access, names: list[str], progress: Progress) -> None:
     """Listings say nothing of damage that has not been read, so every fragment is read first.
 
     The last word is that of a count which began after the reading had ended.
@@ -284,7 +297,7 @@ async def _drop(access: Access, name: str) -> None:
     while directory.run.is_awake():
         await asyncio.sleep(POLL_S)
     try:
-        await _set_aside_if_lost(access, dropped)
+        await set_aside_if_lost(access, dropped)
     except (Unavailable, SetupError):
         return  # The whole directory is left to the operator.
     if kept_copies(directory):
@@ -293,7 +306,7 @@ async def _drop(access: Access, name: str) -> None:
         shutil.rmtree(directory.path, ignore_errors=True)
 
 
-async def _set_aside_if_lost(access: Access, node: NodeEntry) -> None:
+async def set_aside_if_lost(access: Access, node: NodeEntry) -> None:
     """Do for a stopped node, whose data is about to be erased, what it would do on its return."""
     directory = NodeDirectory(access.home, node.name)
     with contextlib.suppress(OSError):  # Its disk is dead.
@@ -327,9 +340,20 @@ async def _edit_nodes(access: Access, names: list[str], **changes: object) -> No
 
 
 async def _edit(access: Access, edit: Callable[[list[NodeEntry]], list[NodeEntry]]) -> None:
+    await edit_roster(access, lambda roster: replace(roster, nodes=edit(roster.nodes)))
+
+
+def _without_evicted(names: frozenset[str], roster: Roster) -> Roster:
+    return replace(roster, evicted=[node for node in roster.evicted if node.name not in names])
+
+
+async def edit_roster(access: Access, edit: Callable[[Roster], Roster]) -> None:
+    """A node ceases to be evicted once one that stays has its name or address."""
     stored = await _stored_roster(access)
     old = decode(stored, type=Roster)
-    new = Roster(old.version + 1, edit(old.nodes))
+    new = replace(edit(old), version=old.version + 1)
+    taken = {claim for n in new.nodes if not n.is_leaving for claim in (n.name, n.address())}
+    new = replace(new, evicted=[n for n in new.evicted if taken.isdisjoint((n.name, n.address()))])
     check_roster(new)
     change = Change([(ROSTER_KEY, stored)], [(ROSTER_KEY, encode(new))])
     if not await commit_for_certain(access.log, change):

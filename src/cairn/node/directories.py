@@ -105,11 +105,14 @@ class NodeDirectory:
             self.check_belonging(cluster_id)
         self.clear_all_but({self.vault, self.log, self.ledger, self.set_aside, self.declared_lost})
 
+    def clear_data(self) -> None:
+        """Of a node that the cluster no longer needs. Each folder may be a disk's mount point."""
+        for folder in (self.log, self.engines, self.vault):
+            _clear(folder, set())
+
     def clear_all_but(self, kept: set[Path]) -> None:
         for folder in (self.path, self.log):
-            with contextlib.suppress(OSError):
-                for path in set(folder.iterdir()) - kept:
-                    shutil.rmtree(path, ignore_errors=True) if path.is_dir() else path.unlink()
+            _clear(folder, kept)
 
     def require_usable(self) -> None:
         """Refuse a disk that is dead or has turned read-only. This needs no room on it."""
@@ -124,6 +127,12 @@ class NodeDirectory:
 
     def has_fragments(self) -> bool:
         return any(self.vault.glob("[!.]*/*"))
+
+
+def _clear(folder: Path, kept: set[Path]) -> None:
+    with contextlib.suppress(OSError):
+        for path in set(folder.iterdir()) - kept:
+            shutil.rmtree(path, ignore_errors=True) if path.is_dir() else path.unlink()
 
 
 def _try_lock(descriptor: int, kind: int) -> bool:

@@ -65,6 +65,7 @@ FEATURES = {
     "budget and compaction": (
         "api.admin.budget",
         "api.checkpoints",
+        "node.eviction",
     ),
     "administration": (
         "api.admin.notices",

@@ -137,7 +137,7 @@ class Launcher:
     async def _start_nodes(self) -> None:
         """Start each node that is new or replaced, and, if so set, each that has died."""
         restarts = self._settings.of(UpSettings).restart_nodes
-        nodes = self._home.read_charter().roster.nodes
+        nodes = self._home.read_charter().roster.startable()
         # A node that is added may take the name and address of one that was removed.
         self._started &= {(node.name, node.host, node.generation) for node in nodes}
         for node in nodes:

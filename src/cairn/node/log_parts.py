@@ -21,6 +21,9 @@ class LogPart(Protocol):
     @property
     def state(self) -> str: ...
 
+    @property
+    def voter_count(self) -> int: ...
+
     def start(self, server: Server) -> None: ...
 
     async def stop(self, *, is_gentle: bool) -> None: ...
@@ -32,6 +35,7 @@ class LogPart(Protocol):
 class NoPart:
     is_voting = False
     state = "none"
+    voter_count = 0
 
     def start(self, server: Server) -> None:
         pass
@@ -44,6 +48,8 @@ class NoPart:
 
 
 class WholeLog:
+    voter_count = 1
+
     def __init__(self, access: Access, directory: NodeDirectory) -> None:
         has_run = access.charter.has_run or directory.has_fragments()
         if has_run and not any(directory.log.glob("*")):

@@ -68,6 +68,13 @@ class StartSettings(Section, frozen=True):
     """
 
 
+class EvictionSettings(Section, frozen=True):
+    table = "eviction"
+
+    after: Seconds = Seconds(24 * 3600)
+    """How long a storage node may be down before its data is rebuilt on the others. 0 is never."""
+
+
 class UpSettings(Section, frozen=True):
     table = "up"
 

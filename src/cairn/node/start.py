@@ -16,6 +16,9 @@ from cairn.node.launcher import Loan, borrow
 from cairn.node.supervisor import Supervisor
 from cairn.storage.errors import UnknownFormat
 
+_FIRST_DIRECTORY = os.open(".", os.O_PATH)
+"""What relative paths on the command line start from."""
+
 
 def run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> None:
     with explaining_a_full_disk(NodeDirectory(home, name).path):
@@ -35,10 +38,21 @@ def _run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> N
     directory.check_belonging(cluster_id)
     home.stamp()
 
-    async def supervise() -> None:
-        await Supervisor(home, name, directory, settings, loan).run()
+    async def supervise() -> bool:
+        """Returns whether the node must start again, as what the roster now says that it is."""
+        if home.read_charter().roster.find_evicted(name):
+            # It measures the budget, for which a supervisor has no other need of the modules.
+            from cairn.node.readmission import readmit
 
-    uvloop.run(supervise())
+            await readmit(home, name)
+            return True
+        supervisor = Supervisor(home, name, directory, settings, loan)
+        await supervisor.run()
+        return supervisor.must_start_again
+
+    if uvloop.run(supervise()):
+        os.chdir(_FIRST_DIRECTORY)
+        os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
 def _run_for_launcher(home: Home, name: str) -> None:

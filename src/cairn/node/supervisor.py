@@ -95,6 +95,9 @@ class Supervisor:
         )
         self._stop: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         """Its result says whether to drain first."""
+        self.must_start_again = False
+        """It has stopped because it was evicted, or because its eviction was called off."""
+        self._has_retired = False
         self._refusal: UnknownFormat | SetupError | None = None
 
     async def run(self) -> None:
@@ -151,6 +154,7 @@ class Supervisor:
             fronts=[prefix + child.program.name for child in workers.fronts],
             is_serving=workers.is_serving and not self._stop.done(),
             is_link_slow=self._links.verdict.is_slow,
+            voter_count=self._log_part.voter_count,
             set_aside=kept_copies(self._directory),
         )
 
@@ -206,12 +210,21 @@ class Supervisor:
         own = self._entry.generation, self._entry.host
         if self._has_lost_directory():
             self._request_stop(False)
+        elif self._access.charter.roster.find_evicted(self._entry.name):
+            self._start_again()
         elif entry is None or (entry.generation, entry.host) != own:
             if not self._stop.done():
                 logger.warning("This node has been %s", "replaced" if entry else "removed")
             self._request_stop(True)
         elif entry.is_leaving:
+            self._has_retired = True
             await self._workers.retire_shard_workers()
+        elif self._has_retired or self._entry.is_leaving:
+            self._start_again()
+
+    def _start_again(self) -> None:
+        self.must_start_again |= not self._stop.done()
+        self._request_stop(False)
 
     async def _check_fitness(self) -> None:
         """A node that cannot do its work stops, so that the others take it over."""

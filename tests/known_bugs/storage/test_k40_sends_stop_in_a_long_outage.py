@@ -1,6 +1,6 @@
-"""With a minority down for long enough, every send stops, with 57% of the budget in use.
+"""With a node down for long enough that cannot be evicted, every send stops.
 
-Two of five nodes stay down while messages come in. The control keeps all five up.
+One of three nodes stays down while messages come in. The control keeps all three up.
 """
 
 import os
@@ -17,12 +17,12 @@ MESSAGES = 7000
 @known_bug("long-outage", slow=True)
 def test_k40_sends_stop_in_a_long_outage(world):
     cluster = Machines(
-        world, "abcde", "--budget", "2GB", shards=4, settings={"history.min_age": "0s"}
+        world, "abc", "--budget", "1.2GB", shards=4, settings={"history.min_age": "0s"}
     ).up()
     alice = Visitor(cluster)
     rooms, sent, stops = [alice.room() for _ in range(8)], [], []
     if not CONTROL:
-        cluster.kill("d", "e")
+        cluster.kill("c")
         cluster.wait("ready")
 
     def write(room):
@@ -58,9 +58,9 @@ def test_k40_sends_stop_in_a_long_outage(world):
     if stops:
         print(cluster.run("a", "budget", "show")[1])
         if not CONTROL:
-            cluster.start("d", "e")
+            cluster.start("c")
             print(
-                "With d and e back, a send gives",
+                "With c back, a send gives",
                 alice.patiently(
                     "PUT",
                     f"/rooms/{q(rooms[0])}/send/m.room.message/x",

@@ -89,7 +89,7 @@ def add(
     if charter.is_local:
         names = (f"node{number}" for number in itertools.count(len(charter.roster.nodes) + 1))
         name = node or next(name for name in names if not charter.roster.find(name))
-        entry = local_node(name, not front, charter.roster.nodes)
+        entry = local_node(name, not front, charter.roster.startable())
     elif node:
         name, host = options.name_and_host(node)
         entry = NodeEntry(name, host, internal_port, port, federation_port, not front)
@@ -201,7 +201,7 @@ def _welcome(directory: Path, name: str, export: Path | None, wait: bool | None)
 
 
 def _own_name(home: Home, directory: Path, given: str | None) -> str:
-    nodes = home.read_charter().roster.nodes
+    nodes = home.read_charter().roster.startable()
     path = Path(os.path.abspath(directory))
     if wanted := given or (path.name if path.resolve() != home.path else None):
         found = [node.name for node in nodes if node.name == wanted]

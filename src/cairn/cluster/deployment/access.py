@@ -95,8 +95,9 @@ class Access:
         return self._supervisor_socket if is_own else node.address()
 
     def supervisor_of(self, name: str) -> str:
-        node = self.charter.roster.find(name)
-        return self.address_of(node) if node else ""
+        if node := self.charter.roster.find(name):
+            return self.address_of(node)
+        return self._supervisor_socket if name == self.node else ""
 
     def ledgers(self) -> dict[str, str]:
         """Where to write records, by node. An embedded log is as quick, and needs none."""

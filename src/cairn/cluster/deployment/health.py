@@ -11,7 +11,13 @@ from cairn.cluster.admission_queue import OVERLOADED_AFTER_S
 from cairn.cluster.commit.ensembles import read_ensembles
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.repair import Demand, find_lost_blobs, gather_verdicts, make_demand
-from cairn.cluster.deployment.reports import Disks, NodeReport, gather_reports, recorded_disks
+from cairn.cluster.deployment.reports import (
+    Disks,
+    NodeReport,
+    gather_reports,
+    read_absences,
+    recorded_disks,
+)
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.cluster.ownership.directory import VIEW_SPAN, View, parse_view
 from cairn.cluster.ownership.placement import is_resizing
@@ -48,10 +54,13 @@ class Health:
     recorded_disks: Disks = field(default_factory=dict)
     estranged: list[str] = field(default_factory=list)
     """Nodes that count as down, as they run with other secrets. `examine` does not look for any."""
+    eviction_obstacle: str = ""
 
     def disk_of(self, node: str) -> dict[str, int]:
-        """By part. A node that is down still holds what it last reported."""
+        """By part. A node that is down still holds what it last reported, until it is evicted."""
         report = self.reports[node]
+        if not report and node in self.roster.being_evicted():
+            return {}
         return report.disk if report else self.recorded_disks.get(node, {})
 
     def is_ready(self) -> bool:
@@ -92,8 +101,9 @@ class Health:
             f"{node.name} is being removed, and no longer counts as a spare. "
             f"If that was interrupted, finish it with: cairn node remove {node.name}"
             for node in self.roster.storage()
-            if node.is_leaving
+            if node.is_leaving and node.name not in self.roster.being_evicted()
         ]
+        found += self._describe_evictions()
         # Replacing a node takes a commit, so without a log it has to be declared lost first.
         remedy = "replace" if self.view else "lost"
         found += [
@@ -121,6 +131,17 @@ class Health:
             if report and report.free_bytes < LOW_FREE_BYTES
         ]
 
+    def _describe_evictions(self) -> list[str]:
+        found = [
+            f"{node.name} was down for long, so its data "
+            f"{'is being' if self.roster.find(node.name) else 'was'} rebuilt on the other nodes. "
+            f"It rejoins if it is started. If it is gone for good: cairn node remove {node.name}"
+            for node in self.roster.evicted
+        ]
+        if self.eviction_obstacle and (names := ", ".join(node.name for node in self.absent())):
+            found.append(f"The data of {names} is not rebuilt elsewhere. {self.eviction_obstacle}")
+        return found
+
     def down(self) -> list[str]:
         return [name for name, report in self.reports.items() if report is None]
 
@@ -131,7 +152,8 @@ class Health:
     def spare_nodes(self) -> int:
         """How many more storage nodes can fail. None is promised while a repair is under way."""
         voting = sum(1 for report in self.reports.values() if report and report.is_voting)
-        in_log = voting - len(self.roster.storage()) // 2 - 1
+        seats = [report.voter_count for report in self.reports.values() if report]
+        in_log = voting - max([len(self.roster.storage()), *seats]) // 2 - 1
         # Ledgers and fragments are both kept on the nodes that stay.
         in_vault = spares(len(self.roster.staying())) - len(self.absent())
         is_known = self.unrepaired == 0 and not self.unreadable
@@ -198,6 +220,7 @@ async def examine(access: Access) -> Health:
     has_voter = any(report and report.is_voting for report in reports.values())
     view = ledgers = None
     disks: Disks = {}
+    obstacle = ""
     if has_voter:
         with contextlib.suppress(TimeoutError, Unavailable):
             view = await asyncio.wait_for(_read_view(access.log), VIEW_PATIENCE_S)
@@ -206,12 +229,20 @@ async def examine(access: Access) -> Health:
             view = view and await after_handovers(access.log, view)
             found = await read_ensembles(access.log)
             ledgers = {index: set(ensemble.members) for index, ensemble in found.items()}
-            disks = {} if all(reports.values()) else await recorded_disks(access.log)
+            if not all(reports.values()):
+                disks = await recorded_disks(access.log)
+                obstacle = (await read_absences(access.log)).obstacle
     if access.charter.roster != roster:
         return await examine(access)
     is_standby = access.charter.is_standby
     health = Health(
-        roster, reports, view, is_standby=is_standby, ledgers=ledgers, recorded_disks=disks
+        roster,
+        reports,
+        view,
+        is_standby=is_standby,
+        ledgers=ledgers,
+        recorded_disks=disks,
+        eviction_obstacle=obstacle,
     )
     if view is None:
         return health

@@ -26,7 +26,16 @@ _WRONG_SIGNATURE = 7
 DISKS_KEY = b"b/disks"
 """Each node's parts as the governor last recorded them, for when that node is down."""
 
+ABSENCES_KEY = b"n/absences"
+
 Disks = dict[str, dict[str, int]]
+
+
+class Absences(msgspec.Struct, frozen=True):
+    seconds: dict[str, float] = {}
+    """How long the cluster has run without each storage node that is down."""
+    obstacle: str = ""
+    """Why they are not evicted, though that is due."""
 
 
 class NodeReport(msgspec.Struct, frozen=True):
@@ -47,6 +56,8 @@ class NodeReport(msgspec.Struct, frozen=True):
     is_link_slow: bool = False
     set_aside: list[str] = []
     """Where it keeps what it held when it came back from being declared lost."""
+    voter_count: int = 0
+    """The log's, as this node lately saw it. A node that has left keeps its seat for a moment."""
 
 
 class Reporter(Protocol):
@@ -87,6 +98,11 @@ def has_other_secrets(error: BaseException | None) -> bool:
 async def recorded_disks(log: Log) -> Disks:
     stored = await read_key(log, DISKS_KEY)
     return decode(stored, type=Disks) if stored else {}
+
+
+async def read_absences(log: Log) -> Absences:
+    stored = await read_key(log, ABSENCES_KEY)
+    return decode(stored, type=Absences) if stored else Absences()
 
 
 async def ask_every_node(

@@ -46,12 +46,25 @@ class NodeEntry(msgspec.Struct, frozen=True):
         return self.address(_FIRST_WORKER + index)
 
 
-class Roster(msgspec.Struct, frozen=True):
+class Roster(msgspec.Struct, frozen=True, omit_defaults=True):
     version: int
     nodes: list[NodeEntry]
+    evicted: list[NodeEntry] = []
+    """Nodes that were down for long, and may return. Each is among `nodes` until it has left."""
 
     def find(self, name: str) -> NodeEntry | None:
         return next((node for node in self.nodes if node.name == name), None)
+
+    def find_evicted(self, name: str) -> NodeEntry | None:
+        """Only one whose eviction has ended."""
+        gone = (node for node in self.evicted if node.name == name and not self.find(name))
+        return next(gone, None)
+
+    def being_evicted(self) -> list[str]:
+        return [node.name for node in self.evicted if self.find(node.name)]
+
+    def startable(self) -> list[NodeEntry]:
+        return [*self.nodes, *(node for node in self.evicted if not self.find(node.name))]
 
     def storage(self) -> list[NodeEntry]:
         return [node for node in self.nodes if node.is_storage]

@@ -120,6 +120,10 @@ class Member:
         return self._is_seated and not self._pulse.complaint
 
     @property
+    def voter_count(self) -> int:
+        return self._pulse.voter_count if self.is_voting else 0
+
+    @property
     def _is_seated(self) -> bool:
         """Its etcd has run ever since it last voted, so it may vote again at any moment."""
         return self._phase is Phase.VOTING and self._process.is_running

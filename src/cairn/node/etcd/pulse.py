@@ -10,6 +10,7 @@ PROBES_TO_DOUBT, PROBES_TO_GIVE_UP = 2, 5
 class Pulse:
     def __init__(self, control: Control) -> None:
         self._control = control
+        self.voter_count = 0
         self._silent = self._out_of_touch = 0
 
     @property
@@ -42,6 +43,7 @@ class Pulse:
         try:
             if not may_lag:
                 await self._control.read(ROSTER_KEY)
+                self.voter_count = len(await self._control.voters())
             self._out_of_touch = 0
         except Unavailable:
             self._out_of_touch += not self._control.is_defragmenting

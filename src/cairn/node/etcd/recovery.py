@@ -139,7 +139,7 @@ def _holds_every_write(best: LogCopy, node_count: int, heard: Collection[Testimo
     for voters in best.electorates:
         # A node that has left the roster is not asked, but votes until its seat is removed.
         departed = max(0, len(set(voters) - set(best.placeholders)) - node_count)
-        if doubtful + departed >= quorum(min(len(voters), node_count)):
+        if doubtful >= min(quorum(len(voters)) - departed, quorum(node_count)):
             return False
     return True
 

@@ -99,8 +99,9 @@ class Warden:
         await self._compact(status)
         async with self._lock:
             roster, seats = await self._take_stock()
-            if step := tidying_step(seats, _addresses(roster)):
+            while step := tidying_step(seats, _addresses(roster)):
                 await self._take(step, seats)
+                roster, seats = await self._take_stock()
 
     async def hand_over_if_slow(self) -> None:
         heir = None

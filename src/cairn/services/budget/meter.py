@@ -122,6 +122,8 @@ class Meter:
             self._disks = await recorded_disks(self._access.log) | self._disks
         await asyncio.gather(*[self._ask_worker(name) for name, r in reports.items() if not r])
         self._up = {name for name, report in reports.items() if report}
+        # An evicted node erases itself if it returns, and its room is needed for the rebuilding.
+        self._disks |= {name: {} for name in self._access.charter.roster.being_evicted()}
         self._disks = {
             name: report.disk if report else self._disks.get(name, {})
             for name, report in reports.items()
