@@ -15,7 +15,7 @@ from cairn.node.etcd import upkeep
 from cairn.node.etcd.binary import Release, find_etcd, succession_obstacle
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
-from cairn.storage.log import Change, read_key
+from cairn.storage.log import Change, read_key, single
 from cairn.storage.logs.etcd import EtcdLog, EtcdTls
 from tests.node.notes import Notes, healthy, says, status_when
 
@@ -148,6 +148,25 @@ async def test_a_read_from_before_a_commit_is_refused():
     with pytest.raises(Unavailable, match="older"):
         await read_key(log, b"k")
     assert await read_key(log, b"k") == b"10"
+    await log.close()
+
+
+async def test_a_new_generation_is_believed_at_once_and_a_glance_at_an_old_one_never():
+    answers, are_local = iter([(1, 500), (2, 7), (1, 501), (2, 8)]), []
+
+    async def transact(request, metadata):
+        cluster_id, revision = next(answers)
+        are_local.append(request.success[0].request_range.serializable)
+        header = SimpleNamespace(cluster_id=cluster_id, raft_term=2, revision=revision)
+        found = SimpleNamespace(kvs=[SimpleNamespace(key=b"k", value=b"%d" % revision)])
+        each = SimpleNamespace(response_range=found)
+        return SimpleNamespace(header=header, responses=[each], succeeded=True)
+
+    log = EtcdLog(lambda: ["member"], EtcdTls(b"", b"", b""), 1 << 20)
+    log._member = lambda _: SimpleNamespace(transact=transact, status=asyncio.Event().wait)
+    assert [await read_key(log, b"k") for _ in range(2)] == [b"500", b"7"]
+    assert await log.glance([single(b"k")]) == [[(b"k", b"8")]]
+    assert are_local == [False, False, True, False]
     await log.close()
 
 

@@ -96,6 +96,7 @@ class Evictor:
                 task.cancel()
                 self._finishing = None
         if not (is_in_charge and access.charter.has_etcd):
+            self._has_absences = True  # Another front may store some meanwhile.
             return
         beating = {worker.node for worker in self._front.cluster.view.workers.values()}
         silent = set(self._meter.silent_nodes()) - beating

@@ -219,7 +219,9 @@ class ShardController:
 
     async def _recover(self, claim: Tenure) -> None:
         def living() -> set[str]:
-            return {worker.node for worker in self._cluster.view.workers.values()}
+            """Not nodes that know of their bad link, as nobody may be able to reach those."""
+            workers = self._cluster.view.workers.values()
+            return {worker.node for worker in workers if not worker.is_link_slow}
 
         ledgers = Ledgers(self._cluster.dialer, self._supervisor_of)
         try:
