@@ -31,4 +31,6 @@ The first test of a loss just after an eviction stopped the log: the status said
 
 **Still open.** Two nodes would keep no spare, so one of three is never evicted. Nor is any if the higher parity would cut history, as from twelve to eleven at a full budget.
 
-**Tests.** `tests/node/test_node_eviction.py`, and for the rest `tests/known_bugs/storage/test_k40_sends_stop_in_a_long_outage.py`.
+On three nodes at the least budget, the same 7,000 messages were all taken, since the unused shares covered the narrow stripes. So no test shows that stop.
+
+**Tests.** `tests/node/test_node_eviction.py`, and `tests/budget/test_long_outage.py`, which needs `--all-known-bugs`.

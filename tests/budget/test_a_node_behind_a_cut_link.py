@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 from cairn.cluster.deployment.repair import Inspector
+from cairn.cluster.deployment.roster import Roster
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget import meter
 
@@ -30,7 +31,8 @@ async def test_its_growth_counts_and_a_dead_ones_last_size_stays(monkeypatch):
     cluster = SimpleNamespace(view=view, address_of=str, dialer=SimpleNamespace(call=ask_worker))
     monkeypatch.setattr(meter, "gather_reports", gather_reports)
     monkeypatch.setattr(meter.Meter, "gauge", lambda *_: None)
-    measuring = meter.Meter(cluster, None, None)
+    access = SimpleNamespace(charter=SimpleNamespace(roster=Roster(1, [])))
+    measuring = meter.Meter(cluster, access, None)
     await measuring.read()
     state.size, state.is_cut = 500, True
     await measuring.read()

@@ -54,7 +54,7 @@ def cluster(monkeypatch):
     monkeypatch.setattr(View, "is_settled", lambda view: True)
     nodes = [SimpleNamespace(name=name) for name in reports]
     access = SimpleNamespace(
-        charter=Charter(100 * GB, SimpleNamespace(storage=lambda: nodes)),
+        charter=Charter(100 * GB, SimpleNamespace(being_evicted=list, storage=lambda: nodes)),
         vault=SimpleNamespace(parity_cost=lambda: 1.5),
         log=Log(),
     )
