@@ -30,13 +30,24 @@ The first version of the machine had three faults. The search showed each within
 It assumes that a refused event stays refused, and that no moderator acts during a member's handshake. It allows one fork: a member who is joined here may act beside an earlier join of their own that the room has taken.
 Two guesses are left outside it. A second server's refusal, or its 500, counts as the verdict while a client waits. And a row is dropped after 30 days.
 
+## What random runs found
+
+Twenty-four members joined, left, invited and kicked at random for 25 s, between a cluster of three nodes and a Synapse or a second Cairn. A quarter of our handshake requests were held back and delivered late,
+another quarter lost their answers, and one node was killed. Six seeds were run against each peer, with about 300 requests each. Our own members' handshakes always ended in agreement. Our invites showed three faults that the search's model lacks:
+
+- An open invite arrived after its user had joined by an earlier one and left. The room stored it, it lost the resolution, and it stayed shown. It is now withdrawn.
+- A withdrawal overtook the kick that had put its server out of the room, which the logs suggest and a test then reproduced in part. It now waits for our outbound events.
+- A user declined an invite that we could not finish just then, and we finished it later. It is now dropped.
+
+One more disagreement was the first limit below.
+
 ## Numbers
 
 | | 0.5.0 | Now |
 |---|---|---|
 | Tables for signed events and their remedies | 4 | 1 |
 | Named durations | 24 | 12 |
-| Lines of source, in every file that the change touches, less the migration | 2,637 | 3,012 |
+| Lines of source, in every file that the change touches, less the migration | 2,637 | 3,026 |
 
 The source did not shrink, which was an aim. The machine names each observation and effect, and it finishes joins, knocks and invites that 0.5.0 gave up.
 Three tables stay, as they have other jobs: the room's join lock, invites that we have signed for a room that we are in, and the account's record of a join under way.
@@ -61,5 +72,7 @@ So we must act alike in both cases, and in the usual one the decline has to be d
 
 **A third server's withdrawal.** Outside the room we have no power levels that we can check, since `/state` is served only to the room's servers. A moderator's ban and a stranger's are both well signed and cite the invite.
 Believing either lets any server cancel any invite that it has heard of. Only the inviter's server is known to have been in the room, so it is asked until it answers. Synapse believes only the inviter, and asks nobody.
+
+**A decline that is never sent again.** Nothing reaches us, so it cannot be told from an invite that is unanswered.
 
 **Thirty days.** A dead server looks like an absent one, so without an end the rows have no bound.

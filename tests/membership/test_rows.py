@@ -1,5 +1,6 @@
 """What a room's shard does with unsettled handshakes, including those that 0.5.0 left."""
 
+from contextlib import suppress
 from types import SimpleNamespace
 
 import msgspec
@@ -20,7 +21,7 @@ from cairn.rooms.actions.members import change_other_membership
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.membership import rows
 from cairn.rooms.membership.machine import Draft, Outcome, next_move
-from cairn.rooms.remote.admission import admit
+from cairn.rooms.remote.admission import admit, make_template
 from cairn.services.membership.invites import prepare_invite, settle_invite, unsettled_invite
 from tests.federation.test_crossed_handshakes import BOB, ROOM, about_ben, invited
 from tests.rigs.local import LocalCluster
@@ -127,6 +128,16 @@ async def test_a_server_in_the_room_gets_a_forbidden_invite_only_ahead_of_a_new_
         assert unsettled(room) is None
         assert invite(room) == forbidden and not settle(room, forbidden)
         assert unsettled(room) is None and settle(room, invite(room))
+
+    await local.on_shard(0, check)
+
+
+async def test_an_invite_that_is_declined_before_the_room_has_it_is_not_finished(local):
+    def check(shard):
+        declined = invite(room := new_room(shard))
+        with suppress(MatrixError):
+            make_template(shard, room.room_id, "far.test", DAN, "leave", False)
+        assert unsettled(room) is None and not settle(room, declined)
 
     await local.on_shard(0, check)
 

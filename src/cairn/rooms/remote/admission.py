@@ -20,6 +20,7 @@ from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.actions.restricted import admitting_rooms, local_authoriser
 from cairn.rooms.client.previews import STRIPPED_TYPES
 from cairn.rooms.membership import rows
+from cairn.rooms.membership.machine import Heard, Outcome
 from cairn.rooms.model import Entry, Found, Missing, StateVersion, Verdict
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote import outsiders
@@ -88,6 +89,10 @@ def make_template(
 ) -> Event:
     room = _resident_room(shard, room_id, origin)
     with room.writing():
+        signed = rows.read(shard, room_id, user_id).signed if membership == "leave" else None
+        if signed and room.membership(user_id) in (None, "leave"):
+            # They decline an invite that the room lacks. Their server ends it whatever we answer.
+            rows.advance(shard, room_id, user_id, Heard(signed.event.event_id, Outcome.REFUSED))
         content: JsonObject = {"membership": membership}
         if authorise:
             if (authoriser := local_authoriser(room)) is None:
