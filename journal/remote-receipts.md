@@ -49,3 +49,11 @@ overload before, and 1,143 to 1,439/s at `f2f03c0`, which has other changes too.
 
 A receipt from someone who is not joined is ignored, even if their join waits in the inbox for a parent. A room keeps its newest 1,000.
 Typing and presence remain best effort.
+
+## With no space to wait
+
+0.5.0 refused the whole transaction for a minute in each hour, and then dropped the receipt. That stopped all of a server's rooms for one receipt, and lost it anyway.
+Now a receipt from a server that is in the room is stored among the room's newest 1,000, which are bounded already. It shows before its reader's join, which Synapse allows too. `brief_refusals.py` and its three durations are gone, with their four tests.
+
+**A stranger's cannot always be kept.** Any server can send receipts for any number of users who may join later, and names of servers cost nothing. A bounded disk must drop some, or refuse their transactions.
+A refusal that lasts only moves the loss to the sender, and it can hold up the very join that the receipt waits for. Showing them would let outsiders write into a room.

@@ -150,7 +150,9 @@ async def test_a_remote_users_status_outlasts_a_failover_but_not_our_leave(tmp_p
     async with LocalCluster(tmp_path, shards=1) as local:
         room_id = await local.on_shard(0, share)
         said = [Presence(0, bob, "online", "On call", 1)]
-        await local.on_shard(0, lambda shard: presence.REMOTE_PRESENCE.apply(shard, said))
+        await local.on_shard(
+            0, lambda shard: presence.REMOTE_PRESENCE.apply(shard, [(each, 0) for each in said])
+        )
         await local.reopen(0)
         await eventually(lambda: is_shown_as("online", "On call"), 10)
         await local.on_shard(0, leave)

@@ -38,7 +38,9 @@ async def test_presence_that_comes_ahead_of_the_join_is_shown_after_it(tmp_path)
 
     async with LocalCluster(tmp_path, shards=1) as local:
         said = [Presence(0, bob, "online", None, 1)]
-        await local.on_shard(0, lambda shard: REMOTE_PRESENCE.apply(shard, said))
+        await local.on_shard(
+            0, lambda shard: REMOTE_PRESENCE.apply(shard, [(each, 0) for each in said])
+        )
         assert not await is_online()
         await local.on_shard(0, share)
         await eventually(is_online)

@@ -1,13 +1,10 @@
-from types import SimpleNamespace
-
 import pytest
 
-from cairn.cluster.budget.classes import INBOX
-from cairn.cluster.budget.reservations import charge, make_room, most_for_one, release
-from cairn.federation.inbound import brief_refusals
+from cairn.cluster.budget.classes import INBOX, STRANGERS
+from cairn.cluster.budget.reservations import charge, make_room, most_for_one
 from cairn.federation.inbound.receiving import receive_events
-from cairn.protocol.errors import MatrixError
 from cairn.rooms.client import early_receipts
+from cairn.rooms.client.receipts import receipts_after
 from cairn.rooms.client.updates import Receipt
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import pass_time
@@ -46,70 +43,33 @@ async def test_receipts_wait_even_if_events_have_filled_the_share_but_not_withou
     assert len(found) < len(readers)
 
 
-EARLY = Receipt(0, "@bob:b.test", "m.read", "", "$read", 1)
+def read(event_id):
+    return Receipt(0, "@bob:b.test", "m.read", "", event_id, 1)
 
 
-def overdrawn_room(shard):
-    """One that b.test is in, while its share has no space at all."""
-    room = new_room(shard)
-    receive(room, Branch(room).member("@eve:b.test"))
-    charge(shard, INBOX, "b.test", 2 * most_for_one(shard, INBOX))
-    return room
-
-
-def status_of_receipt(room):
-    try:
-        receive_events(room.shard, 0, "b.test", [], {room.room_id: [EARLY]})
-    except MatrixError as refusal:
-        return refusal.status
-    return 200
-
-
-def test_one_with_no_space_is_refused_and_kept_once_there_is_some(on_shard):  # noqa: F811
+def test_one_with_no_space_to_wait_shows_at_once_and_no_older_one_replaces_it(on_shard):  # noqa: F811
     def check(shard):
-        room = overdrawn_room(shard)
-        assert status_of_receipt(room) == 429
-        release(shard, INBOX, "b.test", 2 * most_for_one(shard, INBOX))
-        assert status_of_receipt(room) == 200
-        assert early_receipts.take(shard, room.room_id, EARLY.user_id) == [EARLY]
+        room = new_room(shard)
+        receive(room, Branch(room).member("@eve:b.test"))
+        receive_events(shard, 0, "b.test", [], {room.room_id: [read("$older")]})
+        assert receipts_after(room, 0, 9) == []
+        charge(shard, INBOX, "b.test", 2 * most_for_one(shard, INBOX))
+        receive_events(shard, 0, "b.test", [], {room.room_id: [read("$newer")]})
+        assert [each.event_id for each in receipts_after(room, 0, 9)] == ["$newer"]
+        receive(room, Branch(room).member("@bob:b.test"))
+        assert [each.event_id for each in receipts_after(room, 0, 9)] == ["$newer"]
 
     on_shard(check)
 
 
-def test_its_server_is_refused_for_a_minute_in_an_hour(on_shard, monkeypatch):  # noqa: F811
-    def status_at(room, now_s):
-        monkeypatch.setattr(brief_refusals, "clock", SimpleNamespace(monotonic_s=lambda: now_s))
-        return status_of_receipt(room)
-
+@pytest.mark.parametrize("is_full", [False, True])
+def test_a_strangers_waits_unseen_while_there_is_space(on_shard, is_full):  # noqa: F811
     def check(shard):
-        room = overdrawn_room(shard)
-        statuses = [status_at(room, now_s) for now_s in (0, 59, 61, 3599, 3601)]
-        assert statuses == [429, 429, 200, 200, 429]
-
-    on_shard(check)
-
-
-def statuses_at(monkeypatch, room, *hours):
-    statuses = []
-    for hour in hours:
-        clock = SimpleNamespace(monotonic_s=lambda hour=hour: hour * 3600)
-        monkeypatch.setattr(brief_refusals, "clock", clock)
-        statuses.append(status_of_receipt(room))
-    return statuses
-
-
-def test_a_server_that_retries_less_than_hourly_gets_through(on_shard, monkeypatch):  # noqa: F811
-    def check(shard):
-        assert statuses_at(monkeypatch, overdrawn_room(shard), 0, 2, 6, 9) == [429, 200, 200, 429]
-
-    on_shard(check)
-
-
-def test_one_that_got_through_meanwhile_is_refused_anew(on_shard, monkeypatch):  # noqa: F811
-    def check(shard):
-        room = overdrawn_room(shard)
-        assert statuses_at(monkeypatch, room, 0) == [429]
-        receive_events(shard, 0, "b.test", [], {})
-        assert statuses_at(monkeypatch, room, 2) == [429]
+        room = new_room(shard)
+        charge(shard, STRANGERS, "b.test", 3 * is_full * most_for_one(shard, STRANGERS))
+        receive_events(shard, 0, "b.test", [], {room.room_id: [read("$a")]})
+        assert receipts_after(room, 0, 9) == []
+        receive(room, Branch(room).member("@bob:b.test"))
+        assert len(receipts_after(room, 0, 9)) == (0 if is_full else 1)
 
     on_shard(check)

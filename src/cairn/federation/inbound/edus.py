@@ -14,6 +14,8 @@ from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
 
 Handle = Callable[[Front, str, list[JsonObject]], Awaitable[None]]
+SENT_AT = "origin_server_ts"
+"""The transaction's date, which is added to each content for a handler that is not durable."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -138,3 +138,14 @@ async def _canonical_list(items: list[Raw]) -> bytes:
 async def _canonical(piece: Raw) -> bytes:
     await asyncio.sleep(0)
     return bytes(piece) if len(piece) > MAX_PIECE_BYTES else encode_canonical(decode_json(piece))
+
+
+class _Dated(msgspec.Struct):
+    origin_server_ts: int
+
+
+def date_of(body: bytes) -> int:
+    try:
+        return msgspec.json.decode(body, type=_Dated).origin_server_ts
+    except (msgspec.DecodeError, RecursionError):
+        return 0

@@ -19,9 +19,9 @@ from msgspec import Raw
 from cairn.accounts.memberships import membership_in
 from cairn.cluster.front import Front
 from cairn.federation.inbound.edu_barriers import Escort
-from cairn.federation.inbound.edus import EDU_HANDLERS
+from cairn.federation.inbound.edus import EDU_HANDLERS, SENT_AT
 from cairn.federation.inbound.forgotten_senders import recover_targets
-from cairn.federation.inbound.large_transactions import parsed_in_parts, split
+from cairn.federation.inbound.large_transactions import date_of, parsed_in_parts, split
 from cairn.federation.inbound.receipts import receipts_in
 from cairn.federation.inbound.receiving import (
     NOT_IN_ROOM,
@@ -35,7 +35,7 @@ from cairn.federation.inbound.releasing import is_passing
 from cairn.federation.inbound.verifier import KeysUnavailable, Verifier
 from cairn.federation.inbound.withdrawals import withdrawn_user
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS
-from cairn.protocol.canonical import JsonObject, encode_canonical
+from cairn.protocol.canonical import MAX_INTEGER, JsonObject, encode_canonical
 from cairn.protocol.errors import MatrixError, bad_json
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_room_id, is_user_id
@@ -107,7 +107,7 @@ class Receiver:
             results = await self._deliver(origin, pdus, receipts)
         # These come last, since a typist may depend on one of the events.
         for edu_type, of_type in contents.items():
-            await self._handle_edus(origin, edu_type, of_type)
+            await self._handle_edus(origin, edu_type, _dated(of_type, transaction.get(SENT_AT)))
         return results
 
     async def receive_in_parts(self, origin: str, body: bytes) -> JsonObject:
@@ -123,7 +123,7 @@ class Receiver:
         for part in parsed_in_parts(edus):
             await self._deliver(origin, [], receipts_in(part, origin))
             await asyncio.sleep(0)
-        await self._handle_edus_in_parts(origin, edus, is_durable=False)
+        await self._handle_edus_in_parts(origin, edus, is_durable=False, sent_at=date_of(body))
         return results
 
     async def finish(self, index: int, escort: Escort) -> None:
@@ -162,11 +162,14 @@ class Receiver:
         except MatrixError as error:
             logger.info("Events from %s stay set aside: %s", escort.origin, error.message)
 
-    async def _handle_edus_in_parts(self, origin: str, edus: list[Raw], is_durable: bool) -> None:
+    async def _handle_edus_in_parts(
+        self, origin: str, edus: list[Raw], is_durable: bool, sent_at: int = 0
+    ) -> None:
         for part in parsed_in_parts(edus):
             for edu_type, contents in _by_type(part).items():
                 if EDU_HANDLERS[edu_type].is_durable == is_durable:
-                    await self._handle_edus(origin, edu_type, contents)
+                    given = contents if is_durable else _dated(contents, sent_at)
+                    await self._handle_edus(origin, edu_type, given)
             await asyncio.sleep(0)
 
     async def _handle_edus(self, origin: str, edu_type: str, contents: list[JsonObject]) -> None:
@@ -311,6 +314,11 @@ def _by_type(edus: list[Any]) -> dict[str, list[JsonObject]]:
             if isinstance(edu_type, str) and edu_type in EDU_HANDLERS and isinstance(content, dict):
                 contents.setdefault(edu_type, []).append(content)
     return contents
+
+
+def _dated(contents: list[JsonObject], sent_at: object) -> list[JsonObject]:
+    sent_ms = sent_at if type(sent_at) is int and 0 <= sent_at <= MAX_INTEGER else 0
+    return [content | {SENT_AT: sent_ms} for content in contents]
 
 
 async def _all(steps: list[Coroutine[Any, Any, None]]) -> None:

@@ -7,7 +7,6 @@ from itertools import islice
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.federation.inbound.brief_refusals import BriefRefusals
 from cairn.federation.inbound.edu_barriers import SET_ASIDE, Escort, Escorted, size_of
 from cairn.federation.inbound.inbox import Inbox
 from cairn.federation.inbound.releasing import (
@@ -34,7 +33,6 @@ from cairn.runtime import clock
 
 logger = logging.getLogger(__name__)
 
-NO_SPACE_FOR_RECEIPTS = "Too many of this server's receipts await their readers' joins"
 NOT_IN_ROOM = "This server is not in the room"
 SHUT_OUT = "The room's server ACL shuts this server out"
 LONGEST_TURN_S = 0.025
@@ -66,16 +64,8 @@ def receive_events(
     """
     errors = _receive_all(shard, origin, events, is_acknowledged=False, assumed=assumed)
     if receipts:
-        _take_receipts(shard, origin, receipts)
-    shard.local(BriefRefusals).note_taken(origin)
+        receive_receipts(shard, receipts)
     return errors
-
-
-def _take_receipts(shard: Shard, origin: str, receipts: ByRoom) -> None:
-    """Those that fit are saved even if it refuses. Pauses."""
-    if not receive_receipts(shard, receipts):
-        shard.local(BriefRefusals).refuse(origin, NO_SPACE_FOR_RECEIPTS)
-        logger.info("Receipts from %s are dropped, as they have no space to await a join", origin)
 
 
 def _receive_all(
@@ -136,8 +126,7 @@ def set_aside(
         return False
     if receipts:
         shard.pause()
-        _take_receipts(shard, escort.origin, receipts)
-    shard.local(BriefRefusals).note_taken(escort.origin)
+        receive_receipts(shard, receipts)
     return True
 
 

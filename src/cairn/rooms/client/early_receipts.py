@@ -11,7 +11,7 @@ import msgspec
 from cairn.cluster.budget import reservations
 from cairn.cluster.budget.classes import DAY_MS, INBOX, STRANGERS, BudgetClass
 from cairn.cluster.budget.payers import Payer
-from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
@@ -57,8 +57,7 @@ class _Rooms:
 
 
 def hold(shard: Shard, room_id: str, receipt: Receipt, is_server_in_room: bool) -> bool:
-    """A refusal may also hold up the join that it waits for. So receipts may overdraw a share
-    that events have filled. False if it is not kept, as that is used up too."""
+    """Receipts may overdraw a share that events have filled. False if that is used up too."""
     user_id = receipt.user_id
     known = WAITING.get(shard, room_id, user_id)
     others = (
@@ -99,11 +98,11 @@ def _drop(shard: Shard, before_ms: int, payer: Payer | None) -> None:
 
 @job(3600.0)
 def expire_early_receipts(shard: Shard) -> None:
-    _drop(shard, aged_ms(shard) - LIFETIME_MS, None)
+    _drop(shard, ago_ms(shard, LIFETIME_MS), None)
 
 
 def _free(budget_class: BudgetClass, shard: Shard, owner: str, before_ms: int) -> None:
-    if before_ms > aged_ms(shard) - LIFETIME_MS:  # The job has dropped anything older.
+    if before_ms > ago_ms(shard, LIFETIME_MS):  # The job has dropped anything older.
         _drop(shard, before_ms, Payer(budget_class.name, owner))
 
 

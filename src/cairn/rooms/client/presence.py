@@ -6,6 +6,7 @@ A server that joins a room is sent them, which may be before it has stored its o
 """
 
 import asyncio
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
@@ -33,6 +34,7 @@ from cairn.rooms.client.companions import (
     shared_rooms,
 )
 from cairn.rooms.client.failures import contained
+from cairn.rooms.client.sender_order import SenderOrder
 from cairn.rooms.client.updates import ROOM, Presence
 from cairn.rooms.model import StateChange
 from cairn.rooms.registry import open_room
@@ -198,7 +200,7 @@ def _note_syncing(shard: Shard, devices: list[tuple[str, str, str]]) -> None:
         shard.pause()
 
 
-def _receive_presence(shard: Shard, updates: list[Presence]) -> None:
+def _receive_presence(shard: Shard, updates: Iterable[Presence]) -> None:
     for presence in updates:
         if shared_rooms(shard, presence.user_id):
             _hear(shard, _REMOTE_DEVICE, presence)
@@ -453,9 +455,14 @@ def _restore(shard: Shard, room_id: str, fetched: list[Presence]) -> None:
             _keep(shard, room_id, presence)
 
 
+def _receive_dated(shard: Shard, notices: list[tuple[Presence, int]]) -> None:
+    admits = shard.local(SenderOrder).admits
+    _receive_presence(shard, (each for each, sent_ms in notices if admits(each.user_id, sent_ms)))
+
+
 SYNCING = Hint("syncing", tuple[str, str, str], _note_syncing)
 """A local user, their device, and the state that its sync asked for."""
-REMOTE_PRESENCE = Hint("presence", Presence, _receive_presence)
+REMOTE_PRESENCE = Hint("presence", tuple[Presence, int], _receive_dated)
 _ROOM_PRESENCE = Hint("presence in rooms", tuple[str, Presence], _note_in_rooms)
 _RESIDENCE = Hint("residence", tuple[str, str, bool], _note_residence)
 """A remote user, a room of theirs, and whether we are in it."""

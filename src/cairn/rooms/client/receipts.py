@@ -166,12 +166,8 @@ def _position_of(room: Room, event_id: str) -> int | None:
     return record.position if (record := room.events.record(number)) else 0
 
 
-def receive_receipts(shard: Shard, by_room: ByRoom) -> bool:
-    """A remote server has put its users' receipts in order, so the last to arrive is the newest.
-
-    False if one from a server in its room had to wait for a join, and there was no space for it.
-    """
-    has_space = True
+def receive_receipts(shard: Shard, by_room: ByRoom) -> None:
+    """A remote server has put its users' receipts in order, so the last to arrive is the newest."""
     for room_id, receipts in by_room.items():
         for start in range(0, len(receipts), MAX_IN_STEP):
             some = receipts[start : start + MAX_IN_STEP]
@@ -182,22 +178,22 @@ def receive_receipts(shard: Shard, by_room: ByRoom) -> bool:
                 _take(room, allowed)
             if len(allowed) < len(some):
                 early = [each for each in some if each.user_id not in readers]
-                has_space &= _hold(shard, room_id, room, early)
+                _hold(shard, room_id, room, early)
             shard.pause()
-    return has_space
 
 
-def _hold(shard: Shard, room_id: str, room: Room | None, receipts: list[Receipt]) -> bool:
-    """All are from one server. False as for `receive_receipts`."""
+def _hold(shard: Shard, room_id: str, room: Room | None, receipts: list[Receipt]) -> None:
+    """All are from one server. If that is in the room, those with no space to wait show at once."""
     server = server_of(receipts[0].user_id)
     if room is not None and room.is_joined:
         if not is_allowed(room, server):
-            return True
+            return
     elif not join_under_way(shard, room_id):
-        return True
+        return
     is_in_room = room is not None and server in room.joined_servers
-    kept = [early_receipts.hold(shard, room_id, receipt, is_in_room) for receipt in receipts]
-    return all(kept) or not is_in_room
+    for receipt in receipts:
+        if not early_receipts.hold(shard, room_id, receipt, is_in_room) and room and is_in_room:
+            _take(room, [*early_receipts.take(shard, room_id, receipt.user_id), receipt])
 
 
 def apply_early_receipts(room: Room, changes: list[StateChange]) -> None:

@@ -7,6 +7,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.subscriptions.hints import Hint
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import MEMBER
+from cairn.rooms.client.sender_order import SenderOrder
 from cairn.rooms.client.speakers import require_speaker, room_of_speaker
 from cairn.rooms.client.updates import ROOM, Typing, TypingNow
 from cairn.rooms.model import StateChange
@@ -113,20 +114,21 @@ def silence_departed(room: Room, changes: list[StateChange]) -> None:
         typists.publish()
 
 
-def _receive_typing(shard: Shard, notices: list[tuple[str, str, bool]]) -> None:
+def _receive_typing(shard: Shard, notices: list[tuple[str, str, bool, int]]) -> None:
     allowed = []
     for notice in notices:
         if room_of_speaker(shard, notice[0], notice[1]):
             allowed.append(notice)
         shard.pause()
     typists = shard.local(Typists)
-    for room_id, user_id, is_typing in allowed:
-        typists.set(room_id, user_id, REMOTE_TIMEOUT_MS if is_typing else 0)
+    for room_id, user_id, is_typing, sent_ms in allowed:
+        if shard.local(SenderOrder).admits(room_id + user_id, sent_ms):
+            typists.set(room_id, user_id, REMOTE_TIMEOUT_MS if is_typing else 0)
     typists.publish()
 
 
-REMOTE_TYPING = Hint("typing", tuple[str, str, bool], _receive_typing)
-"""A room, a user, and whether they are typing."""
+REMOTE_TYPING = Hint("typing", tuple[str, str, bool, int], _receive_typing)
+"""A room, a user, whether they are typing, and when their server said so."""
 
 
 @job(1.0)

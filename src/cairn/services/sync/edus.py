@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from cairn.cluster.front import Front
-from cairn.federation.inbound.edus import edu_handler
+from cairn.federation.inbound.edus import SENT_AT, edu_handler
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject
 from cairn.protocol.identifiers import is_room_id, is_user_of
 from cairn.rooms.client.presence import MAX_STATUS_CHARS, REMOTE_PRESENCE, PresenceSettings
@@ -40,7 +40,7 @@ async def on_presence(front: Front, origin: str, contents: list[JsonObject]) -> 
             if is_user_of(heard.user_id, origin):
                 active_ms = max(0, now_ms() - heard.last_active_ago)
                 presence = Presence(0, heard.user_id, heard.presence, heard.status_msg, active_ms)
-                front.feeds.hints.send(REMOTE_PRESENCE, heard.user_id, presence)
+                front.feeds.hints.send(REMOTE_PRESENCE, heard.user_id, (presence, content[SENT_AT]))
 
 
 @edu_handler("m.typing")
@@ -51,5 +51,5 @@ async def on_typing(front: Front, origin: str, contents: list[JsonObject]) -> No
         except msgspec.ValidationError:
             continue
         if is_user_of(notice.user_id, origin) and is_room_id(notice.room_id):
-            item = (notice.room_id, notice.user_id, notice.typing)
+            item = (notice.room_id, notice.user_id, notice.typing, content[SENT_AT])
             front.feeds.hints.send(REMOTE_TYPING, notice.room_id, item)

@@ -1,8 +1,7 @@
 """Another server says through one node that its user types, and through another that he stopped.
-The room's owner hears of the second first, and goes on showing him.
+The room's owner hears of the second first.
 
-A pause of that worker stands for the slow link: it then reads the link that stirred first. In the
-control both notices go through one node.
+A pause of that worker stands for the slow link: it then reads the link that stirred first.
 """
 
 import os
@@ -10,13 +9,11 @@ import time
 from types import SimpleNamespace
 
 from tests.rigs.basics import need, until
-from tests.rigs.known_bugs import CONTROL, known_bug, verdict
 from tests.rigs.members import Member, section
 from tests.rigs.peers import Guest
 
 
-@known_bug("late-remote-typing", strict=False)
-def test_an_older_notice_of_typing_lands_last(world):
+def test_an_older_notice_of_typing_that_lands_last_is_ignored(world):
     home = world.cairn(nodes=3)
     world.start()
     ada, guest = Member(home, "ada"), Guest(world, home)
@@ -42,9 +39,9 @@ def test_an_older_notice_of_typing_lands_last(world):
     worker.suspend()
     try:
         tell(False, fast)
-        tell(True, fast if CONTROL else slow)
+        tell(True, slow)
         tell(False, fast)
     finally:
         worker.resume()
     time.sleep(2)
-    verdict("nobody", typists(), until(lambda: not typists(), 5))
+    assert until(lambda: not typists(), 5)
