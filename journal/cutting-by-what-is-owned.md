@@ -9,15 +9,17 @@ Three calm trials of 0.5.0 kept 1,731, 1,759 and 1,846 messages.
 | Counted | How |
 |---|---|
 | Sealed rows | The sizes of parts, less the blocks that a cut has dropped or a merge has copied. So a cut shows at once, and the governor need not wait for the space |
-| Tables that are never sealed | A pass over their rows, plain and compressed, which takes at most a hundredth of a shard's time |
+| Lasting tables that are never sealed | A pass over their rows, plain and compressed, which takes at most a hundredth of a shard's time |
 | Hot rows | A constant: half their cap, which is their mean, in each engine and in the archive |
 | Logs | A constant: their reserve |
 
 That deleted the sliding minimum of the engines' and logs' sizes, the wait for a calm cluster, the wait after each cut, and the repacking before a large one.
 
+Two whole runs of the scenario then kept 1,821 and 1,838 messages when calm, and 1,817 and 1,847 under abuse. The largest sample of data was 273 of the 300 MB allowed, so little more can be kept.
+
 | Option that lost | Why |
 |---|---|
-| A constant sixteenth of the space for engines and archives | It kept 1,973 and 2,055 messages, but leaves out accounts and current state, which can be most of a server |
+| A constant sixteenth of the space for engines and archives | It kept 1,973 and 2,055 messages, but leaves out unsealed tables. They take 21 MB in that scenario, and can be most of a server |
 | The hot rows' whole cap, and again in the reserve for an outage | Built first. The calm trial kept 1,613 messages, fewer than before |
 | A running count of unsealed bytes | Reasoned only. Each write would have to read the row that it replaces |
 | Counting them in each snapshot | Reasoned only. The figure can be a day old, and too high after a deletion |

@@ -46,6 +46,9 @@ async def test_floor_is_new_only_for_a_while_unless_its_room_is_frozen(tmp_path,
         assert growth_after(300) == halved
         growth.thaw(shard, room.room_id)
         assert (growth_after(300), growth.frozen_rooms(shard, 0)) == (0, [])
+        for membership in "join", "leave":
+            send(room, EVE, "m.room.member", {"membership": membership}, EVE)
+        assert growth_after(300) > growth.MEMBER_BYTES
 
     async with LocalCluster(tmp_path, shards=1) as local:
         await local.on_shard(0, work)

@@ -10,6 +10,7 @@ from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 from cairn.rooms.store.frozen import FrozenRooms, is_frozen, save_frozen
+from cairn.rooms.store.head import Head
 
 HALF_LIFE_DAYS = 30
 """Of new floor, after which it counts as the room's size and no longer as its growth."""
@@ -18,6 +19,8 @@ ENVELOPE_BYTES = 700
 """About the JSON of an event besides its content."""
 PACKED_ENVELOPE, PACKED_CONTENT = 0.15, 0.75
 ANCHOR_BYTES = 20
+MEMBER_BYTES = 200
+"""The sealed bytes that would take as much disk as a member's rows in the current state."""
 
 
 class Baseline(Struct, array_like=True):
@@ -26,6 +29,7 @@ class Baseline(Struct, array_like=True):
     state_bytes: int
     events: int
     at_ms: int
+    members: int = 0
 
 
 BASELINES = Records(170, "old floors of rooms", Baseline, Retention(Keep.FLOOR, "A row a room."))
@@ -37,14 +41,21 @@ def packed_size(json_bytes: int, events: int) -> int:
     return int(PACKED_ENVELOPE * (json_bytes - content) + PACKED_CONTENT * content)
 
 
-def floor_size(state_bytes: int, events: int) -> int:
-    return packed_size(state_bytes, events) + ANCHOR_BYTES * events
+def member_rows(head: Head) -> int:
+    return sum(head.member_counts.values())
+
+
+def floor_size(head: Head, since: Baseline | None = None) -> int:
+    old = since or Baseline(0, 0, 0)
+    events, members = head.last - old.events, max(0, member_rows(head) - old.members)
+    state = packed_size(head.state_bytes - old.state_bytes, events)
+    return state + ANCHOR_BYTES * events + MEMBER_BYTES * members
 
 
 def floor_growth(room: Room) -> int:
     """What a room has when it is first measured, as after our join, is no growth. It may write."""
     shard, head, now_ms = room.shard, room.head, aged_ms(room.shard)
-    if floor_size(head.state_bytes, head.last) < SMALL_FLOOR_BYTES:
+    if floor_size(head) < SMALL_FLOOR_BYTES:
         return 0
     if (old := BASELINES.get(shard, room.room_id)) is None or head.importing:
         old = _accept_floor(room)
@@ -52,13 +63,15 @@ def floor_growth(room: Room) -> int:
         aged = 0 if is_frozen(shard, room.room_id) else 1 - 0.5 ** (days / HALF_LIFE_DAYS)
         old.state_bytes += int(aged * (head.state_bytes - old.state_bytes))
         old.events += int(aged * (head.last - old.events))
+        old.members += int(aged * (member_rows(head) - old.members))
         old.at_ms += days * DAY_MS
         BASELINES.put(shard, room.room_id, value=old)
-    return floor_size(head.state_bytes - old.state_bytes, head.last - old.events)
+    return floor_size(head, old)
 
 
 def _accept_floor(room: Room) -> Baseline:
-    whole = Baseline(room.head.state_bytes, room.head.last, aged_ms(room.shard))
+    head = room.head
+    whole = Baseline(head.state_bytes, head.last, aged_ms(room.shard), member_rows(head))
     BASELINES.put(room.shard, room.room_id, value=whole)
     return whole
 

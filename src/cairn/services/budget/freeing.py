@@ -10,7 +10,7 @@ from cairn.cluster.shard.ages import read_aged_ms
 from cairn.cluster.site import Site
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.causes import note_cut_for_space
-from cairn.rooms.compaction.growth import set_frozen
+from cairn.rooms.compaction.growth import MEMBER_BYTES, set_frozen
 from cairn.rooms.compaction.operations import expire_anchors, reclaim_anchors
 from cairn.rooms.compaction.retention import compact_unless_exempt
 from cairn.rooms.compaction.settings import HistorySettings, agreed_history
@@ -47,6 +47,8 @@ async def weigh_rooms(front: Front, meter: Meter) -> tuple[list[Ages], Sharing]:
     sizes = [(name, int((each.sealed + each.hot) * meter.parity_cost())) for name, each in stored]
     messages = sum(size for name, size in sizes if name == "messages")
     floor = sum(size for _, size in sizes) - messages
+    members = MEMBER_BYTES * sum(room.members for room in rooms)
+    floor += min(int(members * meter.parity_cost()), meter.row_cost())
     return rooms, Sharing(rooms, weights, meter.gauge(), messages, floor, latest_ms)
 
 

@@ -164,7 +164,7 @@ class Meter:
         return Gauge(
             space=space,
             data=self.data() + swelling,
-            normal=self._sealed_cost() + self._row_cost() + reserved.total(),
+            normal=self._sealed_cost() + self.row_cost() + reserved.total(),
             reserved=reserved.total(),
             working=int(self._usual_hot_bytes() * self._hot_cost()),
             cached=reserved[MEDIA_CACHE.name],
@@ -217,7 +217,7 @@ class Meter:
         for name, stored in await self.stored():
             layers[name] += int(stored.sealed * parity + stored.hot * hot_cost)
         gauge = self.gauge()
-        layers["accounts and current state"] = self._row_cost()
+        layers["accounts and current state"] = self.row_cost()
         layers.update(self.reserved())
         layers["passing"] = max(0, gauge.data - layers.total())
         return {**layers, "logs": self.parts().total() - gauge.data}
@@ -259,7 +259,7 @@ class Meter:
             engine = min(engine, ROCKSDB_PER_SNAPSHOT * snapshots)
         return engine, int(ARCHIVE_PER_SNAPSHOT * snapshots)
 
-    def _row_cost(self) -> int:
+    def row_cost(self) -> int:
         engine, archive = self._row_sizes()
         return int(engine * self._engine_copies() + archive * self.parity_cost())
 

@@ -17,6 +17,8 @@ from cairn.services.budget.policy import Cut, Gauge
 MIN_CUT_BYTES = 16_000
 """Below this much JSON, a cut's checkpoint and pinned events cost more than it frees."""
 SAFE_STEP = 0.2
+DESERTED = 0.05
+"""The weight of all the rooms that no member is in, together."""
 PROTECTED = 0.5
 """Of its share. No other room's growth takes a room below this."""
 RUNAWAY = 1.5
@@ -74,8 +76,7 @@ class Sharing:
                 _Room(
                     room_id=room.room_id,
                     is_frozen=room.is_frozen,
-                    # The rooms that no member is in weigh as much together as one member.
-                    weight=weights.get(room.room_id) or 1 / deserted,
+                    weight=weights.get(room.room_id) or DESERTED / deserted,
                     size=size,
                     messages=messages,
                     growth=growth,
