@@ -20,9 +20,14 @@
 
 All of these were reasoned or tried on the model in `tests/budget/test_sharing.py`, and not on a server.
 
+**What running servers then showed.**
+- The promise checker's member fills one room after another, and the newest was frozen while the older ones could have paid. Rooms that are about as far beyond their shares now pay first.
+- A flood of small joins takes twice as much in the current state as in sealed events, and that was charged to nobody. Rooms now count their members.
+- On a budget of 20 MB that flood outran the count of unsealed rows, and another room lost half of its messages. The count is now repeated sooner after many writes.
+
 **Cost.**
 - A busy room with few of our members keeps fewer days than before.
-- A room is weighed whenever lasting data has changed by 0.5% of the space, and not only at the line. The weights take a pass over all memberships, within a hundredth of a shard's time.
+- A room is weighed whenever lasting data has changed by 0.5% of the space, and not only at the line. The weights take a pass over all memberships, as a rule within a hundredth of a shard's time.
 - A flood still takes its own share, which other rooms may have been using. While the classes' shares are full it can take up to a quarter more, and uploads find less space while it lies in theirs.
 - State that grows slowly, by less than half the space in about six weeks, is never frozen. All rooms pay for it, and the floor's forecast warns.
 - Members learn of a freeze from a refused send. The timeline has no notice.

@@ -9,7 +9,7 @@ Three calm trials of 0.5.0 kept 1,731, 1,759 and 1,846 messages.
 | Counted | How |
 |---|---|
 | Sealed rows | The sizes of parts, less the blocks that a cut has dropped or a merge has copied. So a cut shows at once, and the governor need not wait for the space |
-| Lasting tables that are never sealed | A pass over their rows, plain and compressed, which takes at most a hundredth of a shard's time |
+| Lasting tables that are never sealed | A pass over their rows, plain and compressed, which takes a hundredth of a shard's time, or up to a sixth while a small budget is being flooded |
 | Hot rows | A constant: half their cap, which is their mean, in each engine and in the archive |
 | Logs | A constant: their reserve |
 

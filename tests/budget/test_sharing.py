@@ -82,6 +82,12 @@ def test_a_room_that_can_pay_is_cut_and_not_frozen():
     assert (set(sharing.cut()), sharing.frozen()) == ({"!busy"}, set())
 
 
+def test_a_member_who_fills_one_room_after_another_pays_with_the_older_ones():
+    rooms = [room("!new", young=170), *(room(f"!{number}", old=170) for number in range(3))]
+    sharing = share([*rooms, room("!quiet", old=10)], {"!quiet": 100})
+    assert (set(sharing.cut()), sharing.frozen()) == ({"!0", "!1", "!2"}, set())
+
+
 def test_an_overshoot_of_any_size_leaves_a_small_room_whole():
     assert not share([room("!a", old=60), room("!flood", new_floor=880)]).cut()
 

@@ -12,6 +12,9 @@ T = TypeVar("T")
 
 REST_FACTOR = 100
 """A pass is repeated no sooner than this many times the shard's work during the last."""
+HURRY, HURRY_BYTES_PER_WRITE = 20, 1000
+"""It comes that much sooner after a write for each so many bytes of the shard's part of the budget,
+as those can have changed the figure by several percent of that part."""
 
 
 def recounted(count: Callable[[Shard], T]) -> Callable[[Shard], T]:
@@ -20,21 +23,28 @@ def recounted(count: Callable[[Shard], T]) -> Callable[[Shard], T]:
     class Last:
         def __init__(self, shard: Shard) -> None:
             self.result: asyncio.Future[T] | None = None
-            self.writes, self.due_at = -1, 0.0
+            self.writes, self.ended_at, self.rest_s = -1, 0.0, 0.0
 
     def run(shard: Shard, last: Last) -> T:
         busy_s, writes = shard.busy_s, shard.store.write_count
         with shard.in_background():
             value = count(shard)
-        last.writes, last.due_at = writes, monotonic_s() + REST_FACTOR * (shard.busy_s - busy_s)
+        last.writes, last.ended_at = writes, monotonic_s()
+        last.rest_s = REST_FACTOR * (shard.busy_s - busy_s)
         return value
 
     def read(shard: Shard) -> T:
         shard.pause()
         last = shard.local(Last)
-        is_due = shard.store.write_count != last.writes and monotonic_s() >= last.due_at
+        host, writes = shard.host, shard.store.write_count - last.writes
+        is_hurried = writes * HURRY_BYTES_PER_WRITE > host.budget_bytes / host.shard_count
+        is_due = (
+            writes and (monotonic_s() - last.ended_at) * (HURRY if is_hurried else 1) >= last.rest_s
+        )
         if last.result is None or (is_due and last.result.done()):
             last.result = shard.run(partial(run, shard, last))
+            # A shard that closes fails its waiters before they have read the error.
+            last.result.add_done_callback(asyncio.Future.exception)
         return shard.wait(last.result)
 
     return read

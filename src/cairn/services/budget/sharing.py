@@ -89,8 +89,9 @@ class Sharing:
         self._runaways = [room for room in self._rooms if room.growth > RUNAWAY * self._share(room)]
 
     def excused(self) -> int:
-        overdrafts = sum(map(self._overdraft, self._rooms))
-        return int(min(overdrafts, EXCUSED_UP_TO * self._gauge.idle()))
+        overdrawn = list(filter(self._overdraft, self._rooms))
+        unpaid = max(0, sum(map(self._overdraft, overdrawn)) - self._spare_of_peers(overdrawn))
+        return int(min(unpaid, EXCUSED_UP_TO * self._gauge.idle()))
 
     def cut(self) -> Cut:
         """The oldest messages of the rooms with most for their weight. The largest come first."""
@@ -128,9 +129,19 @@ class Sharing:
             return False
         new_floor = sum(max(0, room.floor_growth - self._share(room)) for room in rooms)
         gauge, overdrafts = self._gauge, sum(map(self._overdraft, rooms))
-        short = gauge.lasting() - sum(room.cuttable for room in rooms) - gauge.room()
+        payable = sum(room.cuttable for room in rooms) + self._spare_of_peers(rooms)
+        short = gauge.lasting() - payable - gauge.room()
         is_full = short > FREEZE_AT * strictness * gauge.idle()
         return new_floor > TOLERATED_FLOOR * others or (is_full and overdrafts > TOLERATED * others)
+
+    def _spare_of_peers(self, overdrawn: list[_Room]) -> float:
+        """What can be cut from other rooms that are about as far beyond their shares."""
+        if not overdrawn:
+            return 0
+        worst = max(overdrawn, key=self._overdraft)
+        level = max(worst.growth / worst.weight / 2, RUNAWAY * self._shared / self._weight)
+        peers = (room for room in self._rooms if not self._overdraft(room))
+        return sum(max(0, min(room.cuttable, room.size - level * room.weight)) for room in peers)
 
     def _others_part(self, rooms: list[_Room]) -> int:
         taken = sum(room.weight for room in rooms) / self._weight if rooms else 0
