@@ -1,7 +1,8 @@
 """A server that was written off is sent all that it missed, so that no later cut can take it."""
 
-from tests.rigs.basics import until
-from tests.rigs.graphs import Federation, Graph, Local
+from tests.federation.hosted import found_room, peers_of
+from tests.federation.scenes import text
+from tests.rigs.waiting import eventually
 
 
 def has_logged(home, text):
@@ -13,14 +14,32 @@ def has_written_off(home):
     return has_logged(home, b"is written off")
 
 
-def test_every_page_is_sent_on_its_return(world):
+async def write_off(home, peers, alice, bodies):
+    """A peer that pulls nothing, its room, and the IDs of the messages that it has missed."""
+    peer = await peers.add_server()
+    peer.pulls = False
+    await alice.join((room := found_room(peers, peer)).id)
+    before = await alice.send(room.id, text("before"))
+    await eventually(lambda: before in room.events)
+    peers.kill(peer)
+    sent = [await alice.send(room.id, text(body)) for body in bodies]
+    await eventually(lambda: has_written_off(home), 90)
+    return peer, room, sent
+
+
+async def come_back(peers, peer, room, last):
+    async def has_the_last():
+        await peers.link(peer).send([])
+        return last in room.events
+
+    await peers.revive(peer)
+    await eventually(has_the_last, 90)
+
+
+async def test_every_page_is_sent_on_its_return(world, new_user):
     home = world.cairn(settings={"federation.patience": "2s"}).start()
-    peer, alice = Federation(world, home).peer(), Local(home)
-    alice.join(room := Graph(peer))
-    alice.say(room, "before")
-    peer.is_down = True
-    sent = [alice.post(room, f"message {number}") for number in range(70)]
-    assert until(lambda: has_written_off(home), 90)
-    peer.is_down = False
-    assert until(lambda: peer.transaction() and sent[-1] in room.events, 90)
-    assert until(lambda: all(each in room.events for each in sent))  # It pulls nothing.
+    with peers_of(home) as peers:
+        bodies = [f"message {number}" for number in range(70)]
+        peer, room, sent = await write_off(home, peers, await new_user(home), bodies)
+        await come_back(peers, peer, room, sent[-1])
+        await eventually(lambda: all(each in room.events for each in sent))

@@ -1,47 +1,61 @@
 """A gap's last event is sent to us late, and we die halfway through fetching its ancestors.
 The messages of a member who left in the gap are shown all the same."""
 
-import threading
+import asyncio
+import json
+from urllib.parse import unquote
 
-from tests.rigs.basics import later, need, until
-from tests.rigs.graphs import MEMBER, Federation, Graph, Local
+from tests.federation.hosted import (
+    before_answering,
+    found_room,
+    peers_of,
+    say,
+    set_membership,
+    withhold,
+)
+from tests.rigs.waiting import eventually
 
 
-def test_a_leavers_messages_outlast_a_crash_in_a_walk(world):
+async def test_a_leavers_messages_outlast_a_crash_in_a_walk(world, new_user):
     home = world.cairn().start()
-    peers, alice = Federation(world, home), Local(home)
-    peer, slow = peers.peer(), peers.peer()
-    room = Graph(peer)
-    room.join(user := peer.user("user"))
-    room.join(late := slow.user("late"))
-    alice.join(room)
-    said = [room.say(user, f"message {n}") for n in range(3)]
-    leave = room.add(user, MEMBER, {"membership": "leave"}, user)
-    link = room.say(late, "from a slow server")
-    room.withheld = {*said, leave, link}
-    peer.send(room, child := room.say(room.admin, "across the gap"))
-    alice.awaits(room, child)
+    alice, halfway, released = await new_user(home), asyncio.Event(), asyncio.Event()
 
-    halfway, released = threading.Event(), threading.Event()
-    world.cleanups.callback(released.set)
-
-    def answer_slowly(path, query, body, answer=slow.answer):
-        if said[1] in body.get("latest_events", ()) or said[0] in path:
+    async def stop_halfway(request):
+        latest = json.loads(request.body or "{}").get("latest_events", ())
+        if said[1].id in latest or unquote(request.path).endswith(f"/{said[0].id}"):
             halfway.set()
-            released.wait()
-        return answer(path, query, body)
+            await released.wait()
 
-    room.withheld, slow.answer = {said[0]}, answer_slowly
-    later(slow.send, room, link)
-    need(halfway.wait(30), "half of the walk")
-    home.power_off()
-    room.withheld = set()
-    released.set()
-    home.start()
-    slow.send(room, link)
-    alice.awaits(room, link)
+    async def are_all_shown():
+        shown = [event["event_id"] for event in await alice.history(room.id)]
+        return all(shown.count(event.id) == 1 for event in said)
 
-    def shown():
-        return sum(event["event_id"] in said for event in alice.history(room))
+    with peers_of(home) as peers:
+        peer, slow = await peers.add_server(), await peers.add_server()
+        room = found_room(peers, peer)
+        set_membership(room, peer, "user")
+        set_membership(room, slow, "late")
+        await alice.join(room.id)
+        said = [say(room, peer, "user", f"message {n}") for n in range(3)]
+        leave = set_membership(room, peer, "user", "leave")
+        link = say(room, slow, "late", "from a slow server")
+        child = say(room, peer, "admin", "across the gap")
+        gap = [*said, leave, link]
+        room._state_before |= {each.id: room.state_before(each.id) for each in gap}
+        withhold(room, *gap)
+        await peers.link(peer).send([child])
+        await alice.wait_for_event(room.id, child.id, 40)
 
-    assert until(lambda: shown() == len(said), 60)
+        for event in gap[1:]:
+            room.hold(event)
+        before_answering(peers, slow, stop_halfway)
+        sending = asyncio.create_task(peers.link(slow).send([link]))
+        await asyncio.wait_for(halfway.wait(), 30)
+        home.power_off()
+        sending.cancel()
+        room.hold(said[0])
+        released.set()
+        await asyncio.to_thread(home.start)
+        await peers.link(slow).send([link])
+        await alice.wait_for_event(room.id, link.id, 40)
+        await eventually(are_all_shown, 60)

@@ -1,14 +1,14 @@
 """A merge's parent never comes. Resolving the true state with the other parent again gives a wrong
 one, so that state is sought from a server whose word is taken as it is."""
 
-import threading
 import time
 from itertools import count
+from urllib.parse import unquote
 
 import pytest
 
+from tests.federation.hosted import before_answering, found_room, say, set_membership, withhold
 from tests.federation.scenes import Scene
-from tests.rigs.graphs import Federation, Graph, Local
 from tests.rigs.waiting import eventually
 
 TOPIC, LEVELS = ("m.room.topic", ""), ("m.room.power_levels", "")
@@ -67,35 +67,25 @@ async def test_the_true_state_is_found(cairn, peers, new_user, word):
     assert await is_true()
 
 
-def test_an_admin_is_not_asked_where_resolving_again_changes_nothing(world):
-    home = world.cairn().start()
-    peers, alice = Federation(world, home), Local(home)
-    admins, peer = peers.peer(), peers.peer()
-    room = Graph(admins)
-    room.join(bob := peer.user("bob"))
-    alice.join(room)
-    peer.send(room, base := room.say(bob, "hello"))
-    alice.awaits(room, base)
-    world.cleanups.callback((over := threading.Event()).set)
-    asked, sent = [], []
+async def test_an_admin_is_not_asked_where_resolving_again_changes_nothing(cairn, peers, new_user):
+    admins, peer, alice = await peers.add_server(), await peers.add_server(), await new_user(cairn)
+    room = found_room(peers, admins)
+    set_membership(room, peer, "bob")
+    await alice.join(room.id)
+    await peers.link(peer).send([base := say(room, peer, "bob", "hello")])
+    await alice.wait_for_event(room.id, base.id, 40)
+    asked, sent, lost = [], [], []
 
-    def hang_over_states(path, query, body, answer=admins.answer):
-        if path[2] not in ("state", "state_ids"):
-            return answer(path, query, body)
-        if query["event_id"][0] in room.withheld:
-            return None
-        asked.extend(query["event_id"])
-        over.wait()
-        return None
+    async def note_requests_for_state(request):
+        if (event_id := unquote(request.path.partition("?event_id=")[2])) in room.events:
+            asked.append(event_id)
 
-    def lack_the_parents(path, query, body, answer=peer.answer):
-        return None if room.withheld & {*query.get("event_id", ())} else answer(path, query, body)
-
-    admins.answer, peer.answer = hang_over_states, lack_the_parents
+    before_answering(peers, admins, note_requests_for_state)
     for number in range(2):
-        room.withheld.add(lost := room.say(bob, f"lost {number}", prev=[base]))
-        sent.append(side := room.say(bob, f"side {number}", prev=[base]))
-        sent.append(base := room.say(bob, f"merge {number}", prev=[side, lost]))
-    peer.send(room, *sent)
-    alice.awaits(room, base, 90)
+        lost.append(say(room, peer, "bob", f"lost {number}", [base]))
+        sent.append(side := say(room, peer, "bob", f"side {number}", [base]))
+        sent.append(base := say(room, peer, "bob", f"merge {number}", [side, lost[-1]]))
+    withhold(room, *lost)
+    await peers.link(peer).send(sent)
+    await alice.wait_for_event(room.id, base.id, 90)
     assert asked == []

@@ -5,26 +5,32 @@ sends a small one.
 
 import pytest
 
-from tests.federation.scenes import to_device_edu
+from sim.clients import Client
+from sim.target import Target
+from tests.federation.hosted import peers_of
+from tests.federation.scenes import Scene, to_device_edu
 from tests.rigs.known_bugs import CONTROL, known_bug, verdict
-from tests.rigs.members import Member
-from tests.rigs.peers import Guest
 
 
 @known_bug("huge-edu")
 @pytest.mark.parametrize("past", ["the share", "the fields", "the transaction"])
-def test_huge_edu_reaches_no_device(world, past):
+async def test_huge_edu_reaches_no_device(world, past):
     home = world.cairn(shards=2, budget="200MB").start()
-    ada, peer = Member(home), Guest(world, home)
-    peer.handshake(ada.room())
-    devices = {ada.device: {"key": "x" * (500_000 if past == "the share" and not CONTROL else 9)}}
+    ada = await Client(Target.of(home)).register("ada")
+    size = 500_000 if past == "the share" and not CONTROL else 9
+    devices = {ada.device_id: {"key": "x" * size}}
     if past == "the fields" and not CONTROL:
         devices["OTHER"] = {f"{number:x}": 0 for number in range(500_000)}
     if past == "the transaction" and not CONTROL:
         devices["OTHER"] = {"key": "x" * (13 << 20)}
-    try:
-        status, _ = peer.transaction(edus=[to_device_edu(peer.user, 1, {ada.id: devices})])
-    except ConnectionError:  # It was refused by its length, while it was still being sent.
-        status = 413
-    got = status, len(ada.sync().get("to_device", {}).get("events", []))
+    with peers_of(home) as peers:
+        scene = await Scene.set(ada, peers)
+        scene.link.patience_seconds = 0
+        edu = to_device_edu(scene.bob, 1, {ada.user_id: devices})
+        body = {"origin": scene.peer.name, "origin_server_ts": 0, "pdus": [], "edus": [edu]}
+        try:
+            status = (await scene.link.request("PUT", "/v1/send/1", body)).status
+        except ConnectionError:  # It was refused by its length, while it was still being sent.
+            status = 413
+    got = status, len((await ada.sync(0)).get("to_device", {}).get("events", []))
     verdict((200, 1), got, got == (200, 1))
