@@ -91,6 +91,22 @@ async def test_live_events_follow_their_rooms_debt_and_other_rooms_do_not_wait(r
     assert [body for body in stored if body != "elsewhere"] == BODIES + LIVE
 
 
+async def test_a_short_debt_does_not_wait_for_a_turn_among_long_ones(rig, peer, monkeypatch):
+    def talk(shard):
+        receive(room := new_room(shard, name="quiet"), Branch(room).member(f"@bob:{PEER}"))
+        return say(room, "elsewhere")
+
+    monkeypatch.setattr(destination, "ROOMS_AT_ONCE", 1)
+    monkeypatch.setattr(replay, "SILENCE_S", 3600)
+    monkeypatch.setattr(OutboundLog, "add_pdu", lambda *_: True)
+    await miss(rig.local, peer)
+    peer.is_working.clear()
+    peer.start_sender()
+    await eventually(lambda: peer.queue)
+    await write_off(rig.local, quiet := await rig.local.on_shard(0, talk))
+    await eventually(lambda: quiet.event.event_id in peer.queue)
+
+
 async def test_no_event_falls_between_the_last_page_and_the_live_queue(rig, peer):
     async def talk_on():
         said.append(f"live {len(said)}")

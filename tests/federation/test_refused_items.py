@@ -12,7 +12,7 @@ from cairn.cluster.budget.reservations import held
 from cairn.federation.inbound.large_transactions import canonical_in_pieces, parsed_in_parts, split
 from cairn.federation.outbound import absences, refusals
 from cairn.federation.outbound.absences import write_off
-from cairn.federation.outbound.catch_up import set_aside_rows
+from cairn.federation.outbound.catch_up import owe_rows
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.remote.debts import DEBTS
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
@@ -45,7 +45,7 @@ async def test_a_refused_event_stays_a_debt_until_it_is_given_up(rig, monkeypatc
         return rig.local.on_shard(0, lambda shard: DEBTS.get(shard, "!room", "b.test"))
 
     ban = Pdu(SimpleNamespace(room_id="!room"), "12", "b.test", number=7)
-    await set_aside_rows(SimpleNamespace(cluster=rig.local.cluster), "b.test", [ban])
+    await owe_rows(SimpleNamespace(cluster=rig.local.cluster), "b.test", [ban], are_refused=True)
     assert await debt() == 7
     pass_time(monkeypatch, 31 * 86_400)
     await rig.local.on_shard(0, refusals.try_again)

@@ -24,7 +24,8 @@ async def test_giving_up_a_lane_writes_off_no_server_though_its_delivery_fails()
         raise asyncio.CancelledError
 
     context = SimpleNamespace(
-        front=SimpleNamespace(cluster=SimpleNamespace(call=call)),
+        front=SimpleNamespace(cluster=SimpleNamespace(call=call, by_shard=lambda _: {})),
+        call=call,
         sightings=SimpleNamespace(retry_time=retry_time),
         pacer=SimpleNamespace(request=lambda _, start: start()),
         patience_s=60,

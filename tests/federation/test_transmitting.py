@@ -152,6 +152,7 @@ def queue_for(deliver):
     cluster = SimpleNamespace(call=answer, by_shard=lambda keys: {0: list(keys)})
     context = SimpleNamespace(
         front=SimpleNamespace(cluster=cluster),
+        call=answer,
         sightings=SimpleNamespace(retry_time=answer),
         patience_s=0,
         pacer=Pacer(1.0),

@@ -22,13 +22,8 @@ from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import Topic, key_on_shard
-from cairn.federation.outbound.key_updates import (
-    OPEN_BATCHES,
-    KeyBatch,
-    close_batch,
-    seal,
-    without_repeats,
-)
+from cairn.federation.outbound import key_updates
+from cairn.federation.outbound.key_updates import OPEN_BATCHES, KeyBatch, seal, without_repeats
 from cairn.federation.transactions import how_many_fit
 from cairn.rooms.remote.debts import OWED_FOR_MS
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
@@ -47,7 +42,7 @@ class Absence(msgspec.Struct, array_like=True, gc=False):
     retry_at_ms: int = 0
     rest_ms: int = 0
     last_parked: int = 0
-    parked_bytes: int = 0
+    parked_bytes: int = 0  # Stored by format 5, and never read.
 
     def wait_ms(self) -> int:
         """Until the next try. More than a whole rest can only come of a clock that was wrong."""
@@ -113,8 +108,8 @@ def seal_updates(
         return batch, False
     updates = without_repeats(shard, server, updates)
     # Another sender may have parked older ones, of which the caller has yet to hear.
-    parked = (PARKED_SUBJECTS.get(shard, server, update.subject) for update in updates)
-    _drop(shard, server, [number for number in parked if number])
+    for update in updates:
+        _supersede(shard, server, update)
     return seal(shard, server, updates), True
 
 
@@ -145,9 +140,11 @@ def owed_to(shard: Shard, server: str) -> Owed:
         return Owed(batch)
     if rows := list(islice(PARKED_EDUS.under(shard, server), EDUS_PER_STEP)):
         del rows[how_many_fit([edu.json for _, edu in rows], EDUS_PER_STEP) :]
-        _drop(shard, server, [int.from_bytes(key) for key, edu in rows if edu.subject])
-        batch = seal(shard, server, [edu for _, edu in rows if edu.subject])
-        return Owed(batch, {int.from_bytes(key): edu for key, edu in rows if not edu.subject})
+        edus = {int.from_bytes(key): edu for key, edu in rows}
+        updates = {number: edus.pop(number) for number in list(edus) if edus[number].subject}
+        for number in updates:
+            _unpark(shard, server, number)
+        return Owed(seal(shard, server, list(updates.values())), edus)
     owed = Owed()
     for key, removal in OWED_ROOMS.under(shard, server):
         owed.rooms[parts_of(key, str)[0]] = removal[0] if removal else None
@@ -166,7 +163,7 @@ def caught_up(shard: Shard, server: str, rooms: list[str], edus: list[int]) -> N
         for room_id in rooms:
             OWED_ROOMS.delete(shard, server, room_id)
         for number in edus:
-            _unpark(shard, server, absence, number)
+            _unpark(shard, server, number)
         absence.since_ms, absence.rest_ms = stamp_ms(shard), 0
         _save(shard, server, absence, is_news=False)
 
@@ -205,10 +202,11 @@ def drop_parked(shard: Shard, server: str, before_ms: int) -> None:
     """All the EDUs of a server that has been away since before that time."""
     while (absence := ABSENCES.get(shard, server)) and absence.since_ms < before_ms:
         if batch := OPEN_BATCHES.get(shard, server):
-            close_batch(shard, server, batch.sealed_ms)
+            key_updates.close_batch(shard, server, batch.sealed_ms)
         if not (oldest := list(islice(PARKED_EDUS.under(shard, server), EDUS_PER_STEP))):
             return
-        _drop(shard, server, [int.from_bytes(key) for key, _ in oldest])
+        for key, _ in oldest:
+            _unpark(shard, server, int.from_bytes(key))
         shard.pause()
 
 
@@ -228,33 +226,28 @@ def size_of(edu: DurableEdu) -> int:
 
 def _park(shard: Shard, server: str, absence: Absence, edu: DurableEdu) -> None:
     absence.last_parked += 1
-    absence.parked_bytes += len(edu.json)
     count(shard, edu.sender, server, size_of(edu))
     PARKED_BY_SENDER.put(shard, edu.sender, server, absence.last_parked, value=size_of(edu))
     if edu.subject:
-        if (older := PARKED_SUBJECTS.get(shard, server, edu.subject)) is not None:
-            _unpark(shard, server, absence, older)
+        _supersede(shard, server, edu)
         PARKED_SUBJECTS.put(shard, server, edu.subject, value=absence.last_parked)
     PARKED_EDUS.put(shard, server, absence.last_parked, value=edu)
 
 
-def _unpark(shard: Shard, server: str, absence: Absence, number: int) -> None:
+def _supersede(shard: Shard, server: str, update: DurableEdu) -> None:
+    if (older := PARKED_SUBJECTS.get(shard, server, update.subject)) is not None:
+        _unpark(shard, server, older)
+
+
+def _unpark(shard: Shard, server: str, number: int) -> None:
     if edu := PARKED_EDUS.get(shard, server, number):
         PARKED_EDUS.delete(shard, server, number)
-        absence.parked_bytes -= len(edu.json)
         # One that was parked before format 4 was never counted.
         if size := PARKED_BY_SENDER.get(shard, edu.sender, server, number):
             PARKED_BY_SENDER.delete(shard, edu.sender, server, number)
             count(shard, edu.sender, server, -size)
         if edu.subject and PARKED_SUBJECTS.get(shard, server, edu.subject) == number:
             PARKED_SUBJECTS.delete(shard, server, edu.subject)
-
-
-def _drop(shard: Shard, server: str, numbers: list[int]) -> None:
-    if absence := ABSENCES.get(shard, server):
-        for number in numbers:
-            _unpark(shard, server, absence, number)
-        _save(shard, server, absence, is_news=False)
 
 
 def _save(shard: Shard, server: str, absence: Absence, is_news: bool) -> None:

@@ -99,15 +99,12 @@ class Conduct:
         if is_present:
             self._faults.note_asked(self._server)
 
-    def note_answer(self) -> None:
+    def note_answer(self, is_retry: bool = False) -> None:
+        self._failed_at = monotonic_s() if is_retry else self._failed_at
         self._faults.note_answer()
 
     def note_unreached(self) -> None:
         self._faults.note_unreached(self._server)
-
-    def note_recovery(self) -> None:
-        """It has taken a transaction, but not at the first attempt."""
-        self._failed_at = monotonic_s()
 
     def end(self) -> None:
         owed_s = self._owed_s + self.waited_s() - PROMPT_S

@@ -12,25 +12,16 @@ from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.outbound.absences import write_off
 from cairn.federation.outbound.refusals import set_aside
-from cairn.federation.transactions import MAX_PDUS
 from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Entry, Found
 from cairn.rooms.registry import open_room
-from cairn.rooms.remote import undelivered
-from cairn.rooms.remote.debts import (
-    essentials_for,
-    is_being_replayed,
-    owe,
-    replay_start,
-    watch_pulls,
-)
+from cairn.rooms.remote import debts, undelivered
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu, SentRow
 from cairn.rooms.remote.reading import Viewer
 from cairn.rooms.remote.servers import readable_up_to
 from cairn.rooms.room import Room
 
-TIP_PIN_S = 3600
 PAGE_EVENTS = 32
 """Even whole, three servers' pages fit in Synapse's queue."""
 MAX_SCANNED = 5000
@@ -53,7 +44,7 @@ def missed_events(shard: Shard, room_id: str, server: str, start: int, after: in
     if (room := open_room(shard, room_id)) is None:
         return Page()
     viewer, version, pdus = Viewer(room, server), room.version.identifier, []
-    owed_from, cut = replay_start(shard, room_id, server), -1
+    owed_from, cut = debts.replay_start(shard, room_id, server), -1
     if owed_from and not 0 < start <= owed_from:
         start, after = owed_from, 0
     while cut != room.head.cut:  # What a cut takes while this pauses is then among the copies.
@@ -66,7 +57,7 @@ def missed_events(shard: Shard, room_id: str, server: str, start: int, after: in
         if entry := room.entry(number) or entries.get(number):
             event = entry.event if essentials.get(number) else viewer.show(entry)
             pdus.append(Pdu(event, version, number=number))
-    watch_pulls(room_id, server, listed := [pdu.event.event_id for pdu in pdus])
+    debts.watch_pulls(room_id, server, listed := [pdu.event.event_id for pdu in pdus])
     through = numbers[-1] if len(numbers) == PAGE_EVENTS else read_to
     page = Page(pdus, start, through, through < newest)
     if not page.has_more:
@@ -77,7 +68,7 @@ def missed_events(shard: Shard, room_id: str, server: str, start: int, after: in
             Pdu(viewer.show(e), version, number=e.number) for e in held if e.number <= newest
         ]
         with room.writing():
-            room.pin([*listed, *tips], TIP_PIN_S)
+            room.pin([*listed, *tips], debts.AFTER_RETURN_MS // 1000)
     return page
 
 
@@ -90,13 +81,13 @@ def _own_events(room: Room, server: str, after: int, start: int) -> tuple[dict[i
         read_to = first + MAX_SCANNED if first + MAX_SCANNED < last else 0
         copies = takewhile(lambda entry: entry.number <= cut, owed)
         owed = chain(copies, undelivered.uncut(room, first, read_to or last))
-    page = islice(owed, MAX_PDUS)
+    page = islice(owed, PAGE_EVENTS)
     return {entry.number: entry for entry in page if entry.number <= readable}, read_to
 
 
 def _readable_essentials(room: Room, server: str, after: int) -> Iterator[tuple[int, bool]]:
     """Each with whether it removes one of the server's users."""
-    for number, essential in essentials_for(room.shard, room.room_id, server, after):
+    for number, essential in debts.essentials_for(room.shard, room.room_id, server, after):
         if essential.server or number <= readable_up_to(room, server):
             yield number, bool(essential.server)
 
@@ -125,36 +116,22 @@ def owe_dropped_events(
                     break
                 first = number if server_of(entry.event.sender) == shard.server_name else first
             shard.pause()
-    if first and not is_being_replayed(shard, room_id, server, first):
-        owe(shard, shard.index, server, {room_id: first})
+    if first and not debts.is_being_replayed(shard, room_id, server, first):
+        debts.owe(shard, shard.index, server, {room_id: first})
         post(shard, set_aside, server, [room_id], [])
 
 
-async def write_off_rows(
-    front: Front, server: str, pdus: list[Pdu], edus: list[DurableEdu]
-) -> None:
-    rooms: dict[str, Pdu | None] = dict.fromkeys(await _note_debts(front, server, pdus, False))
-    rooms |= {pdu.event.room_id: pdu for pdu in pdus if pdu.also == server and not pdu.number}
-    await front.cluster.call(write_off, server, rooms, edus)
-
-
-async def set_aside_rows(front: Front, server: str, rows: list[SentRow]) -> None:
-    rooms = await _note_debts(front, server, [row for row in rows if isinstance(row, Pdu)], True)
-    edus = [row for row in rows if isinstance(row, DurableEdu)]
-    await front.cluster.call(set_aside, server, rooms, edus)
-
-
-async def _note_debts(front: Front, server: str, pdus: list[Pdu], was_sent: bool) -> list[str]:
-    """Gives their rooms."""
-    cluster = front.cluster
-    newest_first = sorted(pdus, key=lambda pdu: -pdu.number)
-    first_missed = {pdu.event.room_id: pdu.number for pdu in newest_first}
+async def owe_rows(front: Front, server: str, rows: list[SentRow], are_refused: bool) -> None:
+    """Have the shards keep these for the server: written off, or set aside if it refuses them."""
+    cluster, edus = front.cluster, [row for row in rows if isinstance(row, DurableEdu)]
+    pdus = sorted((row for row in rows if isinstance(row, Pdu)), key=lambda pdu: pdu.number)
+    firsts = {pdu.event.room_id: pdu.number for pdu in reversed(pdus)}
+    parts = {i: {room: firsts[room] for room in ids} for i, ids in cluster.by_shard(firsts).items()}
     await asyncio.gather(
-        *[
-            cluster.call(
-                owe, index, server, {each: first_missed[each] for each in room_ids}, was_sent
-            )
-            for index, room_ids in cluster.by_shard(first_missed).items()
-        ]
+        *[cluster.call(debts.owe, i, server, parts[i], are_refused) for i in parts]
     )
-    return list(first_missed)
+    if are_refused:
+        await cluster.call(set_aside, server, list(firsts), edus)
+    else:
+        removals = {pdu.event.room_id: pdu for pdu in pdus if pdu.also == server and not pdu.number}
+        await cluster.call(write_off, server, {room: removals.get(room) for room in firsts}, edus)

@@ -10,13 +10,13 @@ from itertools import chain
 from msgspec.structs import replace
 
 from cairn.federation.outbound.absences import caught_up, owed_to, postpone, seal_updates
-from cairn.federation.outbound.catch_up import PAGE_EVENTS, set_aside_rows, write_off_rows
+from cairn.federation.outbound.catch_up import PAGE_EVENTS, owe_rows
 from cairn.federation.outbound.key_updates import KeyBatch, close_batch
 from cairn.federation.outbound.parcels import Context, Parcel
 from cairn.federation.outbound.replay import SILENCE_S, Replay
 from cairn.federation.outbound.transmitter import Transmitter, rest_after
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, how_many_fit, pack_signals
-from cairn.rooms.remote.debts import end_replay, settle
+from cairn.rooms.remote.debts import settle
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
 from cairn.runtime.clock import monotonic_s, now_ms
 
@@ -50,7 +50,7 @@ class Destination:
         self._owed_rooms: set[str] = set()
         """Their debts will bring the server whatever comes before their replays begin."""
         self._replays: dict[str, tuple[Replay, asyncio.Task[None]]] = {}
-        self._turns = asyncio.Semaphore(ROOMS_AT_ONCE)
+        self._turns = asyncio.Semaphore(ROOMS_AT_ONCE), asyncio.Semaphore(ROOMS_AT_ONCE)
         self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
         self._has_begun = self._is_stopped = self._must_catch_up = False
         self._is_present = False
@@ -61,7 +61,7 @@ class Destination:
     def add_pdu(self, parcel: Parcel, room_id: str) -> None:
         if room_id in self._owed_rooms:
             return
-        if room_id not in self._replays or not self._replays[room_id][0].takes(parcel):
+        if not (room_id in self._replays and self._is_replayed(parcel)):
             self.pdus.append(parcel)
             if not self.is_active or self._alarm or len(self.pdus) >= MAX_PDUS:
                 self._wake()
@@ -196,8 +196,8 @@ class Destination:
         """Queues that could overrun the server. A young one is only the room's present rate."""
         if len(self.pdus) <= PAGE_EVENTS or not isinstance(row := self.pdus[PAGE_EVENTS].row, Pdu):
             return set()
-        is_old = now_ms() - row.event.origin_server_ts > SILENCE_S * 1000
-        if not (is_old or self._transmitter.conduct.is_slow()):
+        age_ms = now_ms() - row.event.origin_server_ts if self.pdus[PAGE_EVENTS].number else 0
+        if not (age_ms > SILENCE_S * 1000 or self._transmitter.conduct.is_slow()):
             return set()
         lengths = Counter(parcel.room_id for parcel in self.pdus if parcel.number)
         return {room_id for room_id, length in lengths.items() if length > PAGE_EVENTS}
@@ -205,7 +205,8 @@ class Destination:
     async def _send_queued(self) -> None:
         edus = _fitting(self._edus, MAX_EDUS)
         if updates := [p.row for p in edus if isinstance(p.row, DurableEdu) and p.row.subject]:
-            if not await self._send_updates(updates):
+            batch, are_sealed = await self._context.call(seal_updates, self.server, updates)
+            if (batch and not await self._send_batch(batch)) or not are_sealed:
                 return
             others = [p for p in edus if not (isinstance(p.row, DurableEdu) and p.row.subject)]
             self._edus[: len(edus)] = edus = others
@@ -224,18 +225,10 @@ class Destination:
                 if parcel.delivered:
                     parcel.delivered.set()
 
-    async def _send_updates(self, updates: list[DurableEdu]) -> bool:
-        call, are_sealed = self._context.front.cluster.call, False
-        while not are_sealed:
-            batch, are_sealed = await call(seal_updates, self.server, updates)
-            if batch and not await self._send_batch(batch):
-                return False
-        return True
-
     async def _send_batch(self, batch: KeyBatch) -> bool:
         if not await self._deliver(self._context.parcels(batch.updates), [], (), batch.sealed_ms):
             return False
-        await self._context.front.cluster.call(close_batch, self.server, batch.sealed_ms)
+        await self._context.call(close_batch, self.server, batch.sealed_ms)
         return True
 
     async def _deliver(
@@ -260,14 +253,14 @@ class Destination:
         if is_taken and (refused := self._transmitter.refused):
             parcels = [parcel for parcel in pdus + edus if parcel.json in refused]
             for room_id in self._replays.keys() & {parcel.room_id for parcel in parcels}:
-                self._replays[room_id][0].is_refused = True
-            await set_aside_rows(self._context.front, self.server, [p.row for p in parcels])
+                self._replays[room_id][0].is_whole = False
+            await self._owe(parcels, are_refused=True)
         elif not (is_taken or self._must_write_off):
             if patience_s:
                 logger.info("%s is written off: it does not answer", self.server)
             await self._write_off()
             self._is_checked = False
-            await self._context.front.cluster.call(postpone, self.server)
+            await self._context.call(postpone, self.server)
         return is_taken
 
     def _take_signals(self, most: int) -> list[bytes]:
@@ -281,22 +274,21 @@ class Destination:
         """All that the logs hold for the server. The replays of other rooms go on."""
         while rooms := {parcel.room_id for parcel in self.parcels() if parcel.number} - {""}:
             await self._write_off_rooms(rooms)
-        while parcels := _fitting(self._edus, MAX_QUEUED):
-            edus = [parcel.row for parcel in parcels if isinstance(parcel.row, DurableEdu)]
-            self._is_checked = False
-            await write_off_rows(self._context.front, self.server, [], edus)
+        while edus := _fitting(self._edus, MAX_QUEUED):
+            await self._owe(edus)
             del self._edus[: len(edus)]
         self._signals, self._signals_sent = {}, []
         self._must_write_off = False
 
     async def _write_off_rooms(self, room_ids: Collection[str]) -> None:
         self._end_replays(room_ids)
-        rows = (parcel.row for parcel in self.pdus if parcel.room_id in room_ids)
-        pdus = [row for row in rows if isinstance(row, Pdu)]
-        self._is_checked = False
-        await write_off_rows(self._context.front, self.server, pdus, [])
+        await self._owe([parcel for parcel in self.pdus if parcel.room_id in room_ids])
         self._owed_rooms.update(room_ids)
         self.pdus = [parcel for parcel in self.pdus if parcel.room_id not in room_ids]
+
+    async def _owe(self, parcels: list[Parcel], are_refused: bool = False) -> None:
+        self._is_checked = False
+        await owe_rows(self._context.front, self.server, [p.row for p in parcels], are_refused)
 
     def _end_replays(self, room_ids: Collection[str]) -> None:
         """Their debts stay, and the live events that they held are queued again."""
@@ -326,7 +318,7 @@ class Destination:
         """Send the next of the EDUs that the server is owed. After the last, replay its rooms."""
         # From here on a new event is queued, since the pages that are to be read may lack it.
         self._owed_rooms.clear()
-        self._must_catch_up, call = False, self._context.front.cluster.call
+        self._must_catch_up, call = False, self._context.call
         owed = await call(owed_to, self.server)
         if owed.batch or owed.edus:
             self._must_catch_up = True
@@ -339,14 +331,13 @@ class Destination:
             self._is_checked = False
         for room_id in (begun := owed.rooms.keys() - self._replays.keys()):
             replay = Replay(self._context, self.server, room_id, self._push)
-            task = self._context.tasks.spawn(replay.run(self._turns, owed.rooms[room_id]))
+            task = self._context.tasks.spawn(replay.run(*self._turns, owed.rooms[room_id]))
             task.add_done_callback(lambda _: self._wake())
             self._replays[room_id] = replay, task
-        self.pdus = [
-            parcel
-            for parcel in self.pdus
-            if not (parcel.room_id in begun and self._replays[parcel.room_id][0].takes(parcel))
-        ]
+        self.pdus = [p for p in self.pdus if not (p.room_id in begun and self._is_replayed(p))]
+
+    def _is_replayed(self, parcel: Parcel) -> bool:
+        return self._replays[parcel.room_id][0].takes(parcel)
 
     async def _push(self, parcels: list[Parcel]) -> None:
         if parcels:
@@ -357,15 +348,10 @@ class Destination:
 
     async def _settle(self, room_ids: list[str]) -> None:
         """Here and not in each replay's task, so that it cannot cross a write-off."""
-        call = self._context.front.cluster.call
-        await asyncio.gather(
-            *[
-                call(end_replay if self._replays[each][0].is_refused else settle, each, self.server)
-                for each in room_ids
-            ]
-        )
+        call, ended = self._context.call, {each: self._replays[each][0] for each in room_ids}
+        await asyncio.gather(*[call(settle, r, self.server, ended[r].is_whole) for r in ended])
         await call(caught_up, self.server, room_ids, [])
-        self._end_replays(set(room_ids))
+        self._end_replays(ended)
         self._must_catch_up |= not self._replays
 
 

@@ -40,7 +40,7 @@ class Parcel(Struct, gc=False):
 class Context:
     def __init__(self, front: Front, wait_for_keys: Callable[[], Awaitable[None]]) -> None:
         settings = front.settings.of(FederationSettings)
-        self.front = front
+        self.front, self.call = front, front.cluster.call
         self.wait_for_keys = wait_for_keys
         """Until every EDU that is committed by now has been queued."""
         self.sightings = front.service(Sightings)

@@ -8,9 +8,10 @@ first, and then whatever the server did not pull. A page is paid once the server
 `journal/letting-the-peer-pull.md` has the cases.
 """
 
-import asyncio
 import logging
+from asyncio import Semaphore, gather
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
 from itertools import count
 
 from cairn.federation.client import endpoint
@@ -38,31 +39,23 @@ SHOWN = (200, 403)
 """Synapse answers 403 for an event that it has, once we have left the room."""
 
 
+@dataclass
 class Replay:
-    """`push` queues parcels among the server's live ones, and resolves once they are delivered."""
-
-    def __init__(
-        self,
-        context: Context,
-        server: str,
-        room_id: str,
-        push: Callable[[list[Parcel]], Awaitable[None]],
-    ) -> None:
-        self.held: list[Parcel] = []
-        """Live events of the room that the pages may lack."""
-        self.is_refused = False
-        """The server keeps refusing one of the room's events, so the debt must stay."""
-        self._context = context
-        self._call = context.front.cluster.call
-        self._server = server
-        self._room_id = room_id
-        self._push = push
-        self._start = self._paid = 0
-        self._tries, self._silence_s = LAST_TRIES, SILENCE_S
-        self._can_show: bool | None = None
-        """Whether the server's `/event` gives us what it has. None until it has been asked."""
-        self._is_thinning = True
-        self._is_live = self._is_level = self._will_read_again = False
+    _context: Context
+    _server: str
+    _room_id: str
+    _push: Callable[[list[Parcel]], Awaitable[None]]
+    """Queues parcels among the server's live ones, and returns once they are delivered."""
+    held: list[Parcel] = field(default_factory=list)
+    """Live events of the room that the pages may lack."""
+    is_whole: bool = True
+    """The server has refused none of the room's events."""
+    _start: int = 0
+    _paid: int = 0
+    _tries: int = LAST_TRIES
+    _can_show: bool | None = None
+    """Whether the server's `/event` gives us what it has. None until it has been asked."""
+    _is_thinning = _is_live = _is_level = _will_read_again = False
 
     def takes(self, parcel: Parcel) -> bool:
         """A live event that went behind thinned ones would be dropped, so it joins the debt."""
@@ -70,26 +63,27 @@ class Replay:
             self.held.append(parcel)
         return not self._is_live
 
-    async def run(self, turns: asyncio.Semaphore, removal: Pdu | None) -> None:
-        """Until the server has taken all that the room owes it. Rooms take turns at a page each."""
+    async def run(self, looks: Semaphore, turns: Semaphore, removal: Pdu | None) -> None:
+        """Long debts take `turns` at a page each. A short one is paid at the first look."""
         if removal:
             await self._push(self._context.parcels([removal]))
         failures = count(1)
         while not self._is_live:
             try:
-                async with turns:
+                async with looks if self._can_show is None else turns:
                     await self._take_turn()
             except Exception as error:
                 await rest_after(error, f"Catching {self._server} up", next(failures))
 
     async def _take_turn(self) -> None:
         names, self._will_read_again = (self._room_id, self._server), False
-        page = await self._call(missed_events, *names, self._start, self._paid)
+        page = await self._context.call(missed_events, *names, self._start, self._paid)
         await self._context.wait_for_keys()
         is_long = len(page.pdus) > STRIDE and not self._is_level
         if self._can_show is None and page.pdus and (page.has_more or is_long):
             self._is_thinning = page.has_more
             await self._probe(page.pdus[0])
+            return
         if not (page.has_more or (is_long and self._tries > LAST_TRIES)):
             await self._go_live(page)
             return
@@ -99,12 +93,12 @@ class Replay:
             self._will_read_again, self.held = True, []
         is_stored = not page.pdus or await self._send(page.pdus, page.has_more)
         if is_stored or self._tries < LAST_TRIES:
-            await self._call(pay, *names, page.start, page.through, not self.is_refused)
+            await self._context.call(pay, *names, page.start, page.through, self.is_whole)
             self._paid, self._is_level = page.through, not page.has_more
 
     async def _probe(self, first: Pdu) -> None:
         """A server that denies having the room's auth events is no Synapse, unless it pulls."""
-        statuses = set(await asyncio.gather(*map(self._ask_for, first.event.auth_events)))
+        statuses = set(await gather(*map(self._ask_for, first.event.auth_events)))
         self._can_show = not statuses.isdisjoint(SHOWN)
         self._tries = TRIES if self._can_show else LAST_TRIES
         self._silence_s = PROMPT_S if statuses == {404} else SILENCE_S
@@ -147,12 +141,12 @@ class Replay:
         while waiting and monotonic_s() - heard_at < self._silence_s:
             await POLL.wait(polls := polls + 1)
             before = len(waiting), pulled
-            pulled = await self._call(pulled_by, self._room_id, self._server)
+            pulled = await self._context.call(pulled_by, self._room_id, self._server)
             if waiting[-1] in pulled and not self._can_show:
                 waiting = []
             elif await self._ask_for(waiting[-1]) in SHOWN:
                 self._can_show = True
-                statuses = await asyncio.gather(*map(self._ask_for, waiting[:-1]))
+                statuses = await gather(*map(self._ask_for, waiting[:-1]))
                 waiting = [e for e, got in zip(waiting, statuses, strict=False) if got not in SHOWN]
             if before != (len(waiting), pulled):
                 heard_at, self._silence_s = monotonic_s(), SILENCE_S

@@ -99,12 +99,10 @@ class Transmitter:
         transaction = self._make(pdus, edus, sealed_ms=self._sealed_ms)
         for failures in count(1):
             if status := await self._attempt(transaction):
-                self.conduct.note_answer()
+                self.conduct.note_answer(is_retry=failures > 1)
             elif not self._is_abandoned:
                 self.conduct.note_unreached()
             if status == 200:
-                if failures > 1:
-                    self.conduct.note_recovery()
                 return True
             is_suspect = status in MALFORMED or (self.is_catching_up and status not in PASSING)
             if is_suspect and await self._attempt(self._make((), (), PROBE_BYTES)) == 200:

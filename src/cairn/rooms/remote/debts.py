@@ -86,15 +86,11 @@ def pay(shard: Shard, room_id: str, server: str, start: int, through: int, is_wh
         DEBTS.put(shard, room_id, server, value=through + 1)
 
 
-@operation("federation.end_replay")
-def end_replay(shard: Shard, room_id: str, server: str) -> None:
-    """The debt stays, for an event that the server refuses."""
-    if replay_start(shard, room_id, server):
-        REPLAYS.put(shard, room_id, server, value=0)
-
-
 @operation("rooms.debts.settle", is_postable=True)
-def settle(shard: Shard, room_id: str, server: str) -> None:
+def settle(shard: Shard, room_id: str, server: str, is_whole: bool = True) -> None:
+    if not is_whole:  # The debt stays, for the event that the server refuses.
+        REPLAYS.put(shard, room_id, server, value=0)
+        return
     _note_return(shard, room_id, server)
     DEBTS.delete(shard, room_id, server)
     REPLAYS.delete(shard, room_id, server)
