@@ -7,15 +7,15 @@ and events were still lost: when `/event` was hidden, when three servers sent at
 **The design** (`federation/outbound/replay.py`). Each room's debt is replayed by a task of its own, which puts its events in the server's ordinary queue. Nothing waits in that queue's loop.
 
 1. A page is 32 of our events. Every eighth is pushed. None cites another, so Synapse drops none, and it pulls the seven before each.
-2. The room's shard notes what its answers to `/get_missing_events` gave. Whatever was not pulled is then pushed.
-3. The page is paid once `/event` shows what was pushed. Where `/event` shows nothing, the pull for the last one is the proof.
+2. The room's shard notes what its answers to `/get_missing_events` gave. Whatever was not pulled is then pushed, unless the server has it.
+3. The page is paid once `/timestamp_to_event`, or failing that `/event`, shows what was pushed. Where they show nothing, the pull for the last one is the proof.
 4. Otherwise the same page is tried again. Synapse queues an event once for each sender, so that cannot overrun it.
 5. The room's live events join the debt until the last page.
 
 | Case | What happens |
 |---|---|
 | The debt is a single page | It goes whole, and is checked if it has over eight events |
-| It has the events already, from another sender's answer | It pulls nothing, and shows them. Later pages go whole, until it pulls again or fails to show one |
+| It has the events already, from another sender's answer | It shows them by date, so they are not pushed. Later pages go whole, until it pulls again or fails to show one |
 | A pull's answer is lost | It drops the pushed event, which is then not shown. Or its next pull overlaps, and the earlier pulls no longer count |
 | It cannot reach us | After 10 s the page goes whole, and is shown |
 | It is stuck | Twelve tries, of 10 to 20 s each |
@@ -32,6 +32,9 @@ Any other queue is the room's present rate, and goes at once.
 - **Asking `/version` whether the peer is a Synapse.** A fork or a proxy would defeat it.
 - **Age alone as the trigger.** A member sent 400 messages during an outage of under 2 s, and Synapse kept 125. A failed attempt now counts too.
 - **Taking a pull for proof of storage.** A test that lost one answer lost five events, as the next pull fetched the dropped event but not all that was before it.
+- **Believing `/event`, and pushing repeats as harmless.** Three servers in strict turns lost nothing, but five with forks lost 18 of 750. Synapse's log showed it pruning.
+  The likely cause is that a sender whose events had all been pulled from others raced ahead, and filled the queue with repeats. And `/event` also gives an outlier, which is in no timeline. `/timestamp_to_event` leaves outliers out.
+- **Pushing every eighth of other servers' events too,** so that pulls leave no outliers. Five servers still lost 6 of 750, and three lost 2 of 450.
 - **No patience in a catch-up,** as before. A page takes two transactions, so a peer that failed every other one would never have been paid a page. One success now restores our patience.
 
 ## What it costs
@@ -40,6 +43,8 @@ On four shared cores, in one run each, a real Synapse stored all of 360 events f
 
 A page costs the peer four pulls and some requests for `/event`, and costs the room's shard those reads and a commit. A room whose members stay faster than a Synapse now lags there, where it used to lose events.
 A server is listed as absent until its last replay ends. A peer that never pulls gets its first page out of order.
+
+**Still open,** as `hidden-synapse`. Behind a proxy that hides both endpoints, what was not pulled is pushed unchecked. With several senders that overran Synapse: 8 to 55 of 450 were lost.
 
 ## What no server can avoid
 

@@ -1,7 +1,7 @@
 """A peer in the test's process that queues, drops and pulls events by Synapse's rules."""
 
 import asyncio
-from urllib.parse import unquote
+from urllib.parse import parse_qs, unquote
 
 import orjson
 import pytest
@@ -30,6 +30,8 @@ class Peer:
         """The numbers of the pulls whose answers never reach it."""
         self.event_status = None
         """If set, every `/event` gets this."""
+        self.knows_dates, self.outliers = False, set()
+        """Outliers are shown at `/event`, but are in no timeline."""
         self._rig, self._has_work = rig, asyncio.Event()
 
     async def when_sent(self, transaction):
@@ -57,9 +59,16 @@ class Peer:
 
     def show(self, event_id):
         self.asked += 1
-        if self.event_status or event_id not in self.stored:
+        if self.event_status or event_id not in self.stored.keys() | self.outliers:
             raise Refused(PEER, self.event_status or 404, {})
         return b"{}"
+
+    def newest_at(self, ts):
+        if not self.knows_dates:
+            raise Refused(PEER, self.event_status or 404, {})
+        dated = ((pdu.get("origin_server_ts", 0), name) for name, pdu in self.stored.items())
+        date, name = max(each for each in dated if each[0] <= ts)
+        return orjson.dumps({"event_id": name, "origin_server_ts": date})
 
     async def work(self):
         while await self._has_work.wait() and await self.is_working.wait():
@@ -106,7 +115,9 @@ class Peer:
 
 @pytest.fixture
 async def peer(rig, monkeypatch):
-    async def event(self, server, method, uri, **_):
+    async def event(self, server, method, uri, *_, **__):
+        if "/timestamp_to_event/" in uri:
+            return peer.newest_at(int(parse_qs(uri.partition("?")[2])["ts"][0]))
         return peer.show(unquote(uri.rpartition("/")[2]))
 
     peer = Peer(rig)

@@ -21,7 +21,8 @@ def never_seen(member, room, event_ids):
     return [each for each in unseen if not member.sees(room, each)]
 
 
-def test_three_servers_catch_it_up_at_once_with_live_events_behind(world):
+def lost_by_three_servers(world, rule):
+    """They catch Synapse up at once, through a proxy that then follows `rule`."""
     homes = [world.cairn({"federation.patience": "1s"}) for _ in range(3)]
     away = world.gated(world.synapse())
     world.start()
@@ -34,13 +35,16 @@ def test_three_servers_catch_it_up_at_once_with_live_events_behind(world):
     away.gate.rule, said = refuse_transactions, []
     for who in people * 4:
         said += [who.say(room) for _ in range(30)]
-        need(not any(never_seen(each, room, said[-1:]) for each in people), "among the others")
     need(until(lambda: all(map(has_written_off, homes)), 60), "the write-offs")
-    away.gate.open()
+    away.gate.rule = rule
     sam.say(room)
     need(until(lambda: sam.sees(room, said[0]), 60), "its return")
     said += [who.say(room) for who in people * 15]
-    assert never_seen(sam, room, said) == []
+    return never_seen(sam, room, said)
+
+
+def test_three_servers_catch_it_up_at_once_with_live_events_behind(world):
+    assert lost_by_three_servers(world, lambda request: None) == []
 
 
 def test_a_long_queue_reaches_one_that_shows_nothing_and_holds_no_other_room(world):

@@ -1,6 +1,9 @@
 """A backlog reaches a server that answers first, and prunes its queue as Synapse does."""
 # ruff: noqa: F811
 
+from functools import partial
+
+import orjson
 import pytest
 
 from cairn.federation.outbound import blame, destination, refusals, replay
@@ -105,6 +108,31 @@ async def test_a_short_debt_does_not_wait_for_a_turn_among_long_ones(rig, peer, 
     await eventually(lambda: peer.queue)
     await write_off(rig.local, quiet := await rig.local.on_shard(0, talk))
     await eventually(lambda: quiet.event.event_id in peer.queue)
+
+
+async def test_of_what_other_senders_gave_it_only_the_outliers_are_pushed(rig, peer, short_silence):
+    """Even one that it drops the first time."""
+
+    async def drop_once(transaction):
+        del peer.when_sent
+        return 200
+
+    entries = await uncut(rig.local, BODIES[:1])
+    room_id = entries[0].event.room_id
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(OutboundLog, "add_pdu", lambda *_: True)
+        for body in BODIES[1:40]:
+            await eventually(lambda: now_ms() > entries[-1].event.origin_server_ts)
+            talk = partial(lambda body, shard: say(require_room(shard, room_id), body), body)
+            entries.append(await rig.local.on_shard(0, talk))
+    peer.has_joined(entries[0].event)
+    peer.stored |= {each.event.event_id: orjson.loads(each.event.json) for each in entries}
+    peer.knows_dates, peer.outliers, peer.when_sent = True, {entries[5].event.event_id}, drop_once
+    del peer.stored[entries[5].event.event_id]
+    await write_off(rig.local, entries[0])
+    peer.start_sender()
+    assert sorted(await has_stored(rig, peer, BODIES[:40])) == sorted(BODIES[:40])
+    assert peer.pushed == 2  # With the room's tip.
 
 
 async def test_no_event_falls_between_the_last_page_and_the_live_queue(rig, peer):

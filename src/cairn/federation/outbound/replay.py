@@ -14,13 +14,14 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from itertools import count
 
-from cairn.federation.client import endpoint
-from cairn.federation.errors import Refused, Unreachable
+from cairn.federation.client import Query, endpoint
+from cairn.federation.errors import RemoteError
 from cairn.federation.outbound.blame import PROMPT_S
 from cairn.federation.outbound.catch_up import Page, missed_events
 from cairn.federation.outbound.parcels import Context, Parcel
 from cairn.federation.outbound.transmitter import rest_after
 from cairn.federation.outside import remote
+from cairn.protocol.canonical import JsonObject
 from cairn.rooms.remote.debts import pay, pulled_by
 from cairn.rooms.remote.outbound_rows import Pdu
 from cairn.runtime.backoff import Backoff
@@ -35,7 +36,7 @@ TRIES, LAST_TRIES = 12, 2
 """Silent ones in a row. All but the last repeat their page, which cannot lengthen Synapse's queue.
 A server that has never given a sign has only the last. After them nothing waits."""
 POLL = Backoff(0.05, 1.0, factor=1.5)
-SHOWN = (200, 403)
+EVENT, SHOWN = "v1/event/{}", (200, 403)
 """Synapse answers 403 for an event that it has, once we have left the room."""
 
 
@@ -91,14 +92,15 @@ class Replay:
             self._start, self._paid = page.start, 0
         if page.start:
             self._will_read_again, self.held = True, []
-        is_stored = not page.pdus or await self._send(page.pdus, page.has_more)
+        is_stored = not page.pdus or await self._send(page.pdus)
         if is_stored or self._tries < LAST_TRIES:
             await self._context.call(pay, *names, page.start, page.through, self.is_whole)
             self._paid, self._is_level = page.through, not page.has_more
 
     async def _probe(self, first: Pdu) -> None:
         """A server that denies having the room's auth events is no Synapse, unless it pulls."""
-        statuses = set(await gather(*map(self._ask_for, first.event.auth_events)))
+        uris = [self._date_uri(first), *(endpoint(EVENT, each) for each in first.event.auth_events)]
+        statuses = {status for status, _ in await gather(*map(self._ask, uris))}
         self._can_show = not statuses.isdisjoint(SHOWN)
         self._tries = TRIES if self._can_show else LAST_TRIES
         self._silence_s = PROMPT_S if statuses == {404} else SILENCE_S
@@ -110,58 +112,67 @@ class Replay:
         self._is_live, self.held = True, []
         await self._push(parcels)
 
-    async def _send(self, page: list[Pdu], has_more: bool) -> bool:
+    async def _send(self, page: list[Pdu]) -> bool:
         """One try. False unless the server is known to have stored the page."""
-        parcels = self._context.parcels
         if not self._tries:
-            await self._push(parcels(page))
+            await self._push(self._context.parcels(page))
             return False
         pushed = _thinned(page) if self._is_thinning else []
-        await self._push(parcels(pushed))
-        is_stored, pulled = await self._wait_for(pushed)
+        is_stored, pulled = await self._push_and_wait(pushed)
         known = pulled | {pdu.event.event_id for pdu in pushed} if is_stored else set()
-        if rest := [pdu for pdu in page if pdu.event.event_id not in known]:
-            await self._push(parcels(rest))
-            if self._can_show:
-                checked = _thinned(rest) if has_more and not pulled else rest
-                is_stored, pulled = await self._wait_for(checked)
+        rest = [pdu for pdu in page if pdu.event.event_id not in known]
+        if rest and self._can_show:
+            is_stored, more = await self._push_and_wait(rest)
+            pulled |= more
+        else:
+            await self._push(self._context.parcels(rest))
         self._is_thinning = bool(pulled) or not is_stored
         self._tries = TRIES if is_stored else self._tries - 1
         if not self._tries:
             logger.warning("%s shows nothing of what it takes in %s", self._server, self._room_id)
         return is_stored
 
-    async def _wait_for(self, pushed: list[Pdu]) -> tuple[bool, set[str]]:
+    async def _push_and_wait(self, waiting: list[Pdu]) -> tuple[bool, set[str]]:
         """Whether the server has stored these, and all of the page that its pulls have named.
 
+        Repeats would only fill its queue, so what it has from other senders is not pushed.
         A pull's answer may be lost, so a pull counts as proof only where nothing is shown.
         """
-        waiting, pulled = [pdu.event.event_id for pdu in pushed], set[str]()
-        polls, heard_at = 0, monotonic_s()
+        dated = await gather(*(self._ask(self._date_uri(p)) for p in waiting if self._can_show))
+        held = [nearest.get("event_id") for _, nearest in dated]
+        waiting = [pdu for pdu in waiting if pdu.event.event_id not in held]
+        await self._push(self._context.parcels(waiting))
+        polls, heard_at, pulled = 0, monotonic_s(), set[str]()
         while waiting and monotonic_s() - heard_at < self._silence_s:
             await POLL.wait(polls := polls + 1)
             before = len(waiting), pulled
             pulled = await self._context.call(pulled_by, self._room_id, self._server)
-            if waiting[-1] in pulled and not self._can_show:
+            if waiting[-1].event.event_id in pulled and not self._can_show:
                 waiting = []
-            elif await self._ask_for(waiting[-1]) in SHOWN:
-                self._can_show = True
-                statuses = await gather(*map(self._ask_for, waiting[:-1]))
-                waiting = [e for e, got in zip(waiting, statuses, strict=False) if got not in SHOWN]
+            elif await self._shows(waiting[-1]):
+                self._can_show, shown = True, await gather(*map(self._shows, waiting[:-1]))
+                waiting = [pdu for pdu, has in zip(waiting, shown, strict=False) if not has]
             if before != (len(waiting), pulled):
                 heard_at, self._silence_s = monotonic_s(), SILENCE_S
         return not waiting, pulled
 
-    async def _ask_for(self, event_id: str) -> int:
-        """The answer's status, or 0 for none."""
-        client, uri = remote(self._context.front), endpoint("v1/event/{}", event_id)
+    async def _shows(self, pdu: Pdu) -> bool:
+        """By date if possible, as `/event` also gives what is held only as another's parent."""
+        status, nearest = await self._ask(self._date_uri(pdu))
+        if status == 200:
+            return nearest.get("origin_server_ts") == pdu.event.origin_server_ts
+        return (await self._ask(endpoint(EVENT, pdu.event.event_id)))[0] in SHOWN
+
+    def _date_uri(self, pdu: Pdu) -> str:
+        query: Query = {"ts": pdu.event.origin_server_ts, "dir": "b"}
+        return endpoint("v1/timestamp_to_event/{}", self._room_id, query=query)
+
+    async def _ask(self, uri: str) -> tuple[int, JsonObject]:
+        call = remote(self._context.front).call
         try:
-            await client.call_raw(self._server, "GET", uri, timeout_s=SILENCE_S)
-        except Refused as refusal:
-            return refusal.remote_status
-        except Unreachable:
-            return 0
-        return 200
+            return 200, await call(self._server, "GET", uri, JsonObject, timeout_s=SILENCE_S)
+        except RemoteError as error:
+            return error.status, {}
 
 
 def _thinned(page: list[Pdu]) -> list[Pdu]:
