@@ -39,9 +39,20 @@ Any other queue is the room's present rate, and goes at once.
 
 ## What it costs
 
-On four shared cores, in one run each, a real Synapse stored all of 360 events from three servers with 45 live ones behind, and all of 500 with `/event` hidden.
+One run each against Synapse 1.167.1, several at a time on four cores. None lost an event.
 
-A page costs the peer four pulls and some requests for `/event`, and costs the room's shard those reads and a commit. A room whose members stay faster than a Synapse now lags there, where it used to lose events.
+| Case | All stored after | Another room's message |
+|---|---|---|
+| 1,000 queued | 43 s | 0.2 s |
+| 400, compacted, and then our last member leaves | 18 s | 0.2 s |
+| 400, with its pulls refused | 41 s | 0.2 s |
+| 400, with its pulls held for 40 s | 57 s | 0.2 s |
+| A burst of 400, with no outage | 33 s | 1.4 s |
+| 450, 638 and 750 from three, four and five servers, with live events behind | 21 to 51 s | |
+
+Only the last row was run with the check by date.
+
+A page costs the peer four pulls and some 15 questions, or 32 and more if it had the events already, and costs the room's shard those reads and a commit. A room whose members stay faster than a Synapse now lags there, where it used to lose events.
 A server is listed as absent until its last replay ends. A peer that never pulls gets its first page out of order.
 
 **Still open,** as `hidden-synapse`. Behind a proxy that hides both endpoints, what was not pulled is pushed unchecked. With several senders that overran Synapse: 8 to 55 of 450 were lost.

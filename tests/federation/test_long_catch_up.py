@@ -121,7 +121,7 @@ async def test_of_what_other_senders_gave_it_only_the_outliers_are_pushed(rig, p
     room_id = entries[0].event.room_id
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(OutboundLog, "add_pdu", lambda *_: True)
-        for body in BODIES[1:40]:
+        for body in BODIES[1:50]:
             await eventually(lambda: now_ms() > entries[-1].event.origin_server_ts)
             talk = partial(lambda body, shard: say(require_room(shard, room_id), body), body)
             entries.append(await rig.local.on_shard(0, talk))
@@ -131,7 +131,7 @@ async def test_of_what_other_senders_gave_it_only_the_outliers_are_pushed(rig, p
     del peer.stored[entries[5].event.event_id]
     await write_off(rig.local, entries[0])
     peer.start_sender()
-    assert sorted(await has_stored(rig, peer, BODIES[:40])) == sorted(BODIES[:40])
+    assert sorted(await has_stored(rig, peer, BODIES[:50])) == sorted(BODIES[:50])
     assert peer.pushed == 2  # With the room's tip.
 
 

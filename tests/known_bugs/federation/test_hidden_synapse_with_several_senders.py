@@ -4,7 +4,7 @@ In the control the proxy hides only `/event`.
 """
 
 from tests.federation.test_backlogs_on_synapse import lost_by_three_servers
-from tests.known_bugs.rigs.marks import CONTROL, bug_if, known_bug
+from tests.rigs.known_bugs import CONTROL, bug_if, known_bug
 
 HIDDEN = ["/v1/event/"] if CONTROL else ["/v1/event/", "/v1/timestamp_to_event/"]
 
