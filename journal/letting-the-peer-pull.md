@@ -19,7 +19,7 @@ and events were still lost: when `/event` was hidden, when three servers sent at
 | A pull's answer is lost | It drops the pushed event, which is then not shown. Or its next pull overlaps, and the earlier pulls no longer count |
 | It cannot reach us | After 10 s the page goes whole, and is shown |
 | It is stuck | Twelve tries, of 10 to 20 s each |
-| It neither pulls nor shows | Two pages wait 10 s each, or 1 s each if it denies having even the room's auth events. The rest goes at once |
+| It neither pulls nor shows | Two pages wait 10 s each, or one waits 1 s if it denies having even the room's auth events. The rest goes at once |
 | It has dropped events of ours all the same | Its next pull falls short of its own extremities. Ours in between become a debt, 15 s later |
 
 A room's queue becomes a debt when it holds over 32 events, and either the server has just failed or taken over 2 s, or the events are over 10 s old, as after a sender's death.
@@ -50,7 +50,7 @@ One run each against Synapse 1.167.1, several at a time on four cores. None lost
 | A burst of 400, with no outage | 33 s | 1.4 s |
 | 450, 638 and 750 from three, four and five servers, with live events behind | 21 to 51 s | |
 
-Only the last row was run with the check by date.
+Only the last row was run with the check by date. In `everyday` at 400/s, two servers of 60 were replayed to, and two are scripted to be slow. `bulk` sends nothing out.
 
 A page costs the peer four pulls and some 15 questions, or 32 and more if it had the events already, and costs the room's shard those reads and a commit. A room whose members stay faster than a Synapse now lags there, where it used to lose events.
 A server is listed as absent until its last replay ends. A peer that never pulls gets its first page out of order.

@@ -102,8 +102,8 @@ class Replay:
         uris = [self._date_uri(first), *(endpoint(EVENT, each) for each in first.event.auth_events)]
         statuses = {status for status, _ in await gather(*map(self._ask, uris))}
         self._can_show = not statuses.isdisjoint(SHOWN)
-        self._tries = TRIES if self._can_show else LAST_TRIES
-        self._silence_s = PROMPT_S if statuses == {404} else SILENCE_S
+        patience = TRIES if self._can_show else LAST_TRIES, SILENCE_S
+        self._tries, self._silence_s = (1, PROMPT_S) if statuses == {404} else patience
 
     async def _go_live(self, page: Page) -> None:
         listed = {pdu.number for pdu in page.pdus + page.tips}
