@@ -143,7 +143,6 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | Entry | Subject |
 |---|---|
 | [runs-of-the-finds](runs-of-the-finds.md) | The scripts that showed 0.4.0's bugs, run on 0.5.0 |
-| [changed-checks](changed-checks.md) | Where 0.5.0's tests are less strict than 0.4.0's |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | 0.4.0 beside 0.5.0, which only fixes bugs |
 | [open-graph-bugs](open-graph-bugs.md) | What was tried for the room graph's known bugs, and why some stay |
 | [headline-number](headline-number.md) | Why the headline counts readable events and not acknowledged ones |

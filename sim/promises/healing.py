@@ -22,11 +22,14 @@ def has_healed(status: Json, unproven_rooms: Collection[str]) -> bool:
     # A blob that cannot be read is a problem, and leaves no node to spare.
     is_whole = status["can_lose"] > 0 or not status["problems"]
     is_up = status["ready"] and all(node["up"] for node in status["nodes"])
-    return bool(is_up and is_whole) and _are_expected(status["warnings"], unproven_rooms)
+    are_known = all(room in unproven_rooms for room in status.get("unverified_room_ids", ()))
+    return bool(is_up and is_whole and are_known) and _are_expected(
+        status["warnings"], unproven_rooms
+    )
 
 
 def _are_expected(warnings: list[str], unproven_rooms: Collection[str]) -> bool:
-    """Rooms that lack more, or fail safe, are listed first. The unlisted can only be counted."""
+    """Rooms that lack more, or fail safe, are listed first."""
     count = 0
     for warning in warnings:
         if (room := _ONE_EVENT_AND_NO_PRECAUTION.match(warning)) and room[1] in unproven_rooms:

@@ -29,6 +29,7 @@ def test_the_loads_own_unproven_bans_are_no_ill_health(found):
         {"events": 2},
         {"restricted": ["bans"]},
         {"count": 3},
+        {"count": 2, "unverified_room_ids": ["!a:host", "!unlisted:host"]},
         {"count": 0},
         {"damaged": ["!a:host"]},
         {"ready": False},

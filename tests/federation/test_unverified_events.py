@@ -63,6 +63,7 @@ async def test_a_join_fails_safe_through_a_crash_and_mends_with_the_key(
         assert all(word in warning for word in (old.gone.name, "notaries", "encryption", "bans"))
         shown = (await asyncio.to_thread(cairn.run, "status")).stdout
         assert "healthy" not in shown and "complete" not in shown
+        assert (await asyncio.to_thread(cairn.status))["unverified_room_ids"] == [old.room.id]
 
         await peers.revive(old.gone)
         await old.has_the_state(alice)

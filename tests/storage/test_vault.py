@@ -84,6 +84,10 @@ async def make_nodes(tmp_path, monkeypatch):
             each.close()
 
 
+async def scrub(files):
+    return sum([await files.scrub_folder(each, 1e12) or 0 for each in await files.folders()])
+
+
 async def test_every_loss_of_five_nodes_in_twelve(make_nodes):
     nodes, data = make_nodes(), DATA[:80_001]
     await nodes.vault().put(NAME, data)
@@ -191,7 +195,7 @@ async def test_flipped_bytes_are_never_served_and_are_scrubbed_out(make_nodes):
             path.write_bytes(damaged)
         if is_read_first:
             assert await vault.read(NAME) == DATA
-        found = sum([await files.scrub(1e12) for files in nodes.files.values()])
+        found = sum([await scrub(files) for files in nodes.files.values()])
         assert is_read_first or found == 5
         assert await vault.mend("s0", [NAME]) == 0
         assert {path: path.read_bytes() for path in nodes.paths()} == intact
@@ -354,7 +358,7 @@ async def test_the_only_copy_counts_again_once_it_can_be_opened(make_nodes, tmp_
     paths = nodes.paths()
     for path in paths:
         make_unreadable(path, tmp_path / path.name)
-    assert await nodes.files["n0"].scrub(1e12) == 2
+    assert await scrub(nodes.files["n0"]) == 2
     assert await vault.mend("s0", [NAME]) == 1
     for path in paths:
         assert path.is_symlink()

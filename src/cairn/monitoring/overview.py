@@ -40,6 +40,7 @@ class Outlook(Struct):
     is_sound: bool | None
     """No room is damaged, or has state that is unverified. None if the shards have yet to say."""
     complete_since_ms: int | None
+    unverified_room_ids: list[str] = []
 
 
 class NodeRow(Struct):
@@ -137,7 +138,8 @@ def _outlook(findings: _Findings, activity: dict[str, NodeActivity]) -> Outlook:
         )
     lag_ms = lagging[0].lag_ms if lagging else 0
     since_ms = survey.complete_since_ms if survey else None
-    return Outlook(survey, lag_ms, lagging, warnings, flaws.is_sound if flaws else None, since_ms)
+    is_sound, room_ids = (flaws.is_sound, flaws.unverified.room_ids) if flaws else (None, [])
+    return Outlook(survey, lag_ms, lagging, warnings, is_sound, since_ms, room_ids)
 
 
 def _row(health: Health, node: NodeEntry) -> NodeRow:

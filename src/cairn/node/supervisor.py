@@ -38,6 +38,7 @@ from cairn.node.life_signs import seen_alive
 from cairn.node.log_parts import log_part
 from cairn.node.ports import Lane, bind_address, is_loopback, open_lanes
 from cairn.node.process_logs import NodeLog, start_logging
+from cairn.node.scrubbing import Scrubber
 from cairn.node.set_aside import kept_copies
 from cairn.node.settings import HttpSettings, ProcessSettings, StartSettings, TlsSettings
 from cairn.node.sizing import worker_counts
@@ -75,6 +76,7 @@ class Supervisor:
         own_lanes = self._open_lanes(settings.of(HttpSettings), counts.fronts)
         ports = [own_lanes, loan.lanes] if loan and loan.lanes else [own_lanes]
         self._workers = Workers(self._access, directory, settings, counts, ports, log.take_line)
+        self._scrubber: Scrubber | None = None
         self._tasks = Tasks()
         own_address = self._access.address_of(self._entry)
         self._links = LinkWatch(
@@ -112,7 +114,8 @@ class Supervisor:
         if self._entry.is_storage:
             files = FragmentFiles(self._directory.vault, self._log_part.before_erasing)
             serve_fragments(self._server, files)
-            self._tasks.repeat(files.scrub, SCRUB_INTERVAL_S)
+            self._scrubber = Scrubber(files, self._directory.path / "scrubbed")
+            self._tasks.repeat(self._scrubber.scrub, SCRUB_INTERVAL_S)
             self._server.provide(self._links, echo, is_link_slow, compare_reach)
             if self._access.charter.has_etcd:
                 self._tasks.repeat(self._links.probe, ROUND_S)
@@ -155,6 +158,7 @@ class Supervisor:
             is_serving=workers.is_serving and not self._stop.done(),
             is_link_slow=self._links.verdict.is_slow,
             voter_count=self._log_part.voter_count,
+            scrub_age_ms=self._scrubber.age_ms if self._scrubber else 0,
             set_aside=kept_copies(self._directory),
         )
 

@@ -80,6 +80,7 @@ async def _status(access: Access) -> dict[str, Any]:
         "budget_bytes": budget_bytes,
         "problems": _problems(health, nodes),
         "warnings": warnings + disk_room_warnings(charter, health.reports, budget_bytes),
+        "unverified_room_ids": findings.get("unverified_room_ids", []),
         "history": _history(outlook),
         "federation": _federation(outlook) if outlook else None,
         "nodes": nodes,
@@ -124,7 +125,11 @@ async def _ask_shards(access: Access, health: Health, warnings: list[str]) -> di
     cluster = Cluster("", access.charter.shard_count, access.dialer)
     cluster.adopt(health.view or View())
     if flaws := await find_flaws_within(cluster, SHARDS_PATIENCE_S):
-        return {"is_sound": flaws.is_sound, "warnings": warnings + flaws.describe()}
+        return {
+            "is_sound": flaws.is_sound,
+            "unverified_room_ids": flaws.unverified.room_ids,
+            "warnings": warnings + flaws.describe(),
+        }
     silence = "A shard did not answer in time, so it is unknown whether its rooms are sound."
     return {"is_sound": False, "warnings": [*warnings, silence]}
 
@@ -185,6 +190,7 @@ def _node(home: Home, health: Health, node: NodeEntry) -> dict[str, Any]:
         "shards": health.shards_on(node.name),
         "disk_bytes": sum(disk.values()),
         "disk": disk,
+        "scrub_age_ms": report.scrub_age_ms if report else None,
     }
 
 

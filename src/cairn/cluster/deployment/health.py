@@ -8,6 +8,7 @@ from dataclasses import dataclass, field, replace
 from msgspec import structs
 
 from cairn.cluster.admission_queue import OVERLOADED_AFTER_S
+from cairn.cluster.budget.classes import DAY_MS
 from cairn.cluster.commit.ensembles import read_ensembles
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.repair import Demand, find_lost_blobs, gather_verdicts, make_demand
@@ -124,6 +125,12 @@ class Health:
             "writes that the cluster lacks. Move it elsewhere, or delete it."
             for name, report in self.reports.items()
             for path in (report.set_aside if report else ())
+        ]
+        found += [
+            f"Some fragments on {name} have not been checked for over a day. "
+            "cairn verify reads them all."
+            for name, report in self.reports.items()
+            if report and report.scrub_age_ms > DAY_MS
         ]
         return found + [
             f"The disk of {name} is nearly full. Make room there, or lower the budget."

@@ -58,6 +58,8 @@ class NodeReport(msgspec.Struct, frozen=True):
     """Where it keeps what it held when it came back from being declared lost."""
     voter_count: int = 0
     """The log's, as this node lately saw it. A node that has left keeps its seat for a moment."""
+    scrub_age_ms: int = 0
+    """How long damage to its fragments may have gone unseen."""
 
 
 class Reporter(Protocol):

@@ -14,6 +14,7 @@ from cairn.rooms.write.precautions import subjects_of
 from cairn.runtime import clock
 
 MAX_LISTED_ROOMS, MAX_NAMED_SERVERS = 10, 3
+MAX_ROOM_IDS = 10_000
 NOTARIES = "add a server that has the key to federation.notaries"
 
 REFUSED_JOINS = Records(
@@ -50,6 +51,7 @@ class Unverified(msgspec.Struct):
     """The worst few."""
     refused_joins: list[str] = []
     """Of the last day, in words."""
+    room_ids: list[str] = []
 
     def describe(self) -> list[str]:
         more = self.room_count - len(self.rooms)
@@ -67,7 +69,9 @@ def unverified_state(shard: Shard, index: int) -> Unverified:
             rooms.append(UnverifiedRoom(room_id, tally.in_state, servers, subjects_of(room)))
         shard.pause()
     refused = [_refusal(parts_of(key, str)[0], row[1]) for key, row in REFUSED_JOINS.under(shard)]
-    return merge_unverified([Unverified(len(rooms), rooms, refused)])
+    return merge_unverified(
+        [Unverified(len(rooms), rooms, refused, [room.room_id for room in rooms])]
+    )
 
 
 def merge_unverified(parts: list[Unverified]) -> Unverified:
@@ -76,6 +80,7 @@ def merge_unverified(parts: list[Unverified]) -> Unverified:
         sum(part.room_count for part in parts),
         heapq.nlargest(MAX_LISTED_ROOMS, rooms, lambda room: (bool(room.restricted), room.events)),
         [text for part in parts for text in part.refused_joins][:MAX_LISTED_ROOMS],
+        [room_id for part in parts for room_id in part.room_ids][:MAX_ROOM_IDS],
     )
 
 

@@ -104,18 +104,19 @@ class FragmentFiles:
         await _run(self._readers, self._notice_erasure)
         return self._loss_mark
 
-    async def scrub(self, bytes_per_s: float = SCRUB_BYTES_PER_S) -> int:
-        """Read every fragment once, at a steady pace. Returns how many were damaged.
+    async def folders(self) -> set[str]:
+        return await _run(self._readers, self._folders)
+
+    async def scrub_folder(self, folder: str, bytes_per_s: float = SCRUB_BYTES_PER_S) -> int | None:
+        """Read its fragments at a steady pace. Returns how many were damaged, if it could.
 
         Those are removed, and the next `mend` of their blobs rebuilds them.
         """
-        damaged = 0
-        for folder in await _run(self._readers, self._folders):
-            try:
-                damaged += await self._scrub_folder(folder, bytes_per_s)
-            except Unavailable as error:
-                logger.warning("The fragments in %s could not be checked: %s", folder, error)
-        return damaged
+        try:
+            return await self._scrub_folder(folder, bytes_per_s)
+        except Unavailable as error:
+            logger.warning("The fragments in %s could not be checked: %s", folder, error)
+            return None
 
     async def _scrub_folder(self, folder: str, bytes_per_s: float) -> int:
         damaged = 0
