@@ -55,6 +55,7 @@ async def test_looking_at_a_rule_leaves_it_and_an_alias_names_the_room(cairn):
     room, alias = await ada.create_room(room_alias_name="lobby"), f"#lobby:{cairn.server_name}"
     cairn.run("budget", "room", alias, "--exempt")
     assert "is exempt" in cairn.run("budget", "room", room).stdout
+    assert "is exempt" in cairn.run("budget", "room", alias, "--thaw").stdout
     assert room in cairn.report("budget", "show")["room_rules"]
     assert "follows the budget" in cairn.run("budget", "room", alias, "--reset").stdout
     assert room not in cairn.report("budget", "show")["room_rules"]
