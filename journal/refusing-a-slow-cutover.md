@@ -22,6 +22,19 @@ A fixed limit for `cairn move start`: a large copy takes hours, so it waits for 
 
 **Cost.** A move that 0.5.0 forced through with a long hold is now refused. The estimate can be wrong, and the seal then still ends after 10 s.
 
+## The move's own cost
+
+With refusals in place, seed 301 (`--hosts --everyday 50`, five nodes to five, with the load, on four cores) had not cut over after seven minutes of tries. Part of the shortage was the move itself.
+Each of 48 shards read both logs and committed to one in every round, and during a cutover every process polled its log 40 times a second.
+A worker's shards now follow in step and share reads and commits, the copy applies records without reading them back, and a poll rests four times as long as it took. These were not measured apart.
+
+| Run, once each, on four cores of a busy machine | Result |
+|---|---|
+| Five nodes to five, 48 shards, 150 events/s, on 0.5.0, by a tester | The cutover took 78 s, and held a send for 31 s |
+| The like, now | 6 s, and 2.4 s |
+| Three nodes to three, at the least budget, 500 events/s of 4 kB while the governor cut, before the sharing | The first cutover passed, in 8 s. The longest send took 2.5 s |
+| Seed 301, now | **It still did not move,** and was stopped after two minutes of refused cutovers. Requests waited up to 29 s before the move, 88 s during the first pass (`copy-slows-serving`), and 24 s during the tries |
+
 ## What no design avoids
 
 The new cluster may serve only once it has every acknowledged write. If the old one acknowledges `w` bytes a second and the new one can take in `c < w`, the rest grows without end, and so does the pause that would drain it.
