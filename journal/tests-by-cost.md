@@ -30,3 +30,9 @@ That is still the right guess for a few new tests. Never delete the table to sta
 |---|---|---|
 | `test_alerts_are_the_same_without_the_bodies_of_joins_and_leaves` | It watches which events a room reads. In any pause, a message that its own joins had posted ran and read those joins. With forced pauses it failed | It counts only its own operation's reads, and passes with the same pauses. Tests now load every feature, so a test no longer differs alone and in the suite |
 | `test_readers_get_exact_answers_throughout` | On busy cores its 400 writes ended before any reader had met a compacted event | It goes on until one has, for up to 2,000 writes |
+
+## One set of rigs
+
+The tests of open bugs had 1,891 lines of rigs of their own. Their scripted peer is gone: its last seven tests use the simulator's, which also checks Cairn's signatures.
+Four of those were run again on code with their bugs, and showed them. The launcher for network namespaces went too, with all else that no test used.
+The 753 lines that remain are in `tests/rigs/`. They include a blocking client, which the simulator lacks.

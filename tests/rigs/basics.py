@@ -1,10 +1,7 @@
 """Encodings, waiting and threads."""
 
 import base64
-import hashlib
 import itertools
-import json
-import os
 import subprocess
 import sys
 import threading
@@ -29,31 +26,6 @@ def b64(data, alphabet=None):
     return base64.b64encode(data, alphabet).rstrip(b"=").decode()
 
 
-def canon(value):
-    """Unlike the simulator's, this encodes integers past 64 bits."""
-    return json.dumps(value, sort_keys=True, separators=(",", ":"), ensure_ascii=False).encode()
-
-
-def junk(size):
-    return base64.b64encode(os.urandom(size * 3 // 4)).decode()
-
-
-def digest(data):
-    return hashlib.sha256(data).hexdigest()
-
-
-def mb(size):
-    return f"{size / 1e6:.1f} MB"
-
-
-def now_ms():
-    """Never the same twice, so that events are dated in the order in which they were made."""
-    global _last_ms
-    with _clock_lock:
-        _last_ms = max(_last_ms + 1, int(time.time() * 1000))
-        return _last_ms
-
-
 def until(check, seconds=30, rest=0.2):
     """The first true result of `check`, or its last when the time is up."""
     deadline = time.monotonic() + seconds
@@ -72,16 +44,6 @@ def need(value, what):
 def parallel(work, items, threads=8):
     with ThreadPoolExecutor(threads) as pool:
         return list(pool.map(work, items))
-
-
-def later(work, *args, **options):
-    return ThreadPoolExecutor(1).submit(work, *args, **options)
-
-
-def sh(*argv):
-    done = subprocess.run(list(map(str, argv)), capture_output=True, text=True, check=False)
-    need(done.returncode == 0, f"{argv}: {done.stdout}{done.stderr}")
-    return done.stdout
 
 
 def outcome_of(command, timeout):

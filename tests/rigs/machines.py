@@ -7,14 +7,13 @@ import json
 import os
 import shutil
 import signal
-import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
 
 from sim.servers.ports import free_ports
-from tests.rigs.basics import CAIRN, NAME, SETTINGS, need, outcome_of, parallel, q, until
-from tests.rigs.members import Member, download_path
+from tests.rigs.basics import CAIRN, NAME, SETTINGS, need, outcome_of, until
+from tests.rigs.members import Member
 
 
 class Machines:
@@ -102,10 +101,6 @@ class Machines:
             self.processes[machine].wait(90)
         self.kill(*machines)
 
-    def erase(self, *names):
-        for name in names:
-            shutil.rmtree(self.data(name))
-
     def status(self, machine=None):
         text = self.run(machine or next(iter(self.processes)), "status", "--json")[1]
         with suppress(ValueError):
@@ -130,31 +125,6 @@ class Machines:
         assert self.reaches(key, seconds), f"not {key}: {self.last['problems']}"
         return self.last
 
-    def etcdctl(self, name, *argv):
-        """Only for looking."""
-        run = self.data(name) / "run"
-        argv = [
-            CAIRN.with_name("etcdctl"),
-            f"--endpoints=https://{self.host(name)}:{self.port + 1}",
-            f"--cacert={run}/etcd-trusted-ca-file.pem",
-            f"--cert={run}/etcd-cert-file.pem",
-            f"--key={run}/etcd-key-file.pem",
-            "-w",
-            "json",
-            *argv,
-        ]
-        return json.loads(
-            subprocess.run(argv, capture_output=True, check=True, env={"ETCDCTL_API": "3"}).stdout
-        )
-
-    def leader(self):
-        for name in self.processes:
-            with suppress(subprocess.CalledProcessError):
-                status = self.etcdctl(name, "endpoint", "status")[0]["Status"]
-                if status.get("leader") == status["header"]["member_id"]:
-                    return name
-        raise RuntimeError("the log has no leader")
-
     def log(self, machine, name=None):
         files = sorted(
             (self.home(machine) / "nodes" / (name or machine) / "process-logs").glob("node.jsonl*"),
@@ -175,21 +145,3 @@ class Visitor(Member):
     def ask(self, method, path, body=None, at=None, token=None, timeout=15):
         address = self.cluster.address(self.via)
         return super().ask(method, path, body, address, token, min(timeout, 15))
-
-    def unread(self, room, events, seconds=30):
-        """The status of each event that cannot be fetched. All share one deadline."""
-        deadline, found = time.monotonic() + seconds, {}
-        for event in events:
-            path = f"/rooms/{q(room)}/event/{q(event)}"
-            found[event] = self.patiently("GET", path, seconds=deadline - time.monotonic())[0]
-        return {event: status for event, status in found.items() if status != 200}
-
-    def undownloadable(self, files, seconds=20):
-        """`files` maps what `upload` gave to its content."""
-
-        def fault(uri):
-            status, data = self.patiently("GET", download_path(uri), seconds=seconds)
-            return status if status != 200 else None if data == files[uri] else "wrong bytes"
-
-        faults = zip(files, parallel(fault, files, len(files)), strict=True)
-        return {uri: found for uri, found in faults if found is not None}

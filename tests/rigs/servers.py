@@ -10,12 +10,10 @@ import subprocess
 from xxhash import xxh3_64_intdigest
 
 from sim.servers.cairn import Cairn
-from sim.servers.processes import allocated_bytes, environment, log_tail
+from sim.servers.processes import environment, log_tail
 from sim.servers.synapse import Synapse
 from tests.rigs.basics import CAIRN, NAME, SETTINGS, need, outcome_of, parallel, until
-from tests.rigs.web import Gate, call
-
-RATE_LIMITS = {"limits.rate": "true"}
+from tests.rigs.web import Gate
 
 
 def shard_of(key, shards=48):
@@ -39,13 +37,6 @@ class World:
         return self._add(
             Server(self, settings, nodes=nodes, shards=shards, budget=budget, **options)
         )
-
-    def serve(self, settings=None, *, server_name=NAME, **options):
-        """A healthy server with Cairn's own defaults for shards, the budget and history."""
-        settings = {"history.min_age": None} | (settings or {})
-        server = self._add(Server(self, settings, server_name=server_name, **options)).start()
-        need(until(lambda: server.status()["healthy"], 120, 0.7), "a healthy server")
-        return server
 
     def blank(self, settings=None, *, like=None, name=None):
         """A directory for the test's own `cairn up`. It takes the name and ports of `like`."""
@@ -171,29 +162,6 @@ class Server(Cairn):
         """What a command reports, whatever its exit code."""
         return json.loads(self.run(*map(str, argv), "--json", check=False).stdout)
 
-    def admin(self, method, path, body=None):
-        secret = (self.data / "secrets/admin.secret").read_text().strip()
-        return call(self.port, method, path, body, secret)
-
-    def budget(self):
-        status, report = self.admin("GET", "/_cairn/admin/v1/budget")
-        need(status == 200, report)
-        return report
-
-    def lasting(self):
-        """The bytes of history and the floor, and the room that they have."""
-        report = self.budget()
-        room = report["room_bytes"]
-        return room - report["usable_bytes"] + report["disk_bytes"], room
-
-    def disk(self):
-        """The blocks of the nodes' files."""
-        return allocated_bytes(self.data / "nodes")
-
-    def is_healthy(self):
-        status = self.status()
-        return status["ready"] and all(node["up"] for node in status["nodes"])
-
     def owners(self):
         """A function from a room's or a user's ID to the name of the node that owns it now."""
         placement = self.status()["placement"]
@@ -208,12 +176,3 @@ class Server(Cairn):
     def workers(self, kind):
         """The processes of `front_worker` or of `shard_worker`."""
         return [each for each in self.programs.living() if f"cairn.node.{kind}" in each.cmdline()]
-
-    def reboot(self, node, variables=None):
-        """Stops one node cleanly, and starts it with these in its environment."""
-        pid = next(each.pid for each in self.nodes() if each.name == node.name)
-        process = next(each for each in self.programs.living() if each.pid == pid)
-        process.terminate()
-        need(until(lambda: process not in self.programs.living(), 60), "the node's stop")
-        prefix = ["env", *(f"{name}={value}" for name, value in (variables or {}).items())]
-        self.programs.start([*prefix, CAIRN, "node", "run", "--dir", node.directory], self.log)

@@ -10,7 +10,7 @@ import traceback
 from contextlib import closing
 from types import SimpleNamespace
 
-from tests.rigs.basics import canon
+from sim.matrix.signing import canonical
 
 V3 = "/_matrix/client/v3"
 JSON = "application/json"
@@ -27,7 +27,7 @@ def raw(address, method, path, data=None, headers=None, timeout=90):
 
 def call(address, method, path, body=None, auth=None, timeout=90):
     """The status, and the body: parsed if it is JSON. `auth` is a token or a whole header."""
-    data = body if body is None or isinstance(body, bytes) else canon(body)
+    data = body if body is None or isinstance(body, bytes) else canonical(body)
     headers = {"Authorization": auth if " " in auth else f"Bearer {auth}"} if auth else {}
     path = path if path.startswith("/_") else V3 + path
     status, reply, replied = raw(address, method, path, data, headers, timeout)
@@ -130,23 +130,3 @@ class Gate(Listener):
         except (OSError, http.client.HTTPException):
             return 502, b"{}", JSON
         return status, body, replied.get("Content-Type", JSON)
-
-
-class Gateway(Listener):
-    """A push gateway. It first gives the statuses in `failures`, one a request, and then 200."""
-
-    def __init__(self, world, host="127.0.0.1"):
-        self.failures, self.refused, self.taken = [], [], []
-        super().__init__(world, tls=False, host=host)
-        self.url = f"http://{self.name}/_matrix/push/v1/notify"
-
-    def respond(self, request):
-        notification = json.loads(request.body)["notification"]
-        if self.failures:
-            self.refused.append(notification)
-            return self.failures.pop(0), b"{}", JSON
-        self.taken.append(notification)
-        return 200, b'{"rejected":[]}', JSON
-
-    def got(self, event_id):
-        return next((each for each in self.taken if each.get("event_id") == event_id), None)
