@@ -41,15 +41,35 @@ We expected the pause to decide, and it did not, though that figure leaves out t
 
 ## The searches
 
-`tests/node/recovery_search.py` puts every small history of seats, with lost, old and silent disks, to the rule. `generation_search.py` visits every order of foundings, crashes, rollbacks and joins around one write, on three to five nodes.
+`tests/node/recovery_search.py` puts every small history of seats, with lost, old and silent disks, to the rule. `generation_search.py` visits every order of foundings, crashes, rollbacks and joins around one write, on three and four nodes: 1.5 million states in its larger cases. One on five nodes did not end in three minutes.
 Its decisions are the real code's, and its steps are a model. Neither finds a lost write. The second finds one when any of these is taken out: the start rule, stored numbers, marks, their inheritance, and the wait for *every* ticket.
 The last needs an old disk as well as two founders at once, which our first small case lacked.
 
 A replay is compared with etcd's own rows in `test_reading_a_copy.py`, which also flips the bits of a WAL, one at a time, but for long runs of zeros. None is misread. One in a frame's length can pass for a torn end, and the disk then counts as old.
 
+## On running clusters
+
+| Trial | Result |
+|---|---|
+| 19 rounds on 2, 3 and 4 nodes: kill all, roll back or empty a minority, and twice kill random nodes within 1.6 s of a founding. The script is not in the repository | Every acknowledged write present. Healthy 7 to 22 s after the last kill, on crowded cores |
+| Clusters made by 0.5.0, with their first WAL file gone: three nodes stopped, and four killed | Both opened whole |
+| The tests of reading a copy, of damage at rest, and of a copy with no base, on etcd 3.5.16 and 3.6.18 | Passed |
+| `sim.promises` on four hosts: links cut both ways, a power cut, a partition of the leader, and full disks | Passed |
+| 440 MB of commits at the least budget | The log's directory peaked at 285 MB. It was 279 MB [before](when-a-disk-may-vote.md) |
+
 ## Costs
 
-- A whole cluster's start replays its WAL and loads its rows again.
+Seconds from starting every node after a kill of all, on four cores. The three restarts of each cluster were in a row, and its log was short.
+
+| Nodes | Until all vote: 0.5.0 | Now | Until ready: 0.5.0 | Now |
+|---|---|---|---|---|
+| 3 | 2.1, 2.4, 2.2 | 2.7, 2.1, 1.8 | 7.6, 16.6, 7.5 | 7.2, 7.2, 7.1 |
+| 12 | 8.2, 7.6, 9.0 | 19.4, 8.7, 16.6 | 23.4, 23.3, 24.1 | 35.7, 26.0, 20.3 |
+| 11 of 12 | Never | | Never | 22.4 |
+
+The slow starts of twelve are probably those in which the last node missed the founding, and joined as a learner. That was not checked.
+
+- A whole cluster's start replays its WAL, at 14 µs for each small entry, and loads its rows again. A rejoin waits for the leader to do such a replay.
 - Each 64 MB of WAL costs a short child process, and a second copy of the rows on disk.
 - Cairn reads two private formats of etcd, the WAL and bbolt's pages, and knows the two kinds of guard that it writes itself. It no longer writes to either.
 - Going back to an older release of etcd is still refused, though a new generation could do it, since nothing yet compares the founders' releases.

@@ -19,7 +19,7 @@ A shard starts an era when it opens, so a process that is put back by a snapshot
 
 A ledger that is put back with its memory keeps its boot, so it passed for one that forgot nothing. Any two such answers ended a takeover's wait. With the one ledger that lagged, that hid a committed record.
 
-**Fix.** A takeover hears every ledger whose node has heartbeats. A cut link to one of them would then hold the shard for as long as it lasts, so after 0.25 s of silence the fence is also relayed through a node that has answered.
+**Fix.** A takeover hears every ledger whose node has heartbeats, unless that node has found its own link bad, when nobody may be able to reach it. A cut link to one of them would then hold the shard for as long as it lasts, so after 0.25 s of silence the fence is also relayed through a node that has answered.
 **Cost.** A takeover waits for the slowest living ledger, and for a dead one until its workers are expelled. A supervisor that hangs holds takeovers for the 15 s until its workers leave.
 If the only sound holder is silent too, two nodes of three are at fault, and the record is still lost. A member of etcd that is put back with its memory is not noticed either.
 

@@ -246,7 +246,6 @@ if __name__ == "__main__":
         Scenario(3, foundings=3, crashes=1, may_force=True, is_all_suspect=True),
         Scenario(3, foundings=1, crashes=1, may_force=True, has_slow_founder=True),
         Scenario(4, foundings=2, crashes=1, is_all_suspect=True),
-        Scenario(5, foundings=1, crashes=2, may_force=True),
     ]:
         search = Search(large)
         print(large, search.run(), "states", sorted(search.seen), flush=True)
