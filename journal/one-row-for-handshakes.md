@@ -33,11 +33,13 @@ Two guesses are left outside it. A second server's refusal, or its 500, counts a
 ## What random runs found
 
 Twenty-four members joined, left, invited and kicked at random for 25 s, between a cluster of three nodes and a Synapse or a second Cairn. A quarter of our handshake requests were held back and delivered late,
-another quarter lost their answers, and one node was killed. Six seeds were run against each peer, with about 300 requests each. Our own members' handshakes always ended in agreement. Our invites showed three faults that the search's model lacks:
+another quarter lost their answers, and one node was killed. Six seeds were run against each peer, with about 300 requests each. Our own members' handshakes always ended in agreement. Our invites showed five faults that the search's model lacks:
 
 - An open invite arrived after its user had joined by an earlier one and left. The room stored it, it lost the resolution, and it stayed shown. It is now withdrawn.
 - A withdrawal overtook the kick that had put its server out of the room, which the logs suggest and a test then reproduced in part. It now waits for our outbound events.
 - A user declined an invite that we could not finish just then, and we finished it later. It is now dropped.
+- A late copy of a withdrawal reached a Cairn whose user had since joined. `removals.py` took it for a kick with lost parents, and made the user leave. A withdrawal now cites no join, so no room accepts it, and that code passes it over.
+- A Cairn remembered only three past invites, so a late copy of an older one showed again. It now remembers 16.
 
 One more disagreement was the first limit below.
 
@@ -74,5 +76,7 @@ So we must act alike in both cases, and in the usual one the decline has to be d
 Believing either lets any server cancel any invite that it has heard of. Only the inviter's server is known to have been in the room, so it is asked until it answers. Synapse believes only the inviter, and asks nobody.
 
 **A decline that is never sent again.** Nothing reaches us, so it cannot be told from an invite that is unanswered.
+
+**Sixteen past invites.** Outside the room only its ID marks an invite as old, since its date and depth are the sender's word. Keeping every ID has no bound.
 
 **Thirty days.** A dead server looks like an absent one, so without an end the rows have no bound.

@@ -15,6 +15,7 @@ from cairn.accounts.errands import (
 )
 from cairn.accounts.memberships import reject_remote
 from cairn.cluster.shard.tables import key_of
+from cairn.federation.inbound.removals import is_withdrawal
 from cairn.migrations import m40_handshakes as old
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.members import change_other_membership
@@ -113,6 +114,10 @@ async def test_each_kick_cancels_an_open_invite_and_its_withdrawal_goes_first(lo
             leave = invite(room)
             assert (leave.membership, leave.sender) == ("leave", ADA)
             assert cancelled.event_id in leave.auth_events
+            assert room.state_event((MEMBER, ADA)).event_id not in leave.auth_events
+            assert is_withdrawal(room, leave) and not is_withdrawal(
+                room, room.state_event(leave.key)
+            )
             settle(room, leave)
             assert not settle(room, cancelled) and room.membership(DAN) == "leave"
         assert settle(room, invite(room)) and not any(rows.HANDSHAKES.under(shard))

@@ -43,7 +43,7 @@ MAX_PREVIEWS_BYTES = 2 << 20
 """For each user. Further invites show only who sent them."""
 EXPIRED_KEPT_MS = 30 * DAY_MS
 """How long a device has to learn that an invite has expired."""
-MAX_PAST_INVITES = 3
+MAX_PAST_INVITES = 16
 
 
 class Membership(msgspec.Struct, array_like=True, gc=False):

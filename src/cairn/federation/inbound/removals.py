@@ -17,6 +17,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import MEMBER
+from cairn.rooms.model import Found
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 from cairn.rooms.write.arrival import authorities
@@ -52,5 +53,17 @@ def _removes_member(room: Room, event: Event) -> bool:
         event.membership in ("leave", "ban")
         and server_of(user_id) == room.shard.server_name
         and room.membership(user_id) == "join"
+        and not is_withdrawal(room, event)
         and check_against_state(event, room.version, authorities(room, room.current)) is None
     )
+
+
+def is_withdrawal(room: Room, event: Event) -> bool:
+    """Of an invite that no room holds. It follows only that invite, and cites nobody's join."""
+    cited = (
+        each.entry.event for each in map(room.lookup, event.auth_events) if isinstance(each, Found)
+    )
+    follows_invite = event.membership == "leave" and set(event.prev_events) <= set(
+        event.auth_events
+    )
+    return follows_invite and not any(each.membership == "join" for each in cited)

@@ -180,13 +180,19 @@ def settle_invite(shard: Shard, room_id: str, event: Event, outcome: Outcome) ->
 def withdrawal_of(
     room: Room, sender: str, invitee: str, invite_id: str, depth: int, sent_ms: int
 ) -> Event | None:
-    """A leave that cites the invite, and that no room holds."""
+    """A leave that cites the invite, and that no room holds.
+
+    It does not cite its sender's membership. So if a late copy finds its server in the room, the
+    room's rules reject it.
+    """
     if not _can_withdraw(room, invitee):
         return None
 
     def state_id(key: StateKey) -> str | None:
         if key == (MEMBER, invitee):
             return invite_id
+        if key == (MEMBER, sender):
+            return None
         return room.event_id(number) if (number := room.state_number(key)) else None
 
     return build_event(
