@@ -49,7 +49,7 @@ One more disagreement was the first limit below.
 |---|---|---|
 | Tables for signed events and their remedies | 4 | 1 |
 | Named durations | 24 | 12 |
-| Lines of source, in every file that the change touches, less the migration | 2,637 | 3,026 |
+| Lines of source, in every file that the change touches, less the migration | 2,637 | 3,032 |
 
 The source did not shrink, which was an aim. The machine names each observation and effect, and it finishes joins, knocks and invites that 0.5.0 gave up.
 Three tables stay, as they have other jobs: the room's join lock, invites that we have signed for a room that we are in, and the account's record of a join under way.
