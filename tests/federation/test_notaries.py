@@ -7,6 +7,7 @@ from cairn.federation.keyring import Keyring
 from cairn.federation.settings import FederationSettings
 from cairn.protocol.signing import SigningKey, encode_base64, sign_json
 from cairn.runtime.clock import now_ms
+from sim.matrix.signing import Signer
 from sim.remote.federation import Federation
 from sim.target import Target
 from tests.federation.dead_servers import MEMBER, OldRoom
@@ -90,3 +91,21 @@ async def room_with_a_forgery(peers, honest, accomplices):
     for server in old.host, *others[honest:]:
         server.known_keys += [old.gone.signer, made_up]
     return old
+
+
+@pytest.mark.parametrize("case", ["two keys", "a copy that has run out"])
+async def test_every_event_that_the_notary_can_prove_is_in_the_state_at_our_join(
+    start_cairn, authority, new_user, case
+):
+    with Federation(authority.issue()) as outside:
+        notary = await outside.add_server()
+        cairn = start_cairn(settings={"federation.notaries": f'["{notary.name}"]'})
+        with Federation(authority.issue(), Target.of(cairn)) as peers:
+            old, alice = await OldRoom.hosted(peers, is_founder_gone=True), await new_user(cairn)
+            first, late_ms = old.gone.signer, 30 * 86_400_000
+            if case == "two keys":
+                old.gone.signer, late_ms = Signer(old.gone.name, seed=1), 0
+            old.backdated(now_ms() + late_ms, TOPIC[0], {}, "")
+            notary.known_keys += [first, old.gone.signer]
+            (await old.join(alice)).ok()
+            assert (TOPIC in await alice.state(old.room.id)) == (case == "two keys")

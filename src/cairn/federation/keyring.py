@@ -141,7 +141,8 @@ class Keyring:
         # A notary that the operator did not choose has no say while the owner answers.
         may_vouch = self._settings.notaries or (self.notaries and self.is_silent(server))
         if may_vouch and server not in self.notaries and not is_known():
-            outcome = await self._notary_queries.run(server, from_notaries, patience_s)
+            question = server, frozenset(key_ids)  # An answer has only the keys that it names.
+            outcome = await self._notary_queries.run(question, from_notaries, patience_s)
             was_asked &= outcome is not None
         return is_known() or (was_asked and not self.is_silent(server))
 
@@ -213,9 +214,12 @@ class Keyring:
         found: Keys = {}
         for document in documents:
             if await self._is_signed_by(notary, document):
-                keys = read_keys(document, server, now_ms())
-                # The others may be staler than what their owner has told us.
-                found |= {name: keys[name] for name in need[0] if valid_key(keys, name, need[1])}
+                keys, known = read_keys(document, server, now_ms()), self._keys.get(server) or {}
+                # A copy that has run out still proves earlier events, unless ours is fresher.
+                for name in keys.keys() & set(need[0]):
+                    is_useful = name not in known or valid_key(keys, name, need[1])
+                    if is_useful and not valid_key(found, name, keys[name].valid_until_ms):
+                        found[name] = keys[name]
         if found:
             self._keys[server] = await self._front.cluster.call(store_keys, server, found)
 

@@ -110,6 +110,6 @@ def expire_refused_joins(shard: Shard) -> None:
 
 def _refusal(room_id: str, servers: list[str]) -> str:
     return (
-        f"{room_id} cannot be joined: it rests on events from {', '.join(servers)}, and neither "
-        f"that server nor the room's others supply the signing key. The operator can {NOTARIES}."
+        f"{room_id} cannot be joined: it rests on events from {', '.join(servers)}, and no "
+        f"server that Cairn trusts supplies the signing key. The operator can {NOTARIES}."
     )
