@@ -135,9 +135,28 @@ def test_many_different_states_are_merged_though_no_member_may_speak(on_shard, m
     on_shard(check)
 
 
+def test_a_burst_of_joins_is_taken_where_only_a_repeated_join_can_merge(on_shard, monkeypatch):
+    monkeypatch.setattr(upkeep, "MAX_PARKED_STATES", 15)
+    monkeypatch.setattr(parking, "MAX_STATES", 80)
+
+    def check(shard):
+        room = new_room(shard, "10")
+        with room.writing():
+            start = room.send(ADA, "m.room.power_levels", {"events_default": 50}, "")
+            joins = [Branch(room, start).member(f"@{n}:peer.test") for n in range(120)]
+            receive(room, *joins[:30])
+            upkeep.merge(room)
+            assert {outcome.reason for outcome in receive(room, *joins[30:])} == {None}
+            upkeep.merge(room)
+        assert (count_of(room), room.head.member_counts["join"]) == (1, 121)
+
+    on_shard(check)
+
+
 def test_states_that_nobody_may_merge_are_bounded_and_resolved_exactly(on_shard, monkeypatch):
     """Ben's topic beats Ada's, until he loses his power."""
     monkeypatch.setattr(upkeep, "MAX_SENDERS_TRIED", 0)
+    monkeypatch.setattr(upkeep, "MAX_PARKED_STATES", 15)
     monkeypatch.setattr(parking, "MAX_STATES", 80)
 
     def check(shard):

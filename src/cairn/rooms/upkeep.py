@@ -52,18 +52,22 @@ def merge(room: Room) -> None:
     """Cite the extremities in empty events, if one of our members may send those.
 
     Failing that, a member repeats their join. That stays for ever, so it is a last resort.
+    Only if that fails too does the room refuse further forks.
     """
     with room.writing():
         _try_senders(room)
-        room.is_unmergeable = _count_tips(room) > 1
+        room.is_unmergeable = _is_costly(room)
+
+
+def _is_costly(room: Room) -> bool:
+    return len(room.head.parked) > MAX_PARKED_STATES
 
 
 def _try_senders(room: Room) -> None:
     members = list(islice(room.members("join", room.shard.server_name), MAX_SENDERS_TRIED))
     if any(_cite_all(room, user_id, MERGE_EVENT, {}, None) for user_id, _ in members):
         return
-    is_costly = len(room.head.parked) > MAX_PARKED_STATES
-    if is_costly and len(parking.citable(room, MAX_CITED_PARENTS)) == MAX_CITED_PARENTS:
+    if _is_costly(room) and len(parking.citable(room, MAX_CITED_PARENTS)) == MAX_CITED_PARENTS:
         for user_id, number in members:
             content = room.event(number).content
             content = {key: value for key, value in content.items() if key != JOIN_AUTHORISER}

@@ -95,6 +95,7 @@ def remove(room: StoredRoom, covered: set[int]) -> None:
     for group in room.head.parked:
         group.count -= counts[group.id]
     room.head.parked = [group for group in room.head.parked if group.count]
+    room.is_unmergeable &= bool(room.head.parked)
 
 
 def clear(room: StoredRoom) -> None:
