@@ -135,3 +135,25 @@ def test_an_honest_fork_gives_that_very_state(on_shard):
         assert state_ids(room) == branch.state | {key: joined}
 
     on_shard(check)
+
+
+def test_no_cut_passes_a_state_that_is_known_to_be_false(on_shard, monkeypatch):
+    monkeypatch.setattr(restating, "MAX_EVENTS", 0)
+    monkeypatch.setattr(long_corrections, "SLICE_EVENTS", 3)
+
+    def check(shard):
+        room = peopled(shard)
+        false = room.current
+        ban(room)
+        branch = Branch(room)
+        parent, *said = (branch.say(EVE) for _ in range(12))
+        across(room, said[0], false)
+        with room.writing():  # So that the background job cannot come first.
+            receive(room, *said[1:], parent)
+            compact_room(shard, room.room_id, 2)
+        upkeep.correct_false_states(shard)
+        assert [facts(room, event.event_id)[1] for event in said] == [branch.state] * len(said)
+        assert room.extremities == branch.parents
+        assert compact_room(shard, room.room_id, 0).checkpoint.extremities == (*branch.parents,)
+
+    on_shard(check)

@@ -22,7 +22,7 @@ from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import KEPT, KIND, MARK, UNSETTLED
 from cairn.rooms.store.schema import NUMBER_BYTES, unpack_numbers
 from cairn.rooms.store.timeline import MAX_PAGE
-from cairn.rooms.write import last_heard, unjudged
+from cairn.rooms.write import last_heard, long_corrections, unjudged
 from cairn.runtime.clock import now_ms
 
 UNSWEPT = Table(
@@ -36,6 +36,8 @@ def choose_cut(room: Room, keep_newest: int | None, before_ms: int | None) -> in
         cut = room.head.last
         if cut and not _can_end_at(room, cut):
             cut -= 1
+        if slot := long_corrections.next_slot(room):  # A cut would make false states final.
+            cut = min(cut, slot - 1)
     if keep_newest:
         cut = min(cut, _slot_of_newest(room, keep_newest) - 1)
     if before_ms is not None:

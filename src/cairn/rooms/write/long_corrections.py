@@ -17,6 +17,7 @@ from msgspec import Struct
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.model import SOFT_FAILED, Cursor, Entry
 from cairn.rooms.store.head import Tip
+from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import extremities, latecomers, provisional, restating
 from cairn.rooms.write.amended_states import amended_after
@@ -44,6 +45,12 @@ def begin(room: StoredRoom, start: Cursor, apart: list[int]) -> None:
     CORRECTIONS.put(room.shard, room.room_id, value=new)
 
 
+def next_slot(room: StoredRoom) -> int:
+    """The event number from which states have yet to be corrected, or 0."""
+    correction = CORRECTIONS.get(room.shard, room.room_id)
+    return int.from_bytes(correction.next[:NUMBER_BYTES]) if correction else 0
+
+
 def note_move(room: StoredRoom, place: Cursor) -> None:
     """An event that moves back into a gap may have yet to be corrected."""
     if place >= room.cut and CORRECTIONS.get(room.shard, room.room_id) is not None:
@@ -54,7 +61,7 @@ def advance(room: StoredRoom, settle: Callable[[StoredRoom], None]) -> None:
     """Do one slice, inside `writing()`. Pauses."""
     if (correction := CORRECTIONS.get(room.shard, room.room_id)) is None:
         return
-    if correction.next < room.cut:  # The cut has fixed states that were still false.
+    if correction.next < room.cut:  # A cut was under way when the parent came.
         correction = Correction(room.cut, [])
     entries = list(islice(restating.entries_from(room, correction.next), SLICE_EVENTS))
     restating.forget_cached_states(room)
