@@ -152,7 +152,9 @@ class Delivery(Story):
                 assert redaction.flags & PLACED and redaction.verdict is Verdict.ACCEPTED
 
     def may_be_soft_failed(self, room, name):
-        """Not if a descendant overtook it, unless a fork has state or a cut has taken the link."""
+        """Not if a descendant overtook it, unless a fork has state or it is compacted itself."""
+        if room.order.is_behind_cut(room.order.cursor_of(room.events.require(name))):
+            return True
         earlier, is_overtaken = self.behind(name), False
         for each, other in self.events.items():
             if each == name or name in self.behind(each):
@@ -161,8 +163,6 @@ class Delivery(Story):
                     is_overtaken, state = True, self.forked_state[each]
                     if state and not self.oracle.allowed_by(name, state):
                         return True
-                if room.order.is_behind_cut(room.order.cursor_of(room.events.require(each))):
-                    return True
             elif other.state_key is not None and each not in earlier | self.oracle.rejected:
                 return True
         return not is_overtaken

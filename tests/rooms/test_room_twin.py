@@ -2,6 +2,7 @@
 
 import random
 from functools import partial
+from itertools import chain
 
 import pytest
 
@@ -32,12 +33,15 @@ class Expected:
     """Verdicts by Synapse's rules. An extremity is accepted, and no known descendant of it is.
 
     Unlike in Synapse, an event in the current state is not soft-failed, and one that proves to be
-    an ancestor of an earlier arrival may be shown after all. That pardon changes no extremity.
+    an ancestor of an earlier arrival can be pardoned, which changes no extremity. It may be only if
+    the state before such an arrival would have let it cross a gap, or is older than its own. In a
+    room that was never cut, it must be if the state before the first of them allowed it.
     """
 
     def __init__(self, graph, events):
         self.oracle, self.events = graph.oracle, events
         self.verdicts, self.tips, self.pardonable = {}, set(), set()
+        self.state_at_arrival, self.owed = {}, set()
 
     def has_parents_of(self, event):
         return self.verdicts.keys() >= set(event.prev_events)
@@ -47,23 +51,43 @@ class Expected:
         if name in self.verdicts:
             return
         self.verdicts[name] = self._verdict(event)
+        self.state_at_arrival[name] = self.oracle.resolve(self.tips)
         accepted = {each for each, its in self.verdicts.items() if its is Verdict.ACCEPTED}
         behind = set()
         for each in reversed(self.events):
             if each in accepted or (each in behind and each in self.verdicts):
                 behind.update(self.events[each].prev_events)
         self.tips = accepted - behind
-        ranks = {each: rank for rank, each in enumerate(self.verdicts)}
-        earliest = dict(ranks)
+        self._note_pardons(accepted)
+
+    def _note_pardons(self, accepted):
+        oracle, ranks = self.oracle, {each: rank for rank, each in enumerate(self.verdicts)}
+        heirs = {each: set() for each in ranks}
         for each in filter(ranks.__contains__, reversed(self.events)):
             for parent in ranks.keys() & self.events[each].prev_events:
-                earliest[parent] = min(earliest[parent], earliest[each])
-            if earliest[each] < ranks[each] and each in behind:
-                self.pardonable.add(each)
+                heirs[parent] |= heirs[each] | {each}
+            if self.verdicts[each] is Verdict.SOFT_FAILED:
+                overtakers = [heir for heir in ranks if heir in heirs[each] and heir in accepted]
+                states = [self.state_at_arrival[o] for o in overtakers if ranks[o] < ranks[each]]
+                crossed = (oracle.resolve_states([s, oracle.state_before[each]]) for s in states)
+                is_allowed = any(oracle.allowed_by(each, s) for s in chain(states, crossed))
+                if is_allowed or self._follows_one_of(each, states):
+                    self.pardonable.add(each)
+                if states and oracle.allowed_by(each, states[0]):
+                    self.owed.add(each)
 
-    def unpardoned(self, name, verdict):
-        is_due = name in self.pardonable and self.verdicts[name] is Verdict.SOFT_FAILED
-        return Verdict.SOFT_FAILED if is_due and verdict is Verdict.ACCEPTED else verdict
+    def _follows_one_of(self, name, states):
+        line = {name}
+        for each in reversed(self.events):
+            if each in line:
+                line.update(self.verdicts.keys() & self.events[each].prev_events)
+        return any(self.oracle.state_before[each] in states for each in line)
+
+    def check(self, room, name, verdict):
+        if name in self.owed and not room.head.cut:
+            assert verdict is Verdict.ACCEPTED
+        elif not (name in self.pardonable and verdict is Verdict.ACCEPTED):
+            assert verdict is self.verdicts[name]
 
     def _verdict(self, event):
         oracle, name = self.oracle, event.event_id
@@ -99,10 +123,12 @@ def deliver(graph, expected, event, crosses, shard):
         assert not expected.has_parents_of(event) or outcome.auth_events
         return outcome
     expected.add(event)
-    assert expected.unpardoned(name, outcome.verdict) is expected.verdicts[name]
+    expected.check(room, name, room.events.find(name).verdict)
+    assert outcome.is_duplicate or outcome.verdict is expected.verdicts[name]
     assert set(room.extremities) == expected.tips
     assert state_ids(room) == graph.oracle.resolve(expected.tips)
-    return outcome.reason, outcome.is_duplicate, bool(outcome.number)
+    # A pardon takes an event number, and nothing behind a cut is pardoned.
+    return (outcome.reason, outcome.is_duplicate) if expected.pardonable else outcome
 
 
 def compact(graph, keep_newest, shard):
@@ -117,9 +143,9 @@ def compact(graph, keep_newest, shard):
 def audit(graph, expected, shard):
     """Gives how many events are compacted."""
     room, oracle = room_of(shard, graph), graph.oracle
-    for name, verdict in expected.verdicts.items():
+    for name in expected.verdicts:
         found, *states = facts(room, name)
-        assert expected.unpardoned(name, found) is verdict
+        expected.check(room, name, found)
         assert states == [oracle.state_before[name], oracle.state_after[name]]
     assert verify_room(shard, graph.room_id, every_digest=True).problems == []
     return sum(isinstance(room.lookup(name), Compacted) for name in expected.verdicts)

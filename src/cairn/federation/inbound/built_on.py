@@ -5,7 +5,7 @@ once one of them is accepted, every server in the room resolves with it, and so 
 """
 
 from collections.abc import Iterable
-from itertools import islice
+from itertools import chain, islice
 
 from cairn.federation.inbound.backlog import Waiter
 from cairn.federation.inbound.inbox import Inbox
@@ -13,6 +13,7 @@ from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
+from cairn.rooms.write import unjudged
 from cairn.rooms.write.arrival import authorities
 from cairn.rooms.write.blank_copies import is_blank
 
@@ -30,11 +31,24 @@ def is_built_on(room: Room, event_ids: Iterable[str]) -> bool:
     return False
 
 
-def copy_of(room: Room, waiter: Waiter) -> tuple[str, Event] | None:
+def copy_to_judge(room: Room, waiter: Waiter) -> tuple[str, Event] | None:
+    """A later ACL drops no event that a shown message needs for its verdict. Pauses."""
+    if (copy := copy_of(room, waiter)) or not (room.head.stranded_needs or room.head.gaps):
+        return copy
+    backlog = room.shard.local(Inbox).backlogs.get(room.room_id)
+    heirs = backlog.heirs([waiter.event_id]) if backlog else ()
+    for each in islice(chain([waiter], heirs), MOST_HEIRS):
+        if unjudged.is_needed(room, each.event_id):
+            return copy_of(room, waiter, heeds_acl=False)
+        room.shard.pause()
+    return None
+
+
+def copy_of(room: Room, waiter: Waiter, heeds_acl: bool = True) -> tuple[str, Event] | None:
     """The event and who sent it, unless it has left or the ACL shuts out all who did."""
     inbox, blank = room.shard.local(Inbox), None
     for origin, depth in list(waiter.copies):
-        if is_allowed(room, origin) and (
+        if (not heeds_acl or is_allowed(room, origin)) and (
             event := inbox.get(room.room_id, origin, depth, waiter.event_id)
         ):
             if len(waiter.copies) == 1 or not is_blank(event, room.version):

@@ -10,7 +10,7 @@ from msgspec import Struct
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.inbound.arrivals import arrival_in
 from cairn.federation.inbound.backlog import Waiter
-from cairn.federation.inbound.built_on import copy_of, is_built_on
+from cairn.federation.inbound.built_on import copy_to_judge, is_built_on
 from cairn.federation.inbound.inbox import Inbox
 from cairn.federation.inbound.left_out_store import restore
 from cairn.federation.inbound.withdrawals import pass_on_withdrawal
@@ -128,7 +128,7 @@ def judge(room: Room, waiter: Waiter, states: States) -> list[Waiter]:
     `states` need not have our join's parent, whose state is known, and so is never fetched.
     """
     inbox = room.shard.local(Inbox)
-    if (copy := copy_of(room, waiter)) is not None:
+    if (copy := copy_to_judge(room, waiter)) is not None:
         outcome = verdict_on(room, *copy, {**arrival_in(room).parent_states, **states})
         if isinstance(outcome, Missing):
             if waiter.copies:

@@ -78,6 +78,8 @@ def _judge(room: Room, event: Event) -> None:
     states = arrival_in(room).parent_states
     if isinstance(verdict_on(room, server_of(event.sender), event, states), Received):
         release_children(room, event.event_id)
+    else:
+        stranded.withdraw_if_unfounded(room, event)
 
 
 def _not_yet_offered(shard: Shard, backlog: Backlog) -> dict[Waiter, Hole]:

@@ -15,12 +15,12 @@ from collections.abc import Iterable, Mapping
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER, StateKey
-from cairn.rooms.model import EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
+from cairn.rooms.model import EMPTY_STATE, END, SOFT_FAILED, Cursor, StateVersion
 from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import DISPLACED, PLACED, VERDICT, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import precautions, provisional
+from cairn.rooms.write import precautions, provisional, unjudged
 from cairn.rooms.write.arrival import Arrival, authorities, check_auth_events, state_before
 from cairn.rooms.write.revising import announce
 
@@ -135,7 +135,7 @@ def pardon_ancestors(room: StoredRoom, child: int, parents: Iterable[str]) -> No
             informed.add(number)  # It follows all that we knew then, so its own state is the newer.
         if then is not None and record.verdict is SOFT_FAILED and _came_after(room, number, since):
             state = record.before if number in informed else then
-            if is_excused(room, room.event(number), record, state):
+            if (entry := room.entry(number)) and is_excused(room, entry.event, record, state):
                 room.shard.atomically(show, room, number)
         room.shard.pause()
 
@@ -144,11 +144,11 @@ def _late_ancestors(
     room: StoredRoom, start: Iterable[str], since: int
 ) -> list[tuple[int, list[int]]]:
     """Those that may have been judged after an event number, oldest first, with their parents."""
-    found: dict[int, tuple[Cursor, list[int]]] = {}
-    pending = list(filter(None, map(room.events.find, start)))
+    found: dict[int, tuple[tuple[Cursor, int], list[int]]] = {}
+    pending = [(record, (END, 0)) for record in filter(None, map(room.events.find, start))]
     while pending:
         room.shard.pause()
-        record = pending.pop()
+        record, rank = pending.pop()
         # What is judged later than it was stored is displaced. Behind a refused event, a gap may
         # have closed before anything was known to descend from it.
         if record.number in found or not (
@@ -156,10 +156,14 @@ def _late_ancestors(
         ):
             continue
         if (entry := room.entry(record.number)) and entry.cursor and entry.cursor >= room.cut:
-            pending += (
-                parents := list(filter(None, map(room.events.find, entry.event.prev_events)))
-            )
-            found[record.number] = entry.cursor, [parent.number for parent in parents]
+            links, rank = entry.event.prev_events, (entry.cursor, 0)
+        elif kept := unjudged.LINKS.get(room.shard, room.room_id, record.number):
+            links, rank = kept, (rank[0], rank[1] - 1)  # As if it stood just before its child.
+        else:
+            continue
+        parents = list(filter(None, map(room.events.find, links)))
+        pending += ((parent, rank) for parent in parents)
+        found[record.number] = rank, [parent.number for parent in parents]
     return [(number, found[number][1]) for number in sorted(found, key=found.__getitem__)]
 
 

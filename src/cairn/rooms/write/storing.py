@@ -39,6 +39,7 @@ from cairn.rooms.write import (
     after_restore,
     current,
     edges,
+    extremities,
     parking,
     provisional,
     redactions,
@@ -83,10 +84,12 @@ def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
     """Store an event, give it its place, and index it."""
     head, events, is_shown = room.head, room.events, arrival.verdict is ACCEPTED
     was_stranded = arrival.record is not None and arrival.record.is_stranded
+    was_shown = was_stranded and arrival.record is not None and arrival.record.verdict is ACCEPTED
     if arrival.cursor is None:
         is_news = is_shown or bool(arrival.absent_parents)
     elif was_stranded:
-        is_news = arrival.has_new_readers and not room.order.is_behind_cut(arrival.cursor)
+        has_changed = arrival.has_new_readers or is_shown != was_shown
+        is_news = has_changed and not room.order.is_behind_cut(arrival.cursor)
     else:  # Unlike backfill, this reaches no reader who has already paged past its gap.
         is_news = outcome.is_pushed and not room.order.is_behind_cut(arrival.cursor)
     if is_news or outcome.sets_state or outcome.changes or outcome.target is not None:
@@ -119,6 +122,7 @@ def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
     record.before, record.after = arrival.before, outcome.after
     cursor = _place(room, arrival, record, slot.number, outcome)
     if is_news and arrival.cursor is not None:
+        room.order.note_tips(slot.number)  # A cut may end at this slot.
         room.order.vacate(slot.number)
     events.save(record)
     if slot is not record:
@@ -127,7 +131,9 @@ def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
         INDEXERS.state_changed.run(room, changes)
     if was_stranded:
         _revise(room, record, cursor)
-    elif is_shown:
+        if room.order.is_behind_cut(cursor):
+            unjudged.keep_links(room, record.number, arrival.event)
+    if is_shown and not was_shown:
         _index(room, arrival, record, cursor)
     if is_news and not (is_shown and arrival.cursor is None):
         INDEXERS.gap_hidden.run(room)
@@ -165,6 +171,18 @@ def commit_stranded(room: StoredRoom, arrival: Arrival) -> Record:
         INDEXERS.gap_hidden.run(room)
     room.save_head()
     return record
+
+
+def commit_withdrawal(room: StoredRoom, number: int) -> None:
+    """Reject a stranded message that still has no state."""
+    record, cursor = room.events.kept_record(number), room.order.cursor_of(number)
+    record.flags |= REJECTED
+    _revise(room, record, cursor)
+    if not room.order.is_behind_cut(cursor):
+        room.head.position = room.shard.next_position()
+        room.order.vacate(extremities.mark(room))
+        INDEXERS.gap_hidden.run(room)
+    room.save_head()
 
 
 def _revise(room: StoredRoom, record: Record, cursor: Cursor) -> None:

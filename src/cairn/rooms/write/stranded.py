@@ -21,7 +21,7 @@ from cairn.protocol.building import MAX_PREV_EVENTS
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import CREATE, HISTORY_VISIBILITY_KEY, MEMBER, POWER_LEVELS_KEY
-from cairn.rooms.model import StateVersion
+from cairn.rooms.model import ACCEPTED, StateVersion
 from cairn.rooms.store.outline import outline
 from cairn.rooms.store.record import AUTH, KIND
 from cairn.rooms.store.timeline import GapFiller
@@ -38,6 +38,7 @@ from cairn.rooms.write.arrival import (
 from cairn.rooms.write.ingest import ceiling_of, take_place
 from cairn.rooms.write.placing import admit_stranded
 from cairn.rooms.write.settling import settle
+from cairn.rooms.write.storing import commit_withdrawal
 
 
 class Waiting:
@@ -191,6 +192,15 @@ def show(waiting: Waiting, candidate: Candidate) -> bool | None:
         take_place(room, arrival, filler, place)
     admit_stranded(room, arrival)
     return True
+
+
+def withdraw_if_unfounded(room: StoredRoom, event: Event) -> None:
+    """An auth event that was waiting may have been rejected, while a parent is still missing."""
+    cited = filter(None, map(room.events.find, event.auth_events))
+    if any(each.flags & KIND != AUTH for each in cited):
+        record = room.events.find(event.event_id)
+        if record and record.is_stranded and record.verdict is ACCEPTED:
+            room.shard.atomically(commit_withdrawal, room, record.number)
 
 
 def _can_be_stored(room: StoredRoom, candidate: Candidate) -> bool:

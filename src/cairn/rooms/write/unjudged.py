@@ -5,16 +5,23 @@ The room keeps this itself, so a verdict does not depend on the message being in
 
 from collections.abc import Callable, Collection
 
-from cairn.cluster.shard.tables import Keep, Retention, Table
+from cairn.cluster.shard.tables import Keep, Records, Retention, Table, parts_of
 from cairn.protocol.events import Event
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.stored_room import StoredRoom
 
-_UNTIL_JUDGED = Retention(Keep.COMPACTED, "Until the message is judged, or the cut passes it.")
+_UNTIL_JUDGED = Retention(Keep.COMPACTED, "Until the message is judged, or a cut takes its body.")
 AWAITED = Table(179, "needs of stranded messages", _UNTIL_JUDGED)
 """By room, the fingerprint of a parent or auth event, and the message's number."""
 DUE = Table(180, "stranded messages to judge", _UNTIL_JUDGED)
 """By room and the fingerprint of an event that has come: the number of the next message to try."""
+LINKS = Records(
+    384,
+    "parents of messages judged behind the cut",
+    tuple[str, ...],
+    Retention(Keep.COMPACTED, "Until the next cut."),
+)
+"""By room and event number. Those parents are in the timeline, and may be owed a pardon."""
 
 
 def note_needs(room: StoredRoom, event: Event, number: int) -> None:
@@ -39,6 +46,13 @@ def note_arrival(room: StoredRoom, fingerprint: bytes) -> None:
         DUE.put(room.shard, room.prefix + fingerprint, bytes(8))
 
 
+def is_needed(room: StoredRoom, event_id: str) -> bool:
+    """Whether the event is a stranded message, or one waits for it."""
+    record = room.events.find(event_id)
+    is_stranded = record is not None and record.is_stranded
+    return is_stranded or _is_awaited(room, room.events.fingerprint(event_id))
+
+
 def try_next(room: StoredRoom, due: bytes, judge: Callable[[Event], None]) -> None:
     """For a key of `DUE`. A message that gets no verdict waits for whatever it still lacks."""
     if (start := DUE.get(room.shard, due)) is None:
@@ -57,10 +71,17 @@ def try_next(room: StoredRoom, due: bytes, judge: Callable[[Event], None]) -> No
         DUE.put(room.shard, due, (number + 1).to_bytes(8))
 
 
+def keep_links(room: StoredRoom, number: int, event: Event) -> None:
+    LINKS.put(room.shard, room.room_id, number, value=event.prev_events)
+
+
 def forget_through(room: StoredRoom, cut: int) -> None:
-    """Pauses."""
+    """A message whose body the cut has kept is still served, and so still judged. Pauses."""
+    for key, _ in LINKS.under(room.shard, room.room_id):
+        LINKS.delete(room.shard, room.room_id, *parts_of(key, int))
+        room.shard.pause()
     for key, _ in AWAITED.under(room.shard, room.prefix) if room.head.stranded_needs else ():
-        if int.from_bytes(key[-8:]) <= cut:
+        if (number := int.from_bytes(key[-8:])) <= cut and room.entry(number) is None:
             _forget(room, key)
             room.save_head()
         room.shard.pause()
