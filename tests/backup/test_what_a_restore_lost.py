@@ -108,10 +108,13 @@ async def test_a_client_that_is_back_before_anyone_speaks_sees_the_gap(start_cai
     async with restored(old, tmp_path / "backups", tmp_path / "new"):
         for _ in range(2):
             await ada.sync(500)
+        shown = []
         for text, is_limited in ("first", True), ("second", False):
             await say(ada, room_id, text)
             timeline = (await ada.sync())["rooms"]["join"][room_id]["timeline"]
             assert timeline.get("limited", False) is is_limited
+            shown += [event["content"]["body"] for event in timeline["events"]]
+        assert [text for text in shown if "restored" not in text] == ["first", "second"]
 
 
 async def test_only_a_token_that_the_restore_lost_gets_a_soft_logout(start_cairn, tmp_path):

@@ -188,6 +188,8 @@ def _joined(
     start, shown = held_to if since is None else since, set[int]()
     if since is None or room.position > since or question.full_state:
         stretch = Stretch(sight, question.views[want.view], news, start, through)
+        if want.since and since is not None:
+            stretch.resume_after(since)
         stretch.add_timeline()
         # One who rejoins may still hold a timeline, which this one does not continue.
         news.is_limited |= want.is_new and since is None and question.since is not None

@@ -74,6 +74,11 @@ class Stretch:
         self._crowd: set[int] = set()
         """Changes that are many, and so are read together and known only by their numbers."""
         self._skips_members = False
+        self._put_off: int | None = None
+
+    def resume_after(self, position: int) -> None:
+        """The last reply stopped here, before the reader's own message, and marked any gap."""
+        self._put_off = position + 1
 
     def end_at_departure(self, was_in: bool) -> None:
         """Show no state past what the reader had as a member, and none if they were not one."""
@@ -204,8 +209,9 @@ class Stretch:
                     found.append(entry)
                     size += len(entry.event.json)
             if page.gaps or page.next is None:
-                news.cut = None if page.gaps else self._sight.checkpoint(page.cut)
-                news.is_limited = bool(page.gaps or page.cut or has_lost)
+                is_marked = bool(found) and found[-1].position == self._put_off
+                news.cut = None if page.gaps or is_marked else self._sight.checkpoint(page.cut)
+                news.is_limited = has_lost or (bool(page.gaps or page.cut) and not is_marked)
                 return found
             start, scanned = page.next, scanned + batch
             room.shard.pause()
