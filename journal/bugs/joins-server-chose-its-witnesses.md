@@ -1,6 +1,6 @@
 # The server through which we join chooses who checks it
 
-**Found by** a developer, a model, as part of `forged-at-join`, which is **open**.
+**Found by** a developer, a model, as part of `forged-at-join`, which is now a [limit](../../docs/limits.md) of servers that have no notary.
 
 **How it showed.** A member named an honest server in `via`, after the forger. A topic in a dead moderator's name still entered the state, if the forger left the honest server out of its answer or had one accomplice.
 
@@ -35,3 +35,10 @@ The default notary is not asked about a server that answers, so a key that a run
 **Without a notary the forgery cannot be detected.** Take two worlds. In the first, a server G signed a topic with key K and vanished, and the room's server H holds K. In the second, H made up K and the topic.
 We never heard from G. H lists the room's servers, and any accomplices answer as H does. Every byte that reaches us is the same in both worlds, so we must act the same in both.
 We can refuse in both, and never join an honest room whose founder is gone, or accept in both. An operator who prefers to refuse lists a notary. `tests/federation/test_notaries.py` has both outcomes.
+
+**A second reader, a model, checked this proof.** It holds for a server with no notary. It also found two ways to miss a key that the notary has. Its guess that they barred a join was wrong: a running server joined such a room before the fix too.
+
+- Two keys of one server shared a query that named only the first. Each set of key IDs now has its own. A stranger who makes up key IDs thus costs the notary a query each, as one who makes up names already did.
+- A copy that ran out before the newest event was dropped, though it proves the earlier ones. It is now kept, unless we hold that key already.
+
+The default notary was tested only in one process, with its answers faked. Running servers were tested with a listed notary on loopback.

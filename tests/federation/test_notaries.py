@@ -1,3 +1,4 @@
+import asyncio
 from types import SimpleNamespace
 
 import pytest
@@ -7,7 +8,6 @@ from cairn.federation.keyring import Keyring
 from cairn.federation.settings import FederationSettings
 from cairn.protocol.signing import SigningKey, encode_base64, sign_json
 from cairn.runtime.clock import now_ms
-from sim.matrix.signing import Signer
 from sim.remote.federation import Federation
 from sim.target import Target
 from tests.federation.dead_servers import MEMBER, OldRoom
@@ -35,17 +35,67 @@ async def test_who_is_asked_for_a_key_that_its_owner_does_not_give(
     """No request leaves the process."""
     asked, key = [], SigningKey.generate("owner.test")
 
-    async def call(operation, server, keys=None):
-        return keys or {}
-
     async def ask(server, *request):
         asked.append(server)
         if server != "owner.test" or not is_owner_up:
             raise Unreachable(server, "It is down")
-        keys = {key.key_id: {"key": encode_base64(key.public_key)}}
-        return sign_json(
-            {"server_name": server, "valid_until_ts": now_ms(), "verify_keys": keys}, key
-        )
+        return document_of(key)
+
+    await keyring_of(name, listed, ask).find("owner.test", ["ed25519:lost"], 1)
+    assert asked == ["owner.test", *notaries]
+
+
+@pytest.mark.parametrize("signer", ["the notary", "an impostor", "nobody"])
+async def test_the_default_notarys_answer_counts_only_if_it_signed_it(signer):
+    """No request leaves the process."""
+    key, notary, impostor = map(SigningKey.generate, ("owner.test", "matrix.org", "matrix.org"))
+
+    async def ask(server, method, *request):
+        if server == "owner.test":
+            raise Unreachable(server, "It is down")
+        if method == "GET":
+            return document_of(notary)
+        by = {"the notary": notary, "an impostor": impostor, "nobody": key}[signer]
+        return {"server_keys": [sign_json(document_of(key), by)]}
+
+    await (keyring := keyring_of("kettleworth.coop", None, ask)).find("owner.test", [key.key_id], 1)
+    assert bool(keyring.cached("owner.test", key.key_id, 1)) == (signer == "the notary")
+
+
+@pytest.mark.parametrize("case", ["two keys at once", "a copy that has run out"])
+async def test_no_key_that_the_notary_has_is_missed(case):
+    notary = SigningKey.generate("notary.test")
+    keys = [SigningKey.generate("owner.test") for _ in range(2 if "two" in case else 1)]
+    needed_at = 1 if "two" in case else now_ms() + 86_400_000
+
+    async def ask(server, method, uri, body):
+        await asyncio.sleep(0)
+        if server == "owner.test":
+            raise Unreachable(server, "It is down")
+        if method == "GET":
+            return document_of(notary)
+        named = [key for key in keys if key.key_id in body["server_keys"]["owner.test"]]
+        return {"server_keys": [sign_json(document_of(key), notary) for key in named]}
+
+    keyring = keyring_of("cairn.test", ["notary.test"], ask)
+    await asyncio.gather(*(keyring.find("owner.test", [key.key_id], needed_at) for key in keys))
+    assert all(keyring.cached("owner.test", key.key_id, 1) for key in keys)
+
+
+def document_of(key):
+    keys = {key.key_id: {"key": encode_base64(key.public_key)}}
+    until = now_ms() + 3_600_000
+    return sign_json(
+        {"server_name": key.server_name, "valid_until_ts": until, "verify_keys": keys}, key
+    )
+
+
+def keyring_of(name, listed, ask):
+    stored = {}
+
+    async def call(operation, server, keys=None):
+        stored[server] = stored.get(server, {}) | (keys or {})
+        return stored[server]
 
     settings = SimpleNamespace(of=lambda _: FederationSettings(notaries=listed))
     cluster = SimpleNamespace(call=call)
@@ -54,8 +104,7 @@ async def test_who_is_asked_for_a_key_that_its_owner_does_not_give(
     )
     keyring = Keyring(front)
     keyring._ask = ask
-    await keyring.find("owner.test", ["ed25519:lost"], 1)
-    assert asked == ["owner.test", *notaries]
+    return keyring
 
 
 @pytest.mark.parametrize(
@@ -91,21 +140,3 @@ async def room_with_a_forgery(peers, honest, accomplices):
     for server in old.host, *others[honest:]:
         server.known_keys += [old.gone.signer, made_up]
     return old
-
-
-@pytest.mark.parametrize("case", ["two keys", "a copy that has run out"])
-async def test_every_event_that_the_notary_can_prove_is_in_the_state_at_our_join(
-    start_cairn, authority, new_user, case
-):
-    with Federation(authority.issue()) as outside:
-        notary = await outside.add_server()
-        cairn = start_cairn(settings={"federation.notaries": f'["{notary.name}"]'})
-        with Federation(authority.issue(), Target.of(cairn)) as peers:
-            old, alice = await OldRoom.hosted(peers, is_founder_gone=True), await new_user(cairn)
-            first, late_ms = old.gone.signer, 30 * 86_400_000
-            if case == "two keys":
-                old.gone.signer, late_ms = Signer(old.gone.name, seed=1), 0
-            old.backdated(now_ms() + late_ms, TOPIC[0], {}, "")
-            notary.known_keys += [first, old.gone.signer]
-            (await old.join(alice)).ok()
-            assert (TOPIC in await alice.state(old.room.id)) == (case == "two keys")
