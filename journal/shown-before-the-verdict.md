@@ -51,3 +51,23 @@ A message that follows a waiting removal of our member cannot be taken back from
 
 They cannot all wait for ever: a server can send such events without end, and we must answer before we know that the parent will never come. With a bounded disk, either old ones go or that server is refused for good.
 `tests/federation/test_what_waits_unseen.py` asserts the marked gap, the release, the 30 days and the log.
+
+## A second reading
+
+A second reader, a model, checked the proof and the rules. The proof holds, with one caveat: a device that has a withdrawn message is told only by a `limited` sync, and a push cannot be recalled.
+The rule that a stranded message gets its verdict did not hold in every case:
+
+| Fault | Fix | Cost |
+|---|---|---|
+| An ACL dropped the waiting events between the missing parent and the shown message, or the last copies of its compacted ancestors | Those are judged, as they came before the ACL (`built_on.copy_to_judge`) | A server that is shut out can still get them accepted, if the current state allows them. Only the nearest 500 descendants are looked at |
+| A cut forgot what a pinned message waited for, and went on serving it | Its needs stay as long as its body | None |
+| A waiting auth event was rejected, and the message stayed because a parent was still missing | It is withdrawn without a state | None |
+| A withdrawal was no news to any device | It makes the next sync `limited` | That sync |
+| A cut that ended at a verdict's slot took that slot for the extremity, and failed. 2 of 200 new seeds showed it, once withdrawals were news | The slot notes its extremities | A row |
+
+**A soft failure that stands because a cut took the link is not inherent.** With that excuse removed, 5 of 200 new seeds failed. The walk now goes through whatever body the cut has kept, and a message that is judged behind the cut keeps its parents' IDs until the next one.
+Messages that were freed after their verdict, or that never come again, still break the line. A bounded disk must drop those links some time, but could keep them as long as the anchors. That would add to every compacted message at a gap, and was not built: it is the known issue `link-behind-cut`.
+
+A message that cites another room's event gets no verdict, and is never shown. On a cluster its valid child was shown after 5 s, behind a marked gap.
+
+`test_room_twin.py` permitted any pardon of an ancestor and required none. Its model now says which are allowed and which are owed, and the twins' event numbers are compared until one may have happened.

@@ -37,3 +37,14 @@ Refusing to go on is no way out, since other servers build on the event, and the
 Messages that it moved behind a cut no longer have a place, and later cuts free their bodies.
 
 The best behaviour is asserted in `tests/rooms/test_state_on_a_peers_word.py`, `test_room_extremities.py`, `test_signed_reset_outlives_the_upgrade.py` and `tests/federation/test_past_the_horizon.py`.
+
+## A second reading
+
+A second reader, a model, checked these proofs.
+
+| Proof | Outcome |
+|---|---|
+| A withheld parent; an expired ID | They hold |
+| Behind a cut | It holds only if the cut comes first. A cut could also overtake a running correction, and now stops short of it. Compaction of that room waits meanwhile: 105,000 events took 15 s on a running server that was killed in the middle |
+| Forks | It holds where nothing can merge them. But a room counted as such before the repeated join had been tried, so a running server lost 246 of 1,500 joins on one parent in a room where members may not speak. The limit now starts only when over 256 states outlast a merge |
+| What 0.4.0 let in | It holds for state that we signed over, and for erased text. It does not cover messages that 0.5.0 showed or hid at a gap, whose bodies we hold: that is the known issue `old-gap-verdicts` |

@@ -29,8 +29,8 @@ RELAY = "relay.test"
 class Delivery(Story):
     def __init__(self, author, seed, denied):
         super().__init__(author, seed, lies=False)
-        self.denied, self.counts = denied, Counter()
-        self.listed, self.stranded = set(), set()
+        self.denied, self.counts, self.cut_at = denied, Counter(), 0
+        self.listed, self.stranded, self.unlinked = set(), set(), set()
         self.judged_at, self.forked_state = {}, {}
         """If an event was judged while the room had several extremities, the state until then."""
 
@@ -84,6 +84,7 @@ class Delivery(Story):
 
     def cut(self, room):
         compact_room(room.shard, room.room_id, self.chance.choice([0, 3, 10]))
+        self.cut_at = room.last_number
 
     def read_back(self, room):
         missing = [parent for gap in whole_timeline(room, limit=100)[1] for parent in gap.missing]
@@ -140,6 +141,8 @@ class Delivery(Story):
                 continue
             if record.flags & PLACED:
                 self.judged_at.setdefault(name, room.last_number)
+                has_links = name in self.stranded and self.judged_at[name] > self.cut_at
+                self.unlinked |= set() if has_links or room.entry(record.number) else {name}
             if record.verdict is Verdict.ACCEPTED:
                 assert name in self.listed or name in covered
             if record.is_stranded and record.number > room.head.cut:
@@ -152,7 +155,10 @@ class Delivery(Story):
                 assert redaction.flags & PLACED and redaction.verdict is Verdict.ACCEPTED
 
     def may_be_soft_failed(self, room, name):
-        """Not if a descendant overtook it, unless a fork has state or it is compacted itself."""
+        """Not if a descendant overtook it, unless a fork has state or it is compacted itself.
+
+        A judged descendant that has lost its body is the known issue `link-behind-cut`.
+        """
         if room.order.is_behind_cut(room.order.cursor_of(room.events.require(name))):
             return True
         earlier, is_overtaken = self.behind(name), False
@@ -163,6 +169,8 @@ class Delivery(Story):
                     is_overtaken, state = True, self.forked_state[each]
                     if state and not self.oracle.allowed_by(name, state):
                         return True
+                if each in self.unlinked:
+                    return True
             elif other.state_key is not None and each not in earlier | self.oracle.rejected:
                 return True
         return not is_overtaken

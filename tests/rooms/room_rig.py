@@ -182,7 +182,7 @@ def crash_at_pause(number, work, shard):
     def stop():
         pause()
         # A background job may pause meanwhile, and must not take the crash in its place.
-        if shard.call is call and next(pauses) == number:
+        if shard.call is call and not shard._is_atomic and next(pauses) == number:
             raise Unavailable("Crashed")
 
     shard.pause = stop

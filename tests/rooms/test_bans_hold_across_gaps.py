@@ -5,7 +5,9 @@ import pytest
 from cairn.federation.inbound.gaps import cross
 from cairn.federation.inbound.receiving import receive_events
 from cairn.federation.inbound.releasing import verdict_on
+from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.model import Verdict
+from cairn.rooms.write import stranded, unjudged
 from cairn.rooms.write.arrival import WHOLE
 from tests.rooms.room_rig import ADA, Branch, receive, say, state_ids
 from tests.rooms.test_closing_gaps import EVE, MOD, TOPIC, TROLL, across, ban, fill, peopled
@@ -205,5 +207,29 @@ def test_a_merged_state_is_taken_as_it_is_only_from_the_most_powerful(on_shard, 
         states = dict.fromkeys([*lost.parents, WHOLE], merged)
         assert cross(shard, room.room_id, merge.event_id, states, {}, False, source)
         assert (state_ids(room)[TOPIC, ""] == old) == (source == "admin.test")
+
+    on_shard(check)
+
+
+@pytest.mark.parametrize("has_state_event", [False, True])
+def test_a_pardon_reaches_through_what_a_cut_has_passed(on_shard, has_state_event):
+    def check(shard):
+        branch = Branch(room := peopled(shard))
+        said = branch.say(TROLL)
+        fetched = [branch.member(EVE, displayname="Eve")] if has_state_event else []
+        link, leave, later = branch.say(EVE), branch.member(TROLL, "leave"), branch.say(EVE)
+        with room.writing():
+            assert stranded.show(
+                stranded.Waiting(room, {e.event_id: e for e in fetched}.get),
+                stranded.Candidate(link, "evil.test"),
+            )
+            room.backfill(fetched, {said.event_id: room.current})
+            compact_room(shard, room.room_id, 0)
+            room.add_outliers([leave])
+            across(room, later, room.state_from_ids(branch.state.values()))
+        assert receive(room, said, link, leave)[0].verdict is Verdict.SOFT_FAILED
+        assert verdict_of(room, said) is Verdict.ACCEPTED
+        compact_room(shard, room.room_id, 0)
+        assert not any(unjudged.LINKS.under(shard))
 
     on_shard(check)

@@ -226,15 +226,20 @@ async def test_also_if_messages_were_shown_before_their_state_was_known(
     await run_seeds(tmp_path, "10", range(48, 60), peer == "lying", strands=True)
 
 
-async def test_also_if_false_states_are_corrected_while_the_room_goes_on(tmp_path, monkeypatch):
+@pytest.mark.parametrize("crashes", [False, True])
+async def test_also_if_false_states_are_corrected_while_the_room_goes_on(
+    tmp_path, monkeypatch, crashes
+):
     monkeypatch.setattr(restating, "MAX_EVENTS", 0)
     monkeypatch.setattr(long_corrections, "SLICE_EVENTS", 3)
     push, audit, show, shown = Story.push, Story.audit, latecomers.show, set()
+    chance = random.Random(1)
 
     def with_a_slice(story, event, crosses, shard):
         push(story, event, crosses, shard)
+        pause = chance.randrange(chance.choice([5, 20, 100])) if crashes else -1
         with (room := room_of(shard, story.graph)).writing():
-            long_corrections.advance(room, settle)
+            crash_at_pause(pause, lambda _: long_corrections.advance(room, settle), shard)
 
     def at_the_end(story, shard):
         upkeep.correct_false_states(shard)

@@ -133,9 +133,11 @@ def pardon_ancestors(room: StoredRoom, child: int, parents: Iterable[str]) -> No
             provisional.note_counted_earlier(room, number, since)
         if record.before == then or not informed.isdisjoint(parent_numbers):
             informed.add(number)  # It follows all that we knew then, so its own state is the newer.
+        if room.order.is_behind_cut(room.order.cursor_of(number)):
+            continue
         if then is not None and record.verdict is SOFT_FAILED and _came_after(room, number, since):
             state = record.before if number in informed else then
-            if (entry := room.entry(number)) and is_excused(room, entry.event, record, state):
+            if is_excused(room, room.event(number), record, state):
                 room.shard.atomically(show, room, number)
         room.shard.pause()
 
@@ -155,16 +157,20 @@ def _late_ancestors(
             record.number > since or record.flags & (DISPLACED | VERDICT)
         ):
             continue
-        if (entry := room.entry(record.number)) and entry.cursor and entry.cursor >= room.cut:
-            links, rank = entry.event.prev_events, (entry.cursor, 0)
-        elif kept := unjudged.LINKS.get(room.shard, room.room_id, record.number):
-            links, rank = kept, (rank[0], rank[1] - 1)  # As if it stood just before its child.
-        else:
+        if (cursor := room.events.cursor(record)) is None:
             continue
-        parents = list(filter(None, map(room.events.find, links)))
+        # One behind the cut can have parents after it, and counts as just before its child.
+        rank = (cursor, 0) if cursor >= room.cut else (rank[0], rank[1] - 1)
+        parents = list(filter(None, map(room.events.find, _parent_ids(room, record.number))))
         pending += ((parent, rank) for parent in parents)
         found[record.number] = rank, [parent.number for parent in parents]
     return [(number, found[number][1]) for number in sorted(found, key=found.__getitem__)]
+
+
+def _parent_ids(room: StoredRoom, number: int) -> tuple[str, ...]:
+    if (entry := room.entry(number)) is not None:
+        return entry.event.prev_events
+    return unjudged.LINKS.get(room.shard, room.room_id, number) or ()
 
 
 def _came_after(room: StoredRoom, number: int, since: int) -> bool:
