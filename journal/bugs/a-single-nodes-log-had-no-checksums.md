@@ -44,3 +44,17 @@ So damage to the last frame of the last commit but one also passes for an unfini
 
 **Cost.** One more page in each commit, about 200 bytes of memory a row, and a read of the log at each start. Damage anywhere now stops the start.
 Of 42 cases in the test file, 25 failed without the fix.
+
+## Lost files passed for a sound log
+
+A second tester, a model, killed a writer 16 times and damaged each remainder in 40 ways. In format 2 no flipped bit or zeroed block changed a row. Lost files were not noticed, on a running server either:
+
+| Damage after a kill | What happened | Fix |
+|---|---|---|
+| `log.sqlite` deleted or emptied | The server started with no accounts, and was healthy. The guard asked only whether the folder had any file | The guard asks for the database |
+| `log.sqlite-wal` deleted or shortened | About 75 of 1,500 acknowledged messages were gone, and the server was healthy. An older log agrees with its own digest | The log counts its commits, and writes the count to `commit-count` before each |
+
+The second file lost above as a replacement for the scan. Beside the scan it needs no sync: after a power cut it may prove less, and never too much. It costs one `pwrite` a commit, which was not measured.
+A refusal leaves the files alone, so the write-ahead file can be put back. Deleting the count accepts the loss, which is usually less than a restore's.
+
+A log that 0.5.0 left has no digest or count, so its first opening has only the checksums of pages. There, one zeroed page in 20 went unnoticed, probably since a page of zeros has the checksum zero.

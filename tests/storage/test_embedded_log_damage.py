@@ -9,10 +9,12 @@ from itertools import count
 import apsw
 import pytest
 
+from cairn.cluster.deployment.home import Home
 from cairn.runtime.errors import Unavailable
 from cairn.storage import checked_sqlite
 from cairn.storage.log import Change, Span
 from cairn.storage.logs.embedded import PAGE_BYTES, EmbeddedLog
+from tests.rigs.waiting import eventually
 
 ALLOWANCE = 64 << 20
 ROWS = [(b"key %d" % number, b"value %d" % number) for number in range(20)]
@@ -202,3 +204,36 @@ def test_the_node_says_that_its_log_is_damaged(start_cairn):
     refusal = server.run("node", "run", check=False, timeout_seconds=30).stderr
     assert "is damaged" in refusal
     assert "Traceback" not in refusal
+
+
+@pytest.mark.parametrize("kept_frames", [None, 0, 30])
+async def test_a_lost_or_shortened_write_ahead_file_is_named(tmp_path, kept_frames):
+    path = await after_a_power_cut(tmp_path) / "log.sqlite-wal"
+    whole = path.read_bytes()
+    if kept_frames is None:
+        path.unlink()
+    else:
+        os.truncate(path, WAL_HEADER_BYTES + kept_frames * WAL_FRAME_BYTES)
+    for _ in range(2):
+        with pytest.raises(Unavailable, match="newest commits are missing"):
+            await rows_in(path.parent)
+    accepted = shutil.copytree(path.parent, tmp_path / "accepted")
+    (accepted / "commit-count").unlink()
+    assert await rows_in(accepted) < set(ROWS)
+    path.write_bytes(whole)
+    assert await rows_in(path.parent) == set(ROWS)
+
+
+async def test_a_node_whose_database_is_gone_does_not_start_over(start_cairn):
+    server = start_cairn(shards=1)
+    (node,) = server.nodes()
+    await eventually(lambda: Home(server.data).read_charter().has_run)
+    server.kill(node)
+    server.stop()
+    database, wal = node.directory / "log/log.sqlite", node.directory / "log/log.sqlite-wal"
+    (node.directory / "log/commit-count").unlink(missing_ok=True)  # Format 1 has none.
+    left = wal.read_bytes()
+    for lose in database.unlink, database.touch:
+        lose()
+        assert "is gone" in server.run("node", "run", check=False, timeout_seconds=30).stderr
+        assert wal.read_bytes() == left

@@ -11,7 +11,7 @@ from cairn.cluster.ownership.links import LinkWatch
 from cairn.net.rpc.peers import Server
 from cairn.node.directories import NodeDirectory
 from cairn.node.settings import StartSettings
-from cairn.storage.logs.embedded import DamagedLog, EmbeddedLog
+from cairn.storage.logs.embedded import FILE_NAME, DamagedLog, EmbeddedLog
 
 
 class LogPart(Protocol):
@@ -52,9 +52,10 @@ class WholeLog:
 
     def __init__(self, access: Access, directory: NodeDirectory) -> None:
         has_run = access.charter.has_run or directory.has_fragments()
-        if has_run and not any(directory.log.glob("*")):
+        database = directory.log / FILE_NAME
+        if has_run and not (database.exists() and database.stat().st_size):
             raise SetupError(
-                f"{directory.log} is gone. Mount its disk, or restore a backup into a new --dir. "
+                f"{database} is gone. Mount its disk, or restore a backup into a new --dir. "
                 "If it never held data, create the server anew."
             )
         try:

@@ -25,6 +25,7 @@ from cairn.storage.engine import Row
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
 from cairn.storage.log import Change, Span, single
+from cairn.storage.logs import commit_count
 from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
 from cairn.storage.logs.row_checksums import RowChecksums
 from cairn.storage.logs.sqlite_wal import has_damaged_commit
@@ -34,7 +35,8 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 FORMAT_VERSION = 2
-"""Format 1 has no digest of its rows. A file made before 0.5.0 has no checksums on its pages."""
+"""Format 1 has no digest or count of commits. Before 0.5.0, pages had no checksums."""
+FILE_NAME = "log.sqlite"
 PAGE_BYTES = 4096
 MAX_WAL_BYTES = 4 << 20
 MAX_WAITING_BYTES = 64 << 20
@@ -42,13 +44,19 @@ _CALL_OVERHEAD_BYTES = 1024
 WIPE_WHEN_QUIET_S, WIPE_ANYWAY_S = 5.0, 3600.0
 _ROWS = "SELECT ifnull(CAST(key AS BLOB), x''), ifnull(CAST(value AS BLOB), x'') FROM log"
 """Damage can change the type of a value."""
+_COMMITS = "SELECT ifnull(max(CAST(commits AS INTEGER)), 0) FROM digest"
+_MISSING_COMMITS = (
+    f"Its newest commits are missing. Put back {FILE_NAME}-wal, or restore a backup into a new "
+    f"--dir. To go on without those commits, delete {commit_count.FILE_NAME} there, start the "
+    "server and run cairn verify"
+)
 
 
 class DamagedLog(Unavailable):
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, remedy: str = "Restore a backup into a new --dir") -> None:
         super().__init__(
             f"the only copy of the log, in {directory}, is damaged, so its disk may be failing. "
-            "Restore a backup into a new --dir"
+            + remedy
         )
 
 
@@ -76,6 +84,7 @@ class EmbeddedLog:
             if isinstance(error, apsw.FullError):
                 raise OSError(errno.ENOSPC, str(error), str(directory)) from error
             raise
+        self._count = commit_count.CountWriter(directory)
         self._thread = ThreadPoolExecutor(1, "log")
         self._waiting: list[_Call] = []
         self._waiting_bytes = 0
@@ -105,6 +114,7 @@ class EmbeddedLog:
         if self._drain_task is not None:
             await self._drain_task
         self._thread.shutdown()
+        self._count.close()
         self._db.close()
 
     async def _submit(self, work: Callable[[], T], size_bytes: int) -> T:
@@ -153,7 +163,8 @@ class EmbeddedLog:
             db.execute("BEGIN")
             results = [call.work() for call in calls]
             if checksums.digest() != digest:
-                db.execute("UPDATE digest SET value = ?", (checksums.digest(),))
+                sql = "UPDATE digest SET value = ?, commits = commits + 1 RETURNING commits - 1"
+                self._count.write(db.execute(sql, (checksums.digest(),)).get)
             db.execute("COMMIT")
         except Exception:
             checksums.roll_back()
@@ -212,13 +223,15 @@ class EmbeddedLog:
 def _open(directory: Path, wal_bytes: int, checksums: RowChecksums) -> apsw.Connection:
     directory.mkdir(parents=True, exist_ok=True)
     with suppress(FileNotFoundError):
-        if has_damaged_commit((directory / "log.sqlite-wal").read_bytes()):
+        if has_damaged_commit((directory / f"{FILE_NAME}-wal").read_bytes()):
             raise DamagedLog(directory)
     with suppress(FileNotFoundError):
-        fill_in_blank_checksums(directory / "log.sqlite", PAGE_BYTES)
+        fill_in_blank_checksums(directory / FILE_NAME, PAGE_BYTES)
     with ExitStack() as on_failure:
-        db = connect(directory / "log.sqlite")
+        db = connect(directory / FILE_NAME)
         on_failure.callback(db.close)
+        # A refusal leaves the files as they are, so that a missing one can be put back.
+        on_failure.callback(db.config, apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1)
         db.execute("PRAGMA locking_mode = EXCLUSIVE").fetchall()
         if (version := db.execute("PRAGMA user_version").get) > FORMAT_VERSION:
             raise UnknownFormat(f"The log in {directory}", version, FORMAT_VERSION)
@@ -234,6 +247,9 @@ def _open(directory: Path, wal_bytes: int, checksums: RowChecksums) -> apsw.Conn
             PRAGMA journal_size_limit = {wal_bytes * 5 // 4}"""
         ).fetchall()
         try:
+            commits = db.execute(_COMMITS).get if version == FORMAT_VERSION else 0
+            if commits < commit_count.read_count(directory):
+                raise DamagedLog(directory, _MISSING_COMMITS)
             _load(db, version, checksums)
         except apsw.SQLError as error:  # A table or a column is missing.
             raise DamagedLog(directory) from error
@@ -252,7 +268,8 @@ def _load(db: apsw.Connection, version: int, checksums: RowChecksums) -> None:
     checksums.commit()
     if version < FORMAT_VERSION:
         db.execute(
-            f"""BEGIN; CREATE TABLE digest (value BLOB NOT NULL); INSERT INTO digest VALUES (?);
+            f"""BEGIN; CREATE TABLE digest (value BLOB NOT NULL, commits INTEGER NOT NULL);
+            INSERT INTO digest VALUES (?, 0);
             PRAGMA user_version = {FORMAT_VERSION}; COMMIT""",
             (checksums.digest(),),
         )
