@@ -40,3 +40,6 @@ A worker's shards now follow in step and share reads and commits, the copy appli
 The new cluster may serve only once it has every acknowledged write. If the old one acknowledges `w` bytes a second and the new one can take in `c < w`, the rest grows without end, and so does the pause that would drain it.
 Only fewer acknowledgements change that, and senders who go on offering `w` then wait longer and longer. So no move both ends and keeps a bound on waiting.
 The best is to go on serving, to say so, and to succeed once the shortage is over. `tests/move/test_a_slow_cutover_is_refused.py` asserts that.
+
+**A second reader, a model, checked this.** It holds for `c < w`. It does not cover a copy that keeps pace with rounds of over 2 s, as over a slow link: that move can end with a bounded pause, and was refused for ever.
+So `--long-pause` accepts rounds of under 15 s, and seals for up to 30 s, which is two of them. It is off by default, and apart from `--force`, since late replies and a long seal together come near 60 s.

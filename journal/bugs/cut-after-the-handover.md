@@ -13,7 +13,7 @@
 **With both directions cut, the stop is inherent.** Take the last message without which the new cluster would not start, and two runs that differ only in whether it arrived before the cut.
 The old cluster sees the same in both. If it serves again, the first run has two signers. So it must wait in both, and in the second the new cluster waits too, by the choice of that message.
 Acknowledgements and leases only change which message is the last. A third party is another route, and can be cut as well. The best is that any one route suffices, the operator included:
-`test_clusters_that_are_cut_apart_wait_for_the_operator` asserts that.
+`test_clusters_that_are_cut_apart_wait_for_the_operator` asserts that. A second reader, a model, checked this proof, and it holds.
 
 **Twins.** A standby's fronts kept the old cluster's first addresses. They now follow `cairn move start`.
 

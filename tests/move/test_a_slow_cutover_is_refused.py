@@ -1,5 +1,10 @@
 """A cutover that would keep requests waiting is refused with its reason, and holds nothing."""
 
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from cairn.move import cutover
+from cairn.move.cutover import Departure, Phase
 from tests.move.moving_rig import (
     chatting,
     in_thread,
@@ -68,6 +73,39 @@ async def test_a_trailing_copy_is_never_sealed_until_it_catches_up(start_cairn, 
         await in_thread(old.stop)
         assert await chatter.faults(target_of(new, old)) == []
     assert not tracebacks(old, new)
+
+
+async def test_a_copy_that_always_trails_is_cut_over_with_a_long_pause(start_cairn, tmp_path):
+    old, new = await slowable_pair(start_cairn, tmp_path)
+
+    async def is_advised():
+        return "--long-pause" in " ".join((await move(old, "status"))["problems"])
+
+    async with chatting(old, rooms=1) as chatter:
+        await move(old, "start", "--to", new.data)
+        (tmp_path / "copy").touch()
+        await eventually(is_advised)
+        assert (await move(old, "cutover", "--long-pause"))["is_active"]
+        await chatter.stop()
+        assert chatter.longest_wait() < 60
+        await in_thread(old.stop)
+        assert await chatter.faults(target_of(new, old)) == []
+    assert not tracebacks(old, new)
+
+
+def test_only_the_attempt_that_asked_for_a_long_pause_gets_one():
+    (asked,) = cutover.begin(Departure("new"), False, may_pause_long=True)
+    sealed = replace(asked.new, phase=Phase.SEALED)
+    assert not cutover.on_waiting(sealed, 29)
+    (given_up,) = cutover.on_waiting(sealed, 31)
+    (again,) = cutover.begin(given_up.new, False)
+    assert cutover.on_waiting(replace(again.new, phase=Phase.SEALED), 11)
+
+
+def test_a_departure_of_format_5_keeps_its_bytes_so_that_it_can_be_swapped():
+    fields = {"target": "new", "phase": "aborted", "attempt": 1, "is_rehearsal": False}
+    stored = msgpack.encode(fields | {"handover": None, "sealed_s": 0.0, "failure": ""})
+    assert msgpack.encode(msgpack.decode(stored, type=Departure)) == stored
 
 
 async def test_a_copy_that_gains_nothing_ends_the_command_and_goes_on(start_cairn, tmp_path):

@@ -22,7 +22,7 @@ import msgspec
 from msgspec.structs import replace
 
 READYING_PATIENCE_S = 30.0
-SEAL_PATIENCE_S = 10.0
+SEAL_PATIENCE_S, LONG_SEAL_PATIENCE_S = 10.0, 30.0
 
 Heads = tuple[tuple[int, int], ...]
 """For each shard, the number of its last record and the running digest of all its records."""
@@ -54,6 +54,8 @@ class Departure(msgspec.Struct, frozen=True):
     """How long the last attempt took from its seal to its proof."""
     failure: str = ""
     """Why the last attempt was given up."""
+    may_pause_long: bool | msgspec.UnsetType = msgspec.UNSET
+    """Unset unless true, since a swap compares the bytes that an earlier release stored."""
 
     @property
     def is_sealed(self) -> bool:
@@ -77,6 +79,7 @@ class Prepare(msgspec.Struct, frozen=True, tag=True):
     attempt: int
     locked_key: bytes
     rotations: bytes | None = None
+    may_pause_long: bool = False
 
 
 class Prove(msgspec.Struct, frozen=True, tag=True):
@@ -149,7 +152,9 @@ def start(departure: Departure | None, target: str) -> list[Swap[Departure]]:
     return []
 
 
-def begin(departure: Departure | None, is_rehearsal: bool, told: int = 0) -> list[Swap[Departure]]:
+def begin(
+    departure: Departure | None, is_rehearsal: bool, told: int = 0, may_pause_long: bool = False
+) -> list[Swap[Departure]]:
     """Ask for a cutover. Asking for one that is under way, or done, changes nothing.
 
     `told` is the new cluster's latest attempt, which is ahead if this one's disks were put back.
@@ -158,7 +163,8 @@ def begin(departure: Departure | None, is_rehearsal: bool, told: int = 0) -> lis
         raise Refused("No move is under way. Begin one with: cairn move start --to NEW")
     if departure.phase is Phase.COPYING:
         attempt = max(departure.attempt, told) + 1
-        return [Swap(departure, Departure(departure.target, Phase.READYING, attempt, is_rehearsal))]
+        asked = Departure(departure.target, Phase.READYING, attempt, is_rehearsal)
+        return [Swap(departure, replace(asked, may_pause_long=True) if may_pause_long else asked)]
     if departure.is_rehearsal != is_rehearsal:
         running = "A rehearsal" if departure.is_rehearsal else "The cutover"
         raise Refused(f"{running} has already begun.")
@@ -179,7 +185,8 @@ def abort(departure: Departure | None) -> list[Swap[Departure]]:
 def next_request(sighting: Sighting, keys: Keys) -> list[Request]:
     departure = sighting.departure
     if departure.phase is Phase.READYING:
-        return [Prepare(departure.target, departure.attempt, keys.locked_key, keys.rotations)]
+        target, is_long = departure.target, departure.may_pause_long is True
+        return [Prepare(target, departure.attempt, keys.locked_key, keys.rotations, is_long)]
     if departure.phase is Phase.SEALED:
         return [Prove(departure.target, departure.attempt, sighting.heads, keys.locked_key)]
     return [departure.handover] if departure.handover else []
@@ -204,9 +211,10 @@ def on_reply(
 
 def on_waiting(departure: Departure, waited_s: float) -> list[Swap[Departure]]:
     """Give up an attempt whose phase has lasted too long. Doing so early would also be safe."""
+    longest_seal_s = LONG_SEAL_PATIENCE_S if departure.may_pause_long is True else SEAL_PATIENCE_S
     if departure.phase is Phase.READYING and waited_s > READYING_PATIENCE_S:
         failure = "The new cluster did not become ready."
-    elif departure.phase is Phase.SEALED and waited_s > SEAL_PATIENCE_S:
+    elif departure.phase is Phase.SEALED and waited_s > longest_seal_s:
         failure = "The new cluster did not prove its copy in time."
     else:
         return []

@@ -6,7 +6,7 @@ import msgspec
 
 from cairn.move.cutover import Departure
 from cairn.move.pairing import Size
-from cairn.move.target import MAX_DRAIN_S, CopyProgress
+from cairn.move.target import MAX_DRAIN_S, MAX_LONG_DRAIN_S, CopyProgress
 
 WITHIN_REACH_S = 30.0
 TRAILING_PATIENCE_S = 30.0
@@ -92,6 +92,8 @@ def status_of(
             f"The copy is {progress.lag_s:.0f} s behind, and the rest would take "
             f"{progress.drain_s:.1f} s of the {MAX_DRAIN_S:g} that a cutover allows. {SLOW_ADVICE}."
         )
+        if is_verified and progress.drain_s < MAX_LONG_DRAIN_S:
+            problems[-1] += " Or accept a longer pause with: cairn move cutover --long-pause."
     elif progress.is_crawling:
         problems.append(f"The copy runs at under a tenth of its rate. {SLOW_ADVICE}.")
     if progress.mismatches:

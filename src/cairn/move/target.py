@@ -29,6 +29,8 @@ from cairn.storage.log import Change, read_key
 
 MAX_DRAIN_S = 2.0
 """The old cluster is sealed only if the rest of the copy should take less than this."""
+MAX_LONG_DRAIN_S = cutover.LONG_SEAL_PATIENCE_S / 2
+"""The same with `--long-pause`. A seal may have to wait for one round, and then for its own."""
 RELAY_WINDOW_MS = 3600 * 1000
 """After this the old cluster can do no more here than any client. Its calls last a minute."""
 _ACTIVATED_KEY = b"v/activated"
@@ -164,7 +166,10 @@ async def ask(target: Target, request: Request) -> list[Reply]:
 async def _held(target: Target, request: Request) -> Heads | None:
     if isinstance(request, Prepare):
         progress: CopyProgress = await copy_progress.function(target)
-        return () if progress.is_caught_up else None
+        limit_s = MAX_LONG_DRAIN_S if request.may_pause_long else MAX_DRAIN_S
+        is_verified = progress.verified_shards == target.workers().shard_count
+        is_near = progress.lag_s is not None and progress.drain_s < limit_s
+        return () if is_verified and is_near else None
     if not isinstance(request, Prove):
         return None
     cluster = target.workers()

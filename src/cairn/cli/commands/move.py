@@ -20,7 +20,7 @@ from cairn.cluster.deployment.home import Home, write_whole
 from cairn.monitoring.activity import POST_INTERVAL_S
 from cairn.monitoring.traffic import share_of_late_sends
 from cairn.move import pairing
-from cairn.move.cutover import Phase, Refused
+from cairn.move.cutover import LONG_SEAL_PATIENCE_S, Phase, Refused
 from cairn.move.operator import Operator, activate
 from cairn.move.state import read_standing
 from cairn.move.status import Status
@@ -107,9 +107,14 @@ def status(directory: Path, as_json: bool) -> None:
 @click.option(
     "--force", is_flag=True, help="Go on over late replies, or a missing certificate or setting."
 )
+@click.option(
+    "--long-pause",
+    is_flag=True,
+    help=f"For a copy that trails: let requests wait for up to {LONG_SEAL_PATIENCE_S:g} s.",
+)
 @options.directory_option
 @options.json_option
-def cutover(rehearse: bool, force: bool, directory: Path, as_json: bool) -> None:
+def cutover(rehearse: bool, force: bool, long_pause: bool, directory: Path, as_json: bool) -> None:
     """Hand the server over to the new cluster. Requests wait for a moment, and none fails."""
 
     async def work(operator: Operator) -> Status:
@@ -118,7 +123,7 @@ def cutover(rehearse: bool, force: bool, directory: Path, as_json: bool) -> None
             told = await operator.check_before_cutover(force, progress)
             if not force:
                 await _await_timely_replies(operator.access, progress)
-            await operator.cut_over(rehearse, told)
+            await operator.cut_over(rehearse, told, long_pause)
         if not rehearse and (left := await operator.await_erasure()):
             names = ", ".join(left)
             click.echo(f"The signing key may still be on {names}. Start or wipe each.", err=True)
