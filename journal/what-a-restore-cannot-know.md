@@ -31,3 +31,6 @@ Take two pasts with the same backup, in which every surviving party answers alik
 - **Rooms.** In one past our last member left. In the other they stayed, and the peers refuse us for an ACL or have left themselves. Both give refusals, and leaving loses the room for good in the second.
 
 `tests/backup/test_a_restore_is_safe.py`, `tests/backup/test_rooms_left_since_the_backup.py` and `tests/real_clients/test_devices_after_a_restore.py` assert the best behaviour.
+
+**A second reader, a model, checked these.** They hold for a restore that lacks the writes in question, as one to an earlier day always does. They do not show that the newest backup must lack them:
+a continuous backup would make all four rare, as it would `restored-credentials`. The stranger's cross-signing key had no test, and now has `tests/backup/test_a_strangers_key_is_replaced.py`.

@@ -29,7 +29,8 @@ UNFINISHED = "restoring"
 """A file with the backup's name, until the command has ended well."""
 PASSWORDS = (
     "Passwords that were changed since the backup are back to the old ones, and accounts that were "
-    "closed are open again. Repeat those changes, and tell your members."
+    "closed are open again. Admin rights that were removed are back. Repeat those changes, and "
+    "tell your members."
 )
 ENDED = "Every session has ended. Members sign in again, and keep their encryption keys."
 KEPT = "The backup's sessions are valid, even those that were signed out since."
