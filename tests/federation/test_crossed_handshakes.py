@@ -90,7 +90,7 @@ async def test_only_the_inviters_server_can_withdraw_an_invite(local, sender, ex
 async def test_a_withdrawal_outlives_the_join_that_it_was_kept_for(local):
     def withdraw(shard):
         invite = invited(shard, about_ben("invite", BOB))
-        assert begin_join(shard, ROOM, "$join", "11")
+        begin_join(shard, ROOM, "$join", "11", "far.test")
         assert receive_events(shard, 0, "far.test", [about_ben("leave", BOB, invite)]) == {}
         end_join(shard, ROOM, "$join")
         sort_trays(shard, ROOM)

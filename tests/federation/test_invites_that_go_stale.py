@@ -310,5 +310,5 @@ async def test_a_slow_handshake_does_not_undo_a_later_answer(alice, host, script
     await is_held.wait()
     await alice.act(host.room.id, newer)
     released.set()
-    assert (await slow).status == 429
+    assert (await slow).status == (429 if older == "leave" else 409)
     assert [pdu["content"]["membership"] for pdu in host.server.pdus] == [newer]

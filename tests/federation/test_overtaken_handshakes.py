@@ -169,9 +169,10 @@ async def test_a_decline_does_not_overtake_a_join(alice, host, resident, script,
     await eventually(is_held.is_set)
     status = (await post(alice, host.room.id, "leave")).status
     released.set()
-    assert (status, resident.leaves) == (429, [])
-    assert (await slow).status == (502 if join == "fails" else 200)
-    (await post(alice, host.room.id, "leave")).ok()
+    assert (status, resident.leaves) == (200, [])
+    assert (await slow).status == (502 if join == "fails" else 409)
+    script(send_join=lambda _: asyncio.sleep(0), make_leave=resident._make)
+    await eventually(lambda: resident.membership == "leave", 60)
     assert await shown_as(alice, host.room.id) is None
     assert host.room.id not in (await alice.call("GET", "joined_rooms"))["joined_rooms"]
 

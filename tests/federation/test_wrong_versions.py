@@ -81,22 +81,24 @@ async def test_a_room_that_holds_one_can_be_compacted_and_verify_names_it(local,
 async def test_a_join_must_name_the_version_of_a_room_that_we_know(local):
     def check(shard):
         with pytest.raises(MatrixError, match="another version"):
-            begin_join(shard, new_room(shard, "11").room_id, "$join", "10")
+            begin_join(shard, new_room(shard, "11").room_id, "$join", "10", "far.test")
 
     await local.on_shard(0, check)
 
 
-async def test_what_was_read_for_a_failed_join_does_not_reach_the_next(local):
+@pytest.mark.parametrize("has_ended", [False, True])
+async def test_what_was_read_for_a_failed_join_does_not_reach_the_next(local, has_ended):
     room_id = "!far:far.test"
 
     def check(shard):
         branch = Branch(new_room(shard, "5"))
         branch.room_id = room_id
         event, assumed = branch.say(), {room_id: "5"}
-        assert begin_join(shard, room_id, "$first", "5")
+        begin_join(shard, room_id, "$first", "5", "far.test")
         assert receive_events(shard, 0, "far.test", [event], None, assumed) == {}
-        end_join(shard, room_id, "$first")
-        assert begin_join(shard, room_id, "$second", "10")
+        if has_ended:
+            end_join(shard, room_id, "$first")
+        begin_join(shard, room_id, "$second", "10", "other.test")
         with pytest.raises(MatrixError) as refusal:
             receive_events(shard, 0, "far.test", [event], None, assumed)
         assert refusal.value.status == 429 and not shard.local(Inbox).origins(room_id)

@@ -21,7 +21,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.members import change_other_membership
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.membership import rows
-from cairn.rooms.membership.machine import Draft, Outcome, next_move
+from cairn.rooms.membership.machine import Draft, Outcome, Remedy, Row, Wish, next_move
 from cairn.rooms.remote.admission import admit, make_template
 from cairn.services.membership.invites import prepare_invite, settle_invite, unsettled_invite
 from tests.federation.test_crossed_handshakes import BOB, ROOM, about_ben, invited
@@ -179,6 +179,28 @@ async def test_a_new_owner_retries_every_row_until_it_expires(local, monkeypatch
     await eventually(lambda: local.on_shard(0, run_errands))
     monkeypatch.setattr(rows, "LIFETIME_MS", -1)
     await eventually(lambda: local.on_shard(0, lambda shard: not any(rows.HANDSHAKES.under(shard))))
+
+
+@pytest.mark.parametrize(("held", "signatures"), [("", 1), ("invite", 8)])
+async def test_a_join_that_is_a_day_old_is_taken_back(local, monkeypatch, held, signatures):
+    """Unless it can be tried again, and its member is still shown the invite."""
+
+    def half_join(shard, user, held, signatures):
+        wish = Wish("join", held=held)
+        row = Row(1, wish, signatures=signatures, strays=("$join",), remedy=Remedy.JOIN)
+        rows.save(shard, ROOM, user, row)
+
+    def write(shard):
+        half_join(shard, ADA, "invite", 1)
+        half_join(shard, BEN, held, signatures)
+
+    def moves(shard):
+        return [next_move(rows.read(shard, ROOM, user), None) for user in (ADA, BEN)]
+
+    monkeypatch.setattr(rows, "DAY_MS", -1)
+    await local.on_shard(0, write)
+    expected = [Draft("join", True), Draft("leave", True)]
+    await eventually(lambda: local.on_shard(0, lambda shard: moves(shard) == expected))
 
 
 async def test_one_members_open_invites_are_bounded(local):

@@ -48,7 +48,7 @@ def test_what_was_sent_for_an_earlier_join_does_not_follow_a_later_one(on_shard)
             room.send(ADA, MEMBER, {"membership": "leave"}, ADA)
         resident, room_id = Branch(room), room.room_id
         lost = resident.member(ADA)
-        intend_join(shard, room_id, lost.event_id, "12")
+        intend_join(shard, room_id, lost.event_id, "12", "peer.test")
         older = [resident.say(BOB, str(number)) for number in range(5)]
         answer, join = list(resident.state.values()), resident.member(ADA)
         assert (

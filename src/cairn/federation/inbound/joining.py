@@ -19,7 +19,7 @@ from cairn.protocol.versions import room_version
 from cairn.rooms.model import Found, Missing, Verdict
 from cairn.rooms.registry import open_room, room_for_import
 from cairn.rooms.remote.debts import DEBTS
-from cairn.rooms.remote.intents import end_join, intend_join
+from cairn.rooms.remote.intents import JOINS, end_join, intend_join, join_under_way
 from cairn.rooms.remote.outbound_log import OutboundLog
 from cairn.rooms.room import Room
 
@@ -33,14 +33,16 @@ class Lag(enum.Enum):
     UNJUDGED_AND_BARRING = "the same, so it names no authoriser where the join needs one"
 
 
-def begin_join(shard: Shard, room_id: str, join_id: str, version: str) -> bool:
-    """Take the room's join lock. False if another join holds it."""
-    if open_room(shard, room_id) is not None:
+def begin_join(shard: Shard, room_id: str, join_id: str, version: str, server: str) -> None:
+    """It displaces the joins whose fronts are dead, or whose servers named another version."""
+    if is_known := open_room(shard, room_id) is not None:
         room_for_import(shard, room_id, room_version(version))
-    else:
+    if (other := join_under_way(shard, room_id)) is None or other.version != version:
+        JOINS.delete_under(shard, room_id)
+    if not is_known:
         # This drops what came for a join that failed, read in the version that its server named.
         sort_trays(shard, room_id)
-    return intend_join(shard, room_id, join_id, version)
+    intend_join(shard, room_id, join_id, version, server)
 
 
 @operation("federation.lag_of")

@@ -219,6 +219,11 @@ def needs_handshake(row: Row, current_id: str) -> bool:
     return row.signed is not None or row.strays[:1] not in ((), (current_id,))
 
 
+def may_enter(row: Row) -> bool:
+    """Whether a handshake may yet put the member in the room, so that they can leave."""
+    return row.is_awaited or (row.remedy is not Remedy.DECLINE and bool(row.signed or row.strays))
+
+
 def may_be_shown(invite: Signed, outcome: Outcome) -> bool:
     """After a final answer: whether the invitee's server may have taken the invite."""
     return outcome is Outcome.TAKEN or (outcome is Outcome.REFUSED and invite.is_repeated)
@@ -252,7 +257,9 @@ def step(row: Row, seen: Observation) -> tuple[Row, list[Effect]]:
             return replace(row, doubt=None if seen.is_resolved else seen.doubt), []
         case Aged():
             aged = replace(row, is_awaited=False)
-            return _backwards(aged) if row.signatures >= MAX_JOINS else aged, []
+            # Only an invite stays on the member's devices, to remind them of the join.
+            is_expected = row.wish.held == "invite" and row.signatures < MAX_JOINS
+            return aged if is_expected else _backwards(aged), []
     return row, []
 
 

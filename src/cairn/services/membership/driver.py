@@ -68,6 +68,10 @@ def _is_final(failure: MatrixError) -> bool:
     return not is_passing(failure)
 
 
+class _Silent(Exception):
+    """The server has long left another join unanswered, so the other servers are tried first."""
+
+
 class Driver:
     """It keeps nothing that matters, so any number of them may work on one row."""
 
@@ -85,14 +89,22 @@ class Driver:
         self._number, self._kind, self._held = number, kind, held
         self._servers: Sequence[str] = ()
         self._patient_until_s = 0.0
-        self._is_granted = self._has_left = False
+        self._began_s = monotonic_s()
+        self._is_granted = self._has_left = self._has_passed_over = False
 
     async def serve(self) -> str:
         """For the client whose wish has this driver's number."""
         row, _ = await self._look()
-        failure = store.overtaken()
+        is_leave = self._kind == "leave"
+        # Clients repeat a request after a 429, which for a join would undo the leave that ended it.
+        replaced = MatrixError(HTTPStatus.CONFLICT, "M_UNKNOWN", "Another request ended this one")
+        failure = store.overtaken() if is_leave else replaced
         try:
-            await self._try_each(row)
+            try:
+                async with asyncio.timeout(PATIENCE_S if is_leave else None):
+                    await self._try_each(row)
+            except TimeoutError:
+                raise store.overtaken() from None
         except MatrixError as error:
             after = await self._observe(machine.GaveUp(self._number or 0, _is_final(error)))
             is_declined = (after.number, after.remedy) == (self._number, machine.Remedy.DECLINE)
@@ -126,11 +138,13 @@ class Driver:
         self._servers = row.servers
         # A second join beside an unsettled one is harmless, so a mute server need not hold it up.
         first = [row.signed.server] if row.signed and row.signed.event.membership != "join" else []
-        for server in dict.fromkeys([*first, *row.servers]):
+        for server in (queue := list(dict.fromkeys([*first, *row.servers]))):
             try:
                 while await self._move(server):
                     pass
                 return
+            except _Silent:
+                queue.append(server)
             except NoSpace:
                 raise
             except Refused as refusal:
@@ -143,12 +157,18 @@ class Driver:
 
     async def _move(self, server: str) -> bool:
         """False if there is no more to do."""
-        row, locking_id = await self._look()
+        row, joins = await self._look()
         move = machine.next_move(row, self._number)
         if not isinstance(move, Signed | Draft):
             return False
-        needs_lock = isinstance(move, Draft) and move.membership == "join"
-        if locking_id and (needs_lock or row.has_signed(locking_id)):
+        is_join = isinstance(move, Draft) and move.membership == "join"
+        if is_join and row.signatures >= machine.MAX_JOINS + len(row.servers):
+            raise store.overtaken()
+        takes_turns = is_join or any(map(row.has_signed, joins.values()))
+        if takes_turns and store.is_held_up(joins, server, self._may_race(row)):
+            if self._may_race(row) and list(joins) == [server] and not self._has_passed_over:
+                self._has_passed_over = True
+                raise _Silent
             await asyncio.sleep(POLL_S)
             return self._number is not None
         try:
@@ -161,6 +181,11 @@ class Driver:
                 raise
             await asyncio.sleep(5 * POLL_S)
         return True
+
+    def _may_race(self, row: Row) -> bool:
+        """Joins take turns at first, as only one answer need bring the whole room."""
+        is_awaited = self._number is not None and row.signatures < len(row.servers)
+        return is_awaited and monotonic_s() - self._began_s > PATIENCE_S
 
     async def _is_just_invited(self) -> bool:
         """We show an invite once we have signed it, which is before its sender has stored it."""
@@ -181,12 +206,12 @@ class Driver:
                 return
         elif draft and kind == "join":
             draft = await self._once_caught_up(draft)
-        if draft is None or not await self._sign(Drafted(row.turn, draft, move.is_remedy)):
+        if draft is None or not await self._sign(row, Drafted(row.turn, draft, move.is_remedy)):
             return
-        if draft.event.membership == "join":
-            await Join(self._front, draft, self._servers).run(row.needs_invite)
-        else:
+        if draft.event.membership != "join":
             await self._send(server, draft)
+        elif not await Join(self._front, draft, self._servers).run(row.needs_invite):
+            return
         self._is_granted = draft.event.membership == kind
 
     async def _once_caught_up(self, join: Signed) -> Signed | None:
@@ -212,9 +237,10 @@ class Driver:
         retry = {"retry_after_ms": int(PATIENCE_S * 1000)}
         raise RemoteError(HTTPStatus.TOO_MANY_REQUESTS, "M_LIMIT_EXCEEDED", reason, retry)
 
-    async def _sign(self, draft: Drafted) -> bool:
+    async def _sign(self, row: Row, draft: Drafted) -> bool:
+        may_race = self._may_race(row)
         try:
-            return await self._call(store.sign, self._room_id, self._user_id, draft)
+            return await self._call(store.sign, self._room_id, self._user_id, draft, may_race)
         except MatrixError as error:
             if error.errcode != "M_INCOMPATIBLE_ROOM_VERSION":
                 raise
@@ -267,7 +293,7 @@ class Driver:
     async def _draft(self, server: str, content: JsonObject) -> Signed:
         return await requests.draft(self._front, server, self._room_id, self._user_id, content)
 
-    async def _look(self) -> tuple[Row, str]:
+    async def _look(self) -> tuple[Row, dict[str, str]]:
         return await self._call(store.look, self._room_id, self._user_id)
 
     async def _observe(

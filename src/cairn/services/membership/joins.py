@@ -23,7 +23,7 @@ from cairn.protocol.names import JOIN_AUTHORISER
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.membership.machine import Heard, Outcome, Signed
 from cairn.rooms.remote.admission import is_member
-from cairn.rooms.remote.intents import LIFE_MS, end_join, intend_join
+from cairn.rooms.remote.intents import LIFE_MS, end_join, renew_join
 from cairn.runtime.tasks import Tasks
 from cairn.services.federation.lost_invitees import note_lost_invitees
 from cairn.services.membership import store
@@ -44,7 +44,7 @@ async def send_join(front: Front, server: str, join: Signed, omit_members: bool)
 
 
 class Join:
-    """It has the room's join lock, and gives that up when it ends."""
+    """It is listed among the room's joins under way until it ends."""
 
     def __init__(self, front: Front, signed: Signed, servers: Sequence[str]) -> None:
         self._front, self._call = front, front.cluster.call
@@ -52,18 +52,22 @@ class Join:
         self._event, self._server = signed.event, signed.server
         self._room_id, self._version = signed.event.room_id, ROOM_VERSIONS[signed.version]
 
-    async def run(self, needs_invite: bool) -> None:
-        room_id, event, answer = self._room_id, self._event, None
+    async def run(self, needs_invite: bool) -> bool:
+        """False if the answer came too late to be stored."""
+        room_id, event, answer, has_lock = self._room_id, self._event, None, False
 
         async def renew() -> None:
             await asyncio.sleep(LIFE_MS / 4000)
-            await self._call(intend_join, room_id, event.event_id, self._signed.version)
+            await self._call(renew_join, room_id, event.event_id, self._signed.version, has_lock)
 
         renewal = Tasks()
         renewal.repeat(renew, 0)
         try:
             is_resident = await self._call(is_member, room_id, event.sender) is not None
             answer = await send_join(self._front, self._server, self._signed, is_resident)
+            has_lock = await self._call(store.take_answer, room_id, event.sender, event.event_id)
+            if not has_lock:
+                return False
             join = await self._countersigned(answer)
             await (self._add(join) if is_resident else self._import(join, answer))
         except MatrixError as error:
@@ -80,6 +84,7 @@ class Join:
         finally:
             renewal.cancel()
             await self._call(end_join, room_id, event.event_id)
+        return True
 
     async def _countersigned(self, answer: StateAnswer) -> Event:
         authoriser = self._event.content.get(JOIN_AUTHORISER)

@@ -15,9 +15,9 @@ from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER
 from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.membership import machine, rows
-from cairn.rooms.membership.machine import Drafted, Heard, Observation, Outcome, Remedy, Row, Wish
+from cairn.rooms.membership.machine import Drafted, Heard, Observation, Outcome, Row, Wish
 from cairn.rooms.registry import OpenRooms
-from cairn.rooms.remote.intents import join_under_way
+from cairn.rooms.remote.intents import LOCK, joins_under_way, take_lock
 from cairn.rooms.room import Room
 from cairn.runtime.clock import now_ms
 
@@ -39,14 +39,9 @@ def holding(shard: Shard, room_id: str) -> Iterator[Room | None]:
 def make_wish(shard: Shard, room_id: str, user_id: str, wish: Wish, servers: list[str]) -> int:
     """Gives the wish's number, or 0 if there is nothing to leave."""
     with holding(shard, room_id):
-        row, lock = rows.read(shard, room_id, user_id), join_under_way(shard, room_id)
-        if wish.membership != "join" and lock and row.has_signed(lock.event_id):
-            raise overtaken()
         if wish.membership != "leave":
             rows.refuse_if_crowded(shard, user_id)
-        elif wish.held not in PENDING and (
-            row.remedy is Remedy.DECLINE or not (row.signed or row.strays)
-        ):
+        elif wish.held not in PENDING and not machine.may_enter(rows.read(shard, room_id, user_id)):
             return 0
         wished = machine.Wished(shard.next_position(), wish, tuple(servers))
         rows.advance(shard, room_id, user_id, wished)
@@ -54,8 +49,8 @@ def make_wish(shard: Shard, room_id: str, user_id: str, wish: Wish, servers: lis
 
 
 @operation("membership.look")
-def look(shard: Shard, room_id: str, user_id: str) -> tuple[Row, str]:
-    """The row, with what our copy of the room says of it, and the join that has the room's lock."""
+def look(shard: Shard, room_id: str, user_id: str) -> tuple[Row, dict[str, str]]:
+    """The row, with what our copy of the room says of it, and the joins under way by server."""
     with holding(shard, room_id) as room:
         signed = rows.read(shard, room_id, user_id).signed
         if room and (current := room.state_event((MEMBER, user_id))):
@@ -63,26 +58,43 @@ def look(shard: Shard, room_id: str, user_id: str) -> tuple[Row, str]:
                 observe(shard, room_id, user_id, Heard(signed.event.event_id, Outcome.STORED))
             in_room = machine.InRoom(current.event_id, current.membership or "")
             observe(shard, room_id, user_id, in_room)
-        row, lock = rows.read(shard, room_id, user_id), join_under_way(shard, room_id)
+        row, joins = rows.read(shard, room_id, user_id), joins_under_way(shard, room_id)
     if not row.is_awaited:
         shard.await_effects()  # Another front may have settled it, and the caller reads the result.
-    return row, lock.event_id if lock else ""
+    return row, {server: intent.event_id for server, intent in joins.items()}
 
 
 @operation("membership.sign")
-def sign(shard: Shard, room_id: str, user_id: str, draft: Drafted) -> bool:
-    """Whether the event may be signed. A join then has the room's join lock."""
-    event = draft.signed.event
+def sign(shard: Shard, room_id: str, user_id: str, draft: Drafted, may_race: bool) -> bool:
+    """Whether the event may be signed. With `may_race`, a join waits for no other server."""
+    event, server = draft.signed.event, draft.signed.server
     with holding(shard, room_id):
-        row, _ = look(shard, room_id, user_id)
+        row, joins = look(shard, room_id, user_id)
         if not machine.step(row, draft)[0].has_signed(event.event_id):
             return False
         if event.membership == "join":
             refuse_if_blocked(shard, room_id)
-            if not joining.begin_join(shard, room_id, event.event_id, draft.signed.version):
+            if is_held_up(joins, server, may_race):
                 return False
+            joining.begin_join(shard, room_id, event.event_id, draft.signed.version, server)
         rows.advance(shard, room_id, user_id, draft)
         return rows.read(shard, room_id, user_id).has_signed(event.event_id)
+
+
+def is_held_up(joins: dict[str, str], server: str, may_race: bool) -> bool:
+    return LOCK in joins or server in joins if may_race else bool(joins)
+
+
+@operation("membership.take_answer")
+def take_answer(shard: Shard, room_id: str, user_id: str, join_id: str) -> bool:
+    """Whether the join's answer is to be stored, under the room's lock. If not, it is a receipt."""
+    with holding(shard, room_id):
+        row = rows.read(shard, room_id, user_id)
+        is_wanted = row.has_signed(join_id) and row.wish.membership != "leave"
+        if is_wanted and take_lock(shard, room_id, join_id):
+            return True
+        rows.advance(shard, room_id, user_id, Heard(join_id, Outcome.TAKEN))
+    return False
 
 
 @operation("membership.observe")
