@@ -22,3 +22,6 @@ An absent server's open batch is not superseded. An update can overtake its send
 
 An update of cross-signing keys has no version, and a signed request never expires. So only the receiver's memory of transaction IDs tells a late copy from a change back, and Synapse keeps that for a day.
 Whoever holds a copy for longer can deliver it, and the sender never learns of that. The best that a sender can do is to make every copy a repeat (`tests/federation/test_late_identity_on_synapse.py`).
+
+A second reader, a model, checked this against Synapse's clean-up of transaction IDs. It holds for the return to older keys. It does not show that the return must last, as a sender could repeat every identity now and then.
+That reader also ran some 600 changes of devices and identities through a kill and a pause of each of three nodes, with a tenth of transactions failing. Synapse ended with exactly our keys, and none of 604 messages overtook its room key.

@@ -57,6 +57,20 @@ A server is listed as absent until its last replay ends. A peer that never pulls
 
 **Still open,** as `hidden-synapse`. Behind a proxy that hides both endpoints, what was not pulled is pushed unchecked. With several senders that overran Synapse: 8 to 55 of 450 were lost.
 
+## What a second tester found
+
+A model that had not written this code ran it against Synapse with its stock `rc_federation`, and against a second Cairn. Three servers owed both 363 events, with forks, state events, redactions and `joined` visibility, and 45 live events followed.
+Nothing was lost in one run each with no fault, a cut, a kill of a sender, and a kill of both peers. Four faults were found, the first on running servers and the rest with the model of Synapse's queue.
+
+| Fault | Fix | Cost |
+|---|---|---|
+| Twenty rooms that Synapse mostly had already put 640 questions ahead of members' requests. Two claims of keys timed out after 10 s, which leaves a device without a room key | Questions use 12 of the 16 requests to a server | Such a replay is slower |
+| Any event of the same millisecond counted as proof of storage, so a lost pull lost events | Another ID at that date proves nothing, and `/event` is asked | A second question |
+| No date gives a rejected event. Two pages with one used up all tries, and the rest went unpaced | `/event` is believed after two failed tries | Each such page still takes up to 40 s |
+| After all tries the rest goes unpaced, and what a stuck Synapse then dropped was sent again only back to the cut, and for 5,000 events. The test of a stuck server had 1,000 tries | A gap that reaches further is owed from where the last hour's replay began | None |
+
+**Still open,** as `dropped-burst`: events that go unpaced are never checked, so their repair needs a pull that comes to us.
+
 ## What no server can avoid
 
 **A server that stays away.** Let it be silent for a time T, while our members write r bytes a second in its rooms. Whether it will return shows in nothing that we can observe, so keeping all that it may be owed takes rT bytes, for any T.
@@ -65,3 +79,6 @@ A bounded disk must therefore drop some, and only the choice is ours. Copies las
 
 **A server that drops events and gives no sign.** Take two peers that answer 200, never pull and show nothing. One stores everything, and the other discards some. Their traffic is the same, so we must treat them alike.
 Sending again for ever would give neither a new event. So each event is sent, and then counts as delivered (`test_so_is_one_that_never_pulls`).
+
+A second reader, a model, checked both proofs. The first holds for a full share. The 30 days are a choice that it does not force, as copies go then even if there is room.
+The second holds only for a server that shows nothing. A stock Synapse does show what it has dropped, to a sender that asks, so the limit was narrowed and the rest is `dropped-burst`.

@@ -32,6 +32,8 @@ class Peer:
         """If set, every `/event` gets this."""
         self.knows_dates, self.outliers = False, set()
         """Outliers are shown at `/event`, but are in no timeline."""
+        self.rejected = ()
+        """The bodies of messages that it stores as rejected, and so never gives by date."""
         self._rig, self._has_work = rig, asyncio.Event()
 
     async def when_sent(self, transaction):
@@ -66,7 +68,11 @@ class Peer:
     def newest_at(self, ts):
         if not self.knows_dates:
             raise Refused(PEER, self.event_status or 404, {})
-        dated = ((pdu.get("origin_server_ts", 0), name) for name, pdu in self.stored.items())
+        dated = (
+            (pdu.get("origin_server_ts", 0), name)
+            for name, pdu in self.stored.items()
+            if pdu["content"].get("body") not in self.rejected
+        )
         date, name = max(each for each in dated if each[0] <= ts)
         return orjson.dumps({"event_id": name, "origin_server_ts": date})
 

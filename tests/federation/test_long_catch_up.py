@@ -1,18 +1,22 @@
 """A backlog reaches a server that answers first, and prunes its queue as Synapse does."""
 # ruff: noqa: F811
 
+import asyncio
 from functools import partial
+from itertools import count
 
 import orjson
 import pytest
 
-from cairn.federation.outbound import blame, destination, refusals, replay
+from cairn.federation.client import REQUESTS_AT_ONCE, FederationClient
+from cairn.federation.outbound import blame, catch_up, destination, refusals, replay
 from cairn.federation.outbound.catch_up import PAGE_EVENTS
 from cairn.federation.outbound.sender import Sender
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.registry import require_room
 from cairn.rooms.remote.debts import DEBTS
 from cairn.rooms.remote.outbound_log import OutboundLog
+from cairn.runtime import clock
 from cairn.runtime.clock import now_ms
 from tests.federation.pulling_peer import PEER, peer  # noqa: F401
 from tests.federation.test_own_outages import rig, skip  # noqa: F401
@@ -99,7 +103,7 @@ async def test_a_short_debt_does_not_wait_for_a_turn_among_long_ones(rig, peer, 
         receive(room := new_room(shard, name="quiet"), Branch(room).member(f"@bob:{PEER}"))
         return say(room, "elsewhere")
 
-    monkeypatch.setattr(destination, "ROOMS_AT_ONCE", 1)
+    monkeypatch.setattr(replay, "ROOMS_AT_ONCE", 1)
     monkeypatch.setattr(replay, "SILENCE_S", 3600)
     monkeypatch.setattr(OutboundLog, "add_pdu", lambda *_: True)
     await miss(rig.local, peer)
@@ -274,3 +278,60 @@ async def test_so_is_what_it_drops_just_before_a_replay(rig, peer, nothing_is_la
     await eventually(lambda: peer.asked)
     peer.is_working.set()
     assert sorted(await has_stored(rig, peer, LIVE)) == sorted(LIVE)
+
+
+@pytest.mark.parametrize("gap", ["short", "long", "compacted"])
+async def test_so_is_what_it_drops_after_being_stuck_for_all_our_tries(
+    rig, peer, monkeypatch, short_silence, gap
+):
+    room_id = await miss(rig.local, peer)
+    peer.is_working.clear()
+    peer.start_sender()
+    await eventually(lambda: is_caught_up(rig.local))
+    if gap == "long":
+        monkeypatch.setattr(catch_up, "MAX_SCANNED", 50)
+    if gap == "compacted":
+        await rig.local.call(compact_room, room_id)
+    peer.is_working.set()
+    await eventually(lambda: not peer.queue)
+    pass_time(monkeypatch, refusals.FIRST_REST_MS / 1000)
+    await rig.local.on_shard(0, refusals.try_again)
+    assert sorted(await has_stored(rig, peer, BODIES)) == sorted(BODIES)
+
+
+async def test_another_event_of_the_same_date_is_no_proof(rig, peer, monkeypatch, short_silence):
+    with monkeypatch.context() as patch:
+        patch.setattr(clock, "wall_s", partial(float, clock.wall_s()))
+        await miss(rig.local, peer)
+    peer.knows_dates, peer.lost_answers = True, {4}
+    peer.start_sender()
+    assert await has_stored(rig, peer, BODIES) == BODIES
+
+
+async def test_events_that_it_rejects_do_not_end_the_pacing(
+    rig, peer, monkeypatch, short_silence, caplog
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(clock, "wall_s", count(clock.wall_s() - 60, 0.002).__next__)
+        await miss(rig.local, peer)
+    peer.knows_dates, peer.rejected = True, BODIES[::3]
+    peer.start_sender()
+    assert await has_stored(rig, peer, BODIES) == BODIES
+    assert "shows nothing" not in caplog.text
+
+
+async def test_questions_leave_room_for_members_requests(rig, peer, monkeypatch, short_silence):
+    """A claim of keys that waited behind them would time out, and its device get no room key."""
+
+    async def slowly(*args, answer=FederationClient.call_raw, **options):
+        open_requests.append(open_requests[-1] + 1)
+        await asyncio.sleep(0.001)
+        open_requests.append(open_requests[-1] - 1)
+        return await answer(*args, **options)
+
+    await miss(rig.local, peer)
+    open_requests, peer.can_pull = [0], False
+    monkeypatch.setattr(FederationClient, "call_raw", slowly)
+    peer.start_sender()
+    assert await has_stored(rig, peer, BODIES) == BODIES
+    assert 1 < max(open_requests) < REQUESTS_AT_ONCE

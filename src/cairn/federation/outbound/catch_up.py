@@ -14,7 +14,7 @@ from cairn.federation.outbound.absences import write_off
 from cairn.federation.outbound.refusals import set_aside
 from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.model import Entry, Found
+from cairn.rooms.model import Entry, Found, Unknown
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote import debts, undelivered
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu, SentRow
@@ -103,19 +103,23 @@ def owe_dropped_events(
     if (room := open_room(shard, room_id)) is None:
         return
     with shard.in_background():
-        oldest, *tips = map(room.lookup, [oldest_given, *its_tips])
+        oldest = Viewer(room, server).or_copy(oldest_given, room.lookup(oldest_given))
+        tips = [tip for tip in map(room.lookup, its_tips) if not isinstance(tip, Unknown)]
         held = [tip.entry.event for tip in tips if isinstance(tip, Found)]
         # An event of its own is as deep as the first of ours that it lacked then.
         depths = [event.depth - (server_of(event.sender) == server) for event in held]
-        if not (isinstance(oldest, Found) and depths):
+        if not (isinstance(oldest, Found) and tips):
             return
         first, last = 0, oldest.entry.number - 1
         for number in range(last, max(room.head.cut, last - MAX_SCANNED), -1):
             if (entry := room.entry(number)) and server_of(entry.event.sender) != server:
-                if entry.event.depth <= max(depths):
+                if entry.event.depth <= max(depths, default=0):
                     break
                 first = number if server_of(entry.event.sender) == shard.server_name else first
             shard.pause()
+        else:  # The gap goes further back, perhaps over all of a recent replay.
+            began = debts.paid_from(shard, room_id, server)
+            first = began if 0 < began <= (first or last) else first
     if first and not debts.is_being_replayed(shard, room_id, server, first):
         debts.owe(shard, shard.index, server, {room_id: first})
         post(shard, set_aside, server, [room_id], [])

@@ -13,7 +13,7 @@ from cairn.federation.outbound.absences import caught_up, owed_to, postpone, sea
 from cairn.federation.outbound.catch_up import PAGE_EVENTS, owe_rows
 from cairn.federation.outbound.key_updates import KeyBatch, close_batch
 from cairn.federation.outbound.parcels import Context, Parcel
-from cairn.federation.outbound.replay import SILENCE_S, Replay
+from cairn.federation.outbound.replay import SILENCE_S, Replay, Turns
 from cairn.federation.outbound.transmitter import Transmitter, rest_after
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, how_many_fit, pack_signals
 from cairn.rooms.remote.debts import settle
@@ -26,8 +26,6 @@ MAX_QUEUED = 10_000
 MAX_SIGNALS = 2000
 """Past this, more typing and presence are dropped. Receipts are not."""
 WRITE_OFF_INTERVAL_S = 1.0
-ROOMS_AT_ONCE = 20
-"""That have a page of their replay on its way to one server."""
 
 
 class Destination:
@@ -50,7 +48,7 @@ class Destination:
         self._owed_rooms: set[str] = set()
         """Their debts will bring the server whatever comes before their replays begin."""
         self._replays: dict[str, tuple[Replay, asyncio.Task[None]]] = {}
-        self._turns = asyncio.Semaphore(ROOMS_AT_ONCE), asyncio.Semaphore(ROOMS_AT_ONCE)
+        self._turns = Turns()
         self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
         self._has_begun = self._is_stopped = self._must_catch_up = False
         self._is_present = False
@@ -330,8 +328,8 @@ class Destination:
         elif not owed.rooms:
             self._is_checked = False
         for room_id in (begun := owed.rooms.keys() - self._replays.keys()):
-            replay = Replay(self._context, self.server, room_id, self._push)
-            task = self._context.tasks.spawn(replay.run(*self._turns, owed.rooms[room_id]))
+            replay = Replay(self._context, self._turns, self.server, room_id, self._push)
+            task = self._context.tasks.spawn(replay.run(owed.rooms[room_id]))
             task.add_done_callback(lambda _: self._wake())
             self._replays[room_id] = replay, task
         self.pdus = [p for p in self.pdus if not (p.room_id in begun and self._is_replayed(p))]

@@ -14,7 +14,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from itertools import count
 
-from cairn.federation.client import Query, endpoint
+from cairn.federation.client import REQUESTS_AT_ONCE, Query, endpoint
 from cairn.federation.errors import RemoteError
 from cairn.federation.outbound.blame import PROMPT_S
 from cairn.federation.outbound.catch_up import Page, missed_events
@@ -30,6 +30,8 @@ from cairn.runtime.clock import monotonic_s
 logger = logging.getLogger(__name__)
 
 STRIDE = 8
+ROOMS_AT_ONCE = 20
+"""That have a page on its way to one server."""
 SILENCE_S = 10.0
 """A try of a page ends when the server has shown no progress for so long."""
 TRIES, LAST_TRIES = 12, 2
@@ -40,9 +42,19 @@ EVENT, SHOWN = "v1/event/{}", (200, 403)
 """Synapse answers 403 for an event that it has, once we have left the room."""
 
 
+class Turns:
+    """What the replays to one server share."""
+
+    def __init__(self) -> None:
+        self.first_looks, self.pages = Semaphore(ROOMS_AT_ONCE), Semaphore(ROOMS_AT_ONCE)
+        self.questions = Semaphore(REQUESTS_AT_ONCE * 3 // 4)
+        """So that members' joins and claims of keys do not queue behind them."""
+
+
 @dataclass
 class Replay:
     _context: Context
+    _turns: Turns
     _server: str
     _room_id: str
     _push: Callable[[list[Parcel]], Awaitable[None]]
@@ -64,14 +76,14 @@ class Replay:
             self.held.append(parcel)
         return not self._is_live
 
-    async def run(self, looks: Semaphore, turns: Semaphore, removal: Pdu | None) -> None:
-        """Long debts take `turns` at a page each. A short one is paid at the first look."""
+    async def run(self, removal: Pdu | None) -> None:
+        """Long debts take turns at a page each. A short one is paid at the first look."""
         if removal:
             await self._push(self._context.parcels([removal]))
-        failures = count(1)
+        failures, turns = count(1), self._turns
         while not self._is_live:
             try:
-                async with looks if self._can_show is None else turns:
+                async with turns.first_looks if self._can_show is None else turns.pages:
                     await self._take_turn()
             except Exception as error:
                 await rest_after(error, f"Catching {self._server} up", next(failures))
@@ -100,7 +112,7 @@ class Replay:
     async def _probe(self, first: Pdu) -> None:
         """A server that denies having the room's auth events is no Synapse, unless it pulls."""
         uris = [self._date_uri(first), *(endpoint(EVENT, each) for each in first.event.auth_events)]
-        statuses = {status for status, _ in await gather(*map(self._ask, uris))}
+        statuses = {status for status, _ in await gather(*map(self._ask_at_once, uris))}
         self._can_show = not statuses.isdisjoint(SHOWN)
         patience = TRIES if self._can_show else LAST_TRIES, SILENCE_S
         self._tries, self._silence_s = (1, PROMPT_S) if statuses == {404} else patience
@@ -157,10 +169,17 @@ class Replay:
         return not waiting, pulled
 
     async def _shows(self, pdu: Pdu) -> bool:
-        """By date if possible, as `/event` also gives what is held only as another's parent."""
+        """By date if possible, as `/event` also gives what is held only as another's parent.
+
+        Several events can have one date. And no date gives a rejected event, so `/event` is
+        believed once two tries have failed.
+        """
         status, nearest = await self._ask(self._date_uri(pdu))
-        if status == 200:
-            return nearest.get("origin_server_ts") == pdu.event.origin_server_ts
+        if nearest.get("event_id") == pdu.event.event_id:
+            return True
+        is_older = status == 200 and nearest.get("origin_server_ts") != pdu.event.origin_server_ts
+        if is_older and TRIES - self._tries < 2:
+            return False
         return (await self._ask(endpoint(EVENT, pdu.event.event_id)))[0] in SHOWN
 
     def _date_uri(self, pdu: Pdu) -> str:
@@ -168,6 +187,10 @@ class Replay:
         return endpoint("v1/timestamp_to_event/{}", self._room_id, query=query)
 
     async def _ask(self, uri: str) -> tuple[int, JsonObject]:
+        async with self._turns.questions:
+            return await self._ask_at_once(uri)
+
+    async def _ask_at_once(self, uri: str) -> tuple[int, JsonObject]:
         call = remote(self._context.front).call
         try:
             return 200, await call(self._server, "GET", uri, JsonObject, timeout_s=SILENCE_S)

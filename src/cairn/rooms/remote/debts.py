@@ -96,11 +96,15 @@ def settle(shard: Shard, room_id: str, server: str, is_whole: bool = True) -> No
     REPLAYS.delete(shard, room_id, server)
 
 
+def paid_from(shard: Shard, room_id: str, server: str) -> int:
+    """Where the debt began that the server has lately taken, or 0."""
+    return (RETURNS.get(shard, room_id, server) or (0, 0))[0]
+
+
 def is_being_replayed(shard: Shard, room_id: str, server: str, number: int) -> bool:
     """Or already has been, by the replay under way. Going back for that could go on for ever."""
     start = replay_start(shard, room_id, server)
-    began, _ = RETURNS.get(shard, room_id, server) or (start, 0)
-    return start > 0 and min(start, began) <= number
+    return start > 0 and min(start, paid_from(shard, room_id, server) or start) <= number
 
 
 def watch_pulls(room_id: str, server: str, page: list[str]) -> None:
