@@ -11,6 +11,7 @@ from cairn.cluster.ownership.directory import View
 from cairn.cluster.settings import Settings
 from cairn.move import space
 from cairn.node.founding import local_nodes
+from cairn.services.budget.declaring import own_shares
 from cairn.services.budget.meter import Meter
 from cairn.services.budget.owned import Rows, Survey
 
@@ -23,10 +24,11 @@ def meter_of(budget_bytes):
     roster = Roster(version=1, nodes=local_nodes(3))
     charter = Charter(shard_count=6, budget_bytes=budget_bytes, roster=roster, **names, **kind)
     access = SimpleNamespace(charter=charter, vault=SimpleNamespace(parity_cost=lambda: 1.5))
-    return Meter(SimpleNamespace(view=View(is_divided=True)), access, Settings({}))
+    view = View(is_divided=True, granted_shares=own_shares(Settings({})))
+    return Meter(SimpleNamespace(view=view), access, Settings({}))
 
 
-@pytest.mark.parametrize("sealed_mb", [40, 60, 500])
+@pytest.mark.parametrize("sealed_mb", [44, 60, 500])
 @pytest.mark.parametrize(("new_budget_mb", "fits"), [(2000, True), (1400, False)])
 async def test_the_new_cluster_reckons_as_the_old(monkeypatch, sealed_mb, new_budget_mb, fits):
     async def read(meter):
