@@ -14,6 +14,9 @@ Everyone else gets the redacted form. Current state and the events that others a
 **Wrong guess.** That the timeline was the only way to the text. The test asks eleven routes, and found the old display name and topic in `prev_content`, and in the past state of `/sync` and `/context`. A joining server also got them in the auth chain.
 Those are rendered once for all readers, so replaced state is redacted there for everyone, and older members see the old name only in the timeline.
 
+A second reader, a model, found one more way: an erased member's topic that was rendered while it was current stayed whole in the caches after it was replaced, and later joiners got it in `/sync` and `/context`.
+A shard now notes which such events it has rendered, and outdates its rendered state when one enters or leaves the current state.
+
 **Cost.** One point read for each of our own members' events that is read from the past. Not measured.
 
 ## A deleted message kept its edits

@@ -63,6 +63,19 @@ def test_no_read_gives_a_later_joiner_the_text_or_an_old_name(cairn, start_cairn
     assert leaks(remote) == []
 
 
+def test_erased_state_that_was_read_while_current_is_hidden_once_replaced(cairn):
+    host, leaver = register(cairn), register(cairn)
+    levels = {"state_default": 0, "events": {}}
+    room = share_room(leaver, host, topic="SECRET", power_level_content_override=levels)
+    context = f"/rooms/{room}/context/{say(host, room, 'hello')}?limit=0"
+    paths = [context, f'{context}&filter={{"lazy_load_members":true}}']
+    erase(cairn, leaver)
+    assert all("SECRET" in json.dumps(host.ok("GET", path)) for path in paths)
+    host.ok("PUT", f"/rooms/{room}/state/m.room.topic", {"topic": "Current"})
+    later = join(register(cairn), room, cairn)
+    assert [path for path in paths if "SECRET" in json.dumps(later.ok("GET", path))] == []
+
+
 def test_a_reactivated_member_is_heard_again_and_their_past_stays_erased(cairn):
     host, leaver = register(cairn), register(cairn)
     room = share_room(host, leaver)

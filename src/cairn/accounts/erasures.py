@@ -42,7 +42,7 @@ def note_erasure(shard: Shard, index: int, user_id: str, until_ms: int | None) -
     else:
         erasures.append(Erasure(shard.position, until_ms))
     ERASURES.put(shard, user_id, value=erasures)
-    shard.local(_Noted).count += 1
+    outdate_rendered(shard)
 
 
 def erasure_of(shard: Shard, sender: str, sent_ms: int) -> Erasure | None:
@@ -56,6 +56,10 @@ def erasure_of(shard: Shard, sender: str, sent_ms: int) -> Erasure | None:
 
 def has_erasures(shard: Shard) -> bool:
     return bool(ERASURES.table.scan(shard, b"", None, 1))
+
+
+def outdate_rendered(shard: Shard) -> None:
+    shard.local(_Noted).count += 1
 
 
 def erasures_noted(shard: Shard) -> int:

@@ -4,6 +4,7 @@ To keep a table or a cache in step with rooms, write a function and add it here.
 `rooms.store.indexing`. Modules in higher layers add their own to `INDEXERS`, after these.
 """
 
+from cairn.rooms import erased
 from cairn.rooms.actions import heirs, listings
 from cairn.rooms.client import (
     avatars,
@@ -39,6 +40,7 @@ from cairn.rooms.write import unconfirmed
 _indexers: Indexers[Room] = INDEXERS
 
 _indexers.state_changed.indexers[:0] = [
+    erased.follow_state,
     cards.note_state,
     standing.track_local_members,
     companions.track_members,
