@@ -186,12 +186,13 @@ async def test_every_reader_takes_any_accepted_content(
     (await member.request("POST", f"/join/{quote(odd.room.id)}?via={odd.host.name}", {})).ok()
     (await add_pusher(member, gateway[0], "phone")).ok()
     await member.sync(0)
-    for number in range(ROUNDS):
+    for _ in range(ROUNDS):
         await odd.send_odd_events(member)
         assert len(odd.accepted) > 15
         await read_everything(odd, member, outsider)
-        if not number:  # Before the member's own message marks everything as read.
-            await asyncio.wait_for(gateway[1].get(), 30)
+        async with asyncio.timeout(30):  # Before the member's own message marks the round as read.
+            while (await gateway[1].get()).get("event_id") not in [e.id for e in odd.accepted]:
+                pass
         await act(odd, member, outsider)
     upgrade = await member.request(
         "POST", f"/rooms/{quote(odd.room.id)}/upgrade", {"new_version": "12"}
