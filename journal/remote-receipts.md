@@ -57,3 +57,5 @@ Now a receipt from a server that is in the room is stored among the room's newes
 
 **A stranger's cannot always be kept.** Any server can send receipts for any number of users who may join later, and names of servers cost nothing. A bounded disk must drop some, or refuse their transactions.
 A refusal that lasts only moves the loss to the sender, and it can hold up the very join that the receipt waits for. Showing them would let outsiders write into a room.
+
+**Checked** by a second reader, a model. The proof about a stranger's receipt holds.

@@ -35,3 +35,5 @@ Where history is truly missing, or is more than a reply can hold, the timeline m
 If it believes the gap and keeps old timelines, the message stays on the wrong side. If it does not believe the gap, it hides messages. No field of a sync moves an event that a client holds. We choose the first.
 
 **Tests.** `tests/real_clients/test_speaking_while_behind.py` and `tests/client/test_own_message_after_a_gap.py`.
+
+**Checked** by a second reader, a model. The proof holds for history that is missing. It does not for a gap of over 1,000 events or a filter with a `limit`: replies that are not `limited` could bring such a gap in order, at the price of delaying the newest messages. That is the open bug `js-sdk-far-behind`.

@@ -24,3 +24,5 @@ The page must then repeat the event for one device or withhold it from the other
 Storing each stretch with its filter lost: a filter can be 64 KiB, and 1,001 syncs with a late event each would still have overflowed.
 
 **Tests.** `tests/federation/test_links_that_come_late.py` and `test_many_late_events_come_once.py`.
+
+**Checked** by a second reader, a model. The order holds, for timelines that stock clients append to. The repeat is proved only for a device that pages before its next sync, since that sync's token shows whether the reply came. For a later page it is a choice of cost, and so the open bug `repeated-ancestor`.

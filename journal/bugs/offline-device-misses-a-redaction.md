@@ -29,3 +29,5 @@ The only way to make a stock client drop a text is an event that names its ID. I
 A device can stay away for any length of time, and the server cannot know which texts it holds. So every bounded server has a device that stayed away too long. Ours keeps the IDs as long as it keeps anchors.
 
 **Tests.** `tests/client/test_missed_redactions.py` and `test_returning_room_has_its_redactions.py`.
+
+**Checked** by a second reader, a model. The proof holds: the IDs to be named grow without bound.

@@ -25,3 +25,5 @@ Clients obey any redaction that they are shown, so showing it in the first run e
 | Keep fewer, or keep them for a time | Telling a message's server from its ID takes some bits for each message. So any bounded record has a horizon, and the anchors are that record |
 
 **Tests.** `test_also_if_their_server_fails_to_give_it_at_first` and `test_but_not_if_no_server_has_it` in `tests/federation/test_past_the_horizon.py`, and `tests/rooms/test_message_with_no_known_sender.py`.
+
+**Checked** by a second reader, a model. The proof holds.

@@ -9,7 +9,7 @@
 **Fix.** A message that notifies by the predefined rules sets a bit in a row for its thread and its block of 128 events (`rooms/client/tallies.py`, table 250), and a redaction clears it.
 A count adds the bits past the member's marks to the events that it has judged. After a change of rules every room is counted again, and sent if its count differs.
 
-Two kinds of member were still capped at first, and no longer are. Rules that only notify, such as keywords, cannot silence a message that has a bit, so the bits hold for them (`Rules.may_silence_in`).
+Two kinds of member were still capped at first, and no longer are. Rules that only notify, such as keywords, cannot silence a message that has a bit, so the bits hold for them.
 And each row says who sent each message, as a 32-bit hash for each sender and a byte for each event, so the bits of ignored senders are masked.
 
 **Cost.** The senders add one to six bytes an event, until it is compacted. One more small row is rewritten for each such message. A count in a room with 100 unread events or more reads up to 2,048 rows, and no more events than before.
@@ -18,7 +18,7 @@ And each row says who sent each message, as a 32-bit hash for each sender and a 
 (`rooms/client/verdicts.py`). A set is first reduced to what bears on the room, without the two rules that name the member, so members with equal settings share verdicts, and a muted or mentions-only room needs none.
 Mentions are judged for each member. One that drops out of their last 20 leaves a bit until the cut (`mentions.py`).
 
-A call judges at most 4,096 events, and a worker 2,000 a second. The front asks again for an unfinished count, and sends the room when it changes.
+A call judges at most 4,096 events, and a worker 2,000 a second. The front asks again for an unfinished count, and sends the room when it is finished.
 
 | Option that lost (reasoned) | Why |
 |---|---|
@@ -29,9 +29,22 @@ A call judges at most 4,096 events, and a worker 2,000 a second. The front asks 
 
 `loud.py` stays. Counts no longer need it, but pushers and `/notifications` find a message behind silent events with it.
 
+**Counts that were too low.** A second reader, a model, found five cases in that design.
+
+| Case | Seen | Now |
+|---|---|---|
+| An unfinished count was sent, and fell at each failover | 4,296 for 4,800 | It is left out. A sync that must be up to date waits up to 15 s, if that can be enough |
+| A badge lacked the rooms of a shard that was slow or had no owner | 283 requests to a gateway, in a crowd with a failover | It is left out, and sent alone once known |
+| Only 100 threads were in the total | 100 for 110 | The others share one entry |
+| Marks in 100 threads hid all older replies, and 1,024 rows were read at most | 100 for 1,300 | Only replies before the oldest kept mark are left out. Sums of 16,384 events are cached in place of the cap |
+| A keyword behind 300 messages was counted, and never pushed or listed | With a gateway that was down meanwhile | Pushers and `/notifications` read the verdicts |
+
+Making every sync wait lost: a million unread events would hold a member's messages for eight minutes. The price of leaving a count out is that a new device shows none meanwhile, and an old one shows its last.
+So that one long count cannot keep others unknown, each call may judge 256 events beyond the worker's rate. A span with a mention of the member is still read row by row. None of this was timed at millions of events.
+
 **What remains.** Mentions that 0.5.0 had already dropped from the last 20 count as plain messages.
 A sender whose hash equals an ignored one's is left out with them.
-A member with marks in 100 threads may have lost older marks, so only their main thread is counted from the bits. Messages from before the upgrade have none.
+A member with marks in 100 threads may have lost older marks, so their threads are counted only from the oldest mark that is kept (`many-threads`). Messages from before the upgrade have none.
 
 **Test.** `tests/rooms/test_counts_by_own_rules.py` compares thirteen sets of rules with judging every event. Before it came `tests/rooms/test_large_unread_counts.py`, and the last two in `tests/client/test_unread_counts.py`. They were seen to fail without the fix, but for the cases of silencing rules, which guard its limit.
 `test_a_mention_outlasts_the_newest_events` asserted the cap, and now asserts the true count.

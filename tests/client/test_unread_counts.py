@@ -165,16 +165,3 @@ async def test_a_count_goes_on_past_a_hundred(ada, bob, room):
         await asyncio.gather(*[ada.say(room, *"012345") for _ in range(10)])
         told = section(await bob.now(), room)
         assert told["unread_notifications"]["notification_count"] == total
-
-
-async def test_a_count_that_takes_several_calls_is_sent_when_it_is_whole(ada, bob):
-    await bob.join(room := await ada.create_room())
-    await bob.call("PUT", "pushrules", "global", "sender", "@bot:far.test", body={"actions": []})
-    await asyncio.gather(*[ada.say(room, *"x" * 150) for _ in range(30)])
-
-    def is_whole(reply):
-        counts = (section(reply, room) or {}).get("unread_notifications", {})
-        return counts.get("notification_count") == 4500
-
-    assert not is_whole(await bob.now())
-    await bob.until(is_whole)

@@ -12,9 +12,7 @@ from tests.federation.scenes import Scene
 from tests.federation.test_gaps_and_cuts import forget, next_timeline, said_before
 
 
-@pytest.mark.parametrize("is_date_false", [False, True])
-async def test_the_link_marks_a_gap_and_puts_the_order_right(cairn, peers, new_user, is_date_false):
-    scene = await Scene.set(await new_user(cairn), peers)
+async def sync_both_ends(scene, is_date_false):
     dated = time.time_ns() // 1_000_000 + 3_600_000 if is_date_false else None
     first, withheld = scene.say("first", timestamp_ms=dated), scene.say("withheld")
     last = scene.say("last", [SimpleNamespace(id=withheld.id, depth=first.depth - 1)])
@@ -24,6 +22,13 @@ async def test_the_link_marks_a_gap_and_puts_the_order_right(cairn, peers, new_u
     token = (await next_timeline(scene, last.id))["prev_batch"]
     await scene.link.send([first])
     await next_timeline(scene, first.id)
+    return (first, withheld, last), token
+
+
+@pytest.mark.parametrize("is_date_false", [False, True])
+async def test_the_link_marks_a_gap_and_puts_the_order_right(cairn, peers, new_user, is_date_false):
+    scene = await Scene.set(await new_user(cairn), peers)
+    (first, withheld, last), token = await sync_both_ends(scene, is_date_false)
     await scene.link.send([withheld])
     paged = await said_before(scene, token)
     assert sorted(paged) == ["first"] * is_date_false + ["withheld"]

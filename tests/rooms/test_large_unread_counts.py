@@ -20,7 +20,9 @@ from tests.rooms.room_rig import ADA, BEN, new_room
 ROOM = "!a:cairn.test"
 
 
-async def test_they_follow_receipts_redactions_a_restart_and_a_cut(tmp_path, monkeypatch):
+@pytest.mark.parametrize("span", [16_384, 256])
+async def test_they_follow_receipts_redactions_a_restart_and_a_cut(tmp_path, monkeypatch, span):
+    monkeypatch.setattr(tallies, "SPAN_EVENTS", span)
     monkeypatch.setattr(tallies, "PAGE_ROWS", 3)
     chance, unread, numbers = random.Random(1), {}, {}
 
@@ -75,6 +77,29 @@ async def test_they_follow_receipts_redactions_a_restart_and_a_cut(tmp_path, mon
         await local.call(compact_room, ROOM, 1100)
         forget_through(await local.on_shard(0, lambda shard: require_room(shard, ROOM).head.cut))
         await check()
+
+
+def test_a_total_has_every_thread_and_more_rows_than_any_bound(on_shard):  # noqa: F811
+    def check(shard):
+        room = new_room(shard, "11")
+
+        def send(*event):
+            with room.writing():
+                event_id = room.send(*event).event.event_id
+            shard.pause()
+            return event_id
+
+        roots = [send(ADA, "root", {}) for _ in range(130)]
+        send(BEN, "m.room.member", {"membership": "join"}, BEN)
+        for sender in [BEN] + [ADA] * 10:
+            for root in roots:
+                link = {"rel_type": "m.thread", "event_id": root}
+                send(sender, "m.room.encrypted", {"m.relates_to": link})
+        unread = count_unread(shard, 0, Viewer(BEN), [ROOM])[ROOM]
+        assert unread.totals() == (1300, 0)
+        assert [unread.counts[root][0] for root in roots[-100:]] == [10] * 100
+
+    on_shard(check)
 
 
 def three_speak(shard):

@@ -21,6 +21,8 @@ ANY = "*"
 OWN_MEMBER = (names.MEMBER, "$ME")
 """Left so in a view, which members can then share: only the shard ever tells of that key."""
 MAX_UNREAD_THREADS = 100
+OLDER_THREADS = "older"
+"""Stands for all the threads with unread events but the newest, which alone are listed."""
 
 
 class View(msgspec.Struct, array_like=True, frozen=True, cache_hash=True):
@@ -88,9 +90,14 @@ class Unread(msgspec.Struct, array_like=True):
     def add_many(self, thread: str, notifications: int, highlights: int, newest: int) -> None:
         count = self.counts.setdefault(thread, [0, 0, 0])
         count[:] = count[0] + notifications, count[1] + highlights, max(count[2], newest)
+
+    def fold_older_threads(self) -> None:
         if len(self.counts) > MAX_UNREAD_THREADS:
-            threads = self.counts.keys() - {MAIN_THREAD}
-            del self.counts[min(threads, key=lambda each: self.counts[each][2])]
+            threads = self.counts.keys() - {MAIN_THREAD, OLDER_THREADS}
+            for thread in sorted(threads, key=lambda each: self.counts[each][2])[
+                :-MAX_UNREAD_THREADS
+            ]:
+                self.add_many(OLDER_THREADS, *self.counts.pop(thread))
 
     def totals(self) -> tuple[int, int]:
         notifications = highlights = 0
@@ -101,6 +108,11 @@ class Unread(msgspec.Struct, array_like=True):
 
     def latest(self) -> int:
         return max((count[2] for count in self.counts.values()), default=0)
+
+
+def if_finished(unread: Unread | None) -> Unread | None:
+    """A count that may still rise is told to nobody."""
+    return None if unread is None or unread.unjudged else unread
 
 
 class Missed(msgspec.Struct, array_like=True, gc=False):

@@ -81,15 +81,10 @@ class Rules:
         ]
         changed = [(kind, rule) for kind in KINDS for rule in rules[kind] if _is_changed(rule)]
         self._changed_rooms = {_room_of(kind, rule) for kind, rule in changed}
-        self._quieter_rooms = {_room_of(kind, rule) for kind, rule in changed if _silences(rule)}
 
     def is_stock_in(self, room_id: str) -> bool:
         """Whether they count this room's events exactly as the predefined rules do."""
         return None not in self._changed_rooms and room_id not in self._changed_rooms
-
-    def may_silence_in(self, room_id: str) -> bool:
-        """If not, whatever notifies there by the predefined rules notifies by these too."""
-        return None in self._quieter_rooms or room_id in self._quieter_rooms
 
     def for_anyone_in(self, room_id: str, member_count: int) -> bytes:
         """Rules that judge the room's events as these do, unless an event names the user.
@@ -173,12 +168,6 @@ def _is_changed(rule: JsonObject) -> bool:
     if not rule["default"]:
         return bool(rule["enabled"])
     return _STOCK.get(rule["rule_id"]) != (rule["enabled"], level_of(rule["actions"]))
-
-
-def _silences(changed: JsonObject) -> bool:
-    if changed["enabled"]:
-        return level_of(changed["actions"]) == SILENT
-    return _STOCK.get(changed["rule_id"], (True, SILENT))[1] != SILENT
 
 
 def _room_of(kind: str, rule: JsonObject) -> str | None:

@@ -5,7 +5,7 @@ from operator import itemgetter
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.alerts import alert_of, is_speech
-from cairn.rooms.client.receipts import own_receipts
+from cairn.rooms.client.receipts import MAX_PER_USER, own_receipts
 from cairn.rooms.client.sight import Sight, is_withheld
 from cairn.rooms.client.updates import MAIN_THREAD
 from cairn.rooms.model import Entry
@@ -44,3 +44,12 @@ def read_marks(sight: Sight) -> dict[str, int]:
     for receipt in own_receipts(room, user_id):
         marks[receipt.thread_id] = max(marks.get(receipt.thread_id, 0), receipt.read_position)
     return marks
+
+
+def forgotten_through(sight: Sight) -> int:
+    """A position that no thread's mark is after, of those that newer marks have pushed out."""
+    room, user_id = sight.room, sight.viewer.user_id
+    spoken = list((SPOKEN.get(room.shard, room.room_id, user_id, 1) or {}).values())
+    receipts = [each.position for each in own_receipts(room, user_id) if each.thread_id]
+    lists = (spoken, MAX_THREADS), (receipts, MAX_PER_USER)
+    return max((min(kept) for kept, most in lists if len(kept) >= most), default=0)

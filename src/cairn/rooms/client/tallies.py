@@ -1,28 +1,34 @@
-"""Counting unread messages without reading them, for members whose rules silence none of them.
+"""Counting unread messages without reading them, for members with the predefined rules.
 
 Each message that notifies sets a bit in a row for its thread and its block of event numbers.
-The row also says who sent it, for members who ignore someone.
+The row also says who sent it, for members who ignore someone. The sums of whole spans of blocks
+are kept in memory, so a count reads rows only at the ends of a long unread stretch.
 """
 
 from bisect import bisect_right
+from collections import Counter
 from collections.abc import Iterator
-from itertools import islice
+from dataclasses import dataclass
 
 import msgspec
 from xxhash import xxh32_intdigest
 
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
+from cairn.rooms.client.news import Unread
 from cairn.rooms.client.push_rules import SILENT
 from cairn.rooms.client.sight import is_withheld
 from cairn.rooms.client.updates import MAIN_THREAD, Alert
 from cairn.rooms.model import Checkpoint, Entry
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import NUMBER_BYTES
+from cairn.runtime.cache import Cache, deep_size
+from cairn.runtime.memory import MIB, MemoryClass
 
 BLOCK_EVENTS = 128
 PAGE_ROWS = 64
-MAX_ROWS = 1024
-"""Read for one count of the main thread, and as many for all the other threads."""
+SPAN_EVENTS = 16_384
+SUMS = MemoryClass("sums of messages that notify", 32 * MIB)
 MAX_DELETED_BY_CUT = 2048
 """An observer cannot pause. The next cut deletes what this one leaves."""
 
@@ -55,6 +61,14 @@ class _Row(msgspec.Struct, array_like=True, gc=False):
         return sum(1 << offset for offset, place in enumerate(self.whose) if place in kept)
 
 
+class _Sums:
+    def __init__(self, shard: Shard) -> None:
+        self.spans: Cache[tuple[bytes, int], dict[tuple[bool, frozenset[int]], Unread]] = Cache(
+            SUMS
+        )
+        """By room and span, and then by whether they are for threads and by who is ignored."""
+
+
 _encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.Decoder(_Row).decode
 
 
@@ -76,7 +90,7 @@ def note(room: Room, entry: Entry, alert: Alert) -> None:
     row = _decode(stored) if stored else _Row(entry.position, 0, b"")
     row.last = entry.position
     row.note_sender(offset, hash_of(alert.sender))
-    _put(room, key, row, int.from_bytes(row.bits) | 1 << offset)
+    _put(room, entry.number, key, row, int.from_bytes(row.bits) | 1 << offset)
 
 
 def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
@@ -84,7 +98,7 @@ def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
     for is_threads in (False, True):
         for key, stored in list(TALLIES.under(room.shard, _key(room, is_threads, block))):
             if (bits := int.from_bytes((row := _decode(stored)).bits)) >> offset & 1:
-                _put(room, key, row, bits ^ 1 << offset)
+                _put(room, target.number, key, row, bits ^ 1 << offset)
 
 
 def drop_blocks(room: Room, checkpoint: Checkpoint) -> None:
@@ -94,43 +108,102 @@ def drop_blocks(room: Room, checkpoint: Checkpoint) -> None:
             TALLIES.delete(room.shard, key)
 
 
-def unread_bits(
-    room: Room,
-    is_threads: bool,
-    marks: dict[str, int],
-    floor: int,
-    through: int,
-    ignored: frozenset[int],
-) -> Iterator[tuple[str, int, int, int]]:
-    """A thread, a block, its bits past the thread's mark and `floor`, and a position that none of
-    those is after. Newest first, and without the senders whose hashes are in `ignored`."""
-    floor = floor if is_threads else max(floor, marks.get(MAIN_THREAD, 0))
-    read_block = 0
-    for block, thread, row in islice(_newest_first(room, is_threads), MAX_ROWS):
-        if block < read_block:
-            return
-        if row.first <= floor:
-            read_block = block
-        bits = _after(room, block, row, max(floor, marks.get(thread, 0)))
-        if bits and not ignored.isdisjoint(row.senders):
-            bits &= row.not_from(ignored)
-        if bits := bits & ~_after(room, block, row, through):
-            yield thread, block, bits, min(row.last, through)
+@dataclass(frozen=True, slots=True)
+class Tally:
+    """Adds the messages of the main thread, or of all the others, to a member's count."""
 
+    room: Room
+    is_threads: bool
+    marks: dict[str, int]
+    floor: int
+    """All of these threads are read up to this position."""
+    ignored: frozenset[int]
+    """Hashes of senders."""
+    counted: Counter[int]
+    """By span, a bit for each event that `unread` has taken account of."""
+    unread: Unread
 
-def _newest_first(room: Room, is_threads: bool) -> Iterator[tuple[int, str, _Row]]:
-    start = _key(room, is_threads, room.head.cut // BLOCK_EVENTS)
-    end = _key(room, is_threads, room.last_number // BLOCK_EVENTS + 1)
-    stem = len(start)
-    while True:
-        rows = TALLIES.scan(room.shard, start, end, PAGE_ROWS, reverse=True)
-        for key, stored in rows:
-            block = int.from_bytes(key[stem - NUMBER_BYTES : stem])
-            yield block, key[stem:].decode(), _decode(stored)
-        if len(rows) < PAGE_ROWS:
-            return
-        end = rows[-1][0]
+    def add(self) -> None:
+        end = self.room.last_number // BLOCK_EVENTS + 1
+        while newest := next(self._newest_first(0, end, 1), None):
+            span = newest[0] * BLOCK_EVENTS // SPAN_EVENTS
+            is_summed = newest[2].first > self.floor and self._add_sums(span)
+            if not (is_summed or self._add_rows(span)):
+                return
+            end = _first_block(span)
+
+    def _mark(self, thread: str) -> int:
+        return max(self.floor, self.marks.get(thread, 0))
+
+    def _add_sums(self, span: int) -> bool:
+        """False, with nothing added, unless each thread is wholly read or wholly unread there."""
+        room, start = self.room, span * SPAN_EVENTS
+        if self.counted[span] or not room.head.cut < start <= room.last_number - SPAN_EVENTS:
+            return False
+        if (first := room.events.record(start)) is None or first.position <= self.floor:
+            return False
+        sums = {name: n for name, n in self._sums(span).counts.items() if n[2] > self._mark(name)}
+        for thread, count in sums.items():
+            if self._mark(thread) >= first.position or count[2] > self.unread.through:
+                return False
+        for thread, count in sums.items():
+            self.unread.add_many(thread, *count)
         room.shard.pause()
+        return True
+
+    def _sums(self, span: int) -> Unread:
+        spans, key = self.room.shard.local(_Sums).spans, (self.room.prefix, span)
+        # Taken before the rows are read, so that a write meanwhile discards the result.
+        if (kept := spans.get(key)) is None:
+            spans.put(key, kept := {}, 0)
+        if (sums := kept.get(name := (self.is_threads, self.ignored))) is None:
+            sums = Unread(0)
+            for _, thread, row in self._rows_of(span):
+                if bits := self._unless_ignored(row, int.from_bytes(row.bits)):
+                    sums.add_many(thread, bits.bit_count(), 0, row.last)
+            if kept.setdefault(name, sums) is sums:
+                spans.charge(key, deep_size(name, sums))
+        return sums
+
+    def _add_rows(self, span: int) -> bool:
+        """False if all that is older has been read."""
+        room, through, read_block = self.room, self.unread.through, -1
+        for block, thread, row in self._rows_of(span):
+            if block < read_block:
+                break
+            if row.first <= self.floor:
+                read_block = block
+            bits = self._unless_ignored(row, _after(room, block, row, self._mark(thread)))
+            bits &= ~(self.counted[span] >> block * BLOCK_EVENTS % SPAN_EVENTS)
+            if bits := bits and bits & ~_after(room, block, row, through):
+                self.unread.add_many(thread, bits.bit_count(), 0, min(row.last, through))
+        return read_block < 0
+
+    def _unless_ignored(self, row: _Row, bits: int) -> int:
+        is_clear = not bits or self.ignored.isdisjoint(row.senders)
+        return bits if is_clear else bits & row.not_from(self.ignored)
+
+    def _rows_of(self, span: int) -> Iterator[tuple[int, str, _Row]]:
+        return self._newest_first(_first_block(span), _first_block(span + 1), PAGE_ROWS)
+
+    def _newest_first(self, low: int, high: int, page_rows: int) -> Iterator[tuple[int, str, _Row]]:
+        """The rows between two blocks and past the cut, each with its block and thread."""
+        room = self.room
+        start = _key(room, self.is_threads, max(low, room.head.cut // BLOCK_EVENTS))
+        end, stem = _key(room, self.is_threads, high), len(start)
+        while start < end:
+            rows = TALLIES.scan(room.shard, start, end, page_rows, reverse=True)
+            for key, stored in rows:
+                block = int.from_bytes(key[stem - NUMBER_BYTES : stem])
+                yield block, key[stem:].decode(), _decode(stored)
+            if len(rows) < page_rows:
+                return
+            end = rows[-1][0]
+            room.shard.pause()
+
+
+def _first_block(span: int) -> int:
+    return span * SPAN_EVENTS // BLOCK_EVENTS
 
 
 def _after(room: Room, block: int, row: _Row, position: int) -> int:
@@ -152,7 +225,8 @@ def _after(room: Room, block: int, row: _Row, position: int) -> int:
     )
 
 
-def _put(room: Room, key: bytes, row: _Row, bits: int) -> None:
+def _put(room: Room, number: int, key: bytes, row: _Row, bits: int) -> None:
+    room.shard.local(_Sums).spans.pop((room.prefix, number // SPAN_EVENTS))
     row.bits = bits.to_bytes(BLOCK_EVENTS // 8)
     TALLIES.put(room.shard, key, _encode(row))
 

@@ -6,6 +6,7 @@ and the member's last mentions are judged when someone asks, and `older_unread` 
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import islice
 from operator import itemgetter
 
 import msgspec
@@ -24,7 +25,7 @@ from cairn.rooms.client.recent import alerts_after, has_more_after, loud_alerts_
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.summary import NAME, setting
 from cairn.rooms.client.updates import Alert
-from cairn.rooms.client.verdicts import Allowance
+from cairn.rooms.client.verdicts import Allowance, known_to_notify
 from cairn.rooms.model import Entry
 from cairn.rooms.registry import open_room, peek_head
 from cairn.rooms.room import Room
@@ -91,6 +92,7 @@ def unread_in(sight: Sight, through: int, allowance: Allowance) -> Unread:
             unread.add(alert, level)
     if has_more_after(sight.room, marks[ALL_THREADS], ENOUGH_LOUD - 1):
         OlderUnread(sight, marks, unread, counted).add(allowance)
+    unread.fold_older_threads()
     return unread
 
 
@@ -137,8 +139,14 @@ def _shown(
 ) -> Iterator[tuple[Sight, Entry, Alert, int, bool]]:
     if (room := open_room(shard, room_id)) and (sight := Sight(room, viewer)).is_joined:
         after = max(since, sight.standing.position)
-        judged = _judged(sight, read_marks(sight), after, room.position)
+        judged = _judged(sight, marks := read_marks(sight), after, room.position)
         notifying = [(alert, level, is_read) for alert, level, is_read in judged if level != SILENT]
+        if not has_stock_rules(viewer, room_id) and has_more_after(room, after, ENOUGH_LOUD - 1):
+            known = {alert.number for alert, _, _ in notifying}
+            for alert, level in islice(known_to_notify(room, viewer, after), limit):
+                if alert.number not in known:
+                    notifying.append((alert, level, _is_read(alert, marks)))
+            notifying.sort(key=lambda each: each[0].position)
         for alert, level, is_read in notifying[-limit:]:
             if (entry := room.entry(alert.number)) and sight.sees(entry):
                 yield sight, entry, alert, level, is_read
@@ -182,7 +190,11 @@ def _judged(
                 room.shard.pause()
             entry = room.entry(alert.number)
             level = level_of(actions_for(viewer, entry, alert)) if entry else SILENT
-        yield alert, level, alert.position <= max(marks[ALL_THREADS], marks.get(alert.thread, 0))
+        yield alert, level, _is_read(alert, marks)
+
+
+def _is_read(alert: Alert, marks: dict[str, int]) -> bool:
+    return alert.position <= max(marks[ALL_THREADS], marks.get(alert.thread, 0))
 
 
 def _recent(room: Room, after: int) -> list[Alert]:

@@ -5,6 +5,7 @@ kept in memory as bits. Only an event that mentions a member is judged for that 
 Judging has an allowance, so a count of a long stretch is finished by asking again.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from hashlib import sha256
 from weakref import WeakKeyDictionary
@@ -12,10 +13,11 @@ from weakref import WeakKeyDictionary
 from msgspec import json
 
 from cairn.cluster.shard.shard import Host, Shard
-from cairn.rooms.client.alerts import actions_for
+from cairn.rooms.client.alerts import NOBODY, actions_for
 from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.push_rules import HIGHLIGHT, SILENT, level_of
+from cairn.rooms.client.push_rules import HIGHLIGHT, SILENT, level_of, rules_of
 from cairn.rooms.client.recent import live_alert
+from cairn.rooms.client.updates import Alert
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
 from cairn.runtime.cache import Cache
@@ -26,6 +28,8 @@ BLOCK_EVENTS = 1024
 EVENTS_PER_CALL = 4096
 EVENTS_PER_S, EVENTS_IN_A_BURST = 2000, 16_384
 """For all of a worker's shards. The rate is about a fifth of a core."""
+EVENTS_ASSURED = 256
+"""For each call beyond that rate, so that others' long counts cannot keep a short one waiting."""
 VERDICTS = MemoryClass("verdicts of members' own rules", 64 * MIB)
 _VERDICTS_BYTES, _THREAD_BYTES = 500, 500
 
@@ -61,15 +65,15 @@ class Allowance:
     """How many events one call may still judge."""
 
     def __init__(self) -> None:
-        self._left = EVENTS_PER_CALL
+        self._taken = 0
 
     def take(self, shard: Shard) -> bool:
         pool, now = _pools.setdefault(shard.host, _Pool()), monotonic_s()
         pool.events = min(pool.events + (now - pool.filled_at) * EVENTS_PER_S, EVENTS_IN_A_BURST)
         pool.filled_at = now
-        if min(self._left, pool.events) < 1:
+        if self._taken >= (EVENTS_PER_CALL if pool.events >= 1 else EVENTS_ASSURED):
             return False
-        self._left, pool.events = self._left - 1, pool.events - 1
+        self._taken, pool.events = self._taken + 1, max(pool.events - 1, 0)
         return True
 
 
@@ -84,6 +88,10 @@ class Judge:
         self._room, self._viewer, self._allowance = room, viewer, allowance
         self._blocks = room.shard.local(_Kept).blocks
         self._name = sha256(json.encode([viewer.user_id, *sorted(viewer.ignored)]) + viewer.rules)
+
+    def known(self, block: int) -> Verdicts:
+        kept = self._blocks.get((self._room.prefix, block)) or {}
+        return kept.get(self._name.digest()) or Verdicts()
 
     def verdicts(self, block: int, wanted: int) -> Verdicts:
         """With as many of the wanted events judged as the allowance permits. Pauses."""
@@ -115,6 +123,29 @@ class Judge:
         thread.newest = max(thread.newest, alert.position)
         if not alert.is_speech:
             verdicts.unspoken[alert.sender] = verdicts.unspoken.get(alert.sender, 0) | bit
+
+
+def shared_judge(room: Room, viewer: Viewer, allowance: Allowance) -> Judge | None:
+    """For the events that do not name the viewer. None if none of those can notify."""
+    rules = rules_of(viewer.user_id, viewer.rules)
+    shared = rules.for_anyone_in(room.room_id, room.member_count("join"))
+    return Judge(room, Viewer(NOBODY, "", viewer.ignored, shared), allowance) if shared else None
+
+
+def known_to_notify(room: Room, viewer: Viewer, after: int) -> Iterator[tuple[Alert, int]]:
+    """Others' events past a position that counts have found, with their levels, newest first."""
+    if (judge := shared_judge(room, viewer, Allowance())) is None:
+        return
+    first = max(room.events.last_at_position(after), room.head.cut) + 1
+    for block in range(room.last_number // BLOCK_EVENTS, first // BLOCK_EVENTS - 1, -1):
+        bits = sum(thread.notifying for thread in judge.known(block).threads.values())
+        while bits and (number := block * BLOCK_EVENTS + bits.bit_length() - 1) >= first:
+            bits ^= 1 << number % BLOCK_EVENTS
+            alert, entry = live_alert(room, number), room.entry(number)
+            level = level_of(actions_for(viewer, entry, alert)) if alert and entry else SILENT
+            if alert and level != SILENT and alert.sender != viewer.user_id:
+                yield alert, level
+        room.shard.pause()
 
 
 def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:

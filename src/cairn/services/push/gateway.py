@@ -83,7 +83,12 @@ class Round:
 
 
 async def deliver(
-    front: Front, user_id: str, pusher: Pusher, messages: list[Message], unread: int, past: Round
+    front: Front,
+    user_id: str,
+    pusher: Pusher,
+    messages: list[Message],
+    unread: int | None,
+    past: Round,
 ) -> None:
     """Try each once, and raise `Unavailable` if any is still owed.
 
@@ -134,7 +139,7 @@ def _rejected_in(body: bytes) -> list[str]:
         return []
 
 
-def _body(user_id: str, pusher: Pusher, message: Message, unread: int) -> bytes:
+def _body(user_id: str, pusher: Pusher, message: Message, unread: int | None) -> bytes:
     data = decode_object(pusher.shown)["data"]
     del data["url"]
     names = _IDS if data.get("format") == "event_id_only" else _IDS + _DETAILS + _OF_MEMBERSHIP
@@ -155,7 +160,7 @@ def _body(user_id: str, pusher: Pusher, message: Message, unread: int) -> bytes:
     }
     notification = {name: fields[name] for name in names if name in fields} | {
         "prio": "high" if is_pressing or is_opaque else "low",
-        "counts": {"unread": unread},
+        "counts": {} if unread is None else {"unread": unread},
         "devices": [device],
     }
     return msgspec.json.encode({"notification": notification})

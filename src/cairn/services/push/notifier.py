@@ -18,7 +18,7 @@ from cairn.protocol.canonical import decode_json
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import MEMBER
 from cairn.rooms.client.catch_up import current_position
-from cairn.rooms.client.news import COUNTS_ONLY
+from cairn.rooms.client.news import COUNTS_ONLY, Unread
 from cairn.rooms.client.push_rules import SILENT, Actions, Occasion, level_of, rules_of
 from cairn.rooms.client.summary import NAME
 from cairn.rooms.client.unread import read_notifications
@@ -122,6 +122,8 @@ class _Memory:
     round: gateway.Round = field(default_factory=gateway.Round)
     badge: int = 0
     """The most that the phone may be showing."""
+    is_badge_owed: bool = False
+    """The last request had no count, as that was not known."""
     failures: int = 0
 
 
@@ -135,6 +137,8 @@ class _Sender:
         self._rooms = RoomReader(self._watcher, Scope(lambda _: COUNTS_ONLY))
         self._sent: dict[str, int] = {}
         """A shard's notifications can run ahead of the token, and must not be sent again."""
+        self._unsearched: dict[str, int] = {}
+        """Rooms that the token has passed while their counts are unfinished, and since where."""
         self._memory = memory
         self._retry_at = inf
         """Set once something is owed."""
@@ -161,7 +165,7 @@ class _Sender:
             has_sent = await self._notify(await self._rooms.harvest(is_strict=False), before)
             if self._retry_at == inf:
                 is_late = monotonic_s() > saved_at + SAVE_INTERVAL_S
-                if has_sent or is_late:
+                if (has_sent and not self._unsearched) or is_late:
                     where = self._user_id, self._pusher_id, self._rooms.token.text()
                     await self._call(save_progress, *where, memory.badge)
                     saved_at = monotonic_s()
@@ -177,43 +181,56 @@ class _Sender:
     async def _notify(self, harvest: Harvest, before: dict[int, int]) -> bool:
         memory = self._memory
         messages = [self._invite(room_id, held) for room_id, held in harvest.outside.items()]
+        for news in harvest.left:
+            self._unsearched.pop(news.room_id, None)
         for excerpt in harvest.joined:
             messages += await self._from_room(excerpt.news.room_id, before)
         if due := [message for message in messages if message is not None]:
-            await self._count_quiet_rooms()
-            await self._deliver(due)
+            await self._deliver(due, await self._count_quiet_rooms() and self._is_judged())
         self._is_badge_due |= bool(harvest.joined or harvest.left or harvest.outside)
-        if self._is_badge_due and self._unread() < memory.badge:
+        if self._is_badge_due and self._is_badge_wrong():
             if not await self._count_quiet_rooms():
                 return bool(due)
-            if self._unread() < memory.badge and not self._has_badge_failed:
-                await self._deliver(due := [gateway.Message({}, [])])
+            if self._is_badge_wrong() and self._is_judged() and not self._has_badge_failed:
+                await self._deliver(due := [gateway.Message({}, [])], is_counted=True)
                 self._has_badge_failed = None not in memory.round.settled
                 memory.round.settled.discard(None)
         self._is_badge_due = False
         return bool(due)
 
-    async def _deliver(self, due: list[gateway.Message]) -> None:
+    def _is_badge_wrong(self) -> bool:
+        return self._memory.is_badge_owed or self._unread() < self._memory.badge
+
+    def _is_judged(self) -> bool:
+        return not any(count.unjudged for count in self._counts())
+
+    async def _deliver(self, due: list[gateway.Message], is_counted: bool) -> None:
         memory, badge, front = self._memory, self._unread(), self._hub.front
         pusher = await self._call(begin_sending, self._user_id, self._pusher_id, badge)
         if pusher is None:
             return
         # A request that fails may have reached the phone all the same.
         memory.badge, taken = max(memory.badge, badge), memory.round.taken
+        told = badge if is_counted else None
         try:
-            await gateway.deliver(front, self._user_id, pusher, due, badge, memory.round)
+            await gateway.deliver(front, self._user_id, pusher, due, told, memory.round)
         except Unavailable as error:
             logger.info("Notifications for %s are delayed: %s", self._user_id, error)
             if self._retry_at == inf:
                 memory.failures += 1
                 self._retry_at = monotonic_s() + RETRY.delay_s(memory.failures)
         if memory.round.taken > taken:
-            memory.badge = badge
+            memory.badge = badge if is_counted else memory.badge
+            memory.is_badge_owed = not is_counted
+
+    def _counts(self) -> list[Unread]:
+        hub, reader = self._hub, self._watcher.reader
+        return [count for room, count in self._rooms.unread.items() if hub.is_in(reader, room)]
 
     def _unread(self) -> int:
-        hub, reader, counts = self._hub, self._watcher.reader, self._rooms.unread
-        held = (each for rooms in reader.memberships.values() for each in rooms.values())
-        unread = (count.totals()[0] for room, count in counts.items() if hub.is_in(reader, room))
+        memberships = self._watcher.reader.memberships
+        held = (each for rooms in memberships.values() for each in rooms.values())
+        unread = (count.totals()[0] for count in self._counts())
         return sum(unread) + sum(map(self._is_open_invite, held))
 
     def _is_open_invite(self, held: Membership) -> bool:
@@ -230,11 +247,16 @@ class _Sender:
     async def _from_room(self, room_id: str, before: dict[int, int]) -> list[gateway.Message]:
         shard, unread = self._hub.front.cluster.shard_of(room_id), self._rooms.unread.get(room_id)
         since = max(before.get(shard, 0), self._sent.get(room_id, 0))
+        since = self._unsearched.pop(room_id, since)
+        if unread is not None and unread.unjudged:
+            self._unsearched[room_id] = since
         if unread is None or unread.latest() <= since:
             return []
         viewer = self._rooms.viewer
         found = await self._call(read_notifications, shard, viewer, [room_id], since, MAX_PER_ROOM)
         self._sent[room_id] = max((notification.position for notification in found), default=since)
+        if found:  # A room's newest notifications stand for any before them.
+            self._unsearched.pop(room_id, None)
         return [gateway.message_for(n) for n in found if not n.is_read]
 
     def _invite(self, room_id: str, held: Membership) -> gateway.Message | None:

@@ -11,17 +11,22 @@ from cairn.cluster.client import Cluster
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.alerts import has_stock_rules, level_in_line
 from cairn.rooms.client.catch_up import count_unread
-from cairn.rooms.client.news import News, Unread, View, Viewer
+from cairn.rooms.client.news import OLDER_THREADS, News, Unread, View, Viewer
 from cairn.rooms.client.updates import MAIN_THREAD, Line, Receipt
-from cairn.rooms.client.verdicts import BLOCK_EVENTS
+from cairn.rooms.client.verdicts import BLOCK_EVENTS, EVENTS_IN_A_BURST, EVENTS_PER_S
 from cairn.runtime.backoff import Backoff
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.sync.excerpts import Excerpt, position_of
 from cairn.services.sync.tail import Tail
 
 MOST_SEARCHED_BYTES = 64 << 10
 PATIENCE_S = 1.0
+NEAR_END_ROUNDS = 32
+"""A count that so many more rounds would finish is asked for with no backoff."""
 RECOUNT = Backoff(1.0, 60.0)
+FINISHING_S = 15.0
+"""How long a sync that must be up to date waits for counts that are being judged."""
 
 
 class Told:
@@ -65,7 +70,9 @@ class Unfinished:
         self.room_ids = {room for room, count in counts.items() if count.unjudged and is_read(room)}
         if self.room_ids and not self._is_timed:
             unjudged = sum(counts[room_id].unjudged for room_id in self.room_ids)
-            is_gaining = abs(unjudged - self._unjudged) >= min(unjudged, BLOCK_EVENTS)
+            is_gaining = abs(unjudged - self._unjudged) >= min(
+                unjudged / NEAR_END_ROUNDS, BLOCK_EVENTS
+            )
             self._idle_rounds = 0 if is_gaining else self._idle_rounds + 1
             self._unjudged, self._is_timed = unjudged, True
             asyncio.get_running_loop().call_later(
@@ -104,6 +111,29 @@ async def count_rooms(
     return counts, all(answered)
 
 
+async def finish_counts(
+    cluster: Cluster, shard: int, viewer: Viewer, counts: dict[str, Unread], deadline: float
+) -> None:
+    """Ask again for one shard's unfinished counts, while they can still be done in time."""
+    with suppress(TimeoutError, Unavailable, MatrixError):
+        async with asyncio.timeout(deadline - monotonic_s()):
+            while (
+                0
+                < (left := _unjudged(counts))
+                <= EVENTS_IN_A_BURST + EVENTS_PER_S * (deadline - monotonic_s())
+            ):
+                room_ids = [room_id for room_id, count in counts.items() if count.unjudged]
+                if not (newer := await cluster.call(count_unread, shard, viewer, room_ids)):
+                    return
+                counts |= newer
+                if _unjudged(counts) > max(left - BLOCK_EVENTS, 0):
+                    await asyncio.sleep(BLOCK_EVENTS / EVENTS_PER_S)
+
+
+def _unjudged(counts: dict[str, Unread]) -> int:
+    return sum(count.unjudged for count in counts.values())
+
+
 def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer, known: Excerpt) -> bool:
     """Count what the tail holds past `unread.through`. False if only the shard can.
 
@@ -122,8 +152,9 @@ def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer, known
         or (viewer.ignored and not viewer.ignored.isdisjoint(excerpt.senders))
         or (viewer.rules and not has_stock_rules(viewer, tail.room_id))
     ):
-        if not _count_one_by_one(unread, tail, viewer):
+        if _needs_shard(unread, tail, view, viewer) or not _count_one_by_one(unread, tail, viewer):
             return False
+        unread.fold_older_threads()
     elif excerpt.notifying:
         unread.add_many(MAIN_THREAD, excerpt.notifying, 0, excerpt.last_notifying)
     unread.through = tail.position
@@ -132,6 +163,20 @@ def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer, known
 
 def _has_cut_lines(tail: Tail, after: int) -> bool:
     return any(chunk.lines and chunk.first <= tail.cut_at for chunk in tail.chunks_after(after))
+
+
+def _needs_shard(unread: Unread, tail: Tail, view: View, viewer: Viewer) -> bool:
+    """Whether the news may bear on a part of the count that is unjudged, or not told by thread."""
+    if not (unread.unjudged or OLDER_THREADS in unread.counts):
+        return False
+    news = tail.after(unread.through)
+    lines = [line for line in news.lines if isinstance(line, Line)]
+    threads = {receipt.thread_id for receipt in news.receipts if receipt.user_id == viewer.user_id}
+    threads |= {line.alert.thread for line in lines if line.sender == viewer.user_id}
+    if threads and (unread.unjudged or threads != {MAIN_THREAD}):
+        return True
+    unlisted = {line.alert.thread for line in lines} - {MAIN_THREAD, *unread.counts}
+    return bool(unlisted) and view.timeline.unread_thread_notifications and not unread.unjudged
 
 
 def _count_one_by_one(unread: Unread, tail: Tail, viewer: Viewer) -> bool:

@@ -7,7 +7,7 @@ from cairn.accounts.memberships import Membership
 from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
 from cairn.rooms.client.filters import EventFilter, Filter
-from cairn.rooms.client.news import News, Unread
+from cairn.rooms.client.news import OLDER_THREADS, News, Unread, if_finished
 from cairn.rooms.client.receipts import receipt_content
 from cairn.rooms.client.summary import heroes_for
 from cairn.rooms.client.updates import MAIN_THREAD, Presence, Summary
@@ -103,7 +103,7 @@ class Reply:
             # Readers share an excerpt only if their views are equal, and so are these filters.
             if excerpt.rendered is None:
                 excerpt.rendered = self._shared_fields(news)
-            count = unread.get(news.room_id)
+            count = if_finished(unread.get(news.room_id))
             if self._style.counts.must_tell(news, count) or excerpt.rendered:
                 fields = (excerpt.rendered or self._timeline(news)) + self._own_fields(news)
                 self.joined[news.room_id] = fields + _counts(count, wanted.timeline)
@@ -191,6 +191,7 @@ def _counts(unread: Unread | None, wanted: EventFilter) -> bytes:
     if not wanted.unread_thread_notifications:
         return b',"unread_notifications":' + _COUNT % unread.totals()
     threads = {name: Raw(_COUNT % (count[0], count[1])) for name, count in unread.counts.items()}
+    threads.pop(OLDER_THREADS, None)
     main = b',"unread_notifications":' + bytes(threads.pop(MAIN_THREAD, _COUNT % (0, 0)))
     return main + b',"unread_thread_notifications":' + _encode(threads) if threads else main
 

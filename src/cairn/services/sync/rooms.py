@@ -20,7 +20,13 @@ from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.sync.asking import ask_in_parts
-from cairn.services.sync.counting import Unfinished, catch_up_count, mark_of_preferences
+from cairn.services.sync.counting import (
+    FINISHING_S,
+    Unfinished,
+    catch_up_count,
+    finish_counts,
+    mark_of_preferences,
+)
 from cairn.services.sync.excerpts import Excerpt
 from cairn.services.sync.harvest import Fetched, Harvest, Scope
 from cairn.services.sync.recent import has_seen_all
@@ -63,7 +69,7 @@ class RoomReader:
         self.viewer = Viewer(watcher.reader.user_id, watcher.device_id)
         self._asking: dict[int, asyncio.Task[Fetched]] = {}
         self._miscounted: set[str] = set()
-        """Rooms whose counts the device may have by rules which have since changed."""
+        """Rooms whose counts the device lacks, or may have by rules which have since changed."""
         self._unfinished = Unfinished(watcher.wake)
         self._mark = mark_of_preferences(self.viewer)
         self._counted_by: int | None = None
@@ -156,6 +162,7 @@ class RoomReader:
         self.unread |= counts
         if self._unfinished.room_ids or any(count.unjudged for count in counts.values()):
             self._unfinished.review(self.unread, self._is_counted)
+            self._miscounted |= self._unfinished.room_ids
 
     def _is_counted(self, room_id: str) -> bool:
         return room_id in self._watcher.reader.tails and self._scope.view_of(room_id) is not QUIET
@@ -378,7 +385,7 @@ class RoomReader:
 
     async def _fetch(self, shard: int, question: Question, known: int) -> Fetched:
         hub, reader = self._watcher.hub, self._watcher.reader
-        rest_s = FIRST_RETRY_S
+        rest_s, finish_by = FIRST_RETRY_S, monotonic_s() + FINISHING_S
         while True:
             rooms = reader.memberships.get(shard, {})
             joined = [room_id for room_id, held in rooms.items() if held.membership == "join"]
@@ -396,6 +403,9 @@ class RoomReader:
                     return fetched
                 if answer := await ask_in_parts(hub, shard, question):
                     fetched.answer = answer
+                    if self._is_strict:
+                        cluster, viewer = hub.front.cluster, question.viewer
+                        await finish_counts(cluster, shard, viewer, answer.unread, finish_by)
                     await self._offer_pages(question, fetched)
                     return fetched
             except Unavailable:

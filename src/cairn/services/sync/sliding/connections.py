@@ -14,7 +14,7 @@ from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.missed_redactions import Owed
-from cairn.rooms.client.news import QUIET, View
+from cairn.rooms.client.news import QUIET, View, if_finished
 from cairn.rooms.client.state_pages import space_children
 from cairn.rooms.client.windows import Window, load_window, store_window
 from cairn.runtime.cache import deep_size
@@ -289,7 +289,8 @@ class _Connection(Session):
             lists.add(news := excerpt.news)
             if (view := views.get(news.room_id)) and news.room_id not in unsent:
                 fields = results.room_fields(front, excerpt, view, request.user_id, is_live)
-                if self._counts.must_tell(news, self._rooms.unread.get(news.room_id)) or fields:
+                unread = if_finished(self._rooms.unread.get(news.room_id))
+                if self._counts.must_tell(news, unread) or fields:
                     told[news.room_id] = fields or results.NO_EVENTS
                 if news.is_snapshot:
                     new_rooms.append(news.room_id)
@@ -301,7 +302,8 @@ class _Connection(Session):
                     new_rooms.append(room_id)
         rooms, direct = {}, self._account.labels.direct
         for room_id, fields in told.items():
-            tail, unread = self._reader.tails.get(room_id), self._rooms.unread.get(room_id)
+            tail = self._reader.tails.get(room_id)
+            unread = if_finished(self._rooms.unread.get(room_id))
             card = tail.card if tail else self._selection.cards[room_id]
             rooms[room_id] = results.finished_room(
                 fields, card.bumped_ms, unread, room_id in direct
