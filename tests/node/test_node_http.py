@@ -200,8 +200,16 @@ async def connect(url, method, headers=""):
     return reader, writer
 
 
-@pytest.mark.parametrize(("method", "is_cancelled"), [("GET", True), ("POST", False)])
-async def test_only_a_long_poll_is_cancelled_when_its_client_leaves(serve, method, is_cancelled):
+@pytest.mark.parametrize(
+    ("method", "path", "is_cancelled"),
+    [
+        ("GET", f"{V3}/sync", True),
+        ("POST", "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync", True),
+        ("PUT", f"{V3}/rooms/room/send/m.room.message/sync", False),
+        ("POST", f"{V3}/createRoom", False),
+    ],
+)
+async def test_only_a_read_is_cancelled_when_its_client_leaves(serve, method, path, is_cancelled):
     started, outcome = asyncio.Event(), asyncio.Future()
 
     async def park(request):
@@ -212,7 +220,7 @@ async def test_only_a_long_poll_is_cancelled_when_its_client_leaves(serve, metho
             outcome.set_result(bool(asyncio.current_task().cancelling()))
         return {}
 
-    _, writer = await connect(serve(method, f"{V3}/sync", park), method)
+    _, writer = await connect(serve(method, path, park), method)
     await started.wait()
     writer.close()
     assert await outcome == is_cancelled
