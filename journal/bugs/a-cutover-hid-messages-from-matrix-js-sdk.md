@@ -26,6 +26,8 @@ The SDK holds its own message from the send's reply, and drops all before any ev
 So the gap is sent whole where no limit is named, up to 1,000 events. Otherwise a long-poll stops early, in that room alone, and a sync with `timeout=0` is followed by an empty `limited` timeline.
 A device that has missed only its own messages needs none of this.
 
+**A missed case,** found by a second reader, a model: with ten more events behind it, the device's message lay in the gap, and paging raised the same error. Such a gap is now sent whole too.
+
 **A wrong guess.** We first took the front's tail to have the device's message. It can be a few milliseconds behind the send's reply, and the SDK then failed as in the second row.
 So a front asks the shard for its newest pushes before it gives a `limited` timeline that could grow. That costs a round trip for each such reply, which has not been measured under load.
 

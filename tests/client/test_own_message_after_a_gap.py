@@ -8,7 +8,7 @@ BEFORE = list("abcdefghijkl")
 TEN = room_filter(timeline={"limit": 10})
 
 
-async def fall_behind(ada, bob, is_from_shard):
+async def fall_behind(ada, bob, is_from_shard, later=1):
     await bob.join(room := await ada.create_room())
     await bob.now()
     if is_from_shard:
@@ -16,7 +16,7 @@ async def fall_behind(ada, bob, is_from_shard):
         await bob.call("PUT", "rooms", room, "state", "m.room.member", bob.user_id, body=renamed)
     await ada.say(room, *BEFORE)
     await bob.say(room, "own")
-    await ada.say(room, "last")
+    await ada.say(room, *["last"] * later)
     since = bob.since
     await bob.now()  # So that the front has heard of everything.
     bob.since = since
@@ -61,7 +61,9 @@ async def test_a_device_that_has_missed_only_its_own_messages_gets_the_newest(ad
 
 
 @pytest.mark.parametrize("is_from_shard", [False, True])
-async def test_with_no_limit_named_the_timeline_closes_the_gap(ada, bob, is_from_shard):
-    room = await fall_behind(ada, bob, is_from_shard)
+@pytest.mark.parametrize("later", [1, 11])
+async def test_with_no_limit_named_the_timeline_closes_the_gap(ada, bob, is_from_shard, later):
+    room = await fall_behind(ada, bob, is_from_shard, later)
     whole = section(await bob.now(), room)["timeline"]
-    assert (whole["limited"], bodies(whole["events"])) == (False, [*BEFORE, "own", "last"])
+    assert not whole["limited"]
+    assert bodies(whole["events"]) == [*BEFORE, "own", *["last"] * later]

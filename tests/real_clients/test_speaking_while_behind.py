@@ -1,5 +1,7 @@
 """A device of matrix-js-sdk that speaks while it is behind still shows every message."""
 
+import pytest
+
 from sim.clients import Client
 from sim.target import Target
 from tests.move.moving_rig import in_thread
@@ -8,7 +10,8 @@ from tests.real_clients.people import register
 ROUNDS = 10
 
 
-async def test_js_sdk_hides_no_message(start_cairn, sign_in):
+@pytest.mark.parametrize("later", [1, 15])
+async def test_js_sdk_hides_no_message(start_cairn, sign_in, later):
     server = await in_thread(start_cairn)
     user_id, bob = await register(server, "ada"), await Client(Target.of(server)).register("bob")
     ada = await sign_in("js", server.client_url, "ada")
@@ -23,6 +26,6 @@ async def test_js_sdk_hides_no_message(start_cairn, sign_in):
         await ada.hold_syncs(room_id)
         said = {await say(str(number)) for number in range(30)}
         await ada.say(room_id, "own")
-        last = await say("last")
+        *_, last = [await say("later") for _ in range(later)]
         await ada.release_syncs()
         assert said <= set(await ada.shown_up_to(room_id, last))

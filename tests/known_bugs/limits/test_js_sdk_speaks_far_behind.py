@@ -24,15 +24,16 @@ async def test_js_sdk_speaks_far_behind(start_cairn, sign_in):  # noqa: F811
 
     await ada.accept_invitation(room_id)
     await ada.await_devices(room_id, [ada.address])
-    await ada.hold_syncs(room_id)
-    said = set().union(*await asyncio.gather(*[say(45 if CONTROL else 52) for _ in range(20)]))
-    own = await ada.say(room_id, "own")
-    (last,) = await say(1)
-    await ada.release_syncs()
-    try:
-        shown = await ada.shown_up_to(room_id, last)
-    except Exception as error:
-        if "neighbouring timeline" not in str(error):
-            raise
-        raise BugShown(error) from error
-    bug_if(len(said - set(shown[: shown.index(own)] if own in shown else ())))
+    for _ in range(3):
+        await ada.hold_syncs(room_id)
+        said = set().union(*await asyncio.gather(*[say(45 if CONTROL else 52) for _ in range(20)]))
+        await ada.say(room_id, "own")
+        (last,) = await say(1)
+        await ada.release_syncs()
+        try:
+            shown = await ada.shown_up_to(room_id, last)
+        except Exception as error:
+            if "neighbouring timeline" not in str(error):
+                raise
+            raise BugShown(error) from error
+        bug_if(len(said - set(shown)))

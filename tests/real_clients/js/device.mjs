@@ -91,6 +91,7 @@ await serve({
   async releaseSyncs() {
     holdsSyncs = false;
     releaseSync();
+    releaseSync = undefined;
   },
 
   async useServer(baseUrl) {

@@ -46,6 +46,12 @@ def read_marks(sight: Sight) -> dict[str, int]:
     return marks
 
 
+def last_spoken(sight: Sight) -> int:
+    room, user_id = sight.room, sight.viewer.user_id
+    rows = (SPOKEN.get(room.shard, room.room_id, user_id, each) or {} for each in (0, 1))
+    return max((position for row in rows for position in row.values()), default=0)
+
+
 def forgotten_through(sight: Sight) -> int:
     """A position that no thread's mark is after, of those that newer marks have pushed out."""
     room, user_id = sight.room, sight.viewer.user_id

@@ -20,6 +20,7 @@ from cairn.rooms.client.handed import Handed, note_handed, take_back
 from cairn.rooms.client.listing import listed_events
 from cairn.rooms.client.news import ANY, Echo, News, View
 from cairn.rooms.client.own_events import is_device_forgotten, transaction_id_of
+from cairn.rooms.client.read_marks import last_spoken
 from cairn.rooms.client.recent import has_more_after
 from cairn.rooms.client.rendering import render_member
 from cairn.rooms.client.sight import Sight
@@ -126,16 +127,24 @@ class Stretch:
     def add_echo(self, *, may_close_gap: bool) -> None:
         """For a `limited` timeline, before its state is added. It may read the timeline anew."""
         news, view = self._news, self._view
-        news.echo = self._echo()
-        if not (news.echo and may_close_gap and view.may_grow):
-            return
-        if not has_more_after(self._room, self._since or 0, MAX_LIMIT):
+        if may_close_gap and view.may_grow and self._has_closable_echo():
             self._view = replace(view, limit=MAX_LIMIT)
             self.add_timeline()
-            news.echo = self._echo() if news.is_limited else None
+        news.echo = self._echo(self._entries) if news.is_limited else None
 
-    def _echo(self) -> Echo | None:
-        entries, joined_at = self._entries, self._sight.standing.position
+    def _has_closable_echo(self) -> bool:
+        """Whether one is in the timeline or in its gap, and a reply can hold them both."""
+        room, since = self._room, self._since or 0
+        if has_more_after(room, since, MAX_LIMIT):
+            return False
+        entries = self._entries
+        if last_spoken(self._sight) > since:
+            stop = room.cursor_since(since)
+            entries = room.timeline(self._end, MAX_LIMIT, backwards=True, stop=stop).entries[::-1]
+        return self._echo(entries) is not None
+
+    def _echo(self, entries: list[Entry]) -> Echo | None:
+        joined_at = self._sight.standing.position
         own = [each for each in entries if each.position > joined_at and self._is_echo(each)]
         if not (own and self._lacks_any_before(own[-1])):
             return None

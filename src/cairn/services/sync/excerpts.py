@@ -96,8 +96,10 @@ def excerpt_of(room_id: str, chunk: Chunk, view: View, viewer: Viewer) -> Excerp
         senders.update([line.sender for line in events])
         _add_alerts(excerpt, events)
         _add_lines(excerpt, chunk.lines, events, view, viewer)
-        if news.echo and view.may_grow and view.limit < len(events) <= MAX_LIMIT:
-            return excerpt_of(room_id, chunk, replace(view, limit=MAX_LIMIT), viewer)
+        if view.may_grow and news.is_limited and view.limit < len(events) <= MAX_LIMIT:
+            excerpt.concerned = excerpt.concerned.union(e.sender for e in events if e.transaction)
+            if viewer.user_id in excerpt.concerned and _echo(events, events, viewer):
+                return excerpt_of(room_id, chunk, replace(view, limit=MAX_LIMIT), viewer)
     if chunk.typing is not None:
         typists = chunk.typing.user_ids
         news.typing = [user_id for user_id in typists if user_id not in viewer.ignored]
