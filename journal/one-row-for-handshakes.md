@@ -43,6 +43,18 @@ another quarter lost their answers, and one node was killed. Six seeds were run 
 
 One more disagreement was the first limit below.
 
+A second tester, a model, ran six more seeds against each peer, with about 3,700 requests in all. They added knocks, bans, restricted rooms, up to three members a room, lost transactions, faults in both directions between two Cairns, and a kill in every other run.
+After healing, every member could be invited and could join. Six members were seen differently by the two servers:
+
+| Case | Outcome |
+|---|---|
+| A join's repeat was refused during a ban, and its first request was taken after the unban | The search assumes that this cannot happen. A Cairn now refuses a join or knock that a kick or ban has overtaken. The rest is the known issue `refused-then-taken` |
+| A ban left an invite shown, once on each side of a Synapse | The known issue `invite-outlives-ban`. A withdrawal in the inviter's name would mend one side |
+| A Synapse ended a knock and told nobody | As for a decline that is never sent |
+| Twice, a forked room of version 1 held an older membership than its timeline ended with | Put down to that version's resolution, from the timelines alone |
+
+Held requests showed [three more faults](bugs/held-join-blocks-others.md).
+
 ## Numbers
 
 | | 0.5.0 | Now |
@@ -58,16 +70,18 @@ Three tables stay, as they have other jobs: the room's join lock, invites that w
 
 - A join whose answer is lost leaves a second join event, and one by invitation that cannot be stored leaves up to eight.
 - An invite that is retried after a lost answer, or after a failover, leaves a second invite event.
-- A request that got a 502 may take effect up to 30 days later. A kick cancels an invite, and a leave cancels a join or a knock.
+- A request that got a 502 may take effect up to 30 days later. A kick cancels an invite, and a leave cancels a join or a knock. No client shows a join without an invitation, so after a day that one is taken back.
 - While no server of the room settles a member's decline, that member cannot join.
 - A handshake commits its wish before it asks for a template, which is one more commit.
 
 ## What no server can do better
 
+A second reader, a model, checked these proofs, and they hold as they now stand. The first also claimed a forbidden invite that hides an earlier one. That was not inherent: its withdrawal now waits until the earlier invite ends.
+
 **A forbidden invite stays on a server that is in the room.** The invitee's server shows an invite when it signs it, which is before the room can have it. Suppose that the inviter is banned in between. The room must then refuse the invite.
 The only message that ends an invite is a leave event. A server in the room adds any such event to the room's graph, and judges it by the room's rules. The banned inviter's leave is refused there, and nobody else has asked for a kick.
 So no event that we may sign ends that invite. A server outside the room judges nothing, and gets a withdrawal.
-If the room holds an earlier invite of that user, a withdrawal would hide an invite that stands. So none is sent, and a later kick then cites an invite that their server no longer shows.
+If a moderator's kick was the cause, a second kick would end the invite. But it is a real kick that nobody asked for, and it would void a join that the user has made meanwhile on their own server.
 
 **The same invite, before a decline arrives.** The room's server finds that the invite equals the current state, makes no event and sends nothing. What reaches us is the same, byte for byte, as if nobody had invited again.
 So we must act alike in both cases, and in the usual one the decline has to be delivered. In version 1 a different invite can end likewise: the leave was signed before it, and that version orders siblings by their hashes.

@@ -111,6 +111,15 @@ async def test_a_repeated_old_invite_stays_ended(alice, host, ended_by):
     assert await shown_as(alice, host.room.id) == "invite"
 
 
+async def test_the_last_sixteen_invites_stay_ended(alice, host):
+    """An older one looks new. See `docs/limits.md`."""
+    invites = [await host.offer(host.member(alice, "invite", reason=str(n))) for n in range(17)]
+    await host.link.send([host.member(alice, "leave")])
+    for invite in invites[1:]:
+        await host.offer(invite)
+    assert await shown_as(alice, host.room.id) is None
+
+
 async def test_a_refusal_may_overtake_the_answer_to_a_knock(alice, host, script):
     async def offer(_):
         return reply(200, hosting.offer_join(host.room, alice.user_id))

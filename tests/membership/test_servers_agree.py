@@ -209,6 +209,43 @@ def test_a_member_who_is_kicked_while_half_joined_is_not_joined_here(home, far):
     agree(ada, fay, room, "leave")
 
 
+def refused_join(far, member, room, bar):
+    """A request that is still on its way, though its repeat has been refused."""
+    late = time_out(far, "/send_join/")
+    assert member.try_join(room, far)[0] == 502
+    bar()
+    far.gate.open()
+    assert member.try_join(room, far)[0] == 403
+    last_look = f"/make_leave/{q(room)}"
+    assert until(lambda: any(last_look in each.path for each in far.gate.log))
+    return late[0]
+
+
+def test_a_join_that_a_ban_refused_is_not_taken_after_the_unban(home, servers):
+    ada, fay = members(home, far := servers["cairn"])
+    room = fay.room()
+    late = refused_join(far, ada, room, lambda: fay.do(room, "ban", ada.id))
+    fay.do(room, "unban", ada.id)
+    assert far.gate.respond(late)[0] == 403
+    agree(ada, fay, room, "leave")
+
+
+def test_a_kick_ends_a_forbidden_invite_that_hid_an_earlier_one(home, far):
+    ada, zoe, dan = members(home, home, far)
+    zoe.join(room := invited(ada, zoe, dan))
+
+    def ban_the_inviter(request):
+        if "/v2/invite/" in request.path:
+            ada.do(room, "ban", zoe.id)
+
+    far.gate.rule = ban_the_inviter
+    assert post(zoe, room, "invite", user_id=dan.id) == 403
+    assert ada.membership(room, zoe.id) == "ban"
+    agree(dan, ada, room, "invite")
+    ada.do(room, "kick", dan.id)
+    agree(dan, ada, room, "leave")
+
+
 @pytest.mark.parametrize("is_taken", [False, True])
 def test_a_leave_ends_a_join_that_timed_out(home, far, is_taken):
     ada, fay = members(home, far)

@@ -33,6 +33,7 @@ from cairn.rooms.write import freezing
 JOIN_PIN_S = 6 * 3600
 """A server that joined with partial state asks for the rest at the join's parents."""
 MAX_ALLOWED_ROOMS = 100
+MAX_CHANGES_MEANWHILE = 100
 HEROES = 5
 _STILL_ANSWERED = {"join": ("join",), "knock": ("knock", "invite", "join")}
 """The memberships during which a handshake may be repeated."""
@@ -165,6 +166,9 @@ def _admit(room: Room, origin: str, event: Event) -> Entry:
     elif (refusal := check_against_state(event, room.version, room.state_lookup())) is not None:
         # Otherwise it would be stored as refused, and anyone could fill the room with such events.
         raise forbidden(refusal)
+    elif event.membership != "leave" and is_overtaken(room, event):
+        # We may have refused a copy of it meanwhile, and then its server has forgotten it.
+        raise forbidden("The user's membership has changed since that event")
     else:
         freezing.refuse_if_frozen(room, event)
     outcome = room.receive(event)
@@ -176,6 +180,28 @@ def _admit(room: Room, origin: str, event: Event) -> Entry:
     if not outcome.is_duplicate:
         publish(room, found.entry, skip=origin)
     return found.entry
+
+
+def is_overtaken(room: Room, slow: Event) -> bool:
+    """The event goes on a fork from before its handshake, and resolution applies a kick first.
+
+    So a kick counts even if a knock or another member event has followed it. The user's own leave
+    counts if it is later than the event.
+    """
+    event = room.state_event(slow.key)
+    for _ in range(MAX_CHANGES_MEANWHILE):
+        if event is None or event.event_id in slow.auth_events:
+            return False
+        is_later = event.origin_server_ts > slow.origin_server_ts
+        if event.membership in ("leave", "ban") and (is_later or event.sender != slow.key[1]):
+            return True
+        cited = (
+            each.entry.event
+            for each in map(room.lookup, event.auth_events)
+            if isinstance(each, Found)
+        )
+        event = next((each for each in cited if each.key == slow.key), None)
+    return True
 
 
 def _partial_state(room: Room, state: StateVersion, joiner: str) -> list[int]:

@@ -21,9 +21,9 @@ from cairn.protocol.names import CREATE, MEMBER, StateKey
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.membership import machine, rows
 from cairn.rooms.membership.machine import Heard, Outcome, Signed
-from cairn.rooms.model import Found, Missing, Verdict
+from cairn.rooms.model import Missing, Verdict
 from cairn.rooms.registry import open_room
-from cairn.rooms.remote.admission import JOIN_PIN_S, preview_of
+from cairn.rooms.remote.admission import JOIN_PIN_S, is_overtaken, preview_of
 from cairn.rooms.remote.expected_invites import is_judged
 from cairn.rooms.remote.servers import REMOVALS
 from cairn.rooms.room import Room
@@ -33,7 +33,6 @@ from cairn.services.membership.requests import outcome_of, put, with_signatures_
 
 REPEAT_MS = 60_000
 """The same invite within this time is a retry. A later one goes out, as the first may be lost."""
-MAX_CHANGES_MEANWHILE = 100
 
 
 class Invitation(msgspec.Struct):
@@ -138,7 +137,9 @@ def unsettled_invite(
         event = signed.event
         is_invite = event.membership == "invite"
         if is_judged(room, event) if is_invite else not _can_withdraw(room, invitee):
-            rows.advance(shard, room_id, invitee, Heard(event.event_id, Outcome.STORED))
+            # A withdrawal is kept until the earlier invite ends, as a kick cites only that one.
+            if is_invite or is_in_the_way or signed.server in room.joined_servers:
+                rows.advance(shard, room_id, invitee, Heard(event.event_id, Outcome.STORED))
             return None
         was_removed = not is_invite and REMOVALS.get(shard, room_id, signed.server) is not None
         if was_removed and is_owed(shard, room_id, signed.server):
@@ -185,7 +186,7 @@ def withdrawal_of(
     It does not cite its sender's membership. So if a late copy finds its server in the room, the
     room's rules reject it.
     """
-    if not _can_withdraw(room, invitee):
+    if server_of(invitee) in room.joined_servers:
         return None
 
     def state_id(key: StateKey) -> str | None:
@@ -234,26 +235,4 @@ def _repeats(shard: Shard, invite: Event, last: Event) -> bool:
 def _is_allowed(room: Room, invite: Event) -> bool:
     if not room.is_joined or check_against_state(invite, room.version, room.state_lookup()):
         return False
-    return not _is_overtaken(room, invite)
-
-
-def _is_overtaken(room: Room, invite: Event) -> bool:
-    """The invite goes on a fork from before its handshake, and resolution applies a kick first.
-
-    So a kick counts even if a knock or another member event has followed it. The user's own leave
-    counts if it is later than the invite.
-    """
-    event = room.state_event(invite.key)
-    for _ in range(MAX_CHANGES_MEANWHILE):
-        if event is None or event.event_id in invite.auth_events:
-            return False
-        is_later = event.origin_server_ts > invite.origin_server_ts
-        if event.membership in ("leave", "ban") and (is_later or event.sender != invite.key[1]):
-            return True
-        cited = (
-            each.entry.event
-            for each in map(room.lookup, event.auth_events)
-            if isinstance(each, Found)
-        )
-        event = next((each for each in cited if each.key == invite.key), None)
-    return True
+    return not is_overtaken(room, invite)
