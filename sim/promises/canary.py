@@ -1,4 +1,4 @@
-"""The server's oldest messages, which the governor would take first and no command asks for."""
+"""The server's oldest messages, in a light room that no command asks to have compacted."""
 
 import base64
 from collections.abc import Callable
@@ -33,6 +33,7 @@ async def _look(
     world.note(
         "canary",
         missing=[event_id for event_id in sent if event_id not in shown],
+        size=_MESSAGES * _MESSAGE_BYTES,
         lasting=report["floor_bytes"] - layers["logs"] + layers["messages"],
         room_bytes=report["room_bytes"],
     )

@@ -1,6 +1,6 @@
 """A late event whose parent is behind the anchor horizon, from a server that missed a redaction.
 
-It runs after the audit, as the governor drops anchors only when every room has lost its history.
+It runs after the audit, as the governor drops anchors only when it may cut no more history.
 """
 
 import asyncio
@@ -9,7 +9,7 @@ import base64
 from sim.matrix.events import Event
 from sim.matrix.signing import Json
 from sim.promises import readers
-from sim.promises.doors import path_of
+from sim.promises.doors import ADMIN_API, path_of
 from sim.promises.hosts import HostedCairn
 from sim.promises.record import COMPACTED
 from sim.promises.rig import NODE_BUDGET_BYTES, Rig
@@ -73,7 +73,12 @@ async def probe_expired_anchors(rig: Rig, world: World, server: RemoteServer) ->
 async def _press_until_expired(
     rig: Rig, world: World, who: Member, room: Room, event: Event
 ) -> bool:
-    """State cannot be freed, so under a lower budget the history goes, and then the anchors."""
+    """State cannot be freed, so under a lower budget the governor drops old anchors.
+
+    It takes no messages from so light a room, which is therefore compacted by hand.
+    """
+    path, body = ADMIN_API + path_of("rooms", room.id, "compact"), {"keep_newest": 1}
+    await world.doors.client(rig.token(), "POST", path, body)
     nodes = len(await asyncio.to_thread(rig.cluster.nodes))
     await asyncio.to_thread(rig.set_budget, 10 * nodes * NODE_BUDGET_BYTES)
     heavy = (await world.ask(who, "POST", "/createRoom", {})).json["room_id"]

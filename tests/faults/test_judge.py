@@ -285,13 +285,13 @@ def expired_with(**fields):
 
 
 def cut_deeply(*, ballast_cut=None, min_age_seconds=0):
-    """No room has as many events as were to be kept. The ballast is older than them all."""
+    """No room has as many events as were to be kept. The ballast had 500 large messages."""
 
     def doctor(record):
-        load = first(record, "load_began")
-        load.update(keep_newest=10**6, min_age_seconds=min_age_seconds)
+        first(record, "load_began").update(keep_newest=10**6, min_age_seconds=min_age_seconds)
         if ballast_cut is not None:
-            record["ballast"].append({"sent": [load["at"] - 100] * 500, "cut": ballast_cut})
+            left_bytes = (500 - ballast_cut) * 45_000
+            record["ballast"].append({"left_bytes": left_bytes, "cut": ballast_cut})
 
     doctor.__name__ = f"cut deeply with {ballast_cut=} and {min_age_seconds=}"
     return doctor
@@ -319,6 +319,11 @@ def cut_with_room_to_spare_under_pressure(record):
     first(record, "load_began")["press"] = True
     first(record, "canary")["missing"] = ["$oldest"]
     record["governed"].append({"cuts": 1})
+
+
+def cut_a_light_room_for_the_ballast(record):
+    first(record, "canary").update(missing=["$oldest"], lasting=10**12)
+    record["ballast"].append({"left_bytes": 10**6, "cut": 1})
 
 
 DOCTORINGS = {
@@ -399,6 +404,7 @@ DOCTORINGS = {
         hide_an_invite("isolated"),
         altered("canary", missing=["$oldest"]),
         cut_with_room_to_spare_under_pressure,
+        cut_a_light_room_for_the_ballast,
     ],
     "everyday": [
         everyday_with(correct=False),

@@ -1,14 +1,14 @@
-"""What the governor may cut: only for lack of room, the oldest first, and nothing under age."""
+"""What the governor may cut: only for lack of room, the heaviest rooms first, nothing under age."""
 
-import math
 from collections.abc import Iterable
+
+import orjson
 
 from sim.matrix.signing import Json
 from sim.promises.judge.findings import Findings
+from sim.promises.judge.graph import Graph
 from sim.promises.record import Record
 
-_SPARED_MESSAGES = 32
-"""A cut ends on a stretch of about 16 events, so this many may outlast younger ones elsewhere."""
 _ROOMY = 0.5
 """With less than this share of their room in use, messages and the floor gave no cause to cut."""
 
@@ -22,15 +22,30 @@ def judge_governor(record: Record, findings: Findings) -> None:
         has_cause = look["lasting"] > _ROOMY * look["room_bytes"]
         is_lawful = has_cause or not look["missing"]
         findings.require("isolated", is_lawful, "history was cut with room to spare", look)
+        # The canary and the ballast each have one member, who is in no other room.
+        if look["missing"] and record["ballast"]:
+            is_heavier = look["size"] >= _ballast_left(record)
+            findings.require("isolated", is_heavier, "a light room paid for the ballast", look)
 
 
-def is_governors_cut(record: Record, events: Iterable[Json], checkpoint: Json) -> bool:
-    """Whether the governor had got as far as these events, in rooms that nothing else compacts."""
+def is_governors_cut(record: Record, graph: Graph, cut: Iterable[str], checkpoint: Json) -> bool:
+    """Whether these events were of age, in a room with as much for its weight as the ballast."""
     if not any(room["cut"] for room in record["ballast"]):
         return False
+    events = (graph.entries[event_id] for event_id in cut)
     arrived = max(min(event["at"], event["pdu"]["origin_server_ts"] / 1000) for event in events)
-    spared = (room["sent"][room["cut"] + _SPARED_MESSAGES :] for room in record["ballast"])
-    oldest_left = min((times[0] for times in spared if times), default=math.inf)
     of_age = checkpoint["created_ts"] / 1000 - record["load_began"][0]["min_age_seconds"]
+    size = sum(len(orjson.dumps(event["pdu"])) for event in graph.entries.values())
     # The server keeps times of arrival to the second.
-    return bool(arrived <= min(oldest_left, of_age) + 1)
+    return arrived <= of_age + 1 and size >= _weight(record, graph.room) * _ballast_left(record)
+
+
+def _ballast_left(record: Record) -> int:
+    """Its rooms weigh one unit together, so one of them has at least this much for its weight."""
+    return sum(room["left_bytes"] for room in record["ballast"])
+
+
+def _weight(record: Record, room: str) -> float:
+    """Each member's unit is split among their rooms. Only those who sync are known."""
+    views = (entry for entry in record["caught_up"] if not entry["reader"].endswith("sliding"))
+    return sum(1 / len(view["state"]) for view in views if room in view["state"])

@@ -108,8 +108,8 @@ class RoomJudge:
                 # Hidden events count among the newest too.
                 enough = len(graph.entries) - len(absent) >= keep_newest
                 if not enough and entry["compacted"]:
-                    cut = (graph.entries[each] for each in absent)
-                    enough = is_governors_cut(self._record, cut, entry["compacted"]["checkpoint"])
+                    checkpoint = entry["compacted"]["checkpoint"]
+                    enough = is_governors_cut(self._record, graph, absent, checkpoint)
                 self._require("saved", enough, "too much was compacted", graph.room, len(shown))
             self._statement(graph.room, entry["compacted"])
         for entry in self._record["backfill"]:
