@@ -6,7 +6,7 @@ A test in `tests/known_bugs/` is an expected failure, and has its line in the RE
 | Number | Subject | Outcome | Test, or what was run |
 |---|---|---|---|
 | K1 | Queues expire by the wall clock | Fixed for clusters and the first start; open for one node that is wrong for over a day | `tests/cluster/test_wrong_clocks.py`; `tests/known_bugs/limits/test_lone_node_believes_its_clock.py` |
-| K2 | Dropped to-device messages | Open | Narrowed: `tests/accounts/test_bounded_invites_and_messages.py`. The rest: `tests/known_bugs/limits/test_waiting_to_device_message_is_dropped.py` and `tests/known_bugs/limits/test_huge_edu_reaches_no_device.py` |
+| K2 | Dropped to-device messages | Open | Narrowed: `tests/accounts/test_bounded_invites_and_messages.py`. The rest: `tests/known_bugs/limits/test_waiting_to_device_message_is_dropped.py` and `tests/accounts/test_full_to_device_share.py` |
 | K3 | The same, for an absent server | Fixed for a full share; open after 30 days in a crowded one | Narrowed: `tests/federation/test_outbound_log.py`. The rest: `tests/known_bugs/limits/test_parked_message_dropped_after_30_days.py` |
 | K4 | Events with no parent are never shown | Fixed for a known member's messages; open for other events | `tests/federation/test_stranded_messages.py`; `tests/known_bugs/rooms/test_stranded_state_event.py`, `tests/known_bugs/rooms/test_stranded_message_waits_unseen.py` and `tests/known_bugs/rooms/test_waiting_event_is_dropped.py` |
 | K5 | New events taken for compacted ones | Fixed. One that cannot be told from a repeat gets an error, and is not acknowledged | `tests/rooms/test_room_expired_history.py`; [expired-messages-return](bugs/expired-messages-return.md) |

@@ -13,10 +13,11 @@ This deleted the day of protection, the thinning of hoards, and the grading of o
 | Option that lost | Why |
 |---|---|
 | Dropping from the largest queue | A flood that is spread over many devices would push out other servers' messages |
-| Remembering which devices are syncing | It is lost in a failover, and a device that syncs without acknowledging could block a peer. Waiting 2 s for any new message needs no state |
+| Only waiting 2 s before a new message goes | Built first. A device that took longer between syncs lost messages, and one that had just returned lost its oldest while it fetched them |
+| Never dropping for a device that syncs | One that does not acknowledge would block a peer for good. It gets a minute |
 | Taking the space from history | Any server that shares a room could then delete our members' messages |
 
 **Cost.** In a full class, a device that is away for only minutes can lose messages of the heaviest server. Many servers that each share a room with us can press an honest one down to their own size.
-A transaction that is repeated after its ID was forgotten is delivered twice. The operator is told of drops, but the member is not. Devices that have long been idle stay in the published list, so senders go on encrypting to them.
+A transaction that is repeated after its ID was forgotten is delivered twice. The member gets a notice when the device returns, at most once a day. Which devices are syncing is forgotten in a failover, and the wait of 2 s covers their return. A lighter server may overdraw by 68 KiB rather than wait for the heaviest one's syncing devices, and past that those devices lose messages. Devices that have long been idle stay in the published list, so senders go on encrypting to them.
 
-**Test.** `tests/accounts/test_bounded_invites_and_messages.py`.
+**Test.** `tests/accounts/test_bounded_invites_and_messages.py` and `test_full_to_device_share.py`.

@@ -21,9 +21,16 @@ and a refusal would stop all that the server sends for good.
 
 That only moves the limit, and lets one server spend half a gigabyte of a front's memory with each request, so it was undone.
 
-**Why no fix is possible**, and `huge-edu` stays. A transaction may be larger than a sender's share, or than all of a small budget's to-device space, so some messages can never be stored. A transaction has no error for one EDU.
-It is either acknowledged without that message, or refused each time that it is repeated, with all that waits behind it. A [brief refusal](early-receipt-dropped.md) gains nothing here, as waiting does not change the size.
-Synapse 1.167 and Cairn both refuse their own members' to-device messages over 64 KiB, and Synapse takes no request over 12.5 MiB either.
+**A small share was no reason.** A message of 8 to 64 KiB was dropped if it was over a quarter of the share, and Synapse can send that size. Servers may now overdraw a shard's part by one such message.
+A larger one that did not fit used to push out every lighter server's messages, and could then be refused for good. It is now dropped alone.
 
-**Test.** `test_a_large_to_device_edu_is_taken_a_device_at_a_time` in `tests/federation/test_refused_items.py`.
-The expected failures are `test_huge_to_device_edu_is_left_out.py` and `test_huge_edu_reaches_no_device.py` in `tests/known_bugs/limits`.
+## What no server can avoid
+
+The specification gives an EDU no largest size, and a transaction's answer has no error for one. Any server with a bounded disk and memory has some size that it cannot store or parse, and waiting does not change a size.
+It can acknowledge the transaction without that message, or refuse it each time that it comes, with all that waits behind it. The first loses less, so Cairn does that wherever it has read the request.
+A request must be read whole before its signature proves who sent it, and anyone can send one, so its length needs a bound too. Past that, only a refusal is left.
+
+That bounds exist is inherent. Their values are a choice, and the table shows that 1 MiB could be a few. It is 16 times what Synapse 1.167 or Cairn lets a member send, so no message from either reaches it.
+12.5 MiB is Synapse's own bound, unless that process also serves media. A second reader, a model, checked the first version of this proof, and found that it did not cover the small share.
+
+**Test.** `test_a_large_to_device_edu_is_taken_a_device_at_a_time` in `tests/federation/test_refused_items.py`, and `tests/accounts/test_full_to_device_share.py`.

@@ -25,3 +25,5 @@ Unlisting an idle device only slows this, since a sender may address any device.
 
 For a message of our own member the server can refuse, and does. But if nothing old ever went, devices and servers that never return would in the end hold the whole share, and every member would be refused for good.
 The best is to drop only when space is short, the oldest first, at the cost of [whoever holds most](a-full-to-device-share-blocks-a-peer.md). `tests/accounts/test_bounded_invites_and_messages.py` and `tests/federation/test_parked_messages_expire.py` assert that.
+
+A second reader, a model, checked this. The proof holds for absent devices. The server fell short of the best, as slow devices lost messages too and nobody told the member. Both are fixed.

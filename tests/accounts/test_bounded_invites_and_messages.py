@@ -155,6 +155,7 @@ async def test_a_server_uses_all_idle_space_and_then_loses_its_own_oldest(local,
     for name in "abcdefghi":
         await send(local, "far.test", name, 10_000)
     assert await inbox(local) == ["first", *"abcdefghi"]
+    advance(1)
     await send(local, "far.test", "j", 10_000)
     dropped = (await local.call(to_device.dropped_messages, 0)).count
     assert (dropped <= 2, await inbox(local)) == (True, ["first", *"abcdefghij"[dropped:]])
@@ -208,6 +209,7 @@ async def test_remembered_transactions_block_no_server(local, monkeypatch):
             to_device.deliver_messages(shard, ADA, b"%64d" % number, {"A": b"key"}, payer)
             assert to_device.read_messages(shard, ADA, "A", 0, None)[0] == [b"key"]
             to_device.empty_inbox(shard, ADA, "A")
+            shard.pause()
 
     monkeypatch.setattr(to_device, "FETCHING_S", 0)
     payer = Payer(TO_DEVICE.name, "far.test")

@@ -8,10 +8,12 @@ that it sends, so in a full share the server that holds most loses its oldest me
 import asyncio
 import logging
 import math
+from collections.abc import Iterator
 from functools import partial
 
 import msgspec
 
+from cairn.accounts.errands import Errand, add_errand
 from cairn.accounts.sessions import DEVICES, list_devices
 from cairn.accounts.stream import announce
 from cairn.cluster.budget import reservations
@@ -20,10 +22,12 @@ from cairn.cluster.budget.payers import Payer
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, Table, parts_of
+from cairn.cluster.shard.tables import Keep, Records, Retention, Table, key_of, parts_of
 from cairn.protocol.errors import too_large
 from cairn.protocol.identifiers import is_user_id
+from cairn.runtime.cache import Cache
 from cairn.runtime.clock import monotonic_s
+from cairn.runtime.memory import MIB, MemoryClass
 
 logger = logging.getLogger(__name__)
 
@@ -31,9 +35,9 @@ ALL_DEVICES = "*"
 MAX_STEP_BYTES = 2 << 20
 MAX_PAGE_BYTES = 1 << 20
 MAX_DRAINED_BYTES = 8 << 20
-ORDINARY_BYTES = 8 << 10
-"""Room keys are well within it. A share that is too small for them is a mistake to be waited out,
-whereas waiting for a larger message would let one sender stop their whole server."""
+ORDINARY_BYTES = 68 << 10
+"""The largest message that Synapse or Cairn sends, with its rows. Servers may overdraw a shard's
+part of the class by this much, so that no share is too small for one."""
 MESSAGE_LIFETIME_MS = 90 * DAY_MS
 TRANSACTION_LIFETIME_MS = DAY_MS
 MEMBER_SHARE = 0.25
@@ -42,6 +46,10 @@ SERVERS_PER_MEMBERS = 1 / 3
 """Members leave this much for other servers, for each byte that they hold."""
 FETCHING_S = 2.0
 """A syncing device has fetched a message by then. A call waits so long before it drops a newer."""
+SYNCING_MS = 60_000
+"""A device is syncing for so long after it was offered messages. A server waits no longer for it,
+or one that never acknowledges would block that server."""
+TELL_OF_LOSS = "tell a member of dropped to-device messages"
 FREED_AHEAD = 1 / 256
 """Of what a server holds, so that not every message has to look for space."""
 ROW_BYTES = 48
@@ -75,6 +83,17 @@ DELIVERED = Table(97, "to-device transactions", Retention(Keep.EXPIRES, "One day
 
 A row has the time in 8 bytes, and from format 4 on its `Payer`."""
 DROPPED = Records(340, "dropped to-device messages", Dropped, Retention(Keep.FLOOR, "One row."))
+UNTOLD = Table(
+    341, "devices that lost messages", Retention(Keep.FLOOR, "Until the device syncs or goes.")
+)
+
+_SYNCING = MemoryClass("syncing devices", 8 * MIB)
+
+
+def _offered_ms(shard: Shard) -> Cache[tuple[str, str], int]:
+    """When each device was last offered messages."""
+    return Cache(_SYNCING, lambda device, _: 250 + sum(map(len, device)))
+
 
 _decode_payer = msgspec.msgpack.Decoder(Payer).decode
 
@@ -96,6 +115,8 @@ def deliver_messages(
         messages = dict.fromkeys(list_devices(shard, user_id), messages[ALL_DEVICES]) | messages
     known = {name: event for name, event in messages.items() if DEVICES.get(shard, user_id, name)}
     most, deadline_s = _largest(shard, payer), (began_s or monotonic_s()) + FETCHING_S
+    if not is_user_id(payer.owner):
+        most = min(most, ORDINARY_BYTES)
     if _cost_of_all(user_id, known, payer) > min(MAX_STEP_BYTES, most):
         for name, event in known.items():
             _deliver(shard, user_id, transaction + name.encode(), {name: event}, payer, deadline_s)
@@ -121,8 +142,12 @@ def read_messages(
 
     With no limit, as many as one call can carry.
     """
+    if UNTOLD.get(shard, device := key_of(user_id, device_id)) is not None:
+        UNTOLD.delete(shard, device)
+        add_errand(shard, Errand(TELL_OF_LOSS, user_id, device_id.encode()))
     if INBOX_SIZES.get(shard, user_id, device_id) is None:
         return [], None
+    shard.local(_offered_ms)[user_id, device_id] = stamp_ms(shard)
     _drop_oldest(shard, user_id, device_id, through=since)
     rows = MESSAGES.under(shard, user_id, device_id, start=(since + 1,))
     most_bytes = MAX_PAGE_BYTES if limit else MAX_DRAINED_BYTES
@@ -138,6 +163,7 @@ def read_messages(
 
 def empty_inbox(shard: Shard, user_id: str, device_id: str) -> None:
     _drop_oldest(shard, user_id, device_id, through=shard.position)
+    UNTOLD.delete(shard, key_of(user_id, device_id))
 
 
 def _deliver(
@@ -173,11 +199,9 @@ def _largest(shard: Shard, payer: Payer) -> int:
 
 def _checked_cost(shard: Shard, user_id: str, messages: dict[str, bytes], payer: Payer) -> int:
     size = _cost_of_all(user_id, messages, payer)
-    # A stranger is told to retry even then, as it has more space once it shares a room. So is a
-    # server whose message is of an ordinary size: it cannot be refused in any other way.
-    if payer.budget_class is TO_DEVICE and size > _largest(shard, payer):
-        if not is_user_id(payer.owner) and max(map(len, messages.values())) <= ORDINARY_BYTES:
-            raise reservations.no_room(TO_DEVICE, payer.owner)
+    is_ordinary = size <= ORDINARY_BYTES and not is_user_id(payer.owner)
+    # A stranger is told to retry even then, as it has more space once it shares a room.
+    if payer.budget_class is TO_DEVICE and size > _largest(shard, payer) and not is_ordinary:
         raise too_large("The message is larger than one sender's share of this server's disk")
     return size
 
@@ -209,25 +233,66 @@ def _has_room_for_member(shard: Shard, user_id: str, size: int, deadline_s: floa
 
 def _push_out(shard: Shard, sender: str, size: int, deadline_s: float) -> bool:
     """Whether there is room, if need be at the cost of the servers that hold most."""
-    freed = 0
+    freed, is_server = 0, not is_user_id(sender)
     while freed < size and not reservations.make_room(shard, TO_DEVICE, sender, size):
-        if not (servers := _held_by_servers(shard)):
+        servers = _held_by_servers(shard)
+        heaviest = max(servers, key=servers.__getitem__, default=sender)
+        may_overdraw = is_server and size <= reservations.unused(shard, TO_DEVICE) + ORDINARY_BYTES
+        if is_server and servers.get(sender, 0) + size >= servers.get(heaviest, 0):
+            if sender in servers:
+                heaviest = sender
+            elif size > ORDINARY_BYTES:
+                raise too_large("The message is larger than the space that is left for its server")
+            elif may_overdraw or not servers:
+                return True
+        if not servers:
             return False
-        loser = _payer(max(servers, key=servers.__getitem__))
-        wanted = size - freed + int(FREED_AHEAD * servers[loser.owner])
-        is_patient = monotonic_s() < deadline_s
-        before_ms = stamp_ms(shard) - FETCHING_S * 1000 if is_patient else math.inf
-        if costs := _drop_sent_by(shard, loser, before_ms, wanted):
-            _count_drops(shard, loser.owner, len(costs))
-            freed += sum(costs)
-        elif is_patient:
-            shard.pause()
-            shard.wait(asyncio.sleep(FETCHING_S / 10))
-        elif released := _forget_older_transactions(shard, loser):
-            freed += released
-        else:
-            return False
+        loser = _payer(heaviest)
+        wanted = size - freed + int(FREED_AHEAD * servers[heaviest])
+        if monotonic_s() < deadline_s:
+            fetched_ms = stamp_ms(shard) - FETCHING_S * 1000
+            if not (released := _drop_for_room(shard, loser, wanted, fetched_ms, 0)):
+                shard.pause()
+                shard.wait(asyncio.sleep(FETCHING_S / 10))
+        elif not (released := _free_unfetched(shard, loser, wanted)):
+            # All that it holds is on its way to syncing devices.
+            if heaviest == sender or not is_server:
+                return False
+            if may_overdraw:
+                return True
+            if not (released := _drop_for_room(shard, loser, wanted, math.inf, math.inf)):
+                return False
+        freed += released
     return True
+
+
+def _free_unfetched(shard: Shard, loser: Payer, wanted: int) -> int:
+    """Anything but what a syncing device is about to acknowledge. Gives the bytes released."""
+    for syncing_before_ms in 0, stamp_ms(shard) - SYNCING_MS:
+        if released := _drop_for_room(shard, loser, wanted, math.inf, syncing_before_ms):
+            return released
+    waiting = sum(_cost(*device, each.event, loser) for device, _, each in _sent_by(shard, loser))
+    # A transaction that is refused comes again, and its first part must then be known.
+    if reservations.held(shard, TO_DEVICE, loser.owner) > 2 * waiting:
+        return _forget_older_transactions(shard, loser)
+    return 0
+
+
+def _drop_for_room(
+    shard: Shard, loser: Payer, wanted: int, before_ms: float, syncing_before_ms: float
+) -> int:
+    """A server's oldest messages, with an earlier limit for syncing devices. Gives the bytes."""
+    count = freed = 0
+    for device, position, message in _sent_by(shard, loser):
+        if message.sent_ms >= before_ms or freed >= wanted:
+            break
+        is_syncing = shard.local(_offered_ms).get(device, 0) > stamp_ms(shard) - SYNCING_MS
+        if not is_syncing or message.sent_ms < syncing_before_ms:
+            count, freed = count + 1, freed + _delete(shard, *device, position, message)
+            UNTOLD.put(shard, key_of(*device), b"\1")
+    if count:
+        _count_drops(shard, loser.owner, count)
+    return freed
 
 
 def _payer(owner: str) -> Payer:
@@ -272,23 +337,19 @@ def _forget(shard: Shard, transaction: bytes) -> int:
     return len(transaction) + len(row)
 
 
-def _drop_sent_by(
-    shard: Shard, payer: Payer, before_ms: float, enough: float = math.inf
-) -> list[int]:
-    """The oldest first. Gives the bytes that each released."""
-    costs: list[int] = []
-    for key, (user_id, device_id) in BY_PAYER.under(shard, payer.class_name, payer.owner):
-        if message := MESSAGES.get(shard, user_id, device_id, position := int.from_bytes(key)):
-            if message.sent_ms >= before_ms or enough <= 0:
-                break
-            costs.append(_delete(shard, user_id, device_id, position, message))
-            enough -= costs[-1]
+def _sent_by(shard: Shard, payer: Payer) -> Iterator[tuple[tuple[str, str], int, Message]]:
+    """The oldest first, each with its user and device, and its position. It pauses."""
+    for key, device in BY_PAYER.under(shard, payer.class_name, payer.owner):
+        if message := MESSAGES.get(shard, *device, position := int.from_bytes(key)):
+            yield device, position, message
         shard.pause()
-    return costs
 
 
 def _free(budget_class: BudgetClass, shard: Shard, owner: str, before_ms: int) -> None:
-    _drop_sent_by(shard, Payer(budget_class.name, owner), before_ms)
+    for device, position, message in _sent_by(shard, Payer(budget_class.name, owner)):
+        if message.sent_ms >= before_ms:
+            break
+        _delete(shard, *device, position, message)
 
 
 for _each in _CLASSES:
@@ -303,6 +364,8 @@ def _drop_oldest(
         if message := MESSAGES.get(shard, user_id, device_id, position := int.from_bytes(key)):
             if position > through and message.sent_ms >= sent_before_ms:
                 return
+            if position > through:
+                UNTOLD.put(shard, key_of(user_id, device_id), b"\1")
             _delete(shard, user_id, device_id, position, message)
             shard.pause()
 

@@ -32,6 +32,7 @@ FEATURES = {
         "api.client.key_backup",
         "api.client.keys",
         "api.client.to_device",
+        "services.budget.loss_notices",
     ),
     "sync": (
         "api.client.ephemeral",

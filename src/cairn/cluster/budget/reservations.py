@@ -83,6 +83,12 @@ def own_part(shard: Shard, budget_class: BudgetClass) -> int:
     return shard.local(Ledger).accounts[budget_class].own_part
 
 
+def unused(shard: Shard, budget_class: BudgetClass) -> int:
+    """Of the shard's own part and its loan. Below zero if they are overdrawn."""
+    account = shard.local(Ledger).accounts[budget_class]
+    return account.own_part + account.loan - account.total
+
+
 def is_crowded(shard: Shard, budget_class: BudgetClass) -> bool:
     """Whether what is old must go. Short of this, it cannot be why anything new is refused."""
     account = shard.local(Ledger).accounts[budget_class]
