@@ -41,3 +41,19 @@ A server that follows the room must hand the whole chain, signed, to any server 
 So following the room takes space without bound. Refusing only that member's events does not help, since the other servers accept them, and their next events descend from them and are judged against a state that holds them.
 A server with a bounded disk must therefore stop following that room at some point, or stop altogether. The same holds for messages that come faster than the space can hold for `history.min_age`.
 The best is to stop that room alone, as late as the others can bear, and to say so. `tests/budget/test_floods.py` asserts that.
+
+A second reader, a model, checked this. It holds for state. For messages it holds only because the operator has set `history.min_age`. It does not excuse state that grows too slowly for a freeze, which is the known issue `slow-state`.
+
+## Joins
+
+**How it showed.** With rate limits on and 25 MB, one member joined remote rooms of 2 MB each. After eight, another member's room had 3 of its 12 messages. After eleven, all sends were refused for good. What a join fetched was charged to nobody, and was no growth.
+
+**Fix.** A second count for each member, of a tenth of the budget. The size is known only from the answer, so the join is refused then, and taken back like any that cannot be stored.
+
+| Option that lost | Why |
+|---|---|
+| The same count as for events | One honest large room would silence its member for weeks |
+| Letting one join overdraw, and refusing the next before it begins | One room can fill the disk, and the member could then not accept even a small invite |
+| Counting the state as growth | A freeze frees nothing, and honest large rooms would be frozen |
+
+**Cost.** A room whose state is over a tenth of the budget cannot be joined unless `limits.rate` is off.

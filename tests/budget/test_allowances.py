@@ -13,6 +13,10 @@ from cairn.runtime.errors import Unavailable
 from cairn.services.accounts import allowance
 from cairn.services.accounts.allowance import spend_bytes
 from sim.clients import Client
+from sim.remote import hosting
+from sim.remote.federation import Federation
+from sim.remote.room import Room
+from sim.scenarios.abusers import junk
 from sim.target import Target
 from tests.rigs.local import LocalCluster
 
@@ -115,3 +119,28 @@ async def test_nor_are_bytes_whose_report_failed():
         await allowances.spend("@eve:cairn.test", MB, 0)
     await allowances.spend("@eve:cairn.test", MB, 0)
     assert reported == [5000, 5000]
+
+
+async def test_one_members_joins_fetch_only_so_much_state(start_cairn, authority):
+    def hosted(state_events):
+        room = hosting.found(Room, host.signer, bob := host.user("bob"), 11, {})
+        for key in range(state_events):
+            room.add(host.signer, bob, "org.example.ballast", junk(), state_key=str(key))
+        peers.commons.rooms[room.id] = room
+        return room
+
+    async def join(client, room):
+        return await client.request("POST", f"/join/{quote(room.id)}?via={host.name}", {})
+
+    server = start_cairn(budget="20MB", settings={"limits.rate": "true"})
+    ada, eve = [await Client(Target.of(server)).register(name) for name in ("ada", "eve")]
+    with Federation(authority.issue(), Target.of(server)) as peers:
+        host = await peers.add_server()
+        first, second, small = hosted(30), hosted(30), hosted(0)
+        (await join(eve, first)).ok()
+        refusal = await join(eve, second)
+        assert (refusal.status, b"one member may" in refusal.body) == (403, True)
+        await eve.send(first.id, junk())
+        await eve.call("POST", "rooms", first.id, "leave", body={})
+        for client, room in (eve, first), (eve, small), (ada, second):
+            (await join(client, room)).ok()

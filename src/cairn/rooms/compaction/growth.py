@@ -7,7 +7,7 @@ from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
-from cairn.rooms.registry import require_room
+from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.room import Room
 from cairn.rooms.store.frozen import FrozenRooms, is_frozen, save_frozen
 from cairn.rooms.store.head import Head
@@ -74,6 +74,12 @@ def _accept_floor(room: Room) -> Baseline:
     whole = Baseline(head.state_bytes, head.last, aged_ms(room.shard), member_rows(head))
     BASELINES.put(room.shard, room.room_id, value=whole)
     return whole
+
+
+@operation("compaction.floor_bytes")
+def floor_bytes(shard: Shard, room_id: str) -> int:
+    room = open_room(shard, room_id)
+    return floor_size(room.head) if room else 0
 
 
 @command("compaction.set_frozen")

@@ -10,7 +10,7 @@ from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
-from cairn.protocol.errors import retry_later
+from cairn.protocol.errors import forbidden, retry_later
 from cairn.runtime.cache import Cache
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass
@@ -23,8 +23,10 @@ LEAST_DAILY_BYTES = 1_000_000
 EVENT_BYTES = 300
 """About what an event costs beside its content, once packed."""
 LUMP_BYTES = 16_000
+JOINS, JOINS_SHARE = "joins", 0.1
+"""The state that a member's joins fetch has a count of its own, so it never stops their talk."""
 
-SPENT = Records(208, "members' allowances", tuple[int, int], Retention(Keep.FLOOR, "A row a user."))
+SPENT = Records(208, "members' allowances", tuple[int, int], Retention(Keep.FLOOR, "Two a user."))
 """The bytes that were not yet regained, and the time then."""
 UNREPORTED = MemoryClass("unreported allowances", 8 * MIB)
 
@@ -63,6 +65,14 @@ class Allowances:
                 wait_ms,
             )
 
+    async def spend_on_join(self, user_id: str, size: int) -> None:
+        """Count a room's packed state, or raise a 403: a retry would join and leave again."""
+        if self.is_on and not await self._front.cluster.call(spend_on_state, user_id, size):
+            raise forbidden(
+                "With this room, your recent joins would take more of this server's disk than one "
+                "member may. Try again in some days, or ask the operator to raise the budget"
+            )
+
     async def _report(self, user_id: str, size: int, is_remedy: bool) -> int:
         earlier = self._unreported.pop(user_id) or 0
         try:
@@ -79,13 +89,30 @@ def spend_bytes(shard: Shard, user_id: str, earlier: int, size: int, is_remedy: 
     """Gives 0, or how long `size` must wait. `earlier` has been written, so it always counts."""
     if not shard.host.budget_bytes:
         return 0
-    share, now_ms = SHARE * shard.host.budget_bytes, aged_ms(shard)
-    most = max(share, LEAST_DAILY_BYTES) * (2 if is_remedy else 1)
-    per_ms = max(share / RENEWAL_DAYS, LEAST_DAILY_BYTES) / DAY_MS
-    spent, at_ms = SPENT.get(shard, user_id) or (0, now_ms)
-    spent = max(0, spent - int(max(0, now_ms - at_ms) * per_ms)) + earlier
+    most = max(SHARE * shard.host.budget_bytes, LEAST_DAILY_BYTES) * (2 if is_remedy else 1)
+    spent, now_ms = _not_regained(shard, user_id) + earlier, aged_ms(shard)
     # A request may be larger than the whole allowance, as an upgrade is. It is then repaid later.
     excess = spent + min(size, most / 2) - most
     if excess <= 0 or earlier:
         SPENT.put(shard, user_id, value=(spent + (size if excess <= 0 else 0), now_ms))
-    return 0 if excess <= 0 else int(excess / per_ms) + 1
+    return 0 if excess <= 0 else int(excess / _regained_per_ms(shard)) + 1
+
+
+@operation("accounts.spend_on_state")
+def spend_on_state(shard: Shard, user_id: str, size: int) -> bool:
+    """False if it does not fit. No cut frees state, so it counts with its parity."""
+    if not (budget_bytes := shard.host.budget_bytes):
+        return True
+    spent = _not_regained(shard, user_id, JOINS) + int(size * shard.host.vault.parity_cost())
+    if fits := spent <= JOINS_SHARE * budget_bytes:
+        SPENT.put(shard, user_id, JOINS, value=(spent, aged_ms(shard)))
+    return fits
+
+
+def _not_regained(shard: Shard, *key: str) -> int:
+    spent, at_ms = SPENT.get(shard, *key) or (0, 0)
+    return max(0, spent - int(max(0, aged_ms(shard) - at_ms) * _regained_per_ms(shard)))
+
+
+def _regained_per_ms(shard: Shard) -> float:
+    return max(SHARE * shard.host.budget_bytes / RENEWAL_DAYS, LEAST_DAILY_BYTES) / DAY_MS

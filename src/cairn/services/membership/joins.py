@@ -21,10 +21,12 @@ from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import JOIN_AUTHORISER
 from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.rooms.compaction.growth import MEMBER_BYTES, floor_bytes, packed_size
 from cairn.rooms.membership.machine import Heard, Outcome, Signed
 from cairn.rooms.remote.admission import is_member
 from cairn.rooms.remote.intents import LIFE_MS, end_join, renew_join
 from cairn.runtime.tasks import Tasks
+from cairn.services.accounts.allowance import Allowances
 from cairn.services.federation.lost_invitees import note_lost_invitees
 from cairn.services.membership import store
 from cairn.services.membership.requests import POLL_S, outcome_of, signed_pdu, with_signatures_of
@@ -118,6 +120,7 @@ class Join:
         if not await large_answers.proves_version(answer, room_id, version, verifier):
             await self._blame_keys(verifier.keyless_servers)
             raise Unreachable(server, "Its state has no create event of the version that it named")
+        await self._pay_for(answer)
         unstored = []
         try:
             await self._call(joining.begin_import, room_id, name, join.event_id)
@@ -135,6 +138,13 @@ class Join:
             raise Unreachable(
                 server, f"Its state of the room is unsound: {error.message}"
             ) from None
+
+    async def _pay_for(self, answer: StateAnswer) -> None:
+        """An estimate, less what an earlier stay has left here."""
+        events = answer.state + answer.auth_chain
+        size = packed_size(sum(map(len, events)), len(events)) + MEMBER_BYTES * len(answer.state)
+        if (size := size - await self._call(floor_bytes, self._room_id)) > 0:
+            await self._front.service(Allowances).spend_on_join(self._event.sender, size)
 
     async def _blame_keys(self, servers: Collection[str]) -> None:
         if servers:
