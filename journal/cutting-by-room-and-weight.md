@@ -24,6 +24,8 @@ All of these were reasoned or tried on the model in `tests/budget/test_sharing.p
 - The promise checker's member fills one room after another, and the newest was frozen while the older ones could have paid. Rooms that are about as far beyond their shares now pay first.
 - A flood of small joins takes twice as much in the current state as in sealed events, and that was charged to nobody. Rooms now count their members.
 - On a budget of 20 MB that flood outran the count of unsealed rows, and another room lost half of its messages. The count is now repeated sooner after many writes.
+- With Synapse, a thawed room had none of 151 missed events, and an old topic, until somebody spoke there. A thaw now asks the peers for their tips, as a restore does.
+- A freeze stopped what was pushed, but not what we fetched to close a gap, nor a member who left and joined again. It also refused a ban of our own member, which no server sends twice.
 
 **Cost.**
 - A busy room with few of our members keeps fewer days than before.

@@ -5,6 +5,7 @@ from urllib.parse import quote
 
 import pytest
 
+from cairn.protocol.names import MEMBER
 from sim.clients import Client
 from sim.remote.federation import Federation
 from sim.scenarios.abusers import junk
@@ -60,6 +61,31 @@ async def test_a_remote_flood_costs_no_other_room_a_message_or_a_send(
         assert (reply.status, "frozen" in reply.json()["error"]) == (403, True)
         await asyncio.to_thread(cairn.run, "budget", "set", "1GB")
         await until(lambda: not cairn.report("budget", "show")["frozen_rooms"])
-        assert await scene.link.send([scene.say("thawed")]) == {}
         for event_id in errors:
             await eventually(lambda event_id=event_id: is_kept(alice, scene.room.id, event_id))
+        assert await scene.link.send([scene.say("thawed")]) == {}
+
+
+async def test_a_frozen_room_keeps_a_ban_of_our_member(start_cairn, authority):
+    cairn = start_cairn(budget="25MB", shards=2, settings=SMALL)
+    with Federation(authority.issue(), Target.of(cairn)) as peers:
+        alice, eve = [await Client(Target.of(cairn)).register(name) for name in ("alice", "eve")]
+        scene, room = (scene := await Scene.set(alice, peers)), scene.room
+        await eve.join(room.id)
+        for member in alice, eve:
+            await member.create_room()
+        levels = await alice.call("GET", "rooms", room.id, "state", "m.room.power_levels")
+        levels["users"][scene.bob] = 50
+        await alice.set_state(room.id, "m.room.power_levels", levels)
+        await scene.alice_says("ready")
+        for _ in range(MOST_EVENTS // 5):
+            if errors := await scene.link.send([rename(scene) for _ in range(5)]):
+                break
+        content = {"membership": "ban"}
+        room.publish(
+            ban := room.build(scene.peer.signer, scene.bob, MEMBER, content, state_key=eve.user_id)
+        )
+        assert (bool(errors), await scene.link.send([ban])) == (True, {})
+        await asyncio.to_thread(cairn.run, "budget", "set", "1GB")
+        await alice.wait_for_event(room.id, ban.id)
+        assert (await alice.state(room.id))[MEMBER, eve.user_id] == ban.id

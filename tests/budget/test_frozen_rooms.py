@@ -4,7 +4,9 @@ import pytest
 
 from cairn.accounts.memberships import MEMBERSHIPS, Membership
 from cairn.cluster.budget.classes import DAY_MS
+from cairn.federation.inbound import gaps
 from cairn.protocol.errors import MatrixError
+from cairn.rooms.actions.members import change_own_membership
 from cairn.rooms.compaction import growth
 from cairn.rooms.registry import require_room
 from cairn.services.budget.weights import weights_on
@@ -77,3 +79,20 @@ async def test_a_frozen_room_can_still_be_moderated_and_left_after_a_failover(tm
         room_id, spam = await local.on_shard(0, freeze)
         await local.reopen(0)
         await local.on_shard(0, moderate)
+
+
+async def test_a_frozen_room_takes_nothing_fetched_and_cannot_be_joined_afresh(tmp_path):
+    def work(shard):
+        room = new_room(shard)
+        event, room_id = say(room).event, room.room_id
+        growth.set_frozen(shard, room_id, True)
+        with pytest.raises(MatrixError, match="frozen"):
+            gaps.add_outliers(shard, room_id, "far.test", [event])
+        with pytest.raises(MatrixError, match="frozen"):
+            gaps.stash(shard, room_id, "far.test", [event], [], gaps.Step(1, False))
+        send(room, ADA, "m.room.member", {"membership": "leave"}, ADA)
+        with pytest.raises(MatrixError, match="frozen"):
+            change_own_membership(shard, room_id, ADA, b'{"membership":"join"}', None)
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, work)

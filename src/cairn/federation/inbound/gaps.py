@@ -29,7 +29,7 @@ from cairn.rooms.registry import require_room
 from cairn.rooms.remote.outsiders import spend
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
-from cairn.rooms.write import edges
+from cairn.rooms.write import edges, freezing
 from cairn.rooms.write.arrival import WHOLE
 from cairn.rooms.write.provisional import given_for
 
@@ -69,6 +69,7 @@ def stash(
     shard: Shard, room_id: str, origin: str, events: list[Event], wanted: list[str], step: Step
 ) -> Stashed:
     """Take the wanted events, and their ancestors among `events`."""
+    freezing.refuse_fetching(shard, room_id)
     room, inbox = require_room(shard, room_id), shard.local(Inbox)
     aside = shard.local(Escorted).event_ids
     offered = {event.event_id: event for event in events if not _stays_refused(room, event)}
@@ -154,6 +155,7 @@ def unknown_events(shard: Shard, room_id: str, event_ids: list[str]) -> list[str
 @operation("federation.add_outliers")
 def add_outliers(shard: Shard, room_id: str, source: str, events: list[Event]) -> list[str]:
     """Gives the events that could not be stored, for want of their auth events."""
+    freezing.refuse_fetching(shard, room_id)
     room = require_room(shard, room_id)
     with room.writing():
         new = set(room.unknown_among(event.event_id for event in events))

@@ -17,6 +17,7 @@ from cairn.federation.inbound.releasing import (
     sort_event,
     verdict_on,
 )
+from cairn.federation.inbound.removals import removes_member
 from cairn.federation.inbound.withdrawals import pass_on_withdrawal
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.protocol.events import Event
@@ -220,7 +221,9 @@ def _receive(
         blank_copies.offer(room, event)  # An empty copy shuts out the server that has the true one.
     if not is_allowed(room, origin):
         return SHUT_OUT
-    if not is_acknowledged and freezing.is_frozen_out(room, event):
+    # Once our last member is out, no server would tell us of that again.
+    is_refused = freezing.is_frozen_out(room, event) and not removes_member(room, event)
+    if is_refused and not is_acknowledged:
         return freezing.FROZEN
     if blank_copies.is_relayed_blank(event, room.version, origin):
         return blank_copies.RELAYED

@@ -31,10 +31,10 @@ def take_removal(shard: Shard, room_id: str, event_id: str) -> bool:
         backlog = shard.local(Inbox).backlogs.get(room_id)
         waiter = backlog.waiters.get(event_id) if backlog else None
         copy = copy_of(room, waiter) if waiter else None
-        if not (backlog and waiter and copy and _removes_member(room, event := copy[1])):
+        if not (backlog and waiter and copy and removes_member(room, event := copy[1])):
             return False
         later = (copy_of(room, heir) for heir in islice(backlog.heirs([event_id]), MOST_HEIRS))
-        removed = {each.state_key for _, each in filter(None, later) if _removes_member(room, each)}
+        removed = {each.state_key for _, each in filter(None, later) if removes_member(room, each)}
         if len(removed | {event.state_key}) < room.joined_servers[shard.server_name]:
             return False
         # Our own state stands in for the peer's word, behind a marked gap, until that closes.
@@ -46,7 +46,7 @@ def take_removal(shard: Shard, room_id: str, event_id: str) -> bool:
     return True
 
 
-def _removes_member(room: Room, event: Event) -> bool:
+def removes_member(room: Room, event: Event) -> bool:
     """One of ours, by someone whom the current state allows to."""
     user_id = event.state_key or ""
     return (

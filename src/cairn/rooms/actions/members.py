@@ -22,6 +22,7 @@ from cairn.rooms.membership import rows
 from cairn.rooms.membership.machine import ChangedHere, needs_handshake
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
+from cairn.rooms.write.freezing import refuse_fetching
 
 MAX_SUGGESTED_SERVERS = 20
 
@@ -60,6 +61,8 @@ def change_own_membership(
             if fields["membership"] == "leave":
                 # It may repeat our last member's leave, which their own shard must then know of.
                 shard.await_effects()
+            else:
+                refuse_fetching(shard, room_id)
             return Elsewhere(last_known=other_servers(room))
         if fields["membership"] == "leave":
             refuse_if_unread_notice(room, user_id)

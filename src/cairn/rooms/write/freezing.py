@@ -1,5 +1,6 @@
 """What a frozen room refuses. Leaving and moderating go on."""
 
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import forbidden, retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
@@ -18,7 +19,7 @@ def is_frozen_out(room: StoredRoom, event: Event) -> bool:
         return True
     if event.membership in ("leave", "ban") and event.state_key:
         is_removal = room.membership(event.state_key) in ("join", "invite", "knock")
-        # Fetching its parents would bring in the flood.
+        # Its parents would not be fetched.
         return not is_removal or bool(room.events.unknown_among(event.prev_events))
     is_own = server_of(event.sender) == room.shard.server_name
     return not (is_own and event.redacts is not None and event.state_key is None)
@@ -28,3 +29,9 @@ def refuse_if_frozen(room: StoredRoom, event: Event) -> None:
     """A change of membership gets a 403, as its retries would hold up the member's other rooms."""
     if is_frozen_out(room, event):
         raise forbidden(FROZEN) if event.membership else retry_later(FROZEN, RETRY_AFTER_MS)
+
+
+def refuse_fetching(shard: Shard, room_id: str) -> None:
+    """A gap or a join would bring in all that the freeze has kept out."""
+    if is_frozen(shard, room_id):
+        raise forbidden(FROZEN)

@@ -3,6 +3,8 @@
 Each room gets a marked gap where the backup ended, and asks a peer for what it has missed. That
 includes our own lost events, so that our next one descends from them. Peers and clients are told
 to fetch everyone's devices again, as changes to them may have been lost.
+
+A room that has thawed asks its peers in the same way.
 """
 
 import asyncio
@@ -37,6 +39,7 @@ from cairn.rooms.client.companions import everyone_tracked, note_device_change
 from cairn.rooms.registry import open_room, require_room, room_ids
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
+from cairn.rooms.store.frozen import AFTER_THAW
 from cairn.rooms.write.after_restore import (
     BEHIND,
     CATCH_UP,
@@ -109,9 +112,22 @@ def _announce_devices(shard: Shard, user_id: str) -> None:
 
 @errand(CATCH_UP, is_slow=True)
 async def catch_up(front: Front, pending: Errand) -> None:
-    """Every peer is asked, as one may be behind too. It is repeated while none has answered."""
-    room_id = pending.user_id
-    members, servers = await front.cluster.call(members_and_peers, room_id)
+    is_confirmed = await _ask_peers(front, pending.user_id, None)
+    await front.cluster.call(end_catch_up, pending.user_id, is_confirmed)
+
+
+@errand(AFTER_THAW, is_slow=True)
+async def catch_up_after_thaw(front: Front, pending: Errand) -> None:
+    """No server sends an event again that it has had an error for."""
+    await _ask_peers(front, pending.user_id, int(pending.details))
+
+
+async def _ask_peers(front: Front, room_id: str, thawed_ms: int | None) -> bool:
+    """Whether any named its tips. All are asked, as one may be behind too.
+
+    It raises `Unavailable` while none has answered.
+    """
+    members, servers = await front.cluster.call(members_and_peers, room_id, thawed_ms)
     answers = await asyncio.gather(*(_take_tips(front, each, room_id, members) for each in servers))
     tips = [tip for answer in answers if isinstance(answer, list) for tip in answer]
     if not tips and any(isinstance(each, RemoteError) and not _is_final(each) for each in answers):
@@ -121,7 +137,7 @@ async def catch_up(front: Front, pending: Errand) -> None:
         if monotonic_s() > deadline:
             raise Unavailable(f"{unknown[0]} has yet to be stored")
         await asyncio.sleep(POLL_S)
-    await front.cluster.call(end_catch_up, room_id, bool(tips))
+    return bool(tips)
 
 
 def _is_final(error: RemoteError) -> bool:
@@ -166,12 +182,14 @@ async def _tips_at(front: Front, server: str, room_id: str, members: list[str]) 
 
 
 @operation("history.members_and_peers")
-def members_and_peers(shard: Shard, room_id: str) -> tuple[list[str], list[str]]:
+def members_and_peers(
+    shard: Shard, room_id: str, thawed_ms: int | None = None
+) -> tuple[list[str], list[str]]:
     """Our members, and the servers that are in the room or may have joined it since the backup.
 
     Nobody after a day. Then the room catches up when its next event arrives.
     """
-    room, since_ms = require_room(shard, room_id), BEHIND.get(shard, room_id)
+    room, since_ms = require_room(shard, room_id), thawed_ms or BEHIND.get(shard, room_id)
     if since_ms is None or aged_ms(shard) > since_ms + DAY_S * 1000:
         return [], []
     joined = islice(room.members("join", server=shard.server_name), MAX_MEMBERS)
