@@ -1,4 +1,4 @@
-"""However small the share for to-device messages, no room key is acknowledged and dropped."""
+"""However small the share for to-device messages, no room key is dropped for its size."""
 
 import pytest
 
@@ -6,7 +6,6 @@ from cairn.accounts.sessions import DEVICES
 from cairn.accounts.to_device import read_messages
 from cairn.cluster.budget.classes import TO_DEVICE, ShareSettings
 from cairn.cluster.budget.payers import Payer
-from cairn.protocol.errors import MatrixError
 from cairn.services.accounts.to_device import deliver_each
 from tests.rigs.local import LocalCluster
 
@@ -18,7 +17,7 @@ def test_none_at_all_is_refused():
         ShareSettings(to_device=0.0)
 
 
-async def test_its_server_must_send_it_again(tmp_path, monkeypatch):
+async def test_a_key_of_over_a_quarter_of_the_share_is_taken(tmp_path, monkeypatch):
     monkeypatch.setattr(DEVICES, "get", lambda *_: True)
 
     def deliver(name, event):
@@ -28,10 +27,8 @@ async def test_its_server_must_send_it_again(tmp_path, monkeypatch):
     settings = {"shares": {"to_device": 0.0001}}
     async with LocalCluster(tmp_path, shards=1, settings=settings, budget=200_000_000) as local:
         await deliver(b"fits", b"key")
-        with pytest.raises(MatrixError) as refusal:
-            await deliver(b"does not", b"x" * 2000)
-        assert refusal.value.status == 429
+        await deliver(b"does not", b"x" * 2000)
         assert await local.on_shard(0, lambda s: read_messages(s, ADA, "PHONE", 0, 9)) == (
-            [b"key"],
+            [b"key", b"x" * 2000],
             None,
         )
