@@ -43,13 +43,14 @@ another quarter lost their answers, and one node was killed. Six seeds were run 
 
 One more disagreement was the first limit below.
 
-A second tester, a model, ran six more seeds against each peer, with about 3,700 requests in all. They added knocks, bans, restricted rooms, up to three members a room, lost transactions, faults in both directions between two Cairns, and a kill in every other run.
-After healing, every member could be invited and could join. Six members were seen differently by the two servers:
+A second tester, a model, ran eight more seeds against each peer, with about 6,000 requests in all. They added knocks, bans, restricted rooms, up to three members a room, lost transactions, faults in both directions between two Cairns, and a kill in every other run.
+After healing, every member could be invited and could join. Nine members were seen differently by the two servers:
 
 | Case | Outcome |
 |---|---|
 | A join's repeat was refused during a ban, and its first request was taken after the unban | The search assumes that this cannot happen. A Cairn now refuses a join or knock that a kick or ban has overtaken. The rest is the known issue `refused-then-taken` |
-| A ban left an invite shown, once on each side of a Synapse | The known issue `invite-outlives-ban`. A withdrawal in the inviter's name would mend one side |
+| A ban left an invite shown, three times, and a Synapse told nobody that it had refused a knock | The known issue `invite-outlives-ban`. A withdrawal in the inviter's name would mend it in our own rooms |
+| An open invite was dropped with no withdrawal. The logs suggest a late `make_leave`, and a test reproduced that | It is now withdrawn |
 | A Synapse ended a knock and told nobody | As for a decline that is never sent |
 | Twice, a forked room of version 1 held an older membership than its timeline ended with | Put down to that version's resolution, from the timelines alone |
 
@@ -63,7 +64,7 @@ Held requests showed [three more faults](bugs/held-join-blocks-others.md).
 | Named durations | 24 | 12 |
 | Lines of source, in every file that the change touches, less the migration | 2,637 | 3,032 |
 
-The source did not shrink, which was an aim. The machine names each observation and effect, and it finishes joins, knocks and invites that 0.5.0 gave up.
+The second tester's fixes added about 100 lines more, and no duration. So the source did not shrink, which was an aim. The machine names each observation and effect, and it finishes joins, knocks and invites that 0.5.0 gave up.
 Three tables stay, as they have other jobs: the room's join lock, invites that we have signed for a room that we are in, and the account's record of a join under way.
 
 ## Cost

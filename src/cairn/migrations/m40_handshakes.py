@@ -19,8 +19,8 @@ from cairn.protocol.identifiers import server_of
 from cairn.rooms.membership import rows
 from cairn.rooms.membership.machine import Remedy, Row, Signed
 from cairn.rooms.registry import open_room
+from cairn.rooms.remote.admission import withdrawal_of
 from cairn.services.accounts.errands import errand
-from cairn.services.membership.invites import withdrawal_of
 from cairn.services.membership.store import holding
 
 T = TypeVar("T")

@@ -10,6 +10,7 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.auth import check_against_state
+from cairn.protocol.building import build_event
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, forbidden, not_found
 from cairn.protocol.events import Event
@@ -20,7 +21,7 @@ from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.actions.restricted import admitting_rooms, local_authoriser
 from cairn.rooms.client.previews import STRIPPED_TYPES
 from cairn.rooms.membership import rows
-from cairn.rooms.membership.machine import Heard, Outcome
+from cairn.rooms.membership.machine import Failed
 from cairn.rooms.model import Entry, Found, Missing, StateVersion, Verdict
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote import outsiders
@@ -91,9 +92,12 @@ def make_template(
     room = _resident_room(shard, room_id, origin)
     with room.writing():
         signed = rows.read(shard, room_id, user_id).signed if membership == "leave" else None
-        if signed and room.membership(user_id) in (None, "leave"):
-            # They decline an invite that the room lacks. Their server ends it whatever we answer.
-            rows.advance(shard, room_id, user_id, Heard(signed.event.event_id, Outcome.REFUSED))
+        invite = signed.event if signed and signed.event.membership == "invite" else None
+        if invite and room.membership(user_id) in (None, "leave"):
+            # They decline an invite that the room lacks, unless this request is an old one.
+            place = invite.event_id, invite.depth, invite.origin_server_ts
+            withdrawal = withdrawal_of(room, invite.sender, user_id, *place)
+            rows.advance(shard, room_id, user_id, Failed(invite.event_id, withdrawal))
         content: JsonObject = {"membership": membership}
         if authorise:
             if (authoriser := local_authoriser(room)) is None:
@@ -202,6 +206,38 @@ def is_overtaken(room: Room, slow: Event) -> bool:
         )
         event = next((each for each in cited if each.key == slow.key), None)
     return True
+
+
+def withdrawal_of(
+    room: Room, sender: str, invitee: str, invite_id: str, depth: int, sent_ms: int
+) -> Event | None:
+    """A leave that cites the invite, and that no room holds.
+
+    It does not cite its sender's membership. So if a late copy finds its server in the room, the
+    room's rules reject it.
+    """
+    if server_of(invitee) in room.joined_servers:
+        return None
+
+    def state_id(key: names.StateKey) -> str | None:
+        if key == (names.MEMBER, invitee):
+            return invite_id
+        if key == (names.MEMBER, sender):
+            return None
+        return room.event_id(number) if (number := room.state_number(key)) else None
+
+    return build_event(
+        room.version,
+        room_id=room.room_id,
+        sender=sender,
+        type=names.MEMBER,
+        content={"membership": "leave"},
+        state_key=invitee,
+        prev_events=[invite_id],
+        depth=depth + 1,
+        origin_server_ts=sent_ms + 1,
+        state_id=state_id,
+    )
 
 
 def _partial_state(room: Room, state: StateVersion, joiner: str) -> list[int]:

@@ -12,18 +12,17 @@ from cairn.federation.inbound.joining import is_owed
 from cairn.federation.inbound.releasing import release_children
 from cairn.federation.signer import Signer
 from cairn.protocol.auth import check_against_state
-from cairn.protocol.building import build_event
 from cairn.protocol.canonical import JsonObject, decode_object, is_same_json
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
-from cairn.protocol.names import CREATE, MEMBER, StateKey
+from cairn.protocol.names import CREATE, MEMBER
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.membership import machine, rows
 from cairn.rooms.membership.machine import Heard, Outcome, Signed
 from cairn.rooms.model import Missing, Verdict
 from cairn.rooms.registry import open_room
-from cairn.rooms.remote.admission import JOIN_PIN_S, is_overtaken, preview_of
+from cairn.rooms.remote.admission import JOIN_PIN_S, is_overtaken, preview_of, withdrawal_of
 from cairn.rooms.remote.expected_invites import is_judged
 from cairn.rooms.remote.servers import REMOVALS
 from cairn.rooms.room import Room
@@ -176,38 +175,6 @@ def settle_invite(shard: Shard, room_id: str, event: Event, outcome: Outcome) ->
                 shard.local(rows.Schedule).prompt_invites.append(event_id)
             release_children(room, event_id)
     return is_stored
-
-
-def withdrawal_of(
-    room: Room, sender: str, invitee: str, invite_id: str, depth: int, sent_ms: int
-) -> Event | None:
-    """A leave that cites the invite, and that no room holds.
-
-    It does not cite its sender's membership. So if a late copy finds its server in the room, the
-    room's rules reject it.
-    """
-    if server_of(invitee) in room.joined_servers:
-        return None
-
-    def state_id(key: StateKey) -> str | None:
-        if key == (MEMBER, invitee):
-            return invite_id
-        if key == (MEMBER, sender):
-            return None
-        return room.event_id(number) if (number := room.state_number(key)) else None
-
-    return build_event(
-        room.version,
-        room_id=room.room_id,
-        sender=sender,
-        type=MEMBER,
-        content={"membership": "leave"},
-        state_key=invitee,
-        prev_events=[invite_id],
-        depth=depth + 1,
-        origin_server_ts=sent_ms + 1,
-        state_id=state_id,
-    )
 
 
 def _can_withdraw(room: Room, invitee: str) -> bool:
