@@ -67,3 +67,17 @@ async def test_with_no_limit_named_the_timeline_closes_the_gap(ada, bob, is_from
     whole = section(await bob.now(), room)["timeline"]
     assert not whole["limited"]
     assert bodies(whole["events"]) == [*BEFORE, "own", *["last"] * later]
+
+
+@pytest.mark.parametrize("is_from_shard", [False, True])
+async def test_a_token_is_never_behind_the_state_that_came_with_it(ada, bob, is_from_shard):
+    """If a resolution then undid the change, the next reply would have no difference to send."""
+    room = await fall_behind(ada, bob, is_from_shard)
+    await ada.call("PUT", "rooms", room, "state", "m.room.topic", body={"topic": "new"})
+    since = bob.since
+    await bob.now()
+    bob.since, wanted = since, room_filter(timeline={"limit": 10, "types": ["m.room.message"]})
+    told = section(await bob.until(lambda reply: section(reply, room), wanted), room)
+    assert "m.room.topic" in [event["type"] for event in told["state"]["events"]]
+    page = (await bob.read(room, "messages", dir="b", limit=1, from_=bob.since)).ok()
+    assert page["chunk"][0]["type"] == "m.room.topic"

@@ -130,6 +130,8 @@ class Echo(msgspec.Struct, array_like=True, gc=False):
     position: int
     last_position: int
     """Of the whole timeline."""
+    has_final_state: bool
+    """No state changes after it, so the reply's state also holds for a timeline that ends there."""
 
 
 class News(msgspec.Struct, array_like=True):

@@ -149,7 +149,9 @@ class Stretch:
         if not (own and self._lacks_any_before(own[-1])):
             return None
         index = sum(each.position < own[0].position for each in entries)
-        return Echo(index, own[0].position, entries[-1].position)
+        is_final = self._room.state_at(own[0].position - 1) == self._state
+        is_final &= all(each.event.state_key is None for each in entries[index:])
+        return Echo(index, own[0].position, entries[-1].position, is_final)
 
     def _lacks_any_before(self, entry: Entry) -> bool:
         room, start, batch = self._room, entry.cursor, 1

@@ -5,8 +5,9 @@ holds, it takes the timeline for continuous, and drops all before that event. Wh
 named no limit, the timeline grows to close the gap (`View.may_grow`). If it is still `limited`, a
 long-poll ends it just before the message, and its token has the next reply go on from there.
 
-A sync with `timeout=0` must show every acknowledged write, and cannot stop early. The next
-long-poll then marks the gap again, with an empty timeline.
+A sync with `timeout=0` must show every acknowledged write, and cannot stop early. Nor can one
+whose state changes after the message. The next long-poll then marks the gap again, with an empty
+timeline.
 """
 
 from msgspec.structs import replace
@@ -32,7 +33,7 @@ async def harvest_around_echoes(rooms: RoomReader, watcher: Watcher, is_strict: 
         news, tail = excerpt.news, watcher.reader.tails.get(excerpt.news.room_id)
         if tail is None or was_held.get(news.room_id) == echo.position - 1:
             continue
-        if not is_strict and len(token.held) < MAX_NAMED_ROOMS:
+        if not is_strict and echo.has_final_state and len(token.held) < MAX_NAMED_ROOMS:
             harvest.joined[index] = Excerpt(replace(news, timeline=news.timeline[: echo.index]))
             token.held[news.room_id] = echo.position - 1, echo.last_position
             watcher.notice(tail)

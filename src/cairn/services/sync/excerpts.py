@@ -98,7 +98,7 @@ def excerpt_of(room_id: str, chunk: Chunk, view: View, viewer: Viewer) -> Excerp
         _add_lines(excerpt, chunk.lines, events, view, viewer)
         if view.may_grow and news.is_limited and view.limit < len(events) <= MAX_LIMIT:
             excerpt.concerned = excerpt.concerned.union(e.sender for e in events if e.transaction)
-            if viewer.user_id in excerpt.concerned and _echo(events, events, viewer):
+            if viewer.user_id in excerpt.concerned and _echo(chunk.lines, events, viewer):
                 return excerpt_of(room_id, chunk, replace(view, limit=MAX_LIMIT), viewer)
     if chunk.typing is not None:
         typists = chunk.typing.user_ids
@@ -150,7 +150,7 @@ def _add_lines(
         excerpt.concerned = excerpt.concerned.union(sent_here)
         if viewer.user_id in excerpt.concerned:
             news.timeline = [as_seen(line, viewer) for line in shown]
-            news.echo = _echo(events, shown, viewer) if news.is_limited else None
+            news.echo = _echo(lines, shown, viewer) if news.is_limited else None
     if view.limit and len(shown) < len(events):
         told = {line.position for line in shown}
         news.redactions = [
@@ -165,13 +165,16 @@ def _add_lines(
             news.members[speakers[user_id].member_id] = speakers[user_id].member
 
 
-def _echo(events: list[Line], shown: list[Line], viewer: Viewer) -> Echo | None:
+def _echo(lines: list[Line | Correction], shown: list[Line], viewer: Viewer) -> Echo | None:
     if not (own := [index for index, line in enumerate(shown) if _transaction_id(line, viewer)]):
         return None
+    events = (line for line in lines if isinstance(line, Line))
     lacked = next((line for line in events if not _transaction_id(line, viewer)), None)
     if lacked is None or lacked.position > shown[own[-1]].position:
         return None
-    return Echo(own[0], shown[own[0]].position, shown[-1].position)
+    position = shown[own[0]].position
+    is_final = all(line.state_key is None or line.position < position for line in lines)
+    return Echo(own[0], position, shown[-1].position, is_final)
 
 
 def _newest_wanted(excerpt: Excerpt, events: list[Line], view: View, viewer: Viewer) -> list[Line]:
