@@ -64,6 +64,7 @@ async def test_a_return_calls_it_off_and_the_operators_commands_still_work(start
         await status_when(server, is_whole(3))
         await to_thread(server.run, "node", *command, name)
         assert not says("was down")(await status_when(server, is_whole(count)))
+    assert not (server.data / "nodes" / name).exists()
     await access.close()
     await notes.check()
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from cairn.cluster.budget.total import present_budget
 from cairn.cluster.commit.ensembles import write_off
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
@@ -48,15 +49,15 @@ Progress = Callable[[str], None]
 
 
 async def add_node(access: Access, node: NodeEntry) -> None:
-    charter = access.charter
-    if node.is_storage and not charter.has_etcd:
+    if node.is_storage and not access.charter.has_etcd:
         raise SetupError(
             "A server created with one storage node cannot gain another. "
             "Create a larger cluster with --standby, and use cairn move."
         )
     if node.is_storage:
         await _catch_up(access)
-        check_budget(charter.budget_bytes, len(access.charter.roster.storage()) + 1, True)
+        budget_bytes = await persist(partial(present_budget, access), POLL_S, LOG_PATIENCE_S)
+        check_budget(budget_bytes, len(access.charter.roster.storage()) + 1, True)
         await _require_room_to_grow(access)
     await _edit(access, lambda nodes: [*nodes, node])
 
@@ -65,10 +66,12 @@ async def remove_nodes(access: Access, names: list[str], progress: Progress) -> 
     """Nodes leave the roster only when the others can do without their fragments."""
     await _catch_up(access)
     roster = access.charter.roster
-    gone = [name for name in names if roster.find_evicted(name)]
+    gone = {name: node for name in names if (node := roster.find_evicted(name))}
     nodes = [find_node(access, name) for name in names if name not in gone]
     if any(node.name in names for node in roster.evicted):
         await edit_roster(access, partial(_without_evicted, frozenset(names)))
+    for node in gone.values():
+        await _erase(access, node)
     names = [node.name for node in nodes]
     if any(node.is_storage for node in nodes):
         await _require_majority_without(access, names)
@@ -293,7 +296,12 @@ async def _await_quorum_without(access: Access, name: str, progress: Progress) -
 async def _drop(access: Access, name: str) -> None:
     dropped = find_node(access, name)
     await _edit(access, lambda nodes: [node for node in nodes if node.name != name])
-    directory = NodeDirectory(access.home, name)
+    await _erase(access, dropped)
+
+
+async def _erase(access: Access, dropped: NodeEntry) -> None:
+    """Delete a removed node's directory, if it is on this machine."""
+    directory = NodeDirectory(access.home, dropped.name)
     while directory.run.is_awake():
         await asyncio.sleep(POLL_S)
     try:

@@ -88,7 +88,8 @@ def add(
     _check_export(export)
     if charter.is_local:
         names = (f"node{number}" for number in itertools.count(len(charter.roster.nodes) + 1))
-        name = node or next(name for name in names if not charter.roster.find(name))
+        taken = {each.name for each in charter.roster.startable()}
+        name = node or next(name for name in names if name not in taken)
         entry = local_node(name, not front, charter.roster.startable())
     elif node:
         name, host = options.name_and_host(node)

@@ -31,7 +31,7 @@ from cairn.node.etcd.process import EtcdProcess
 from cairn.node.etcd.pulse import Pulse
 from cairn.node.etcd.record_check import RecordCheck
 from cairn.node.etcd.recovery import Generation, Testimony
-from cairn.node.etcd.standing import Admission, Founding, Phase, Standing, Ticket, ask_each
+from cairn.node.etcd.standing import Admission, Founding, Phase, Standing, Ticket, survey
 from cairn.node.etcd.upkeep import shrink_database
 from cairn.node.etcd.wal import DamagedCopy
 from cairn.node.etcd.warden import Warden
@@ -287,7 +287,7 @@ class Member:
             if self._leaderless_rounds < LEADERLESS_ROUNDS:
                 return
         try:
-            await self._seek_leader(await self._survey())
+            await self._seek_leader(await survey(self._access))
         except _FAILURES as reason:
             if self._phase in (Phase.OUTSIDE, Phase.STARTING):
                 self._say(str(reason))
@@ -321,16 +321,6 @@ class Member:
         self._founder_awaited_until = 0.0
         self._founder.note_leader()
         self._copy.free_memory()
-
-    async def _survey(self) -> dict[str, Standing]:
-        access = self._access
-        nodes = access.charter.roster.storage()
-        standings = await ask_each(nodes, lambda at: self._dialer.call(at, calls.standing))
-        for each in standings.values():
-            if each.roster.version > access.charter.roster.version:
-                await access.remember(each.roster, access.charter.budget_bytes)
-                raise Unavailable("learning of changes to the cluster")
-        return standings
 
     def _leader_among(self, standings: dict[str, Standing]) -> NodeEntry:
         for node in self._access.charter.roster.storage():
@@ -366,7 +356,7 @@ class Member:
             await asyncio.sleep(RETRY_S)
             raise Unavailable("catching up")
         await self._copy.require_base()
-        leader = self._leader_among(await self._survey())
+        leader = self._leader_among(await survey(self._access))
         await self._dialer.call(leader.address(), calls.promote, admission.member_id)
 
     async def _feel_pulse(self) -> None:
@@ -404,7 +394,7 @@ class Member:
             logger.warning("Pausing the log's leader, so that another is elected")
             with self._process.paused(), contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(ELECTION_PATIENCE_S):
-                    while not any(each.is_leader for each in (await self._survey()).values()):
+                    while not any(each.is_leader for each in (await survey(self._access)).values()):
                         await asyncio.sleep(RETRY_S)
 
     def _is_wanted(self) -> bool:

@@ -7,6 +7,7 @@ from typing import Protocol, TypeVar
 
 import msgspec
 
+from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.net.rpc.peers import remote
 from cairn.node.etcd.recovery import Generation, Testimony
@@ -141,3 +142,14 @@ async def ask_each(
 
     await asyncio.gather(*map(ask, nodes))
     return answers
+
+
+async def survey(access: Access) -> dict[str, Standing]:
+    """Ask every storage node. If one has a newer roster, keep that and raise `Unavailable`."""
+    nodes = access.charter.roster.storage()
+    standings = await ask_each(nodes, lambda at: access.dialer.call(at, standing))
+    for each in standings.values():
+        if each.roster.version > access.charter.roster.version:
+            await access.remember(each.roster, access.charter.budget_bytes)
+            raise Unavailable("learning of changes to the cluster")
+    return standings
