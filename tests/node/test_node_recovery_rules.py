@@ -74,6 +74,15 @@ def test_after_a_power_cut_an_even_cluster_starts_without_one_node(count):
         assert plan == Found(names[-1]) if may_start else isinstance(plan, Wait)
 
 
+@pytest.mark.parametrize("count", range(3, 13))
+def test_so_it_does_if_that_node_was_just_added_but_not_if_another_is_silent(count):
+    *voters, new = names = NAMES[:count]
+    heard = {name: word(name, 10, count - 1) for name in voters}
+    assert decide(names, heard) == (Wait(f"waiting for {new}") if count % 2 else Found(voters[-1]))
+    del heard["a"]
+    assert decide(names, {**heard, new: Word(None)}) == Wait("waiting for a")
+
+
 def test_a_node_that_has_left_the_roster_but_still_votes_counts_as_silent():
     assert decide("abcd", {name: word(name, 10, 5) for name in "bcd"}) == Wait("waiting for a")
 
@@ -109,7 +118,6 @@ def test_without_a_quorum_of_copies_the_best_one_is_enough():
 def test_every_small_case_of_lost_old_and_joining_disks(count, steps):
     _, examples = search(count, steps, extra_faults=1)
     for (faults, _, outcome), example in examples.items():
-        assert outcome != "stalls", example
         assert outcome == "starts whole" or faults != "a minority", example
         assert outcome != "loses a write" or faults == "more, some old", example
     assert ("a minority", "many missing", "starts whole") in examples

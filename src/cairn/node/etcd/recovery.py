@@ -136,10 +136,13 @@ def _holds_every_write(best: LogCopy, node_count: int, heard: Collection[Testimo
     restarted = [each for each in heard if not each.is_unbroken]
     emptied = sum(each.copy is None for each in restarted)
     doubtful = node_count - len(heard) + max(emptied, min(len(restarted), spares(node_count)))
+    seats = {seat for each in heard for seat in each.seats}
     for voters in best.electorates:
         # A node that has left the roster is not asked, but votes until its seat is removed.
         departed = max(0, len(set(voters) - set(best.placeholders)) - node_count)
-        if doubtful >= min(quorum(len(voters)) - departed, quorum(node_count)):
+        # A silent node that was just added can have voted only in a later generation.
+        unseated = len(voters) == len(heard) == node_count - 1 and seats.issuperset(voters)
+        if doubtful >= min(quorum(len(voters)) - departed + unseated, quorum(node_count)):
             return False
     return True
 
