@@ -15,3 +15,4 @@ No revision moved, and the audit knew a frozen member only by the others' headwa
 
 **Test.** `test_a_member_whose_revision_freezes_or_leaps_copies_the_log_afresh` in `tests/node/test_node_damaged_database.py` now gives the damaged member the lead and old heartbeats. Without the fix it failed in two runs of four.
 It waits for the member's new seat, as a member that is slow to start rightly rejoins without the line in the log that it used to wait for.
+Since [generations](../generations-of-the-log.md), no database is reopened, and that test passed without reaching the audit. It now damages the database that the leader sends to a joiner, and requires the audit's finding.

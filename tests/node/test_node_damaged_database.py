@@ -1,19 +1,14 @@
 """A flipped bit in one member's database of etcd is never believed, and never spreads."""
 
 import asyncio
-import contextlib
-import hashlib
+import mmap
 import os
-import re
 
 import pytest
-from aetcd import rpc
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.ownership.directory import VIEW_SPAN, parse_view
 from cairn.node.etcd.audit import INTERVAL_S
-from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.storage.log import Change, read_key
 from cairn.storage.logs.etcd import is_leader
@@ -85,76 +80,46 @@ async def status_of(server, node):
         await control.close()
 
 
-async def seat_of(server, node):
-    return (await status_of(server, node)).header.member_id
-
-
-async def hand_lead_to(server, node):
-    heir = await status_of(server, node)
-    while not is_leader(heir):
-        for control in (control_of(server, each) for each in server.nodes()):
-            with contextlib.suppress(Unavailable):
-                await control.hand_over(heir.header.member_id)
-            await control.close()
-        heir = await status_of(server, node)
-
-
-async def workers_of(server):
-    access = Access(Home(server.data))
-    (rows,) = await persist(lambda: access.log.read([VIEW_SPAN]), 0.1, 60)
-    await access.close()
-    return parse_view(rows).workers
-
-
-async def old_database(server, node):
-    """One that lacks every worker's last heartbeat, as the file does between two of its syncs."""
-    control = control_of(server, node)
-    parts = [each.blob async for each in control._maintenance.Snapshot(rpc.SnapshotRequest())]
-    await control.close()
-    before = await workers_of(server)
-
-    async def all_have_beaten():
-        return all(
-            worker != before.get(name) for name, worker in (await workers_of(server)).items()
-        )
-
-    await eventually(all_have_beaten, 60)
-    return bytearray(b"".join(parts)[: -hashlib.sha256().digest_size])
+def keep_raising(path, counter, is_done):
+    """Set a high bit of the counter, which etcd writes anew from its memory now and then."""
+    with path.open("r+b") as file:
+        while not is_done():
+            with mmap.mmap(file.fileno(), 0) as content:
+                at = 0
+                while (at := content.find(counter, at + 1)) >= 0:
+                    content[at + len(counter) + 4] = 1
 
 
 @pytest.mark.parametrize("counter", [b"consistent_index", b"finishedCompactRev"])
-@pytest.mark.parametrize("leads", [True, False])
-async def test_a_member_whose_revision_freezes_or_leaps_copies_the_log_afresh(
-    start_cairn, counter, leads
-):
-    """Workers read the last heartbeats beside the leader. If those are old, no write succeeds."""
+async def test_a_member_whose_revision_freezes_or_leaps_copies_the_log_afresh(start_cairn, counter):
+    """etcd reads those counters only from a database that the leader has sent."""
     server = start_cairn(nodes=3, shards=3)
-    *_, damaged = nodes = server.nodes()
-    path, leader = damaged.directory / "log/etcd/member/snap/db", damaged if leads else nodes[0]
+    await outrun_followers(server, server.nodes()[0])
 
-    async def workers_follow():
-        await hand_lead_to(server, leader)
-        workers = (await workers_of(server)).values()
-        return {each.node for each in workers if each.is_beside_leader} == {leader.name}
+    def has_stepped_aside():
+        return "copying the log afresh" in server.log.read_text()
 
-    await eventually(lambda: counter in path.read_bytes(), 60)
-    await eventually(workers_follow, 60)
-    seat, content = await seat_of(server, damaged), await old_database(server, damaged)
-    server.kill(*nodes)
-    for found in re.finditer(counter, bytes(content)):
-        content[found.end() + 4] ^= 1
-    path.unlink()
-    path.write_bytes(content)
-    server.restart(*nodes)
-    await hand_lead_to(server, leader)
+    async def send_damage():
+        """The leader may send its database before the bit is set, and the joiner is then sound."""
+        roles = {is_leader(await status_of(server, node)): node for node in server.nodes()}
+        if len(roles) < 2:
+            return False
+        sent, received = (roles[leads].directory / "log/etcd/member" for leads in (True, False))
+        server.erase(roles[False])
+        server.restart(roles[False])
+        await asyncio.to_thread(keep_raising, sent / "snap/db", counter, (received / "base").exists)
+        await store_row(server)
+        await eventually(lambda: is_sound(server, roles[False]), 120)
+        await eventually(lambda: are_in_step(server), 120)
+        await healthy(server)
+        return has_stepped_aside()
 
-    async def has_new_seat():
-        return await seat_of(server, damaged) != seat
+    await eventually(send_damage, 400)
 
-    await eventually(has_new_seat, 120)
-    await store_row(server)
-    assert await is_sound(server, damaged)
-    await healthy(server)
+
+async def are_in_step(server):
+    revisions = [(await status_of(server, node)).header.revision for node in server.nodes() * 2]
+    return revisions == sorted(revisions)
 
 
 @pytest.mark.parametrize("leads", [True, False])
