@@ -143,7 +143,7 @@ async def give_up_on(access: Access, names: list[str], progress: Progress) -> No
             raise SetupError("No node is running. Start those that are left, then run this again.")
         if health.is_ready():
             return
-        progress(" ".join(health.obstacles()))
+        progress(" ".join(health.obstacles() + health.advise_naming_together(names)))
         await ask_each(nodes, lambda at: access.dialer.call(at, declare_lost, declarations))
         with contextlib.suppress(Unavailable):
             await record_declarations(access.log, declarations)

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field, replace
 
 from msgspec import structs
@@ -113,6 +113,7 @@ class Health:
             for name in down
             if name not in self.estranged
         ]
+        found += self.advise_naming_together()
         found += [
             f"The link of {name} is slow, or reaches too few nodes. "
             "Others hold its shards until that is put right."
@@ -137,6 +138,14 @@ class Health:
             for name, report in self.reports.items()
             if report and report.free_bytes < LOW_FREE_BYTES
         ]
+
+    def advise_naming_together(self, named: Collection[str] = ()) -> list[str]:
+        """The log starts without its silent nodes only if one command gives them all up."""
+        nodes = self.roster.storage()
+        down = [node.name for node in nodes if not self.reports[node.name]]
+        if self.view or not 1 < len(down) <= spares(len(nodes)) or set(down) <= set(named):
+            return []
+        return [f"If all are gone for good, name them together: cairn node lost {' '.join(down)}"]
 
     def _describe_evictions(self) -> list[str]:
         found = [
