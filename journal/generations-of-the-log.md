@@ -55,6 +55,9 @@ A replay is compared with etcd's own rows in `test_reading_a_copy.py`, which als
 | Clusters made by 0.5.0, with their first WAL file gone: three nodes stopped, and four killed | Both opened whole |
 | The tests of reading a copy, of damage at rest, and of a copy with no base, on etcd 3.5.16 and 3.6.18 | Passed |
 | `sim.promises` on four hosts: links cut both ways, a power cut, a partition of the leader, and full disks | Passed |
+| By a second tester, a model: 19 rounds under sends on 2 to 5 nodes, with old, empty or damaged disks on a minority, and kills and pauses during the founding. The six on four nodes ran etcd 3.6.18. The script is not in the repository | Every acknowledged message present, once and in order |
+| Kills of all at the least budget, with 14 MB of rows and a WAL near or past its first file, on 3.4.23 and 3.6.18 | A node peaked at 255 MB |
+| A WAL of 304,000 small entries, on overloaded cores | A replay took 6.4 s of CPU, a rejoin 14 s, and a restart of all three 68 s |
 | 440 MB of commits at the least budget | The log's directory peaked at 285 MB. It was 279 MB [before](when-a-disk-may-vote.md) |
 
 ## Costs

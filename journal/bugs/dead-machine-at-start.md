@@ -21,4 +21,8 @@ Take the silent nodes, and enough of the others to make q: at most m more. The n
 The second has at most m bad disks, so the promise covers its write. Whatever starts in the first world starts in the second, and loses it. No timeout separates them, as a boot can be later than any, and no mark on a disk, as it is rolled back too.
 With m the largest minority, q − m is 1 for odd n and 2 for even n. So s may be 0 or 1, which is what Cairn allows. Two nodes have no majority without both. Only state outside the disks, such as a TPM's counter, could do better.
 
+**A second reader, a model, checked this proof, and it holds.** It needs no power cut: with r nodes restarted, put the lesser of r and m for m. So five nodes with two dead wait after one restart, even in the middle of an eviction.
+It assumes that the silent nodes could vote. The rule also waited for a fourth node that had been added and never started, which nothing requires, and no longer does.
+A fifth is still awaited, as it and two old disks could have held a later generation.
+
 **Tests.** `tests/node/test_node_unattended_start.py`. The wait is asserted, in the second world, by `test_a_write_survives_the_schedule_on_which_stock_etcd_loses_it` in `tests/node/test_node_old_disks.py`.

@@ -16,6 +16,7 @@ Every running node makes the same test (`node/life_signs.py`), as a node that wa
 **Inherent.** A node that is cut off from all, or suspended, sends what a dead one sends: nothing. So the operator's word that it is lost cannot be checked. Suppose that it alone has a write, because the other holders' disks are old.
 The nodes that answer then see what they would see if that write had never been made ([the two worlds](dead-machine-at-start.md)). Either the word is never obeyed, and one dead machine stops the cluster for ever, or they go on without the write.
 Once they have, they answer from a state that lacks it, and may acknowledge writes that contradict it, such as the same user name for someone else. No later state can honour both. So the best is to keep the later writes, keep the node's copy, and say so.
+A second reader, a model, checked this proof, and it holds. It covers `start.wait` too, which is the operator's word given in advance.
 
 **Since 0.6.0** the rest is fixed by [generations](../generations-of-the-log.md), and the mechanisms below are gone but for the copy itself. The old member cannot talk to the new ones, so nothing replaces its files.
 A forced start's mark outranks any number or term that the node reached. The declaration is a row of the log, loaded with the generation, so no old or full disk can forget it.

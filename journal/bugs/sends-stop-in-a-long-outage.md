@@ -27,10 +27,19 @@ Absence is counted in the rounds of the front in charge, and stored in the log, 
 
 The first test of a loss just after an eviction stopped the log: the status said that one node could be lost while a dead node still had its seat. `can_lose` now counts the log's real voters, and the leader removes all stray seats in one round.
 
+A tester, a model, gave each node its own directory, and found that a returning node went by its own stale `cluster.json`:
+
+| What happened | Fix |
+|---|---|
+| It learned the roster only from the log. After `cairn node replace` and a power cut, it waited for the log, and the log for it, for ever | It asks the other supervisors first, as every member does |
+| Once refused for too small a budget, it was refused after any raise too | It reads the log's budget, and tries again as soon as that or the roster changes |
+
+`cairn node remove` also left an evicted node's directory, and `cairn node add` could pick its name.
+
 **Cost.** An evicted disk is outside the budget until its node starts. If that is before the eviction ends, its old fragments count again, and sends may wait until they are swept.
 
 **Still open.** Two nodes would keep no spare, so one of three is never evicted. Nor is any if the higher parity would cut history, as from twelve to eleven at a full budget.
 
 On three nodes at the least budget, the same 7,000 messages were all taken, since the unused shares covered the narrow stripes. So no test shows that stop.
 
-**Tests.** `tests/node/test_node_eviction.py`, and `tests/budget/test_long_outage.py`, which needs `--all-known-bugs`.
+**Tests.** `tests/node/test_node_eviction.py`, `test_node_readmission.py`, and `tests/budget/test_long_outage.py`, which needs `--all-known-bugs`.
