@@ -34,6 +34,10 @@ A worker's shards now follow in step and share reads and commits, the copy appli
 | The like, now | 6 s, and 2.4 s |
 | Three nodes to three, at the least budget, 500 events/s of 4 kB while the governor cut, before the sharing | The first cutover passed, in 8 s. The longest send took 2.5 s |
 | Seed 301, now | **It still did not move,** and was stopped after two minutes of refused cutovers. Requests waited up to 29 s before the move, 88 s during the first pass (`copy-slows-serving`), and 24 s during the tries |
+| Seed 301, twice, by a second tester | Both moved, by a plain cutover. The load's replies took up to 19 and 14 s, and other requests 48 and 40 s, the latter by [a bug](bugs/sliding-sync-hung-at-a-handover.md). **Both failed the checker,** as servers got children before parents. In the first, one was never sent 12 events |
+
+A test of `copy-slows-serving` put a single node and a standby of three on one core, under an open load. It could not tell a move from none, and was not kept.
+At 35% of the measured capacity nothing waited. At 50% sends waited 6 and 7 s with a move, and 4 and 7 s without. At 70% they waited 46 and 64 s, and 32 and 47 s.
 
 ## What no design avoids
 

@@ -11,6 +11,10 @@ from cairn.api import gate
 from cairn.api.http import ROUTES
 from cairn.move.usher import Stage
 from cairn.runtime.clock import monotonic_s
+from sim.clients import Client
+from sim.target import Target
+from tests.federation.scenes import text
+from tests.move.moving_rig import move, start_pair, tracebacks
 
 
 async def test_a_sync_is_passed_on_no_later_than_a_send(monkeypatch):
@@ -25,7 +29,7 @@ async def test_a_sync_is_passed_on_no_later_than_a_send(monkeypatch):
 
     def request(method, path):
         facts = {"query_string": "", "target": path, "deadline_s": monotonic_s() + 30}
-        readers = {"header": lambda _: None, "peer_address": lambda: "", "body": nothing}
+        readers = {"header": lambda _: None, "peer_address": lambda: "", "gather_body": nothing}
         return SimpleNamespace(method=method, path=path, **facts, **readers)
 
     monkeypatch.setattr(gate.tunnel, "send", send)
@@ -68,6 +72,29 @@ async def test_a_parked_sliding_sync_follows_the_server_at_once(monkeypatch):
     usher.stage = Stage.RETIRED
     usher.on_retirement[0]()
     assert (await asyncio.wait_for(answer, 10))[2] == b"from the new cluster"
+
+
+async def test_a_real_sliding_sync_is_answered_by_the_new_cluster(start_cairn):
+    old, new = await start_pair(start_cairn, {"shards": 2})
+    ada, retries = await Client(Target.of(old)).register("ada"), []
+    room_id, ada.on_retry = await ada.create_room(), retries.append
+    await move(old, "start", "--to", new.data)
+
+    async def sync_until_the_news():
+        path, query = "/org.matrix.simplified_msc3575/sync", ""
+        body = {"room_subscriptions": {room_id: {"timeline_limit": 5, "required_state": []}}}
+        while True:
+            reply = await ada.request("POST", path + query, body, "unstable")
+            query = f"?timeout=55000&pos={reply.ok()['pos']}"
+            if b"the news" in reply.body:
+                return
+
+    syncing = asyncio.create_task(sync_until_the_news())
+    await move(old, "cutover")
+    await ada.send(room_id, text("the news"))
+    await asyncio.wait_for(syncing, 20)
+    assert not retries
+    assert not tracebacks(old, new)
 
 
 @pytest.mark.parametrize("start", gate.READS_BY_POST)

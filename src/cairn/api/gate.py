@@ -245,6 +245,9 @@ def _is_repeatable(request: Request) -> bool:
 
 
 async def _body_of(request: Request) -> Body:
+    """Not `body`, which would have this cluster's closed shards confirm the sender."""
     if request.method in _READS:
         return b""
-    return request.chunks() if _is_upload(request) else await request.body(MAX_FORWARDED_BYTES)
+    if _is_upload(request):
+        return request.chunks()
+    return await request.gather_body(MAX_FORWARDED_BYTES)
