@@ -209,3 +209,12 @@ The two races, `move/rehearsal_ends_node_remove_early` and `clients/typing_stuck
 | `storage/two_failed_starts_condemn_a_sound_log` | Behaves |
 | `storage/unreadable_fragments_pass_for_sound` | Behaves |
 | `storage/unreadable_log_file_stops_every_node` | Behaves |
+
+## 0.6.0
+
+One run of each, on a busy machine.
+
+| Scripts | Commit | Result |
+|---|---|---|
+| The 32 of 0.5.0 | aba2bb6c | 31 behave. `outside/torn_etcd_file_keeps_text` breaks on the new log, and a mended copy behaves |
+| The 185 of 0.4.0 | 59817eff | 175 behave. Eight restores fail on the new soft logout, and behave in copies that only add `--keep-sessions`. `k22` is now a stated limit, and `k47` is `removed-machine` |
