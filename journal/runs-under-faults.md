@@ -2,6 +2,55 @@
 
 [The manual](../docs/developers/faults.md) says what is checked and how, and has each fault's time in the latest run.
 
+## The check of 0.6.0
+
+An independent checker, a model, ran these on one shared machine of 32 cores. The seeds were fixed beforehand, as 601 and up in the order of the runs. All runs are listed, and each had compaction by hand.
+
+**What is promised.** The README's seven promises keep their words, and [the limits](../docs/limits.md) qualify them. The manual now also promises that:
+
+- after a majority stops, the log starts again with every write, and a node that returns erases none;
+- the governor cuts by room and weight, and freezes only a room that runs away;
+- a crowd of readers or pushers stalls no shard, and a sync's state and gaps are right;
+- a backlog for another server reaches it, and holds up no other room;
+- a handshake whose answer was lost is settled later, and a message that waits for its parent is shown only if nothing held forbids it;
+- a cutover holds no request for 60 s, and is refused with the reason if the copy is too slow.
+
+### While the fixes were landing: two runs passed, two failed, and one was not judged
+
+The test suite and other work shared the cores, at a load average of 75 to 280. Seed 605 could use any core, and the others had four.
+
+| Run | Faults | Verdict |
+|---|---|---|
+| Seed 601 at 56342db4: three nodes, `--press`. The governor cut 28 times | `kill-all`, `lose-overlap`, `pause-then-erase` | All 13 promises held. The longest outage was 25 s |
+| Seed 602 at d8673581: three nodes, `--hosts`, a crowd of 200 | `kill-leader` with `clocks`; `power-all`; `cut-links-both-ways` with `pause`; `partition` with `slow-disks` | All 13 held. The longest outage was 20 s |
+| Seed 603 at 7829be3f: five nodes, `--hosts --press --everyday 50`, a crowd of 100 | `erase` with `processes`, the first of five | **Not judged.** The pairing was the checker's mistake: one fault looked for processes on a node that the other had killed |
+| Seed 604 at 55f57bb8: the same set-up | `erase` with `slow-links`; `storm` with `cut-links`; `roll-back`; `full-disks` with `kill-leader`; `move+kill-leader` | **Failed `answers`,** before the audit. The cluster healed after each fault, but every `cairn move cutover` was refused, as the copy was a minute or more behind |
+| Seed 605 at 59817eff: twelve nodes, `--everyday 500 --scale 0.02 --processes 3 --rate 20` | `kill-minority`, `erase`, `move+kill-minority`, of four | **Failed `answers`,** before the audit. The cluster healed 23 s and 17 s after the five returned, but `cairn move start` had neither ended nor given up after 300 s |
+
+Pairs of faults and crowds came from a script around the checker. A crowd is one room whose members each have a pusher. After each message, every pusher must get it, and every member
+makes three first syncs that must show it, and a fourth that hangs up after 0.3 s. All 12,300 of those syncs showed it.
+
+**The logs.** No room was frozen. Seeds 601 to 603 had no traceback. Seed 604 had 279, of which 177 were for the full disks. It and seed 605 had about 100 of uvloop's "Fatal error on SSL protocol", on connections that had closed.
+In seed 605, remote servers were written off eight times because the outbound log was full, at the smallest budget.
+
+**Other testers' runs,** as they reported them, all on busy cores:
+
+| Run | Verdict |
+|---|---|
+| Three nodes, `--press --everyday 10`, `move+storm` | **Failed `state`:** a reader kept an old topic after a limited sync with no events. The cutover's outage was also 92.9 s. 50199067 has since changed where a sync may stop. The run was not repeated here |
+| Seed 301 at 58826b11, `--hosts --everyday 50` | **Failed `delivery` and `everyday`:** 12 events were never sent to a healthy server, and 61 came before a parent |
+| The same at 4196be08 | **Failed `everyday`:** 3 came before a parent. That is the open `order-at-a-peer` |
+
+### What changed in the checker since 0.5.0
+
+| Change | Effect |
+|---|---|
+| A cutover's 60 s apply to every request, and to the load's replies | Stricter |
+| Unverified rooms are excused by their IDs. Links are also cut both ways under load | Stricter. The new fault changes which faults a seed draws with `--hosts` |
+| Scripted servers ask for an event's missing parents | **Looser.** `delivery` required that a healthy server be sent every event, and now also counts those that it fetches. Seeds 602 and up ran with `pulls` off in `Peer` and `Visits`, as in 0.5.0. The checker itself still has it on |
+| A governor's cut is excused by the room's bytes for its weight, and no longer by the age of other rooms' messages | It follows the new rule, and adds a check that a light room does not pay for heavy ones. It is generous in one way: a room's size counts all its events of the run, also those already cut or still to come |
+| `--expire` compacts its room by hand | Only the set-up changes |
+
 ## The checks of 0.5.0
 
 An independent checker, a model, ran these on one shared machine of 32 cores. The seeds were fixed beforehand.
