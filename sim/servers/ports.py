@@ -7,7 +7,9 @@ abstract Unix socket named after it, which lasts as long as the claiming process
 
 import random
 import socket
+from collections.abc import Iterator
 from functools import cache
+from itertools import cycle, islice
 from pathlib import Path
 
 _RANGE = range(10_000, 28_000)
@@ -16,10 +18,7 @@ _claims: dict[int, socket.socket] = {}
 
 def free_port() -> int:
     """A port that nothing listens on and that no other caller on this machine will get."""
-    ports = _candidates()
-    start = random.SystemRandom().randrange(len(ports))
-    for offset in range(len(ports)):
-        port = ports[(start + offset) % len(ports)]
+    for port in islice(_turns(), len(_candidates())):
         if _claim(port):
             return port
     raise OSError("no free port is left")
@@ -42,6 +41,15 @@ def free_ports(count: int) -> int:
 def release_port(port: int) -> None:
     if claim := _claims.pop(port, None):
         claim.close()
+
+
+@cache
+def _turns() -> Iterator[int]:
+    """A released port comes again only after all the others.
+
+    It is part of a scripted server's name, and a running Cairn remembers which names were down.
+    """
+    return cycle(random.SystemRandom().sample(_candidates(), len(_candidates())))
 
 
 @cache
