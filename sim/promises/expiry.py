@@ -75,10 +75,9 @@ async def _press_until_expired(
 ) -> bool:
     """State cannot be freed, so under a lower budget the governor drops old anchors.
 
-    It takes no messages from so light a room, which is therefore compacted by hand.
+    It takes no messages from so light a room, which is therefore compacted by hand. That comes
+    last, as a cut keeps what is still owed to a server, and no anchor expires past such an event.
     """
-    path, body = ADMIN_API + path_of("rooms", room.id, "compact"), {"keep_newest": 1}
-    await world.doors.client(rig.token(), "POST", path, body)
     nodes = len(await asyncio.to_thread(rig.cluster.nodes))
     await asyncio.to_thread(rig.set_budget, 10 * nodes * NODE_BUDGET_BYTES)
     heavy = (await world.ask(who, "POST", "/createRoom", {})).json["room_id"]
@@ -90,6 +89,8 @@ async def _press_until_expired(
 
     for _ in range(nodes * _BURSTS_PER_NODE):
         await asyncio.gather(*(add_state() for _ in range(_BURST)))
+    path, body = ADMIN_API + path_of("rooms", room.id, "compact"), {"keep_newest": 1}
+    await world.doors.client(rig.token(), "POST", path, body)
     await asyncio.to_thread(rig.set_budget, nodes * NODE_BUDGET_BYTES)
 
     async def has_expired() -> bool:
