@@ -82,3 +82,5 @@ Sending again for ever would give neither a new event. So each event is sent, an
 
 A second reader, a model, checked both proofs. The first holds for a full share. The 30 days are a choice that it does not force, as copies go then even if there is room.
 The second holds only for a server that shows nothing. A stock Synapse does show what it has dropped, to a sender that asks, so the limit was narrowed and the rest is `dropped-burst`.
+
+With forks, and 408 events from three servers, a Synapse that hid both endpoints lost 142. One that could not reach our `/get_missing_events` lost 21, of which it rejected 19 for a missing parent. Each was one run.
