@@ -27,6 +27,9 @@ The test suite and other work shared the cores, at a load average of 75 to 280. 
 | Seed 604 at 55f57bb8: the same set-up | `erase` with `slow-links`; `storm` with `cut-links`; `roll-back`; `full-disks` with `kill-leader`; `move+kill-leader` | **Failed `answers`,** before the audit. The cluster healed after each fault, but every `cairn move cutover` was refused, as the copy was a minute or more behind |
 | Seed 605 at 59817eff: twelve nodes, `--everyday 500 --scale 0.02 --processes 3 --rate 20` | `kill-minority`, `erase`, `move+kill-minority`, of four | **Failed `answers`,** before the audit. The cluster healed 23 s and 17 s after the five returned, but `cairn move start` had neither ended nor given up after 300 s |
 
+Seed 605 was started again at 10dc444a, with `kill-minority` alone, and stopped for lack of time. **So the check was not repeated after the last fixes, and no run on twelve nodes reached its audit.**
+Nothing ran at 1,000/s, or with a rolling restart.
+
 Pairs of faults and crowds came from a script around the checker. A crowd is one room whose members each have a pusher. After each message, every pusher must get it, and every member
 makes three first syncs that must show it, and a fourth that hangs up after 0.3 s. All 12,300 of those syncs showed it.
 
