@@ -143,8 +143,9 @@ async def test_three_of_five_serve_without_the_others_seats_and_take_them_back(s
     a, b, *others = server.nodes()
     server.kill(a, b, *others)
     server.restart(*others)
-    status = await status_when(server, says(f"waiting for {a.name}, {b.name}"))
-    assert says(f"cairn node lost {a.name} {b.name}")(status)
+    # The first also matches while the others are still starting, and are waited for too.
+    texts = f"waiting for {a.name}, {b.name}", f"cairn node lost {a.name} {b.name}"
+    await status_when(server, lambda status: all(says(text)(status) for text in texts))
     await to_thread(server.run, "node", "lost", a.name, b.name)
     await notes.check()
     await notes.write()
