@@ -3,7 +3,7 @@
 **The problem.** To make [a late copy](bugs/late-device-update.md) harmless, 0.5.0 gave each update of devices or cross-signing keys a transaction of its own.
 So 150 updates held a room key for 30 s on its way to a server 200 ms away. Patches let [some things pass](bugs/key-updates-starve-messages.md), and kept eight superseded identities. A ninth could still land late.
 
-**The design** (`federation/outbound/key_updates.py`). A late copy is harmless if the server has had that very transaction. That needs the same bytes from every sender, and not one update in each.
+**The design** (`federation/send/shard/key_updates.py`). A late copy is harmless if the server has had that very transaction. That needs the same bytes from every sender, and not one update in each.
 
 - The shard of the server's name stores up to 100 updates as one batch, before any is sent. Every sender repeats it until the server has taken it, through any write-off. Only then is the next one sealed.
 - That shard also keeps the place, in each shard's log, of the last update that it was handed. So neither a successor that reads the log again, nor a sender that wakes from a pause, can seal an old update anew.

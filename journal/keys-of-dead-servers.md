@@ -70,14 +70,14 @@ the states as they were at the gap, and the winner enters every later extremity 
 
 The states in between are not rewritten. We first amended one only for an event that cited what it lacked, and that **lost the ban again**: any message that forked
 from such a state put the ban in conflict, and it was judged by today's power levels after all. In a busy room that is the next fork. Now each such state is amended
-when an event is built on it (`rooms/write/amended_states.py`). Other events pay one comparison.
+when an event is built on it (`rooms/past/amended_states.py`). Other events pay one comparison.
 
-Readers get the restored events laid over the stored state (`rooms/write/past_states.py`). At first only `/state_ids` did, so `/context`, `/members?at`, history visibility, `prev_content` and a
+Readers get the restored events laid over the stored state (`rooms/past/past_states.py`). At first only `/state_ids` did, so `/context`, `/members?at`, history visibility, `prev_content` and a
 former member's state lacked them, and `cairn verify --against` reported a difference that was not there. Two other ways were reasoned about. Rewriting the states in between costs a version for
 each, every time a server comes back. Storing an amended state when it is read lets readers grow the floor.
 
 Scrollback also passes over keyless events. There depth says which fetched events come after the restored one, which is exact unless the two lie on different forks. If the event was replaced before our join,
-it is noticed when it fills its gap: its only child should have had just the state after it (`rooms/write/passed_over.py`). One whose every child merges forks is not noticed.
+it is noticed when it fills its gap: its only child should have had just the state after it (`rooms/gaps/passed_over.py`). One whose every child merges forks is not noticed.
 
 0.3.1 kept no trace of events from re-keyed servers, or of those lost across a gap. Each shared room is therefore compared once
 with a peer, at our join and at its newest event. This was run on directories that 0.3.1 had made, with a dead and with a re-keyed

@@ -4,7 +4,7 @@
 0.5.0 [polled `/event` after each page](bugs/backlog-pruned-by-synapse.md), in the one loop that serves the server. So every other room waited (65 s behind 1,000 messages), a peer that showed nothing turned a pause of 1 s into 6 s,
 and events were still lost: when `/event` was hidden, when three servers sent at once (197 of 360 arrived), and after ten minutes.
 
-**The design** (`federation/outbound/replay.py`). Each room's debt is replayed by a task of its own, which puts its events in the server's ordinary queue. Nothing waits in that queue's loop.
+**The design** (`federation/send/front/replay.py`). Each room's debt is replayed by a task of its own, which puts its events in the server's ordinary queue. Nothing waits in that queue's loop.
 
 1. A page is 32 of our events. Every eighth is pushed. None cites another, so Synapse drops none, and it pulls the seven before each.
 2. The room's shard notes what its answers to `/get_missing_events` gave. Whatever was not pulled is then pushed, unless the server has it.

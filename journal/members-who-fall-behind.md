@@ -30,7 +30,7 @@ This is inference from a local copy of the symptom. The failed run kept no profi
 | Cache each rendered event (estimated from the profile) | About 9 µs | Scanning the timeline's rows and looking up the reader's membership remain |
 | **Cache leaves of 64 slots** | **1.2 µs** | Must know for whom a whole leaf looks the same |
 
-**Choice.** Leaves (`rooms/client/leaves.py`). Visibility depends on the reader's membership in the state before each event,
+**Choice.** Leaves (`rooms/history/leaves.py`). Visibility depends on the reader's membership in the state before each event,
 and in a busy room nearly every event has a state of its own. So a leaf lists the local users whose membership differs between any
 of its states, which the state history gives in one pass. Everyone else needs one lookup for the whole leaf. It is exact: a seeded
 test compares shared pages with unshared ones through forks, kicks, redactions, threads and a cut, and fails when any of six guards is removed.

@@ -27,7 +27,7 @@ give it out of order, or leave it out and say `limited`. We do the second. A sto
 | Record every sync (reasoned) | Once | Right | A write for each sync |
 | **Record only syncs that show an event which may move** | Once | Right | Such events are served by the shard, with one row for each device and room |
 
-**Choice.** The last (`rooms/client/handed.py`). We had rejected a record as a write for each sync. But only an event that is
+**Choice.** The last (`rooms/history/handed.py`). We had rejected a record as a write for each sync. But only an event that is
 older than an open gap's child can move, and live traffic is newer. Under a filter each such event is recorded alone, so that a page still gives what the filter left out.
 A sync from an older token takes the record back. Fresh walks and `/context` neither write it nor lose events to it, since
 we cannot assume that a client merges those with its timeline.

@@ -15,7 +15,7 @@ sending and may die at any moment.
 | A cursor for each shard and destination | 3,000 a shard for every save | A dead server holds the log for ever |
 | **A cursor for each shard and lane, with a short list of laggards** | 1, and one row a shard every 2 s | Needs a second path for servers that stay behind |
 
-**Choice.** The last (`rooms/remote/outbound_log.py`). Servers hash into 256 lanes, and fronts take
+**Choice.** The last (`rooms/outbox/outbound_log.py`). Servers hash into 256 lanes, and fronts take
 lanes by rendezvous hashing, so nothing is handed over: a front that gains a lane reads from its cursor.
 The shard refuses a front whose lanes differ from the cluster's view. That fence is for economy only.
 A repeat is harmless, and random transaction IDs need no coordination, even between two clusters.

@@ -58,7 +58,7 @@ message comes from its sender's server, so an old one from any other is now judg
 | The newest expired timestamp of each server | It hides all that follows a clock's being set back |
 | The greatest expired depth of each server | It hides a late fork |
 
-The last two together do decide (`rooms/write/last_heard.py`). A server sends in order, so a message that is neither newer nor deeper than its last compacted one
+The last two together do decide (`rooms/gaps/last_heard.py`). A server sends in order, so a message that is neither newer nor deeper than its last compacted one
 has been here, or was overtaken by messages that have gone. It counts as compacted. We first left this case open, having tried each half alone.
 
 The two figures are taken at each cut, which reads every record and one body for each server: 1.7 us a message, beside 47 to take it in (40,000 messages

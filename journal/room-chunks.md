@@ -38,7 +38,7 @@ What is left is under one core of 48 with a flat profile, so a second, faster pa
 | The shard joins the JSON and adds up the counts, as in the prototype | Reasoned. It moves work onto the worker of the busiest room, which limits the cluster. And real clients' timelines hold 1 to 20 events, so most need the lines anyway |
 | **Lists of typed updates, encoded once** | Built. The shard only sorts them. A front decodes a chunk in one call, and readers at one place share an excerpt |
 
-The timeline and state rules are in `rooms/client/sync_rules.py`, which both the shard and the front call. `tests/rooms/test_chunks.py` compares them through forks.
+The timeline and state rules are in `rooms/views/sync_rules.py`, which both the shard and the front call. `tests/rooms/test_chunks.py` compares them through forks.
 
 Sliding sync shared nothing, since `$ME` put each user's name in their view. Only the shard ever tells of that key, so the view now keeps it as it is.
 With the other changes, two fronts at 300 events/s gave 10,000 replies in place of 4,500 for the same CPU, and a median of 119 ms in place of 206.
@@ -73,7 +73,7 @@ that cost half as much were simply twice as many, and the fronts' CPU did not mo
 
 ## Failover, and members who are behind
 
-A tail now keeps its past when its feed is lost, and the new owner makes the missing chunk again from the room (`rooms/client/past.py`), once for each front.
+A tail now keeps its past when its feed is lost, and the new owner makes the missing chunk again from the room (`rooms/sync/missed_updates.py`), once for each front.
 The same call takes a tail back to where a reconnecting reader stands. One node of three was killed at 300 events/s, with 480 devices:
 
 | Calls in the 40 s stage | Before | After |

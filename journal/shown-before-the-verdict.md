@@ -6,7 +6,7 @@
 
 | Finds in `graph/` | Cause | The rule now, and its one place |
 |---|---|---|
-| `foreign_auth_event_is_shown`, `unknown_auth_event_skips_checks`, `message_after_waiting_ban_is_shown`, `rejected_redaction_stays` | One missing auth event switched off every check of them. Waiting events counted only if they shut out our readers. A redaction passed for a message | Only the check of the state at its parents is put off, and only where a rejection can undo everything: `rooms/write/stranded.py` |
+| `foreign_auth_event_is_shown`, `unknown_auth_event_skips_checks`, `message_after_waiting_ban_is_shown`, `rejected_redaction_stays` | One missing auth event switched off every check of them. Waiting events counted only if they shut out our readers. A redaction passed for a message | Only the check of the state at its parents is put off, and only where a rejection can undo everything: `rooms/intake/stranded.py` |
 | `acl_keeps_rejected_message_shown` | Only the inbox's copy was ever judged, and the inbox drops copies for ACLs, space and age | The room notes what each shown message lacks, and judges its own copy: `rooms/write/unjudged.py` |
 | `late_parent_is_lost_behind_cut` | A parent followed its child behind the cut, as if a checkpoint stood for everything there | It does so only if the child counted at the cut: `ingest.ceiling_of` |
 | `bypassed_message_is_hidden` | A soft failure was lifted only for fetched events, and only when they moved | When a gap closes, its soft-failed ancestors are tested by the state before the room went on: `latecomers.pardon_ancestors` |

@@ -7,11 +7,11 @@
 | Clause | Fix | Cost |
 |---|---|---|
 | `gap-resolved-twice`: the parent's body is gone, but not its state | The state at the parent is asked for too. If resolving it with our parents gives the state at the merge, that is taken as it is. This gives a liar nothing new, since a server that has the body is believed about that state anyway | A request for each missing parent, only where a second resolution would change something |
-| The same: the administrator's server takes over 10 s | The room goes on after 2 s. The merge is listed, those servers are asked until one answers, and the answer corrects the room as an arriving parent would (`federation/inbound/merges.py`). Two durations and the list of hung servers are gone | A row for each such merge until the cut |
-| `false-state-in-gap`: past 100,000 events | They are judged again a thousand at a time, while the room goes on (`rooms/write/long_corrections.py`) | What the false state refused is shown, but becomes no extremity. In one run on a loaded machine, 110,000 events took 19 s, and the slowest write meanwhile 0.5 s |
+| The same: the administrator's server takes over 10 s | The room goes on after 2 s. The merge is listed, those servers are asked until one answers, and the answer corrects the room as an arriving parent would (`federation/fetch/shard/merges.py`). Two durations and the list of hung servers are gone | A row for each such merge until the cut |
+| `false-state-in-gap`: past 100,000 events | They are judged again a thousand at a time, while the room goes on (`rooms/gaps/long_corrections.py`) | What the false state refused is shown, but becomes no extremity. In one run on a loaded machine, 110,000 events took 19 s, and the slowest write meanwhile 0.5 s |
 | `folded-forks` | Folding is gone. Once a merge has failed and there are 512 states, an event that could add one is soft-failed | Valid events are hidden in such a room. A soft-failed state event still counts once an accepted event descends from it |
 | `late-verified-state`: a wide or long fork | The walk has no bounds now, and its result is kept for all restored events at once | The first read at an event walks all fetched history down to the restored one |
-| The same: a fork with a gap | Each edge of a gap keeps the links of the event that was passed over, or what the peer's state there had to do without (`rooms/write/edges.py`) | A row for each edge, and ten bytes for each left-out event in each distinct list. Gaps from before format 6 have no row, and go by depth until they close |
+| The same: a fork with a gap | Each edge of a gap keeps the links of the event that was passed over, or what the peer's state there had to do without (`rooms/past/edges.py`) | A row for each edge, and ten bytes for each left-out event in each distinct list. Gaps from before format 6 have no row, and go by depth until they close |
 
 ## Wrong guesses, and options that lost
 

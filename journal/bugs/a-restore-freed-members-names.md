@@ -20,7 +20,7 @@ An owner who registers their own name again is locked too, as they cannot be tol
 The lock itself deletes none of that, as the holder may be the owner: `"keep_data": true` is the admin's word for that, and keeps it. For the same reason the locked tokens get a soft logout (table 247), where a hard one made the client discard its room keys.
 Rooms that the holder joined, and its uploads, stay with the account.
 
-**Invites show a name too** (`services/federation/lost_invitees.py`). We countersign a remote invite only for an account that exists, so one with our signature from before the restore is proof that no other server can make.
+**Invites show a name too** (`services/membership/front/lost_invitees.py`). We countersign a remote invite only for an account that exists, so one with our signature from before the restore is proof that no other server can make.
 A join through another server verifies those in the room's state before it stores them. A stranger who uses a lost invite is thus locked before they can read, though the room has by then taken the join. Catching up does not look for them.
 
 **What stays.** Synapse keeps the stranger's cross-signing key until the owner publishes one, as the protocol can replace such a key but not withdraw it (`tests/known_bugs/backup/test_peer_keeps_a_strangers_identity.py`).

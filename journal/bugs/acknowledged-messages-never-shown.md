@@ -11,8 +11,8 @@ If it lived, and gave neither the parent nor a state, its events filled its shar
 
 | Rule | Where |
 |---|---|
-| A message is shown behind a marked gap 10 s after its parent was missed, if its origin has denied that, and otherwise after a minute. Its own auth events, if we have them, and the current state must allow it | `federation/inbound/stranding.py` |
-| It has a place in the timeline and none in the graph. It is no extremity, no server is given a state there, and its children wait as before. So no state is guessed | `rooms/write/stranded.py` |
+| A message is shown behind a marked gap 10 s after its parent was missed, if its origin has denied that, and otherwise after a minute. Its own auth events, if we have them, and the current state must allow it | `federation/fetch/shard/stranding.py` |
+| It has a place in the timeline and none in the graph. It is no extremity, no server is given a state there, and its children wait as before. So no state is guessed | `rooms/intake/stranded.py` |
 | Our state at its date decides who may read it, so a later member gains nothing | The same |
 | When its state is known it is judged in its place, and is not shown again. If that state rejects it, it goes | `ingest._admit_shown` |
 | Shown messages give up their space when the share is full. If what fills it cannot be shown, and its origin has itself denied the parent, that room's further events get an error instead of a 429, and the origin's other rooms may overdraw the share by a quarter | `Inbox.refusal` |

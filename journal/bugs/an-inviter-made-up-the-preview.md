@@ -2,7 +2,7 @@
 
 **Found by** a tester, a model, by reading the specification: since Matrix 1.16 an invite's preview holds whole signed events.
 
-**Fix.** From room version 12, the create event and other servers' events are shown only if they verify and belong to the room (`services/federation/previews.py`).
+**Fix.** From room version 12, the create event and other servers' events are shown only if they verify and belong to the room (`services/membership/front/previews.py`).
 
 **Option that lost.** Refusing the invite, as the specification suggests. Servers that still send stripped events could then invite nobody, and Synapse 1.167 only logs it too.
 

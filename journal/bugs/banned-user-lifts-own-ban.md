@@ -6,7 +6,7 @@
 
 **Cause.** An event that the state before it rejects gets the auth events which scrollback had to pass over. Depths alone said which those were.
 
-**Fix.** Scrollback records each state event that it passes over, with the state before it. Only such an event is put back, and only if its key has not changed since and the state allows it (`rooms/write/restored.py`).
+**Fix.** Scrollback records each state event that it passes over, with the state before it. Only such an event is put back, and only if its key has not changed since and the state allows it (`rooms/unverified/late_auth.py`).
 Its sender could have sent it on that state anyway. A record alone would not do, as a server can have its own event passed over by withholding a key.
 
 **Twins.** Depth still orders what readers are shown inside one gap (`passed_over.py`, `past_states.py`), and decides whether a late-verified ban is forced or left to resolution (`restoring.py`). Neither takes a ban out of a state.

@@ -6,7 +6,7 @@
 
 **Cause.** A written-off server was owed only each room's tips, and was to fetch the rest. A cut kept only redactions and removals for it.
 
-**Fix.** A cut copies our own events from the first that any server may lack (`rooms/remote/undelivered.py`), and a catch-up sends them in order. A redaction rewrites the copy.
+**Fix.** A cut copies our own events from the first that any server may lack (`rooms/outbox/undelivered.py`), and a catch-up sends them in order. A redaction rewrites the copy.
 The debt moves on with each page, so a catch-up that fails does not start again. Whose outage it was no longer matters.
 
 **A hole in the first fix.** A second tester, a model, had a catch-up fail after one page of redactions. The debt had moved past the messages between them, so the next cut kept no copies (`paid_debt_skips_unsent_messages`).

@@ -8,7 +8,7 @@ was shown whole when its server sent it again. And the queue of a server that ha
 **Cause.** A fetched message counted as expired if it looked old and its parents lay behind the horizon. So one odd ancestor decided for all its descendants, and everything old was hidden.
 For sent messages, a server's reach came from only its last one, and left out those in gaps.
 
-**Fix.** A cut reads every message that it drops, and keeps each server's greatest depth and date, ours included (`rooms/write/last_heard.py`). It keeps them apart for messages that were dated over an hour
+**Fix.** A cut reads every message that it drops, and keeps each server's greatest depth and date, ours included (`rooms/gaps/last_heard.py`). It keeps them apart for messages that were dated over an hour
 after they arrived. Each message is then judged alone: it is hidden only if it is within that reach, and is either as old as the horizon or within the second reach.
 A server that sends a hidden message gets an error for it, also if we had fetched it first.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The parent covered our true extremity, and nothing compared its state with what the peer had said.
 
-**Fix.** The peer's word is kept, and compared when the parent arrives (`rooms/write/closing.py`). If it was false, the child and its descendants are judged again in the timeline's order (`restating.py`).
+**Fix.** The peer's word is kept, and compared when the parent arrives (`rooms/gaps/closing.py`). If it was false, the child and its descendants are judged again in the timeline's order (`restating.py`).
 Events that the false state rejected are taken after all. The head holds the work, so a new owner finishes it.
 
 **What it does not do.**

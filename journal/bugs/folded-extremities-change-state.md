@@ -6,7 +6,7 @@
 
 **Cause.** Past 32 parked states, all were taken to be the current one, which forgot the values that had lost.
 
-**Fix.** The fold is now [only a last resort](unmergeable-forks-exhaust-memory.md). Past 256 states, where no member may send an empty event, a member's join is repeated to merge them. Folded rooms are unfolded after the upgrade (`rooms/repair/folds.py`). `cairn verify` names one with over 2,000 states, which stays folded.
+**Fix.** The fold is now [only a last resort](unmergeable-forks-exhaust-memory.md). Past 256 states, where no member may send an empty event, a member's join is repeated to merge them. Folded rooms are unfolded after the upgrade (`rooms/compaction/folds.py`). `cairn verify` names one with over 2,000 states, which stays folded.
 
 **Cost.** By [the earlier measurements](../parked-extremities.md), about 4 ms for each event at 300 states instead of 1. A merge adds one state event for nine forks. Forks behind a cut cannot be cited, so their states stay until another server cites them.
 

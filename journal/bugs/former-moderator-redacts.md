@@ -19,7 +19,7 @@ decided by a second, different rule, which could not tell whose an expired messa
 | Or, if it was fetched or passes for expired | The same, or in the state before its target, or the target was fetched into the same gap |
 
 A redaction with no target in its version's place is withheld. Before a plain member's redaction of a forgotten message is judged, the front asks the room's servers for that message
-(`federation/inbound/forgotten_senders.py`), which shows whose it is.
+(`federation/fetch/front/forgotten_senders.py`), which shows whose it is.
 
 **Cost.** A true redaction that arrives after its sender's demotion is not applied. Nor is a fetched one by someone who gained the power after the target was sent, and has lost it
 since. A transaction with a remote redaction makes one more call to the shard, and waits up to 5 s if the target is forgotten. If no server gives it by then, the redaction is withheld.

@@ -6,7 +6,7 @@ K55, admitted in the project's own papers, and reproduced by a developer, a mode
 
 **Cause.** A write reserves the bytes of its request. What we then fetch reserved nothing.
 
-**Fix.** A room's state, missing events, auth chains and fetched history wait for room like any write (`federation/inbound/reserving.py`), behind members' lighter sends. After 20 s without room a join gets a 429, and a fetch is tried later.
+**Fix.** A room's state, missing events, auth chains and fetched history wait for room like any write (`federation/verify/front/reserving.py`), behind members' lighter sends. After 20 s without room a join gets a 429, and a fetch is tried later.
 The same five joins now peak at 17 MB.
 
 **Cost.** A large state is stored in pages of 256 kB, where they had 2 MB. What a refused join has stored stays in the floor, and serves its retry.

@@ -6,7 +6,7 @@
 
 **Cause.** An event left the inbox only on some server's word for its state, and no stock server gives that to one that the event has put out.
 
-**Fix.** `federation/inbound/removals.py`. Once every server that was asked has refused, a kick or ban that our current state allows, and that with the waiting events leaves us no member, is judged on that state, behind a marked gap.
+**Fix.** `federation/receive/shard/removals.py`. Once every server that was asked has refused, a kick or ban that our current state allows, and that with the waiting events leaves us no member, is judged on that state, behind a marked gap.
 If its auth events cannot be had either, the member leaves.
 
 **Cost.** The state at that one event is ours and not the peer's, until the gap closes. If several members were removed and only the last removal is sent, it still waits.

@@ -6,6 +6,6 @@ Found by an independent tester of clients and federation, a model, with two stoc
 
 **Cause.** The state after the join's parent is known from the join, so it is never fetched. But a waiting event was judged either with that state or with the fetched ones, never with both. So the merge lacked each parent in turn, and each turn opened a new hole with no backoff.
 
-**Fix.** `judge` in `federation/inbound/releasing.py` adds the join's state itself, for every caller.
+**Fix.** `judge` in `federation/fetch/shard/releasing.py` adds the join's state itself, for every caller.
 
 **Test.** `tests/federation/test_merge_beside_our_join.py`.

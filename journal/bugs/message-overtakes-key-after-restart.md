@@ -6,7 +6,7 @@
 
 **Cause.** The key is in the outbound log of the member's shard, and the message in that of the room's. Their only order was that in which a sender happened to read the two.
 
-**Fix.** When a message comes, the sender asks its author's shard for the number of its last EDU, and holds that room's rows until it has read so far (`federation/outbound/key_order.py`).
+**Fix.** When a message comes, the sender asks its author's shard for the number of its last EDU, and holds that room's rows until it has read so far (`federation/send/front/key_order.py`).
 The question is asked after the message was committed, so the answer covers every key that was acknowledged before it, whatever has failed. A catch-up does the same for all shards, after it has read the tips.
 
 **Twins covered.** A change of lanes, a failover of the member's shard alone, a slow link to it, and a full window.

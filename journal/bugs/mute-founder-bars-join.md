@@ -7,7 +7,7 @@ A stock server looks the same if the host takes over 8 s to pass our join on.
 
 **Cause.** A forging host can keep our join from an honest owner, which then shows us nothing. So silence counted as a no, and we relied on the host to end it.
 
-**Fix.** Such a server is sent our join by `send_join` (`federation/inbound/inquiry.py`). It backs an event that is in its answer, or that it shows afterwards, with the same single signature.
+**Fix.** Such a server is sent our join by `send_join` (`federation/verify/front/inquiry.py`). It backs an event that is in its answer, or that it shows afterwards, with the same single signature.
 Silence is still a no, so a forger gains nothing. For a key that turns up later, it is sent the join by which a member of ours is in the room now. The room's other servers that are asked get the same chance.
 The checker's re-keyed server offers joins again.
 

@@ -7,7 +7,7 @@ Part of known bug K25, shown by a developer, a model. **Fixed up to the anchor h
 **Cause.** A redaction goes like any message, and it is the only way to tell a client to drop a text.
 
 **Fix.** Each redaction that applies leaves its target's ID until the anchor horizon passes it. A sync starts with a stand-in for each one in its stretch that its timeline does not show, if the target had come before
-(`rooms/client/missed_redactions.py`, and `services/sync/excerpts.py` on a front). A member who has left gets none from after their departure.
+(`rooms/sync/missed_redactions.py`, and `services/sync/excerpts.py` on a front). A member who has left gets none from after their departure.
 
 0.5.0 did that only for compacted redactions, which left these cases:
 

@@ -6,7 +6,7 @@
 
 **Cause.** The part at fault was sought only after a 400 or 413. The EDU was parked, and headed every catch-up.
 
-**Fix.** A repeated 400 or 413 starts the search at once, and any other refusal but those that mean "busy" does in a catch-up, so long as 4 KiB of padding is accepted. The part steps aside (`federation/outbound/refusals.py`) and is handed back for sending at doubling intervals. For an event, its room is caught up again.
+**Fix.** A repeated 400 or 413 starts the search at once, and any other refusal but those that mean "busy" does in a catch-up, so long as 4 KiB of padding is accepted. The part steps aside (`federation/send/shard/refusals.py`) and is handed back for sending at doubling intervals. For an event, its room is caught up again.
 
 **Cost.** A table. An item that steps aside loses its place in the order. One that gets a 500 first holds its server up for `federation.patience` and one rest, 75 s by default. An item that is refused for 30 days is dropped, and logged. Each such refusal costs one more request.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only the anchor named the sender. Peers compare only server names, so we cannot allow a redaction on a member's word.
 
-**Fix.** A cut keeps an 8-byte keyed hash of the room, the sender and the ID of each of our members' messages (`rooms/write/authorship.py`). It already reads them all, so a send costs no more, and messages from before the upgrade are covered too.
+**Fix.** A cut keeps an 8-byte keyed hash of the room, the sender and the ID of each of our members' messages (`rooms/gaps/authorship.py`). It already reads them all, so a send costs no more, and messages from before the upgrade are covered too.
 
 **Cost.** A sealed table in the floor, which grows for ever: 8 bytes and their parity for each compacted message of ours, or about 14 GB for a billion on twelve nodes.
 

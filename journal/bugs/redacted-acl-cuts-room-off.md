@@ -6,7 +6,7 @@
 
 **Cause.** A redacted ACL has no `allow` list, which allows nobody. Cairn refused an ACL that would shut it out, but not a redaction that does the same.
 
-**Fix.** `rooms/write/local_policy.py` gives a 403 for a member's redaction of any server ACL event, as Synapse does. That includes old ones, which resolution can bring back.
+**Fix.** `rooms/intake/local_policy.py` gives a 403 for a member's redaction of any server ACL event, as Synapse does. That includes old ones, which resolution can bring back.
 
 **Cost.** A server's name cannot be erased from an ACL. **Twins.** Every local event passes there, whichever endpoint it came by. A remote moderator's redaction still applies, as it does on other servers.
 

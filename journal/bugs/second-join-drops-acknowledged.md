@@ -6,7 +6,7 @@
 
 **Cause.** Whatever was less deep than the join was taken for its ancestor.
 
-**Fix.** `federation/inbound/join_ancestors.py` reads the resident's history back to the least deep waiting event. Only proven ancestors are dropped.
+**Fix.** `services/membership/front/join_ancestors.py` reads the resident's history back to the least deep waiting event. Only proven ancestors are dropped.
 
 **Cost.** Up to 15 s, and only for a join with such events waiting. What the resident does not show in that time is kept, and then follows the join in the timeline.
 

@@ -7,7 +7,7 @@
 **Cause.** Counts came from the newest 200 events, silent ones included, and have a cap.
 
 **Fix.** If few of those notify, the newest 2,000 are searched. That first fix only moved the limit, so each room now also keeps a bit for each event that notifies by the
-predefined rules (`rooms/client/loud.py`), which finds them at any depth. Events from before the upgrade have no bit, and are still found only among the newest 2,000.
+predefined rules (`rooms/notifications/loud.py`), which finds them at any depth. Events from before the upgrade have no bit, and are still found only among the newest 2,000.
 
 **Cost.** Every event is classified as it arrives, and one that notifies rewrites a 16-byte row (table 225). A cold count in a room of mostly silent events reads up to 2,200.
 

@@ -6,7 +6,7 @@
 
 **Cause.** An invite is built before its handshake, so it lands on a fork. Resolution applies the kick first, as a power event, and then the invite. That held for an invite that succeeded late, and for a while [for one that failed](invites-went-stale.md#tried-and-undone).
 
-**Fix.** A failed invite never enters the room. A signed one is refused if someone else has removed or unbanned its user since it was built (`complete_invite` in `rooms/remote/admission.py`). The room's own rules already refuse it after a ban or a join.
+**Fix.** A failed invite never enters the room. A signed one is refused if someone else has removed or unbanned its user since it was built (`complete_invite` in `services/membership/shard/admission.py`). The room's own rules already refuse it after a ban or a join.
 
 A second tester of fixes, a model, found that a knock after the kick hid it (`slow_invite_undoes_kick_after_knock`), as only the newest member event was read. Now the user's member events are followed back to the one that the invite cites. Over 100 of them also refuse it. A knock alone does not.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Counts were made by reading events, so they had a cap. After a change of rules only rooms that had a count were counted again, and only a fall was sent.
 
-**Fix.** A message that notifies by the predefined rules sets a bit in a row for its thread and its block of 128 events (`rooms/client/tallies.py`, table 250), and a redaction clears it.
+**Fix.** A message that notifies by the predefined rules sets a bit in a row for its thread and its block of 128 events (`rooms/notifications/tallies.py`, table 250), and a redaction clears it.
 A count adds the bits past the member's marks to the events that it has judged. After a change of rules every room is counted again, and sent if its count differs.
 
 Two kinds of member were still capped at first, and no longer are. Rules that only notify, such as keywords, cannot silence a message that has a bit, so the bits hold for them.
@@ -15,7 +15,7 @@ And each row says who sent each message, as a 32-bit hash for each sender and a 
 **Cost.** The senders add one to six bytes an event, until it is compacted. One more small row is rewritten for each such message. A count in a room with 100 unread events or more reads up to 2,048 rows, and no more events than before.
 
 **Members' own rules, in 0.6.0.** The bits say nothing of what a member's rule silences or adds, so those counts stopped at 100 or missed keywords. Now the events behind the newest are judged once for each distinct set of rules
-(`rooms/client/verdicts.py`). A set is first reduced to what bears on the room, without the two rules that name the member, so members with equal settings share verdicts, and a muted or mentions-only room needs none.
+(`rooms/notifications/verdicts.py`). A set is first reduced to what bears on the room, without the two rules that name the member, so members with equal settings share verdicts, and a muted or mentions-only room needs none.
 Mentions are judged for each member. One that drops out of their last 20 leaves a bit until the cut (`mentions.py`).
 
 A call judges at most 4,096 events, and a worker 2,000 a second. The front asks again for an unfinished count, and sends the room when it is finished.

@@ -6,7 +6,7 @@
 
 **Cause.** The front ended the invite on seeing the shard's "not in the room". Events that were set aside, or kept for a join, never brought that answer. And only the inviter was believed.
 
-**Fix.** The room's shard posts `end_pending` to the user's, wherever no room will judge such an event (`federation/inbound/withdrawals.py`). Any user of the inviter's server is believed, since that server could sign for the inviter.
+**Fix.** The room's shard posts `end_pending` to the user's, wherever no room will judge such an event (`rooms/membership/withdrawals.py`). Any user of the inviter's server is believed, since that server could sign for the inviter.
 
 **Cost.** A new kind of message between shards.
 

@@ -4,8 +4,8 @@ import pytest
 
 from cairn.accounts.sessions import DEVICES
 from cairn.accounts.to_device import read_messages
-from cairn.cluster.budget.classes import TO_DEVICE, ShareSettings
 from cairn.cluster.budget.payers import Payer
+from cairn.cluster.shard.budget_classes import TO_DEVICE, ShareSettings
 from cairn.services.accounts.to_device import deliver_each
 from tests.rigs.local import LocalCluster
 

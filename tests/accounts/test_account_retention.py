@@ -12,10 +12,10 @@ from cairn.accounts.lifecycle import create_account, deactivate
 from cairn.accounts.media import cache, files, writing
 from cairn.accounts.sessions import MAX_DEVICES, list_devices
 from cairn.accounts.users import Account
-from cairn.cluster.budget.classes import EVERYONE, TO_DEVICE, UPLOADS
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.budget.reservations import held, release
 from cairn.cluster.shard.blobs import listed_blobs
+from cairn.cluster.shard.budget_classes import EVERYONE, TO_DEVICE, UPLOADS
 from cairn.cluster.shard.tables import TABLES
 from cairn.protocol.errors import MatrixError
 from cairn.services.accounts.to_device import deliver_each

@@ -15,9 +15,9 @@ from cairn.accounts.memberships import MEMBERSHIPS, Membership, admit_invite, re
 from cairn.accounts.previews import MAX_PREVIEW_BYTES, preview_of
 from cairn.accounts.users import Account
 from cairn.cluster.budget import reservations
-from cairn.cluster.budget.classes import INVITES, STRANGERS, TO_DEVICE
 from cairn.cluster.budget.lending import LENDER, set_loans
 from cairn.cluster.budget.payers import Payer
+from cairn.cluster.shard.budget_classes import INVITES, STRANGERS, TO_DEVICE
 from cairn.protocol.errors import MatrixError
 from cairn.services.accounts.to_device import deliver_each
 from tests.rigs.local import LocalCluster

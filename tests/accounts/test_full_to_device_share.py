@@ -7,9 +7,9 @@ from cairn.accounts.devices import NewDevice, sign_in
 from cairn.accounts.lifecycle import create_account
 from cairn.accounts.users import Account
 from cairn.cluster.budget import reservations
-from cairn.cluster.budget.classes import TO_DEVICE
 from cairn.cluster.budget.lending import LENDER, set_loans
 from cairn.cluster.budget.payers import Payer
+from cairn.cluster.shard.budget_classes import TO_DEVICE
 from cairn.protocol.errors import MatrixError
 from cairn.services.accounts.to_device import deliver_each
 from sim.clients import Client

@@ -16,11 +16,11 @@ from cairn.protocol.errors import MatrixError, retry_later
 from cairn.protocol.versions import room_version
 from cairn.rooms.actions.members import change_own_membership, servers_of, show_profile
 from cairn.rooms.actions.sending import state_content
-from cairn.rooms.client import companions
+from cairn.rooms.ephemeral import companions
 from cairn.rooms.registry import require_room
-from cairn.services.accounts import rooms
 from cairn.services.accounts.errands import _RUNNERS
 from cairn.services.keys.device_lists import note_remote_change, queue_introduction, servers_in
+from cairn.services.rooms import account_changes as rooms
 from cairn.services.rooms.creation import start_room
 from cairn.services.rooms.membership import change_membership
 from tests.rigs.local import LocalCluster

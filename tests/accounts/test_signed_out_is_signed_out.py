@@ -19,8 +19,8 @@ from cairn.accounts.profiles import set_profile_field
 from cairn.accounts.sessions import list_devices
 from cairn.accounts.to_device import deliver_messages
 from cairn.accounts.users import ACCOUNTS, Account
-from cairn.cluster.budget.classes import TO_DEVICE
 from cairn.cluster.budget.payers import Payer
+from cairn.cluster.shard.budget_classes import TO_DEVICE
 from cairn.protocol.errors import MatrixError
 from cairn.services.push import pushers
 from tests.accounts import members

@@ -4,7 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 from cairn.accounts.memberships import membership_in
-from cairn.cluster.shard.outbox import OutboxSender, deliver
+from cairn.cluster.outbox import OutboxSender, deliver
 from cairn.protocol.versions import room_version
 from cairn.services.rooms import creation
 from cairn.services.rooms.membership import change_membership

@@ -5,8 +5,8 @@ import sys
 
 from cairn.accounts.lifecycle import create_account
 from cairn.accounts.users import Account, read_account
-from cairn.cluster.ownership.directory import ROTATIONS_KEY, encode
-from cairn.cluster.shard.restores import LAST_RESTORE, Restore
+from cairn.cluster.directory import ROTATIONS_KEY, encode
+from cairn.cluster.restores import LAST_RESTORE, Restore
 from cairn.federation.own_keys import OVERLAP_MS, after_restore, own_keys, parse_rotations
 from cairn.move.taking_up_keys import date_restored_key
 from cairn.protocol.signing import SigningKey

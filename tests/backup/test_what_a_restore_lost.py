@@ -4,7 +4,7 @@ import asyncio
 import subprocess
 import sys
 
-from cairn.cluster.shard.restores import Restore
+from cairn.cluster.restores import Restore
 from cairn.services.accounts.authenticator import refusal_of
 from sim.clients import Client
 from sim.remote.federation import Federation

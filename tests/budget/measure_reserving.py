@@ -7,10 +7,10 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from cairn.api.admission import admitted, lane_of
-from cairn.cluster.budget.classes import INBOX
 from cairn.cluster.budget.pacing import Pacing
 from cairn.cluster.budget.reservations import release, reserve
-from cairn.cluster.ownership.directory import View
+from cairn.cluster.directory import View
+from cairn.cluster.shard.budget_classes import INBOX
 from tests.rigs.local import LocalCluster
 
 ROUNDS, REPEATS = 10_000, 9

@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 
 from cairn.cluster.deployment.repair import Inspector
-from cairn.cluster.deployment.roster import Roster
+from cairn.cluster.roster import Roster
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget import meter
 

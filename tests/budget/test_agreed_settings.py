@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.cluster.budget.agreed import agreed
-from cairn.cluster.ownership.directory import VIEW_SPAN, parse_view
+from cairn.cluster.directory import VIEW_SPAN, parse_view
 from cairn.cluster.settings import Settings
 from cairn.rooms.compaction.settings import agreed_history
 from cairn.services.budget.declaring import Declarer, disagreements

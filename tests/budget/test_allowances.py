@@ -7,8 +7,8 @@ from urllib.parse import quote
 import orjson
 import pytest
 
-from cairn.cluster.budget.classes import DAY_MS
 from cairn.cluster.settings import Settings
+from cairn.cluster.shard.budget_classes import DAY_MS
 from cairn.runtime.errors import Unavailable
 from cairn.services.accounts import allowance
 from cairn.services.accounts.allowance import spend_bytes

@@ -9,11 +9,11 @@ from cairn.cli.commands.compact import _rooms_not_exempt
 from cairn.cluster.sealed import settle, tree
 from cairn.cluster.sealed.cache import BLOCKS
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.outbox import publishing  # noqa: F401 - It puts what is said in the log.
+from cairn.rooms.outbox.lanes import LANES, Recipients
+from cairn.rooms.outbox.outbound_log import OutboundLog
+from cairn.rooms.outbox.outbound_rows import Cursor, Progress
 from cairn.rooms.packs import EVENTS
-from cairn.rooms.remote import publishing  # noqa: F401 - It puts what is said in the log.
-from cairn.rooms.remote.lanes import LANES, Recipients
-from cairn.rooms.remote.outbound_log import OutboundLog
-from cairn.rooms.remote.outbound_rows import Cursor, Progress
 from cairn.rooms.store.schema import AUTH_EVENTS
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import new_room, say

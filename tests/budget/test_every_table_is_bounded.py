@@ -1,7 +1,7 @@
 """No table may be declared without a class of the budget and a rule that bounds it."""
 
-from cairn.cluster.budget.classes import FLOOR, HISTORY, WORKING, shared_classes
 from cairn.cluster.budget.reservations import DELETERS
+from cairn.cluster.shard.budget_classes import FLOOR, HISTORY, WORKING, shared_classes
 from cairn.cluster.shard.tables import TABLES, Keep
 
 OF_TESTS = {*range(16, 20), 253, 254, *range(65_000, 1 << 16)}

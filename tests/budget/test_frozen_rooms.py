@@ -3,8 +3,8 @@
 import pytest
 
 from cairn.accounts.memberships import MEMBERSHIPS, Membership
-from cairn.cluster.budget.classes import DAY_MS
-from cairn.federation.inbound import gaps
+from cairn.cluster.shard.budget_classes import DAY_MS
+from cairn.federation.fetch.shard import gaps
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.members import change_own_membership
 from cairn.rooms.compaction import growth

@@ -8,7 +8,7 @@ import pytest
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.ownership.directory import BUDGET_KEY, DIVIDED_KEY, PACE_KEY
+from cairn.cluster.directory import BUDGET_KEY, DIVIDED_KEY, PACE_KEY
 from cairn.storage.log import Change, read_key
 from sim.clients import Client
 from sim.scenarios.rig import sampling

@@ -4,10 +4,10 @@ import pytest
 
 from cairn.accounts.media import writing
 from cairn.cluster.budget import reservations
-from cairn.cluster.budget.classes import OUTBOUND
 from cairn.cluster.budget.lending import set_loans
-from cairn.cluster.shard.outbox import OutboxSender
-from cairn.federation.outbound import absences
+from cairn.cluster.outbox import OutboxSender
+from cairn.cluster.shard.budget_classes import OUTBOUND
+from cairn.federation.send.shard import absences
 from cairn.runtime.errors import Unavailable
 from tests.rigs.local import LocalCluster
 

@@ -7,7 +7,7 @@ import pytest
 
 from cairn.cluster.budget.pacing import Lane
 from cairn.cluster.deployment.allowances import log_reserve
-from cairn.cluster.ownership.directory import DIVIDED_KEY, View
+from cairn.cluster.directory import DIVIDED_KEY, View
 from cairn.cluster.settings import Settings
 from cairn.protocol.errors import MatrixError
 from cairn.services.budget import freeing, governor, meter

@@ -10,7 +10,7 @@ from cairn.backup.fitting import loss_on_restore
 from cairn.backup.store import Point
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.ownership.directory import BUDGET_KEY, DIVIDED_KEY
+from cairn.cluster.directory import BUDGET_KEY, DIVIDED_KEY
 from cairn.cluster.quantities import parse_size
 from cairn.storage.log import Change, read_key
 from sim.servers.cairn import Cairn

@@ -11,7 +11,7 @@ from cairn.api.admission import admitted, lane_of
 from cairn.api.http import Request
 from cairn.cluster.budget import pacing
 from cairn.cluster.budget.pacing import BURST_S, Bucket, Lane, Pacing, share_of
-from cairn.cluster.ownership.directory import View
+from cairn.cluster.directory import View
 from cairn.protocol.errors import MatrixError
 from cairn.runtime import clock
 from cairn.runtime.tasks import Tasks

@@ -4,7 +4,7 @@ import pytest
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.ownership.directory import VIEW_SPAN, parse_view
+from cairn.cluster.directory import VIEW_SPAN, parse_view
 from tests.budget.test_governor import MB, NO_MINIMUM, chatter, fetch, member_of, until
 from tests.budget.test_shares import SMALL
 from tests.move.moving_rig import move, start_pair

@@ -6,7 +6,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from cairn.cluster.budget.classes import INBOX, ROW_COST, STRANGERS, UPLOADS
 from cairn.cluster.budget.reservations import (
     Ledger,
     LoanPending,
@@ -18,9 +17,10 @@ from cairn.cluster.budget.reservations import (
     reserve,
     scratch_space,
 )
-from cairn.cluster.shard.outbox import OutboxSender
+from cairn.cluster.outbox import OutboxSender
+from cairn.cluster.shard.budget_classes import INBOX, ROW_COST, STRANGERS, UPLOADS
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.remote.outsiders import spend
+from cairn.rooms.membership.outsiders import spend
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 from tests.rigs.local import LocalCluster

@@ -4,13 +4,13 @@ import asyncio
 from types import SimpleNamespace
 
 from cairn.accounts.memberships import Membership
-from cairn.rooms.client.catch_up import Answer
-from cairn.rooms.client.news import View
-from cairn.rooms.client.updates import merge
+from cairn.rooms.sync.catch_up import Answer
+from cairn.rooms.views.news import View
+from cairn.rooms.views.updates import merge
 from cairn.services.sync import rooms
 from cairn.services.sync.tail import Tail
-from cairn.services.sync.tokens import Token
 from cairn.services.sync.watcher import Watcher
+from cairn.services.sync_tokens import Token
 
 
 class SlowShard:

@@ -3,10 +3,10 @@
 from urllib.parse import quote
 
 from cairn.rooms.answers import COMPACTED_KEY
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.pages import find_visible
-from cairn.rooms.client.sight import Sight
+from cairn.rooms.history.pages import find_visible
 from cairn.rooms.model import Unknown
+from cairn.rooms.views.news import Viewer
+from cairn.rooms.views.sight import Sight
 from tests.client.test_missed_redactions import bury
 from tests.rooms.conftest import on_shard  # noqa: F401
 from tests.rooms.room_rig import ADA, BEN, Branch, new_room, receive, say

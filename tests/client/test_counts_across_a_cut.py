@@ -5,10 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from cairn.rooms.client.catch_up import count_unread
-from cairn.rooms.client.news import News, View, Viewer
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.registry import require_room
+from cairn.rooms.sync.catch_up import count_unread
+from cairn.rooms.views.news import News, View, Viewer
 from cairn.runtime.tasks import Tasks
 from cairn.services.sync.counting import catch_up_count
 from cairn.services.sync.excerpts import Excerpt

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from cairn.rooms.client.verdicts import EVENTS_PER_CALL
+from cairn.rooms.notifications.verdicts import EVENTS_PER_CALL
 from tests.client.readers import section, timeline
 from tests.client.test_badges_and_refusals import gateway, ids
 from tests.client.test_push import add_pusher, counts

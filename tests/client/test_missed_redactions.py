@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from cairn.rooms.client.catch_up import Question, Want, catch_up
-from cairn.rooms.client.news import View, Viewer
-from cairn.rooms.client.standing import standing_of
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
 from cairn.rooms.store.schema import REDACTION_TARGETS
+from cairn.rooms.sync.catch_up import Question, Want, catch_up
+from cairn.rooms.views.news import View, Viewer
+from cairn.rooms.views.standing import standing_of
 from tests.client.readers import SLIDING, room_filter, section, timeline
 from tests.federation.scenes import crash
 from tests.rooms.conftest import on_shard  # noqa: F401

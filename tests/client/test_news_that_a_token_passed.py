@@ -6,13 +6,14 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.protocol.canonical import decode_json
-from cairn.rooms.client import past, stretch
-from cairn.rooms.client.catch_up import Question, Want, catch_up
-from cairn.rooms.client.filters import EventFilter
-from cairn.rooms.client.news import View, Viewer
-from cairn.rooms.client.past import Span, read_past
-from cairn.rooms.client.standing import standing_of
-from cairn.rooms.client.updates import _start
+from cairn.rooms.sync import missed_updates as past
+from cairn.rooms.sync import stretch
+from cairn.rooms.sync.catch_up import Question, Want, catch_up
+from cairn.rooms.sync.missed_updates import Span, read_past
+from cairn.rooms.views.filters import EventFilter
+from cairn.rooms.views.news import View, Viewer
+from cairn.rooms.views.standing import standing_of
+from cairn.rooms.views.updates import _start
 from cairn.services.sync.sliding.connections import _Connection
 from cairn.services.sync.sliding.lists import Selection
 from tests.client.readers import bodies, section, timeline

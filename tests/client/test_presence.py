@@ -2,10 +2,10 @@
 
 import pytest
 
-from cairn.rooms.client import presence
-from cairn.rooms.client.presence import presence_in, read_presence, set_presence
-from cairn.rooms.client.updates import Presence
+from cairn.rooms.ephemeral import presence
+from cairn.rooms.ephemeral.presence import presence_in, read_presence, set_presence
 from cairn.rooms.registry import require_room
+from cairn.rooms.views.updates import Presence
 from cairn.runtime.clock import monotonic_s
 from sim.target import Target
 from tests.client.readers import SLIDING, Member, ephemeral

@@ -3,8 +3,8 @@ import asyncio
 import pytest
 from aiohttp import web
 
-from cairn.rooms.client.default_rules import default_rules
-from cairn.rooms.client.push_rules import Occasion, Rules
+from cairn.rooms.views.default_rules import default_rules
+from cairn.rooms.views.push_rules import Occasion, Rules
 from tests.client.readers import room_filter, section
 
 

@@ -3,10 +3,10 @@
 import pytest
 
 from cairn.cluster.shard.eras import ANY_ERA
-from cairn.rooms.client import catch_up as module
-from cairn.rooms.client.catch_up import Question, Want, catch_up, current_position
-from cairn.rooms.client.news import COUNTS_ONLY, Viewer
-from cairn.rooms.client.standing import standing_of
+from cairn.rooms.sync import catch_up as module
+from cairn.rooms.sync.catch_up import Question, Want, catch_up, current_position
+from cairn.rooms.views.news import COUNTS_ONLY, Viewer
+from cairn.rooms.views.standing import standing_of
 from tests.rooms.conftest import on_shard  # noqa: F401
 from tests.rooms.room_rig import BEN, new_room, say
 

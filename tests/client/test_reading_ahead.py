@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from cairn.rooms.client.filters import EVERYTHING
-from cairn.rooms.client.pages import Chunk, PageAhead, Walk
+from cairn.rooms.history.pages import Chunk, PageAhead, Walk
+from cairn.rooms.views.filters import EVERYTHING
 from cairn.runtime.tasks import Tasks
 from cairn.services.sync import read_ahead
 from cairn.services.sync.hub import Reader

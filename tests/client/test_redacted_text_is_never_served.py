@@ -5,8 +5,8 @@ import json
 import pytest
 
 from cairn.rooms.actions import sending
-from cairn.rooms.client.news import News
-from cairn.rooms.client.updates import Stale
+from cairn.rooms.views.news import News
+from cairn.rooms.views.updates import Stale
 from tests.accounts.members import Device
 from tests.client.slow_shard import SlowShard
 from tests.client.test_sync import shared_room

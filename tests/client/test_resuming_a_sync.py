@@ -6,13 +6,13 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.accounts.memberships import Membership
-from cairn.rooms.client.catch_up import Answer
-from cairn.rooms.client.news import News, View
+from cairn.rooms.sync.catch_up import Answer
+from cairn.rooms.views.news import News, View
 from cairn.services.sync import rooms
 from cairn.services.sync.hub import Reader
 from cairn.services.sync.tail import Tail
-from cairn.services.sync.tokens import Token, parse_token
 from cairn.services.sync.watcher import Watcher
+from cairn.services.sync_tokens import Token, parse_token
 
 
 @pytest.fixture

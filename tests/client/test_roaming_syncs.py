@@ -8,7 +8,7 @@ import pytest
 from cairn.net.rpc.peers import Dialer, Server
 from cairn.services.sync import homes
 from cairn.services.sync.sessions import SyncRequest
-from cairn.services.sync.tokens import ISSUER, parse_token
+from cairn.services.sync_tokens import ISSUER, parse_token
 from tests.client.readers import bodies, timeline
 from tests.client.test_filling_limited_syncs import SHORT, fill
 from tests.client.test_sync_on_a_cluster import through

@@ -5,7 +5,7 @@ import shutil
 import msgspec
 import pytest
 
-from cairn.services.sync.tokens import PREFIX, parse_token, to_text
+from cairn.services.sync_tokens import PREFIX, parse_token, to_text
 from tests.client.readers import SLIDING, bodies, section, timeline
 
 

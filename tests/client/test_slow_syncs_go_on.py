@@ -5,12 +5,12 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.cluster.front import Front
-from cairn.rooms.client import catch_up
-from cairn.rooms.client.catch_up import Question, Want
-from cairn.rooms.client.news import View, Viewer
-from cairn.rooms.client.receipts import add_receipt
-from cairn.rooms.client.sight import Sight
+from cairn.rooms.ephemeral.receipts import add_receipt
 from cairn.rooms.registry import require_room
+from cairn.rooms.sync import catch_up
+from cairn.rooms.sync.catch_up import Question, Want
+from cairn.rooms.views.news import View, Viewer
+from cairn.rooms.views.sight import Sight
 from cairn.runtime.errors import Unavailable
 from cairn.services.sync import asking
 from cairn.services.sync.tails import Tails

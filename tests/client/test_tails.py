@@ -6,9 +6,9 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.cluster.client import CALL_PATIENCE_S
-from cairn.rooms.client.news import View, Viewer
-from cairn.rooms.client.updates import Alert, Line, Stale, Start, merge
 from cairn.rooms.store.head import Card
+from cairn.rooms.views.news import View, Viewer
+from cairn.rooms.views.updates import Alert, Line, Stale, Start, merge
 from cairn.runtime.tasks import Tasks
 from cairn.services.sync import tails as module
 from cairn.services.sync.tail import UNKNOWN

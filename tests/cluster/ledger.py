@@ -2,9 +2,9 @@
 
 import asyncio
 
+from cairn.cluster.outbox import post
 from cairn.cluster.shard.blobs import condemn_blob, publish_blob, store_blob
 from cairn.cluster.shard.operations import command, operation
-from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.cluster.subscriptions.topics import Topic

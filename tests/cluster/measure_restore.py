@@ -12,8 +12,8 @@ import time
 from itertools import count, product
 from pathlib import Path
 
+from cairn.cluster import directory
 from cairn.cluster.commit.replica import Replica
-from cairn.cluster.ownership import directory
 from cairn.runtime.scheduler import TURN_S
 from cairn.storage.engines import ENGINES, open_engine
 from cairn.storage.log import single

@@ -8,10 +8,10 @@ from cairn.api.admin import rooms as admin
 from cairn.net.rpc import connection
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions import founding, inventory, summaries
-from cairn.rooms.client import pages
-from cairn.rooms.client.filters import EventFilter
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.relations import reading
+from cairn.rooms.history import pages
+from cairn.rooms.history import relations as reading
+from cairn.rooms.views.filters import EventFilter
+from cairn.rooms.views.news import Viewer
 from tests.cluster import ledger
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import new_room, say

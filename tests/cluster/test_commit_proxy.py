@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from cairn.cluster.commit.proxy import ProxyRoute, serve_as_commit_proxy
-from cairn.cluster.ownership.directory import View, WorkerInfo
+from cairn.cluster.directory import View, WorkerInfo
 from cairn.net.rpc.peers import Dialer, Server
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, read_key, single

@@ -9,13 +9,13 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.accounts.errands import Errand
-from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.budget.reservations import no_room
 from cairn.cluster.client import Cluster
-from cairn.cluster.ownership.directory import Seat, View
+from cairn.cluster.directory import Seat, View
 from cairn.cluster.sealed import settle
 from cairn.cluster.sealed.cache import BLOCKS, NEW_BLOBS
 from cairn.cluster.shard.blobs import listed_blobs
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.move import source
 from cairn.net.rpc.peers import Dialer
 from cairn.runtime.errors import Unavailable

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import DEPARTURE_KEY
+from cairn.cluster import directory
+from cairn.cluster.directory import DEPARTURE_KEY
 from cairn.move.state import read_sighting
 from cairn.runtime.clock import elapsed_s
 from cairn.storage.log import Change

@@ -3,9 +3,9 @@ from msgspec.structs import replace
 from cairn.cluster.deployment import health
 from cairn.cluster.deployment.health import Health, after_handovers
 from cairn.cluster.deployment.reports import NodeReport
-from cairn.cluster.deployment.roster import NodeEntry, Roster
-from cairn.cluster.ownership.directory import PLAN_KEY, Seat, View, WorkerInfo, encode, worker_key
+from cairn.cluster.directory import PLAN_KEY, Seat, View, WorkerInfo, encode, worker_key
 from cairn.cluster.ownership.placement import is_resizing
+from cairn.cluster.roster import NodeEntry, Roster
 from cairn.node.changes import _departure_obstacles
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually

@@ -18,8 +18,8 @@ from cairn.move import tunnel
 from cairn.move.usher import Stage
 from cairn.net.http.forwarding import Forwarder
 from cairn.net.rpc.peers import Dialer, Server, for_client, remote
-from cairn.rooms.client.receipts import add_receipt, own_receipts
-from cairn.rooms.client.typists import Typists, set_typing
+from cairn.rooms.ephemeral.receipts import add_receipt, own_receipts
+from cairn.rooms.ephemeral.typists import Typists, set_typing
 from cairn.runtime.abandonment import abandoned_if
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.shared_work import SharedWork

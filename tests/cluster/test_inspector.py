@@ -4,7 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 from cairn.cluster.deployment.repair import Demand, Inspector
-from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.cluster.roster import NodeEntry, Roster
 from cairn.cluster.shard.blobs import publish_blob, store_blob
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually

@@ -5,7 +5,7 @@ import pytest
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.certificates import create_authority, issue
 from cairn.cluster.deployment.home import Charter, Home
-from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.cluster.roster import NodeEntry, Roster
 from cairn.net.rpc.peers import Server
 from cairn.runtime.errors import Unavailable
 from sim.servers.ports import free_port

@@ -1,6 +1,6 @@
 """A worker of an earlier release is kept out by the log's stamp alone."""
 
-from cairn.cluster.ownership.directory import FORMAT_KEY
+from cairn.cluster.directory import FORMAT_KEY
 from cairn.net.rpc.connection import WIRE_VERSION
 from cairn.storage.log import read_key
 from tests.rigs.local import LocalCluster

@@ -5,8 +5,9 @@ import random
 
 import pytest
 
+from cairn.cluster import directory
 from cairn.cluster.commit import committer
-from cairn.cluster.ownership import controller, directory
+from cairn.cluster.ownership import controller
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.scheduler import TURN_S
 from cairn.storage.log import Change

@@ -4,7 +4,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from cairn.cluster.ownership.directory import LoadReport, Seat, WorkerInfo
+from cairn.cluster.directory import LoadReport, Seat, WorkerInfo
 from cairn.cluster.ownership.placement import replan
 
 SHARDS = 48

@@ -5,11 +5,12 @@ from collections import Counter
 
 import pytest
 
+from cairn.cluster import directory
 from cairn.cluster.commit import archiver, replica
 from cairn.cluster.commit.replica import Replica
-from cairn.cluster.ownership import directory, early_calls, heartbeat
+from cairn.cluster.directory import LoadReport, Seat, WorkerInfo
+from cairn.cluster.ownership import early_calls, heartbeat
 from cairn.cluster.ownership.controller import read_recent
-from cairn.cluster.ownership.directory import LoadReport, Seat, WorkerInfo
 from cairn.cluster.ownership.placement import replan
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engines import open_engine

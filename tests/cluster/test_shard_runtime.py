@@ -3,8 +3,8 @@ import random
 
 import pytest
 
+from cairn.cluster import directory
 from cairn.cluster.commit import archiver
-from cairn.cluster.ownership import directory
 from cairn.cluster.shard.blobs import folder_of
 from cairn.protocol.errors import MatrixError
 from cairn.storage.log import Change

@@ -7,9 +7,9 @@ import asyncio
 
 import pytest
 
+from cairn.cluster import directory
 from cairn.cluster.commit import ensembles
 from cairn.cluster.commit.replica import extend_digest
-from cairn.cluster.ownership import directory
 from cairn.runtime.errors import Unavailable
 from cairn.storage import ledger
 from tests.cluster.ledger_search.search import PromptWire

@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from cairn.cluster import client
-from cairn.cluster.budget.classes import WORKING
+from cairn.cluster import client, outbox
 from cairn.cluster.budget.reservations import LoanPending
-from cairn.cluster.shard import operations, outbox
+from cairn.cluster.shard import operations
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.runtime.errors import Unavailable

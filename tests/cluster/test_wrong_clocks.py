@@ -6,16 +6,16 @@ from cairn.accounts import to_device
 from cairn.accounts.changes import account_changes
 from cairn.accounts.lifecycle import create_account
 from cairn.accounts.users import Account
-from cairn.cluster.budget.classes import OUTBOUND, TO_DEVICE
 from cairn.cluster.budget.reservations import charge
 from cairn.cluster.commit.archiver import Archived
+from cairn.cluster.directory import View, WorkerInfo
 from cairn.cluster.ownership.agreed_time import AgreedTime
-from cairn.cluster.ownership.directory import View, WorkerInfo
 from cairn.cluster.shard import ages
-from cairn.federation.outbound import absences
+from cairn.cluster.shard.budget_classes import OUTBOUND, TO_DEVICE
+from cairn.federation.send.shard import absences
 from cairn.rooms.actions import transactions
 from cairn.rooms.compaction.operations import compact_room
-from cairn.rooms.remote.outbound_rows import DurableEdu
+from cairn.rooms.outbox.outbound_rows import DurableEdu
 from cairn.runtime import clock
 from tests.accounts.test_account_retention import ADA, FAR, device
 from tests.rigs.local import LocalCluster

@@ -2,7 +2,7 @@
 
 import pytest
 
-from cairn.federation.inbound.unverified_report import Unverified, UnverifiedRoom
+from cairn.federation.verify.shard.unverified_report import Unverified, UnverifiedRoom
 from cairn.monitoring.flaws import Flaws
 from cairn.rooms.repair.operations import DamagedRooms
 from sim.promises.healing import has_healed

@@ -26,17 +26,17 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.front import Front
 from cairn.cluster.ownership.viewing import ViewFollower
 from cairn.cluster.settings import Settings
-from cairn.federation.outbound import sender
-from cairn.federation.outbound.transmitter import Transmitter
 from cairn.federation.request_signing import authorisation
+from cairn.federation.send.front import sender
+from cairn.federation.send.front.transmitter import Transmitter
 from cairn.net.rpc.peers import Dialer
 from cairn.protocol.canonical import encode_canonical
 from cairn.protocol.events import Event
 from cairn.protocol.signing import SigningKey
-from cairn.rooms.remote.lanes import LANES, Recipients
-from cairn.rooms.remote.outbound import broadcast_edu
-from cairn.rooms.remote.outbound_log import OutboundLog
-from cairn.rooms.remote.outbound_rows import Cursor, Pdu, Progress
+from cairn.rooms.outbox.lanes import LANES, Recipients
+from cairn.rooms.outbox.outbound import broadcast_edu
+from cairn.rooms.outbox.outbound_log import OutboundLog
+from cairn.rooms.outbox.outbound_rows import Cursor, Pdu, Progress
 from sim.servers.authority import Authority
 from sim.workloads.world import Census, World
 from tests.rigs.local import LocalCluster

@@ -8,11 +8,12 @@ import pytest
 
 from cairn.federation.client import FederationClient
 from cairn.federation.errors import Refused
-from cairn.federation.outbound import absences, replay
-from cairn.federation.outbound.transmitter import Transmitter
+from cairn.federation.send.front import replay
+from cairn.federation.send.front.transmitter import Transmitter
+from cairn.federation.send.shard import absences
+from cairn.federation.serve.front.history import History
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.errors import Unavailable
-from cairn.services.federation.history import History
 from sim.matrix.events import Event
 
 PEER = "b.test"

@@ -4,8 +4,8 @@ import asyncio
 from dataclasses import dataclass
 from urllib.parse import quote
 
-from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
-from cairn.federation.outbound.sender import ACKNOWLEDGE_INTERVAL_S
+from cairn.cluster.shard.budget_classes import EVERYONE, OUTBOUND
+from cairn.federation.send.front.sender import ACKNOWLEDGE_INTERVAL_S
 from sim.clients import Client
 from sim.remote.link import Link
 from sim.remote.room import Room

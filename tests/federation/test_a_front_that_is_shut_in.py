@@ -1,8 +1,8 @@
 """One node has lost its route to other servers, and is otherwise well."""
 
 from cairn.cluster.front import Front
-from cairn.federation.outbound import blame, sender
-from cairn.federation.outbound.transmitter import Transmitter
+from cairn.federation.send.front import blame, sender
+from cairn.federation.send.front.transmitter import Transmitter
 from tests.federation.test_own_outages import log, rig, skip  # noqa: F401
 from tests.rigs.waiting import eventually
 

@@ -8,9 +8,9 @@ import pytest
 
 from cairn.api.federation import room_history
 from cairn.cluster.client import Cluster
+from cairn.federation.serve.front import history, shared_reads
 from cairn.net.rpc.peers import Dialer
 from cairn.runtime.clock import monotonic_s
-from cairn.services.federation import history, shared_reads
 from tests.rigs.http import bare_server
 from tests.rigs.waiting import eventually
 

@@ -5,9 +5,9 @@ from urllib.parse import quote
 import pytest
 
 from cairn.accounts.memberships import remote_membership
-from cairn.federation.inbound import overdue_invites
-from cairn.rooms.remote.admission import consider_invite
-from cairn.rooms.remote.expected_invites import EXPECTED
+from cairn.rooms.membership.expected_invites import EXPECTED
+from cairn.services.membership.shard import overdue_invites
+from cairn.services.membership.shard.admission import consider_invite
 from sim.matrix.events import Event
 from sim.remote import hosting
 from sim.remote.room import Room

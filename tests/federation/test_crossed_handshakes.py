@@ -11,15 +11,15 @@ from cairn.accounts.memberships import (
     reject_remote,
     remote_membership,
 )
-from cairn.federation.inbound.edu_barriers import Escort
-from cairn.federation.inbound.joining import begin_join
-from cairn.federation.inbound.receiving import let_through, receive_events, set_aside
-from cairn.federation.inbound.releasing import sort_trays
+from cairn.federation.fetch.shard.releasing import sort_trays
+from cairn.federation.receive.shard.receiving import let_through, receive_events, set_aside
 from cairn.protocol.building import finish_event
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.versions import ROOM_VERSIONS
-from cairn.rooms.remote.admission import admit, admit_join
-from cairn.rooms.remote.intents import end_join
+from cairn.rooms.inbox.escorts import Escort
+from cairn.rooms.membership.intents import end_join
+from cairn.services.membership.shard.admission import admit, admit_join
+from cairn.services.membership.shard.joining import begin_join
 from sim.matrix.events import Event
 from sim.remote import hosting
 from sim.remote.room import Room

@@ -1,9 +1,9 @@
 import pytest
 
-from cairn.cluster.budget.classes import INBOX
 from cairn.cluster.budget.reservations import Ledger, charge, most_for_one, own_part
-from cairn.rooms.client import early_receipts
-from cairn.rooms.client.updates import Receipt
+from cairn.cluster.shard.budget_classes import INBOX
+from cairn.rooms.ephemeral import early_receipts
+from cairn.rooms.views.updates import Receipt
 from tests.rigs.local import LocalCluster
 
 RECEIPT = Receipt(0, "@ada:b.test", "m.read", "", "$read", 1)

@@ -6,15 +6,15 @@ from types import SimpleNamespace
 import orjson
 import pytest
 
-from cairn.cluster.budget.classes import INBOX
 from cairn.cluster.budget.reservations import charge, held, most_for_one
-from cairn.federation.inbound.edu_barriers import SET_ASIDE, Escort
-from cairn.federation.inbound.edus import EDU_HANDLERS, EduHandler
-from cairn.federation.inbound.fetch_requests import attend
-from cairn.federation.inbound.inbox import Inbox
-from cairn.federation.inbound.receiver import Receiver, _Delivery, _Share
-from cairn.federation.inbound.receiving import let_through, set_aside
+from cairn.cluster.shard.budget_classes import INBOX
+from cairn.federation.fetch.shard.fetch_requests import attend
+from cairn.federation.receive.front.edus import EDU_HANDLERS, EduHandler
+from cairn.federation.receive.front.receiver import Receiver, _Delivery, _Share
+from cairn.federation.receive.shard.receiving import let_through, set_aside
 from cairn.protocol.errors import MatrixError, retry_later
+from cairn.rooms.inbox.escorts import SET_ASIDE, Escort
+from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.registry import require_room
 from cairn.runtime.errors import Unavailable
 from tests.federation.scenes import Scene as PeerScene

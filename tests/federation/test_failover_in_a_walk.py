@@ -5,9 +5,9 @@ from itertools import count
 
 import pytest
 
-from cairn.federation.inbound.releasing import sort_trays
+from cairn.federation.fetch.shard.releasing import sort_trays
+from cairn.rooms.gaps import latecomers
 from cairn.rooms.model import Verdict
-from cairn.rooms.write import latecomers
 from tests.federation.test_inbox_trays import is_drained, scene, verdicts  # noqa: F401
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import Branch

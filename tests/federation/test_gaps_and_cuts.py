@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from cairn.federation.inbound.gap_filler import HEAD_START_S
-from cairn.federation.outbound.sender import ACKNOWLEDGE_INTERVAL_S
+from cairn.federation.receive.front.gap_filler import HEAD_START_S
+from cairn.federation.send.front.sender import ACKNOWLEDGE_INTERVAL_S
 from cairn.rooms.store.timeline import MAX_DEPTH_AHEAD
 from sim.remote.history import HISTORY_ENDPOINTS
 from sim.wire.client import Response

@@ -6,17 +6,18 @@ from itertools import permutations
 import msgspec
 import pytest
 
-from cairn.cluster.budget.classes import INBOX, STRANGERS
 from cairn.cluster.budget.reservations import Ledger, held, own_part, release
-from cairn.federation.inbound import fetch_plans, gaps, inbox, releasing
-from cairn.federation.inbound import fetch_requests as errands
-from cairn.federation.inbound.fetch_plans import Answer
-from cairn.federation.inbound.fetch_requests import Errand, Errands
-from cairn.federation.inbound.gaps import Stashed, Step, stash
-from cairn.federation.inbound.inbox import EVENTS, Inbox
-from cairn.federation.inbound.receiving import receive_events
+from cairn.cluster.shard.budget_classes import INBOX, STRANGERS
+from cairn.federation.fetch.shard import fetch_plans, gaps, releasing
+from cairn.federation.fetch.shard import fetch_requests as errands
+from cairn.federation.fetch.shard.fetch_plans import Answer
+from cairn.federation.fetch.shard.fetch_requests import Errand, Errands
+from cairn.federation.fetch.shard.gaps import Stashed, Step, stash
+from cairn.federation.receive.shard.receiving import receive_events
 from cairn.net.rpc.connection import pack
 from cairn.protocol.errors import MatrixError
+from cairn.rooms.inbox import inbox
+from cairn.rooms.inbox.inbox import EVENTS, Inbox
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room
 from cairn.runtime import clock

@@ -6,13 +6,13 @@ from functools import wraps
 import orjson
 import pytest
 
-from cairn.federation.outbound import catch_up
-from cairn.federation.outbound.absences import write_off
-from cairn.federation.outbound.transmitter import Transmitter
-from cairn.rooms.remote import outbound_log
-from cairn.rooms.remote.lanes import Recipients
-from cairn.rooms.remote.outbound_log import OutboundLog
-from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
+from cairn.federation.send.front.transmitter import Transmitter
+from cairn.federation.send.shard import catch_up
+from cairn.federation.send.shard.absences import write_off
+from cairn.rooms.outbox import outbound_log
+from cairn.rooms.outbox.lanes import Recipients
+from cairn.rooms.outbox.outbound_log import OutboundLog
+from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu
 from tests.federation.test_own_outages import rig  # noqa: F401
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import ADA, new_room, say

@@ -7,16 +7,16 @@ import orjson
 import pytest
 
 from cairn.accounts.device_lists import DEVICE_UPDATE, SIGNING_UPDATE
-from cairn.cluster.budget.classes import OUTBOUND
 from cairn.cluster.budget.reservations import held
-from cairn.federation.outbound import absences
-from cairn.federation.outbound.absences import PARKED_SUBJECTS, seal_updates, write_off
-from cairn.federation.outbound.key_updates import close_batch
-from cairn.federation.outbound.sender import Sender
-from cairn.federation.outbound.transmitter import Transmitter
-from cairn.rooms.remote.outbound import broadcast_edu, queue_edu
-from cairn.rooms.remote.outbound_log import ROWS
-from cairn.rooms.remote.outbound_rows import DurableEdu
+from cairn.cluster.shard.budget_classes import OUTBOUND
+from cairn.federation.send.front.sender import Sender
+from cairn.federation.send.front.transmitter import Transmitter
+from cairn.federation.send.shard import absences
+from cairn.federation.send.shard.absences import PARKED_SUBJECTS, seal_updates, write_off
+from cairn.federation.send.shard.key_updates import close_batch
+from cairn.rooms.outbox.outbound import broadcast_edu, queue_edu
+from cairn.rooms.outbox.outbound_log import ROWS
+from cairn.rooms.outbox.outbound_rows import DurableEdu
 from tests.federation.test_own_outages import is_trimmed, rig  # noqa: F401
 from tests.federation.test_undelivered import PEER, is_caught_up
 from tests.rigs.waiting import eventually

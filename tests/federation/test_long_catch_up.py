@@ -9,13 +9,14 @@ import orjson
 import pytest
 
 from cairn.federation.client import REQUESTS_AT_ONCE, FederationClient
-from cairn.federation.outbound import blame, catch_up, destination, refusals, replay
-from cairn.federation.outbound.catch_up import PAGE_EVENTS
-from cairn.federation.outbound.sender import Sender
+from cairn.federation.send.front import blame, destination, replay
+from cairn.federation.send.front.sender import Sender
+from cairn.federation.send.shard import catch_up, refusals
+from cairn.federation.send.shard.catch_up import PAGE_EVENTS
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.outbox.debts import DEBTS
+from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.registry import require_room
-from cairn.rooms.remote.debts import DEBTS
-from cairn.rooms.remote.outbound_log import OutboundLog
 from cairn.runtime import clock
 from cairn.runtime.clock import now_ms
 from tests.federation.pulling_peer import PEER, peer  # noqa: F401

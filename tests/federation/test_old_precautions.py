@@ -1,10 +1,10 @@
 """Format 4 let any member's unverified event restrict a room. An upgrade ends that."""
 
-from cairn.federation.inbound.left_out_store import LeftOut, keep
-from cairn.federation.inbound.restoring import Point
+from cairn.federation.verify.shard.late_state import Point
+from cairn.federation.verify.shard.left_out_store import LeftOut, keep
 from cairn.protocol.events import sign_event
 from cairn.protocol.signing import SigningKey
-from cairn.rooms.write import precautions
+from cairn.rooms.unverified import precautions
 from tests.rigs.local import LocalCluster
 from tests.rigs.migrations import migrate_again
 from tests.rooms.room_rig import Branch, new_room

@@ -9,11 +9,11 @@ from cairn.accounts.device_keys import put_device_keys
 from cairn.accounts.devices import remove_devices, sign_in
 from cairn.accounts.lifecycle import create_account
 from cairn.accounts.users import Account
-from cairn.federation.outbound import catch_up
-from cairn.federation.outbound.absences import write_off
-from cairn.federation.outbound.destination import Destination
-from cairn.federation.outbound.transmitter import Transmitter
-from cairn.rooms.remote.outbound_rows import Pdu
+from cairn.federation.send.front.destination import Destination
+from cairn.federation.send.front.transmitter import Transmitter
+from cairn.federation.send.shard import catch_up
+from cairn.federation.send.shard.absences import write_off
+from cairn.rooms.outbox.outbound_rows import Pdu
 from tests.accounts.test_account_retention import device
 from tests.federation.test_own_outages import log, rig  # noqa: F401
 from tests.rigs.waiting import eventually

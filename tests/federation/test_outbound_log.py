@@ -5,9 +5,9 @@ from functools import partial
 import msgspec
 import pytest
 
-from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
 from cairn.cluster.budget.reservations import Ledger, charge, held, own_part
-from cairn.federation.outbound.absences import (
+from cairn.cluster.shard.budget_classes import EVERYONE, OUTBOUND
+from cairn.federation.send.shard.absences import (
     PARKED_EDUS,
     caught_up,
     drop_stale_edus,
@@ -16,11 +16,11 @@ from cairn.federation.outbound.absences import (
     write_off,
 )
 from cairn.rooms.compaction.operations import compact_room
-from cairn.rooms.remote.lanes import LANES, Recipients, lane_of
-from cairn.rooms.remote.outbound import broadcast_edu
-from cairn.rooms.remote.outbound_log import CURSORS, ROWS, OutboundLog
-from cairn.rooms.remote.outbound_rows import Cursor, DurableEdu, Progress, Push, SentRow
-from cairn.rooms.remote.subscribers import WINDOW_BYTES
+from cairn.rooms.outbox.lanes import LANES, Recipients, lane_of
+from cairn.rooms.outbox.outbound import broadcast_edu
+from cairn.rooms.outbox.outbound_log import CURSORS, ROWS, OutboundLog
+from cairn.rooms.outbox.outbound_rows import Cursor, DurableEdu, Progress, Push, SentRow
+from cairn.rooms.outbox.subscribers import WINDOW_BYTES
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import pass_time
 from tests.rooms.room_rig import new_room, say

@@ -5,7 +5,7 @@ import pytest
 
 from cairn.federation.transactions import Signal, TransactionMaker, pack_signals
 from cairn.protocol.canonical import encode_canonical
-from cairn.rooms.remote.lanes import (
+from cairn.rooms.outbox.lanes import (
     LANES,
     Recipients,
     fewest_senders,

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.federation.errors import Unreachable
-from cairn.federation.inbound import large_answers
+from cairn.federation.verify.front import large_answers
 from sim.matrix.events import Event
 from sim.remote import hosting
 from tests.federation.test_invites_that_go_stale import alice, host, reply, script, shown_as

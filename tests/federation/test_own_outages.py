@@ -9,15 +9,16 @@ import orjson
 import pytest
 
 from cairn.cluster.front import Front
-from cairn.federation.outbound import absences, blame, destination, sender, transmitter
-from cairn.federation.outbound.absences import ABSENCES, postpone, write_off
-from cairn.federation.outbound.transmitter import Transmitter
+from cairn.federation.send.front import blame, destination, sender, transmitter
+from cairn.federation.send.front.transmitter import Transmitter
+from cairn.federation.send.shard import absences
+from cairn.federation.send.shard.absences import ABSENCES, postpone, write_off
 from cairn.protocol.signing import SigningKey
 from cairn.rooms.actions.sending import send_message
-from cairn.rooms.remote import outbound_log
-from cairn.rooms.remote.lanes import Recipients
-from cairn.rooms.remote.outbound_log import ROWS, OutboundLog
-from cairn.rooms.remote.outbound_rows import DurableEdu
+from cairn.rooms.outbox import outbound_log
+from cairn.rooms.outbox.lanes import Recipients
+from cairn.rooms.outbox.outbound_log import ROWS, OutboundLog
+from cairn.rooms.outbox.outbound_rows import DurableEdu
 from cairn.runtime import clock
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.errors import Unavailable

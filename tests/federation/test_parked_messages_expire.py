@@ -2,10 +2,10 @@
 
 import pytest
 
-from cairn.cluster.budget.classes import OUTBOUND
 from cairn.cluster.budget.reservations import charge
-from cairn.federation.outbound import absences
-from cairn.rooms.remote.outbound_rows import DurableEdu
+from cairn.cluster.shard.budget_classes import OUTBOUND
+from cairn.federation.send.shard import absences
+from cairn.rooms.outbox.outbound_rows import DurableEdu
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import pass_time
 

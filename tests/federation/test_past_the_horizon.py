@@ -4,12 +4,12 @@ import asyncio
 from types import SimpleNamespace
 from urllib.parse import quote
 
+from cairn.cluster import directory
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.ownership import directory
 from cairn.rooms.compaction.operations import expire_anchors
-from cairn.rooms.write.expired import NOT_SHOWN
+from cairn.rooms.gaps.expired import NOT_SHOWN
 from sim.matrix.signing import is_signed_by
 from sim.remote import hosting
 from sim.remote.room import Room

@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from cairn.federation.inbound.fetch_requests import attend
+from cairn.federation.fetch.shard.fetch_requests import attend
 from cairn.runtime.errors import Unavailable
 from tests.rigs.local import LocalCluster
 

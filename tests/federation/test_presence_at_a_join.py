@@ -2,8 +2,8 @@
 
 import pytest
 
-from cairn.rooms.client.presence import REMOTE_PRESENCE, read_presence
-from cairn.rooms.client.updates import Presence
+from cairn.rooms.ephemeral.presence import REMOTE_PRESENCE, read_presence
+from cairn.rooms.views.updates import Presence
 from tests.federation.scenes import Scene
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually

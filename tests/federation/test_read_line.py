@@ -1,6 +1,6 @@
 import asyncio
 
-from cairn.services.federation.read_line import LEAST_PLACES, MOST_PLACES, ReadLine
+from cairn.federation.serve.front.read_line import LEAST_PLACES, MOST_PLACES, ReadLine
 
 
 async def test_places_follow_the_length_of_the_line_and_none_is_lost():

@@ -7,15 +7,19 @@ import orjson
 import pytest
 
 from cairn.accounts.cross_signing import SIGNING_KEYS
-from cairn.cluster.budget.classes import OUTBOUND
 from cairn.cluster.budget.reservations import held
-from cairn.federation.inbound.large_transactions import canonical_in_pieces, parsed_in_parts, split
-from cairn.federation.outbound import absences, refusals
-from cairn.federation.outbound.absences import write_off
-from cairn.federation.outbound.catch_up import owe_rows
+from cairn.cluster.shard.budget_classes import OUTBOUND
+from cairn.federation.receive.front.large_transactions import (
+    canonical_in_pieces,
+    parsed_in_parts,
+    split,
+)
+from cairn.federation.send.shard import absences, refusals
+from cairn.federation.send.shard.absences import write_off
+from cairn.federation.send.shard.catch_up import owe_rows
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.remote.debts import DEBTS
-from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
+from cairn.rooms.outbox.debts import DEBTS
+from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu
 from cairn.services.accounts.to_device import queue_messages
 from tests.federation.test_own_outages import log, more_attempts, rig, skip  # noqa: F401
 from tests.rigs.time_passing import pass_time

@@ -5,15 +5,15 @@ from functools import partial
 
 import pytest
 
+from cairn.cluster.directory import View
 from cairn.cluster.front import Front
-from cairn.cluster.ownership.directory import View
-from cairn.federation.outbound import sender, sender_count
-from cairn.federation.outbound.absences import ABSENCES, FIRST_REST_MS, seen
-from cairn.federation.outbound.transmitter import Transmitter
+from cairn.federation.send.front import sender, sender_count
+from cairn.federation.send.front.transmitter import Transmitter
+from cairn.federation.send.shard.absences import ABSENCES, FIRST_REST_MS, seen
 from cairn.protocol.signing import SigningKey
-from cairn.rooms.remote.outbound_log import CURSORS, ROWS, OutboundLog
-from cairn.rooms.remote.outbound_rows import DurableEdu
-from cairn.rooms.remote.subscribers import WINDOW_BYTES
+from cairn.rooms.outbox.outbound_log import CURSORS, ROWS, OutboundLog
+from cairn.rooms.outbox.outbound_rows import DurableEdu
+from cairn.rooms.outbox.subscribers import WINDOW_BYTES
 from cairn.runtime.batcher import LONGEST_BEAT_S
 from cairn.runtime.load import load
 from tests.rigs.local import LocalCluster

@@ -3,7 +3,7 @@ from collections import Counter
 
 import pytest
 
-from cairn.federation.outbound.sender import ACKNOWLEDGE_INTERVAL_S
+from cairn.federation.send.front.sender import ACKNOWLEDGE_INTERVAL_S
 from cairn.protocol.canonical import encode_canonical
 from sim.remote.federation import Federation
 from sim.target import Target

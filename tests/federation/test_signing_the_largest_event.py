@@ -6,9 +6,9 @@ import orjson
 import pytest
 from msgspec.structs import replace
 
+from cairn.cluster import directory
 from cairn.cluster.client import Cluster
 from cairn.cluster.front import Front
-from cairn.cluster.ownership import directory
 from cairn.cluster.settings import Settings
 from cairn.federation.keyring import Keyring
 from cairn.federation.own_keys import new_rotation, public_key_in

@@ -2,8 +2,8 @@ import asyncio
 from contextlib import suppress
 from types import SimpleNamespace
 
-from cairn.federation.outbound.destination import Destination, Parcel
-from cairn.rooms.remote.outbound_rows import DurableEdu
+from cairn.federation.send.front.destination import Destination, Parcel
+from cairn.rooms.outbox.outbound_rows import DurableEdu
 from cairn.runtime.tasks import Tasks
 
 

@@ -2,17 +2,18 @@
 
 import pytest
 
-from cairn.federation.inbound import fetch_plans, inbox, stranding
-from cairn.federation.inbound import fetch_requests as errands
-from cairn.federation.inbound.fetch_plans import Answer
-from cairn.federation.inbound.gaps import Stashed
-from cairn.federation.inbound.inbox import DEAD_END, EVENTS, Inbox
+from cairn.federation.fetch.shard import fetch_plans, stranding
+from cairn.federation.fetch.shard import fetch_requests as errands
+from cairn.federation.fetch.shard.fetch_plans import Answer
+from cairn.federation.fetch.shard.gaps import Stashed
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.sight import Sight
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.inbox import inbox
+from cairn.rooms.inbox.inbox import DEAD_END, EVENTS, Inbox
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room
+from cairn.rooms.views.news import Viewer
+from cairn.rooms.views.sight import Sight
 from cairn.runtime import clock
 from tests.federation.test_inbox_trays import NOBODY, Scene, errors, topic_by, verdicts
 from tests.rigs.local import LocalCluster

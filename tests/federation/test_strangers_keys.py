@@ -1,7 +1,7 @@
 """Keys are stored for good only for servers that some room has known."""
 
 from cairn.cluster.budget import reservations
-from cairn.cluster.budget.classes import STRANGERS
+from cairn.cluster.shard.budget_classes import STRANGERS
 from cairn.federation.key_store import PublicKey, store_keys, stored_keys
 from cairn.federation.stranger_keys import keep_known_servers_keys
 from tests.rigs.local import LocalCluster

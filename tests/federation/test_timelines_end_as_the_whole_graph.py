@@ -10,10 +10,12 @@ from functools import partial
 
 import pytest
 
-from cairn.federation.inbound import built_on, gaps, receiving, releasing, stranding
-from cairn.federation.inbound.inbox import Inbox
+from cairn.federation.fetch.shard import gaps, releasing, stranding
+from cairn.federation.receive.shard import receiving
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.compaction.operations import compact_room, verify_room
+from cairn.rooms.inbox import built_on
+from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.model import Verdict
 from cairn.rooms.store.record import PLACED, REDACTED
 from tests.oracle import graphs

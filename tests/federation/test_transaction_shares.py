@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from cairn.federation.inbound.receiver import Receiver
-from cairn.federation.inbound.receiving import version_of
-from cairn.federation.inbound.verifier import Verifier
+from cairn.federation.receive.front.receiver import Receiver
+from cairn.federation.receive.shard.receiving import version_of
+from cairn.federation.verify.front.verifier import Verifier
 from cairn.protocol.canonical import decode_object, encode_canonical
 from cairn.protocol.events import sign_event
 from cairn.protocol.hashes import content_hash

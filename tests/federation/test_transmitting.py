@@ -7,13 +7,13 @@ from types import SimpleNamespace
 import pytest
 from aiohttp import web
 
-from cairn.federation.outbound import transmitter
-from cairn.federation.outbound.blame import OwnFaults
-from cairn.federation.outbound.destination import Destination, Parcel
-from cairn.federation.outbound.pacing import Pacer
-from cairn.federation.outbound.transmitter import Equipment, Transmitter
+from cairn.federation.send.front import transmitter
+from cairn.federation.send.front.blame import OwnFaults
+from cairn.federation.send.front.destination import Destination, Parcel
+from cairn.federation.send.front.pacing import Pacer
+from cairn.federation.send.front.transmitter import Equipment, Transmitter
 from cairn.federation.transactions import TransactionMaker
-from cairn.rooms.remote.outbound_rows import Pdu
+from cairn.rooms.outbox.outbound_rows import Pdu
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.load import load

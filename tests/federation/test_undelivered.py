@@ -5,14 +5,15 @@ from itertools import cycle
 
 import pytest
 
-from cairn.cluster.budget.classes import OUTBOUND
 from cairn.cluster.budget.reservations import held, most_for_one
-from cairn.federation.outbound import absences, catch_up
+from cairn.cluster.shard.budget_classes import OUTBOUND
+from cairn.federation.send.shard import absences, catch_up
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
+from cairn.rooms.outbox import debts, undelivered
+from cairn.rooms.outbox.debts import owe
+from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.registry import require_room
-from cairn.rooms.remote import debts, reading, undelivered
-from cairn.rooms.remote.debts import owe
-from cairn.rooms.remote.outbound_log import OutboundLog
+from cairn.rooms.serving import reading
 from tests.federation.pulling_peer import PEER, peer  # noqa: F401
 from tests.federation.test_own_outages import rig  # noqa: F401
 from tests.rigs.time_passing import pass_time

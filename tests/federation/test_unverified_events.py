@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from cairn.federation.inbound.gap_filler import KEY_GRACE_S
+from cairn.federation.receive.front.gap_filler import KEY_GRACE_S
 from cairn.rooms.write.parking import MAX_TIPS
 from sim.matrix.signing import Signer
 from sim.remote import hosting

@@ -3,9 +3,9 @@
 import json
 from urllib.parse import quote
 
-from cairn.federation.inbound import releasing
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.sight import Sight
+from cairn.federation.fetch.shard import releasing
+from cairn.rooms.views.news import Viewer
+from cairn.rooms.views.sight import Sight
 from tests.federation.scenes import text
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, Branch, new_room

@@ -2,10 +2,10 @@
 
 import pytest
 
-from cairn.cluster.budget.classes import INBOX
 from cairn.cluster.budget.reservations import charge, own_part
-from cairn.federation.inbound import inbox
-from cairn.federation.inbound.receiving import hold_unverified, receive_events
+from cairn.cluster.shard.budget_classes import INBOX
+from cairn.federation.receive.shard.receiving import hold_unverified, receive_events
+from cairn.rooms.inbox import inbox
 from tests.federation.test_stranded_messages import (  # noqa: F401
     CAROL,
     branch_in,

@@ -2,8 +2,8 @@
 
 import pytest
 
-from cairn.federation.inbound import inbox
 from cairn.rooms.compaction.operations import compact_room, verify_room
+from cairn.rooms.inbox import inbox
 from cairn.rooms.model import Verdict
 from tests.federation.test_inbox_trays import verdicts
 from tests.federation.test_stranded_messages import (  # noqa: F401

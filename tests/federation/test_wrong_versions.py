@@ -6,16 +6,16 @@ import pytest
 
 from cairn.accounts.memberships import remote_membership
 from cairn.cluster.budget.payers import Payer
-from cairn.federation.inbound.inbox import Inbox
-from cairn.federation.inbound.joining import begin_join
-from cairn.federation.inbound.overdue_invites import offer_overdue_invites
-from cairn.federation.inbound.receiving import receive_events
+from cairn.federation.receive.shard.receiving import receive_events
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.compaction.operations import compact_room, verify_room
+from cairn.rooms.inbox.inbox import Inbox
+from cairn.rooms.membership.expected_invites import EXPECTED, expect
+from cairn.rooms.membership.intents import end_join
 from cairn.rooms.registry import require_room
-from cairn.rooms.remote.expected_invites import EXPECTED, expect
-from cairn.rooms.remote.intents import end_join
+from cairn.services.membership.shard.joining import begin_join
+from cairn.services.membership.shard.overdue_invites import offer_overdue_invites
 from sim.matrix.events import Event
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, BEN, Branch, new_room, receive, say, state_ids

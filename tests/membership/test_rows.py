@@ -15,15 +15,15 @@ from cairn.accounts.errands import (
 )
 from cairn.accounts.memberships import reject_remote
 from cairn.cluster.shard.tables import key_of
-from cairn.federation.inbound.removals import is_withdrawal
+from cairn.federation.receive.shard.removals import is_withdrawal
 from cairn.migrations import m40_handshakes as old
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.members import change_other_membership
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.membership import rows
 from cairn.rooms.membership.machine import Draft, Outcome, Remedy, Row, Wish, next_move
-from cairn.rooms.remote.admission import admit, make_template
-from cairn.services.membership.invites import prepare_invite, settle_invite, unsettled_invite
+from cairn.services.membership.front.invites import prepare_invite, settle_invite, unsettled_invite
+from cairn.services.membership.shard.admission import admit, make_template
 from tests.federation.test_crossed_handshakes import BOB, ROOM, about_ben, invited
 from tests.rigs.local import LocalCluster
 from tests.rigs.migrations import migrate_again

@@ -5,8 +5,8 @@ import os
 
 import pytest
 
+from cairn.cluster import directory
 from cairn.cluster.commit.replica import FIRST_KEY, Replica
-from cairn.cluster.ownership import directory
 from cairn.move.inspection import Inspector, digest_pages
 from cairn.move.verifier import Mismatch, Verifier
 from cairn.runtime.clock import now_ms

@@ -11,7 +11,7 @@ import pytest
 from cairn.cluster.commit.ensembles import read_ensembles
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.ownership.directory import COPYING_KEY
+from cairn.cluster.directory import COPYING_KEY
 from cairn.storage.log import read_key
 from sim.clients import Client
 from sim.moving.chatter import same_device

@@ -2,9 +2,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from cairn.cluster import directory
 from cairn.cluster.commit.records import encode_segment
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Head, Manifest, Segment
+from cairn.cluster.directory import Head, Manifest, Segment
 from cairn.move import source
 from cairn.storage.log import Change
 from tests.rigs.local import LocalCluster

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.cluster.deployment.home import Charter
-from cairn.cluster.deployment.roster import Roster
-from cairn.cluster.ownership.directory import View
+from cairn.cluster.directory import View
+from cairn.cluster.roster import Roster
 from cairn.cluster.settings import Settings
 from cairn.move import space
 from cairn.node.founding import local_nodes

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.cluster.roster import NodeEntry, Roster
 from cairn.node.etcd.audit import Auditor
 from cairn.runtime.errors import Unavailable
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import DamagedCharter, Home, SetupError
-from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.cluster.roster import NodeEntry, Roster
 from cairn.node.directories import NodeDirectory
 from cairn.node.founding import Founding, found
 from cairn.node.log_parts import WholeLog

@@ -1,7 +1,7 @@
 """A record that is damaged on etcd's leader never gets a majority through a node that joins."""
 
 from cairn.cluster.commit.records import encode_record
-from cairn.cluster.ownership.directory import Head, encode, head_key, record_key
+from cairn.cluster.directory import Head, encode, head_key, record_key
 from cairn.node.etcd.record_check import looks_sound
 from cairn.storage.logs.etcd import is_leader
 from tests.node import test_node_damaged_database as rows

@@ -8,7 +8,7 @@ import pytest
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import Health
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.cluster.roster import NodeEntry, Roster
 from cairn.node.changes import edit_roster
 from cairn.node.eviction import is_due, obstacle_to, with_evictions
 from cairn.services.budget.policy import Gauge

@@ -12,7 +12,7 @@ import pytest
 from aetcd import rpc
 
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.deployment.roster import ROSTER_KEY
+from cairn.cluster.roster import ROSTER_KEY
 from cairn.node.etcd import wal
 from cairn.node.etcd.copy_files import read_copy
 from cairn.node.etcd.seats import Readdress, Remove

@@ -7,7 +7,7 @@ import pytest
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.deployment.roster import ROSTER_KEY
+from cairn.cluster.roster import ROSTER_KEY
 from cairn.node.etcd.control import Control
 from cairn.node.etcd.copy_files import known_generation
 from cairn.node.etcd.seats import Remove

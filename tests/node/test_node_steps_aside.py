@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.reports import gather_reports
-from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.cluster.roster import NodeEntry, Roster
 from cairn.cluster.settings import Settings
 from cairn.node import identity
 from cairn.node.directories import NodeDirectory

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.cluster.roster import NodeEntry, Roster
 from cairn.node.etcd.seats import Removal, Remove, Seat, is_unfinished
 from cairn.node.etcd.warden import Warden
 from cairn.runtime.errors import Unavailable

@@ -14,14 +14,14 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from cairn.cluster.commit import records
-from cairn.federation.inbound.large_transactions import canonical_in_pieces
+from cairn.federation.receive.front.large_transactions import canonical_in_pieces
 from cairn.federation.request_signing import authorisation, parse_authorisation, request_bytes
 from cairn.net.rpc.connection import MAX_FRAME_BYTES, WIRE_VERSION, Connection, pack
 from cairn.protocol.canonical import decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.signing import SigningKey, verify_signature
 from cairn.runtime.errors import Unavailable
-from cairn.services.sync.tokens import PREFIX, Token, parse_token, to_text
+from cairn.services.sync_tokens import PREFIX, Token, parse_token, to_text
 from tests.protocol.json_strategies import SEEDED
 
 fuzz = settings(SEEDED, max_examples=400)

@@ -8,11 +8,11 @@ from urllib.parse import quote
 from signedjson.key import decode_verify_key_base64, get_verify_key, read_signing_keys
 from signedjson.sign import verify_signed_json
 
+from cairn.cluster import directory
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
 from cairn.cluster.front import Front
-from cairn.cluster.ownership import directory
 from cairn.cluster.settings import Settings
 from cairn.federation import keyring
 from cairn.federation.own_keys import OVERLAP_MS, Rotation

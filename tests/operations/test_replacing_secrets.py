@@ -15,7 +15,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.certificates import Credentials
 from cairn.cluster.deployment.home import Home
 from cairn.cluster.deployment.reports import gather_reports
-from cairn.cluster.ownership.directory import ROTATIONS_KEY
+from cairn.cluster.directory import ROTATIONS_KEY
 from cairn.move.pairing import ARRIVAL_PORT, addresses_of
 from cairn.net.rpc.peers import Dialer, split_address
 from cairn.node.etcd.control import Control

@@ -4,7 +4,7 @@ import msgspec
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.ownership.directory import ROTATIONS_KEY, encode
+from cairn.cluster.directory import ROTATIONS_KEY, encode
 from cairn.federation.own_keys import Rotation, own_keys
 from cairn.protocol.signing import SigningKey, encode_base64
 from cairn.storage.log import Change

@@ -9,10 +9,10 @@ import pytest
 
 from cairn.protocol.acl import ServerAcl
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.client.default_rules import default_rules
-from cairn.rooms.client.filters import parse_filter
-from cairn.rooms.client.push_rules import Occasion, Rules
-from cairn.services.push.rules import NewRule, encode_rule, put_rule
+from cairn.rooms.views.default_rules import default_rules
+from cairn.rooms.views.filters import parse_filter
+from cairn.rooms.views.push_rules import Occasion, Rules
+from cairn.services.accounts.push_rules import NewRule, encode_rule, put_rule
 from tests.rigs.local import LocalCluster
 
 ADA = "@ada:cairn.test"

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from cairn.cluster.client import Cluster
-from cairn.cluster.ownership.directory import BUDGET_KEY
+from cairn.cluster.directory import BUDGET_KEY
 from cairn.cluster.ownership.viewing import ViewFollower
 from cairn.cluster.settings import Settings
 from cairn.cluster.subscriptions.feeds import Feeds

@@ -17,16 +17,16 @@ from contextlib import contextmanager
 from itertools import count
 
 from cairn.cluster.subscriptions.audience import Audience
-from cairn.federation.inbound.backlog import FIRST_STRIDE
-from cairn.federation.inbound.gaps import Step, stash
-from cairn.federation.inbound.receiving import receive_events
+from cairn.federation.fetch.shard.gaps import Step, stash
+from cairn.federation.receive.shard.receiving import receive_events
 from cairn.net.rpc.connection import Connection, pack
 from cairn.node.assignment import GC_THRESHOLDS
 from cairn.node.features import load_features
 from cairn.rooms.actions.sending import send_message
-from cairn.rooms.client.receipts import add_receipt
-from cairn.rooms.client.typists import set_typing
-from cairn.rooms.client.updates import ROOM, Receipt
+from cairn.rooms.ephemeral.receipts import add_receipt
+from cairn.rooms.ephemeral.typists import set_typing
+from cairn.rooms.inbox.backlog import FIRST_STRIDE
+from cairn.rooms.views.updates import ROOM, Receipt
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, Branch, new_room
 

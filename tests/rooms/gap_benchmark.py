@@ -15,10 +15,10 @@ from unittest.mock import patch
 from cairn.cluster.sealed import settle
 from cairn.cluster.sealed.tree import Tree
 from cairn.rooms import indexers  # noqa: F401
-from cairn.rooms.client.filters import EVERYTHING
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.pages import Walk, read_messages
-from cairn.rooms.client.updates import ROOM
+from cairn.rooms.history.pages import Walk, read_messages
+from cairn.rooms.views.filters import EVERYTHING
+from cairn.rooms.views.news import Viewer
+from cairn.rooms.views.updates import ROOM
 from cairn.runtime.memory import CLASSES, MIB
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, Branch, new_room, receive

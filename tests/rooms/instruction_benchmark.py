@@ -24,16 +24,16 @@ from itertools import count, cycle, islice, repeat
 from pathlib import Path
 
 from cairn.cluster.commit.records import encode_record
+from cairn.cluster.outbox import OutboxSender
 from cairn.cluster.settings import Settings
-from cairn.cluster.shard.outbox import OutboxSender
 from cairn.cluster.shard.overlay import Overlay
 from cairn.cluster.shard.shard import Call, Shard
 from cairn.cluster.subscriptions.topics import Audience
-from cairn.federation.inbound.receiving import receive_events
+from cairn.federation.receive.shard.receiving import receive_events
 from cairn.node.assignment import GC_THRESHOLDS
 from cairn.node.features import load_features
 from cairn.rooms.actions.sending import send_message
-from cairn.rooms.client.updates import ROOM
+from cairn.rooms.views.updates import ROOM
 from cairn.runtime import clock
 from cairn.storage.engines import open_engine
 from tests.rooms.chatter_benchmark import CONTENT, FRONTS, MEMBERS, Chatter, open_the_room

@@ -26,17 +26,17 @@ import psutil
 
 from cairn.cluster.sealed import settle, usage
 from cairn.cluster.subscriptions.audience import Audience
-from cairn.federation.inbound.receiving import receive_events
+from cairn.federation.receive.shard.receiving import receive_events
 from cairn.node.assignment import GC_THRESHOLDS
 from cairn.node.features import load_features
 from cairn.node.garbage import collect_garbage
 from cairn.protocol.events import Event
 from cairn.rooms.actions.sending import send_message
-from cairn.rooms.client.receipts import receive_receipts, trim_receipts
-from cairn.rooms.client.updates import ROOM, Receipt
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.ephemeral.receipts import receive_receipts, trim_receipts
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room
+from cairn.rooms.views.updates import ROOM, Receipt
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, Branch, full_resolution, new_room, receive, say, state_ids
 

@@ -4,8 +4,8 @@ import random
 
 import pytest
 
-from cairn.rooms.write import ancestry
-from cairn.rooms.write.amended_states import Restored, note_restored
+from cairn.rooms.past import ancestry
+from cairn.rooms.past.amended_states import Restored, note_restored
 from tests.rooms.room_rig import ADA, Branch, receive
 from tests.rooms.test_closing_gaps import peopled
 

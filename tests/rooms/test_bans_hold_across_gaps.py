@@ -2,12 +2,13 @@
 
 import pytest
 
-from cairn.federation.inbound.gaps import cross
-from cairn.federation.inbound.receiving import receive_events
-from cairn.federation.inbound.releasing import verdict_on
+from cairn.federation.fetch.shard.gaps import cross
+from cairn.federation.fetch.shard.releasing import verdict_on
+from cairn.federation.receive.shard.receiving import receive_events
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.intake import stranded
 from cairn.rooms.model import Verdict
-from cairn.rooms.write import stranded, unjudged
+from cairn.rooms.write import unjudged
 from cairn.rooms.write.arrival import WHOLE
 from tests.rooms.room_rig import ADA, Branch, receive, say, state_ids
 from tests.rooms.test_closing_gaps import EVE, MOD, TOPIC, TROLL, across, ban, fill, peopled

@@ -7,12 +7,12 @@ from itertools import pairwise
 import pytest
 
 from cairn.cluster.shard.eras import era_of
-from cairn.rooms.client import live
-from cairn.rooms.client.catch_up import Question, Want, catch_up
-from cairn.rooms.client.news import View, Viewer
-from cairn.rooms.client.past import Span, read_past
-from cairn.rooms.client.standing import standing_of
-from cairn.rooms.client.updates import Line, Stale, merge
+from cairn.rooms.sync import live
+from cairn.rooms.sync.catch_up import Question, Want, catch_up
+from cairn.rooms.sync.missed_updates import Span, read_past
+from cairn.rooms.views.news import View, Viewer
+from cairn.rooms.views.standing import standing_of
+from cairn.rooms.views.updates import Line, Stale, merge
 from cairn.services.sync.tail import Tail
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say, state_ids
 

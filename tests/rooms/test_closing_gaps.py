@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from cairn.federation.inbound.gaps import cross
-from cairn.federation.inbound.left_out_store import LeftOut, keep_left_out, settle_left_out
-from cairn.federation.inbound.receiving import receive_events
+from cairn.federation.fetch.shard.gaps import cross
+from cairn.federation.receive.shard.receiving import receive_events
+from cairn.federation.verify.shard.left_out_store import LeftOut, keep_left_out, settle_left_out
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Verdict
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say, state_ids

@@ -6,13 +6,13 @@ from collections import Counter
 import orjson
 
 from cairn.protocol.client_format import client_event
-from cairn.rooms.client import verdicts
-from cairn.rooms.client.catch_up import count_unread
-from cairn.rooms.client.default_rules import default_rules
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.push_rules import HIGHLIGHT, Occasion, level_of, rules_of
-from cairn.rooms.client.receipts import add_receipt
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.ephemeral.receipts import add_receipt
+from cairn.rooms.notifications import verdicts
+from cairn.rooms.sync.catch_up import count_unread
+from cairn.rooms.views.default_rules import default_rules
+from cairn.rooms.views.news import Viewer
+from cairn.rooms.views.push_rules import HIGHLIGHT, Occasion, level_of, rules_of
 from tests.rooms.room_rig import ADA, BEN, new_room
 
 ROOM, CY = "!a:cairn.test", "@cy:cairn.test"

@@ -1,11 +1,11 @@
 import pytest
 
-from cairn.cluster.budget.classes import INBOX, STRANGERS
 from cairn.cluster.budget.reservations import charge, make_room, most_for_one
-from cairn.federation.inbound.receiving import receive_events
-from cairn.rooms.client import early_receipts
-from cairn.rooms.client.receipts import receipts_after
-from cairn.rooms.client.updates import Receipt
+from cairn.cluster.shard.budget_classes import INBOX, STRANGERS
+from cairn.federation.receive.shard.receiving import receive_events
+from cairn.rooms.ephemeral import early_receipts
+from cairn.rooms.ephemeral.receipts import receipts_after
+from cairn.rooms.views.updates import Receipt
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import pass_time
 from tests.rooms.conftest import on_shard  # noqa: F401

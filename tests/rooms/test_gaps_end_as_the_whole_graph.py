@@ -11,20 +11,14 @@ import pytest
 
 from cairn.rooms import upkeep
 from cairn.rooms.compaction.operations import compact_room, verify_room
+from cairn.rooms.gaps import closing, latecomers, long_corrections, restating
+from cairn.rooms.intake import stranded
+from cairn.rooms.intake.local_events import choose_parents
+from cairn.rooms.intake.settling import settle
 from cairn.rooms.model import Missing, Verdict
 from cairn.rooms.repair import filled_gaps
 from cairn.rooms.store.record import PLACED
-from cairn.rooms.write import (
-    closing,
-    current,
-    latecomers,
-    long_corrections,
-    parking,
-    restating,
-    stranded,
-)
-from cairn.rooms.write.local_events import choose_parents
-from cairn.rooms.write.settling import settle
+from cairn.rooms.write import current, parking
 from tests.oracle import graphs
 from tests.oracle.graphs import Author
 from tests.rigs.local import LocalCluster

@@ -2,13 +2,13 @@
 
 import pytest
 
-from cairn.federation.inbound import joining
-from cairn.federation.inbound.inbox import Inbox
-from cairn.federation.inbound.receiving import receive_events
+from cairn.federation.receive.shard.receiving import receive_events
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room, verify_room
+from cairn.rooms.inbox.inbox import Inbox
+from cairn.rooms.membership.intents import intend_join
 from cairn.rooms.model import Verdict
-from cairn.rooms.remote.intents import intend_join
+from cairn.services.membership.shard import joining
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say, state_ids
 
 BOB, MEMBER, TOPIC = "@bob:peer.test", "m.room.member", "m.room.topic"

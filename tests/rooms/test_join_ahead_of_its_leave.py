@@ -2,8 +2,8 @@
 
 import pytest
 
-from cairn.federation.inbound.joining import Lag, lag_of
-from cairn.rooms.remote.debts import owe
+from cairn.rooms.outbox.debts import owe
+from cairn.services.membership.shard.joining import Lag, lag_of
 from tests.rooms.room_rig import ADA, BEN, Branch, new_room, receive
 
 

@@ -5,14 +5,14 @@ import random
 import orjson
 import pytest
 
-from cairn.rooms.client import tallies
-from cairn.rooms.client.catch_up import count_unread
-from cairn.rooms.client.default_rules import default_rules
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.receipts import add_receipt
-from cairn.rooms.client.updates import MAIN_THREAD
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.ephemeral.receipts import add_receipt
+from cairn.rooms.notifications import tallies
 from cairn.rooms.registry import require_room
+from cairn.rooms.sync.catch_up import count_unread
+from cairn.rooms.views.default_rules import default_rules
+from cairn.rooms.views.news import Viewer
+from cairn.rooms.views.updates import MAIN_THREAD
 from tests.rigs.local import LocalCluster
 from tests.rooms.conftest import on_shard  # noqa: F401
 from tests.rooms.room_rig import ADA, BEN, new_room

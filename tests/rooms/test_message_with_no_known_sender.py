@@ -6,7 +6,7 @@ import pytest
 
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, reclaim_anchors
-from cairn.rooms.write import authorship
+from cairn.rooms.gaps import authorship
 from tests.rooms.room_rig import ADA, BEN, new_room, say
 from tests.rooms.test_room_authorship import redact
 

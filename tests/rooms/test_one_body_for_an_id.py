@@ -3,13 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from cairn.federation.inbound.receiving import receive_events
+from cairn.federation.receive.shard.receiving import receive_events
 from cairn.protocol.canonical import encode_canonical
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import redact_event
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Verdict
-from cairn.rooms.remote.admission import admit_join
+from cairn.services.membership.shard.admission import admit_join
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say, state_ids, whole_timeline
 
 EVE = "@eve:evil.test"

@@ -7,11 +7,11 @@ import pytest
 
 from cairn.cluster.ownership import controller
 from cairn.cluster.shard.operations import JOBS
-from cairn.federation.inbound.receipts import receipts_in
-from cairn.rooms.client import receipts
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.updates import Receipt
+from cairn.federation.receive.front.receipts import receipts_in
+from cairn.rooms.ephemeral import receipts
 from cairn.rooms.registry import require_room, room_ids
+from cairn.rooms.views.news import Viewer
+from cairn.rooms.views.updates import Receipt
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
 
 USERS = [f"@guest{number}:other.test" for number in range(8)]

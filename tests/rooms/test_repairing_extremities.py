@@ -4,8 +4,9 @@ import pytest
 
 from cairn.rooms import upkeep
 from cairn.rooms.compaction.operations import compact_room, verify_room
+from cairn.rooms.gaps import closing
 from cairn.rooms.store.head import Parked
-from cairn.rooms.write import arrival, closing, extremities, provisional
+from cairn.rooms.write import arrival, extremities, provisional
 from tests.rigs.migrations import migrate_again
 from tests.rooms.room_rig import ADA, Branch, receive, say, state_ids
 from tests.rooms.test_closing_gaps import EVE, LEVELS, MOD, TOPIC, TROLL, across, ban, fill, peopled

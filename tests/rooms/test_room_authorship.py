@@ -4,9 +4,9 @@ import pytest
 
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, reclaim_anchors
+from cairn.rooms.gaps.authorship import AUTHORSHIP
 from cairn.rooms.model import Unknown
 from cairn.rooms.registry import require_room
-from cairn.rooms.write.authorship import AUTHORSHIP
 from tests.rooms.room_rig import BEN, new_room, say
 
 EVE = "@eve:cairn.test"

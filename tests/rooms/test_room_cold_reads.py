@@ -7,17 +7,18 @@ import time
 from cairn.cluster.sealed.cache import BLOCKS
 from cairn.cluster.sealed.rewriting import seal
 from cairn.cluster.sealed.upkeep import settle
-from cairn.rooms.client import companions, warming
-from cairn.rooms.client.alerts import alert_of
-from cairn.rooms.client.catch_up import Question, Want, catch_up
-from cairn.rooms.client.news import View, Viewer
-from cairn.rooms.client.recent import alerts_after
-from cairn.rooms.client.rendering import render_member
-from cairn.rooms.client.standing import standing_of
+from cairn.rooms.ephemeral import companions
+from cairn.rooms.notifications.alerts import alert_of
+from cairn.rooms.notifications.recent import alerts_after
 from cairn.rooms.packs import EVENTS
 from cairn.rooms.packs.unpacking import Unpacker
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.store.schema import AUTH_EVENTS
+from cairn.rooms.sync import warming
+from cairn.rooms.sync.catch_up import Question, Want, catch_up
+from cairn.rooms.views.news import View, Viewer
+from cairn.rooms.views.rendering import render_member
+from cairn.rooms.views.standing import standing_of
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say, whole_timeline
 
 

@@ -4,9 +4,9 @@ import random
 
 import pytest
 
-from cairn.rooms.client.dates import nearest_event
-from cairn.rooms.client.spans import SPAN_SLOTS, SPANS
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.history.dates import nearest_event
+from cairn.rooms.history.spans import SPAN_SLOTS, SPANS
 from cairn.rooms.registry import open_room, room_ids
 from tests.rooms.room_rig import Branch, new_room, receive, whole_timeline
 

@@ -5,12 +5,12 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from cairn.federation.inbound.forgotten_senders import note_sender, plan_sender_search
-from cairn.federation.inbound.receiving import receive_events
+from cairn.federation.fetch.front.forgotten_senders import note_sender, plan_sender_search
+from cairn.federation.receive.shard.receiving import receive_events
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
+from cairn.rooms.gaps import authorship, expired, last_heard
 from cairn.rooms.model import Compacted, Missing, Unknown, Verdict
-from cairn.rooms.write import authorship, expired, last_heard
 from tests.rooms.room_rig import (
     ADA,
     BEN,

@@ -6,15 +6,16 @@ import pytest
 
 from cairn.accounts.device_lists import device_changed
 from cairn.cluster.shard import shard as shards
-from cairn.federation.inbound.receiving import receive_events
+from cairn.federation.receive.shard.receiving import receive_events
 from cairn.protocol.errors import MatrixError, forbidden
-from cairn.rooms.client import companions
 from cairn.rooms.compaction.operations import verify_room
+from cairn.rooms.ephemeral import companions
+from cairn.rooms.intake import ingest
 from cairn.rooms.model import Unknown, Verdict
 from cairn.rooms.registry import open_room
 from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.schema import PINS
-from cairn.rooms.write import failures, ingest
+from cairn.rooms.write import failures
 from cairn.runtime.errors import Unavailable
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually

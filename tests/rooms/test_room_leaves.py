@@ -4,12 +4,12 @@ import random
 
 import pytest
 
-from cairn.rooms.client import leaves
-from cairn.rooms.client.filters import EVERYTHING, EventFilter
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.pages import Walk, read_messages, read_pages_ahead
 from cairn.rooms.compaction.cutting import choose_cut, make_cut
-from cairn.rooms.relations import reading  # noqa: F401
+from cairn.rooms.history import leaves
+from cairn.rooms.history import relations as reading  # noqa: F401
+from cairn.rooms.history.pages import Walk, read_messages, read_pages_ahead
+from cairn.rooms.views.filters import EVERYTHING, EventFilter
+from cairn.rooms.views.news import Viewer
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say, whole_timeline
 
 LOCALS = [f"@u{number}:cairn.test" for number in range(5)]

@@ -9,17 +9,18 @@ import pytest
 from cairn.cluster.sealed.cache import BLOCKS
 from cairn.cluster.sealed.rewriting import seal
 from cairn.protocol.client_format import client_json
-from cairn.rooms.client import listing, state_pages, stretch
-from cairn.rooms.client.catch_up import Question, Want, catch_up
-from cairn.rooms.client.filters import EventFilter
-from cairn.rooms.client.news import View, Viewer
-from cairn.rooms.client.standing import standing_of
-from cairn.rooms.client.state_pages import Selection, read_listed, read_state
+from cairn.rooms.history import listing, state_pages
+from cairn.rooms.history.state_pages import Selection, read_listed, read_state
 from cairn.rooms.packs.unpacking import Unpacker
-from cairn.rooms.remote import reading, state_reads
+from cairn.rooms.past.past_states import PastState
+from cairn.rooms.serving import reading, state_reads
 from cairn.rooms.store import event_store
 from cairn.rooms.store.schema import AUTH_EVENTS
-from cairn.rooms.write.past_states import PastState
+from cairn.rooms.sync import stretch
+from cairn.rooms.sync.catch_up import Question, Want, catch_up
+from cairn.rooms.views.filters import EventFilter
+from cairn.rooms.views.news import View, Viewer
+from cairn.rooms.views.standing import standing_of
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
 from tests.rooms.whole_state import state_and_chain
 

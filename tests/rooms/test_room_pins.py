@@ -1,7 +1,7 @@
 import random
 
 from cairn.cluster.sealed import settle
-from cairn.rooms.compaction import pins
+from cairn.rooms import pins
 from cairn.rooms.compaction.operations import (
     compact_room,
     expire_anchors,

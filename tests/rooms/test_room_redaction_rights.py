@@ -4,8 +4,8 @@ import msgspec
 import pytest
 
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.client.sight import is_withheld
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
+from cairn.rooms.views.sight import is_withheld
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
 
 MOD, FRIEND = "@mod:far.test", "@friend:far.test"

@@ -6,19 +6,20 @@ import pytest
 
 from cairn.protocol.errors import MatrixError
 from cairn.rooms import upkeep
-from cairn.rooms.client import catch_up, live, receipts
-from cairn.rooms.client.filters import EVERYTHING
-from cairn.rooms.client.gists import GISTS
-from cairn.rooms.client.news import View, Viewer
-from cairn.rooms.client.pages import Walk, read_messages
-from cairn.rooms.client.standing import standing_of
-from cairn.rooms.client.updates import Line, Receipt
 from cairn.rooms.compaction import cutting
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.ephemeral import receipts
+from cairn.rooms.history.pages import Walk, read_messages
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room, room_ids
 from cairn.rooms.store import event_store, schema
 from cairn.rooms.store.history import LAST_TRUNK_VERSION
+from cairn.rooms.sync import catch_up, live
+from cairn.rooms.views.filters import EVERYTHING
+from cairn.rooms.views.gists import GISTS
+from cairn.rooms.views.news import View, Viewer
+from cairn.rooms.views.standing import standing_of
+from cairn.rooms.views.updates import Line, Receipt
 from tests.rooms.room_rig import (
     ADA,
     BEN,

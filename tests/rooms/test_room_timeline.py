@@ -9,17 +9,17 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from cairn.rooms.client.cursors import position_token
-from cairn.rooms.client.filters import EVERYTHING
-from cairn.rooms.client.news import News, View, Viewer
-from cairn.rooms.client.pages import Walk, read_context, read_messages
-from cairn.rooms.client.sight import Sight
-from cairn.rooms.client.stretch import Stretch
 from cairn.rooms.compaction import expiry
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.history.cursors import position_token
+from cairn.rooms.history.pages import Walk, read_context, read_messages
+from cairn.rooms.intake.settling import settle as settle_room
 from cairn.rooms.model import END, START, Missing, Unknown
 from cairn.rooms.store.timeline import between
-from cairn.rooms.write.settling import settle as settle_room
+from cairn.rooms.sync.stretch import Stretch
+from cairn.rooms.views.filters import EVERYTHING
+from cairn.rooms.views.news import News, View, Viewer
+from cairn.rooms.views.sight import Sight
 from tests.protocol.json_strategies import SEEDED
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import (

@@ -5,7 +5,8 @@ The upgrade prevents such a reset. One that has happened stands until the state 
 
 import pytest
 
-from cairn.rooms.write import closing, provisional
+from cairn.rooms.gaps import closing
+from cairn.rooms.write import provisional
 from tests.rooms.room_rig import ADA, Branch, full_resolution, receive, say, state_ids
 from tests.rooms.test_closing_gaps import EVE, LEVELS, MOD, TOPIC, across, fill, peopled
 from tests.rooms.test_repairing_extremities import upgrade

@@ -2,15 +2,15 @@
 
 import pytest
 
-from cairn.federation.inbound import merges
-from cairn.federation.inbound.gaps import cross
-from cairn.federation.inbound.receiving import receive_events
+from cairn.federation.fetch.shard import merges
+from cairn.federation.fetch.shard.gaps import cross
+from cairn.federation.receive.shard.receiving import receive_events
 from cairn.rooms import upkeep
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.gaps import long_corrections, restating
+from cairn.rooms.intake.settling import settle
 from cairn.rooms.model import Verdict
-from cairn.rooms.write import long_corrections, restating
 from cairn.rooms.write.arrival import WHOLE
-from cairn.rooms.write.settling import settle
 from tests.rooms.room_rig import ADA, Branch, facts, receive, state_ids
 from tests.rooms.test_closing_gaps import EVE, LEVELS, MOD, TOPIC, TROLL, across, ban, peopled
 

@@ -6,8 +6,8 @@ import pytest
 
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import JOIN_AUTHORISER
-from cairn.rooms.remote import admission
-from cairn.services.federation.admission import make_template
+from cairn.services.membership.front.admission import make_template
+from cairn.services.membership.shard import admission
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
 

@@ -1,9 +1,9 @@
 """An unread message counts however many silent events follow it."""
 
-from cairn.rooms.client import recent, unread
-from cairn.rooms.client.catch_up import count_unread
-from cairn.rooms.client.news import Viewer
+from cairn.rooms.notifications import recent, unread
 from cairn.rooms.registry import require_room
+from cairn.rooms.sync.catch_up import count_unread
+from cairn.rooms.views.news import Viewer
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, BEN, new_room
 

@@ -3,10 +3,10 @@
 import pytest
 
 from cairn.protocol.errors import forbidden
-from cairn.rooms.client.catch_up import Question, Want, catch_up
-from cairn.rooms.client.news import View, Viewer
-from cairn.rooms.client.standing import standing_of
-from cairn.rooms.client.stretch import Stretch
+from cairn.rooms.sync.catch_up import Question, Want, catch_up
+from cairn.rooms.sync.stretch import Stretch
+from cairn.rooms.views.news import View, Viewer
+from cairn.rooms.views.standing import standing_of
 from tests.rooms.room_rig import ADA, new_room
 
 

@@ -2,8 +2,8 @@
 
 from itertools import compress
 
-from cairn.rooms.remote import state_reads
-from cairn.rooms.remote.state_reads import IN_CHAIN, IN_STATE, Marks, having
+from cairn.rooms.serving import state_reads
+from cairn.rooms.serving.state_reads import IN_CHAIN, IN_STATE, Marks, having
 
 
 def state_and_chain(room, state):

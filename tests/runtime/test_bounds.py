@@ -19,7 +19,7 @@ BOUNDED_OTHERWISE = {
     "net/http/admission_queue.py": "One entry for each connection.",
     "services/accounts/authenticator.py": "It evicts by the limit of its own class.",
     "services/sync/shelf.py": "Each session has a reservation.",
-    "rooms/client/receipts.py": "Writes that are waiting, which are flushed at a fixed count.",
+    "rooms/ephemeral/receipts.py": "Writes that are waiting, which are flushed at a fixed count.",
     "protocol/redaction.py": "One entry for each room version.",
     "cluster/subscriptions/topics.py": "One entry for each shard.",
     "rooms/store/auth_graph.py": "It lasts for one walk.",

@@ -4,7 +4,7 @@ from pathlib import Path
 from pkgutil import resolve_name, walk_packages
 
 import cairn
-from cairn.cluster.budget.classes import CLASSES
+from cairn.cluster.shard.budget_classes import CLASSES
 from cairn.cluster.shard.migrating import MIGRATIONS
 from cairn.cluster.shard.tables import TABLES
 from cairn.cluster.subscriptions.hints import _KINDS as HINTS
@@ -22,25 +22,25 @@ VALUES = {
     "checkpoint": "rooms.store.checkpoints:Checkpoint",
     "ledger entry": "storage.ledger:Entry",
     "log ensemble": "cluster.commit.ensembles:Ensemble",
-    "log head": "cluster.ownership.directory:Head",
+    "log head": "cluster.directory:Head",
     "log key rotation": "federation.own_keys:Rotation",
-    "log manifest": "cluster.ownership.directory:Manifest",
+    "log manifest": "cluster.directory:Manifest",
     "log move arrival": "move.state:Arrival",
     "log move departure": "move.state:Departure",
-    "log roster": "cluster.deployment.roster:Roster",
-    "log tenure": "cluster.ownership.directory:Tenure",
+    "log roster": "cluster.roster:Roster",
+    "log tenure": "cluster.directory:Tenure",
     "redaction claim": "rooms.write.redactions:Claim",
-    "relation bundle": "rooms.relations.index:Bundle",
-    "relation child": "rooms.relations.index:Child",
-    "room gist": "rooms.client.gists:_Row",
+    "relation bundle": "rooms.relations:Bundle",
+    "relation child": "rooms.relations:Child",
+    "room gist": "rooms.views.gists:_Row",
     "room head": "rooms.store.head:Head",
-    "room tally": "rooms.client.tallies:_Row",
+    "room tally": "rooms.notifications.tallies:_Row",
     "sealed block": "cluster.sealed.blocks:_Stored",
     "sealed drop": "cluster.sealed.manifest:Drop",
     "sealed event pack": "rooms.packs.codec:Pack",
     "sealed index": "cluster.sealed.index:Index",
     "sealed part": "cluster.sealed.manifest:Part",
-    "sync token": "services.sync.tokens:Token",
+    "sync token": "services.sync_tokens:Token",
 }
 """Stored structs that are not the rows of a `Records` table, and where each is defined."""
 

@@ -7,7 +7,7 @@ from collections import Counter
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.commit.ensembles import Ensemble, Ledgers, relay_fence, serve_ledger
-from cairn.cluster.ownership.directory import BUDGET_KEY, COPYING_KEY, ENSEMBLE_SPAN, decode
+from cairn.cluster.directory import BUDGET_KEY, COPYING_KEY, ENSEMBLE_SPAN, decode
 from cairn.cluster.ownership.viewing import POLL_INTERVAL_S, ViewFollower
 from cairn.cluster.settings import Settings
 from cairn.cluster.shard.operations import command, operation

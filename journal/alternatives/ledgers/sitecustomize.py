@@ -48,7 +48,8 @@ def serve_as_ledger():
 
 def write_to_ledgers():
     from cairn.cluster.commit import committer, recent
-    from cairn.cluster.ownership import controller, directory
+    from cairn.cluster.ownership import controller
+    from cairn.cluster import directory
     from cairn.net.rpc.connection import pack
     from cairn.runtime import batcher
     from cairn.runtime.load import load

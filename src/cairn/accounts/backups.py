@@ -7,9 +7,9 @@ import msgspec
 from cairn.accounts.purging import purge
 from cairn.accounts.quotas import Quota, limit_reached
 from cairn.accounts.users import refuse_if_deactivated
-from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.restores import unused_from
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import command, job, operation
-from cairn.cluster.shard.restores import unused_from
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
 from cairn.protocol.errors import MatrixError, invalid_param, not_found

@@ -6,9 +6,9 @@ from cairn.accounts.device_lists import device_changed
 from cairn.accounts.errands import Errand, add_errand
 from cairn.accounts.one_time_keys import STOCKS, Keys, add_keys
 from cairn.accounts.sessions import DEVICES, require_device
+from cairn.cluster.restores import last_restore
 from cairn.cluster.settings import Section
 from cairn.cluster.shard.operations import command
-from cairn.cluster.shard.restores import last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from cairn.accounts.stream import announce
-from cairn.cluster.shard.restores import unused_from
+from cairn.cluster.restores import unused_from
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.canonical import JsonObject

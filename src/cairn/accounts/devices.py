@@ -30,9 +30,9 @@ from cairn.accounts.sessions import (
 )
 from cairn.accounts.to_device import empty_inbox
 from cairn.accounts.users import require_account
-from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.restores import session_generation
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import command, job, operation
-from cairn.cluster.shard.restores import session_generation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import forbidden, not_found

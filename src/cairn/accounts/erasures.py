@@ -5,8 +5,8 @@ A member's events may be in rooms that they have long forgotten, so every shard 
 
 import msgspec
 
+from cairn.cluster.outbox import post
 from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.runtime.clock import now_ms

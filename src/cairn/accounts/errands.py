@@ -8,7 +8,7 @@ from itertools import islice
 
 import msgspec
 
-from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention

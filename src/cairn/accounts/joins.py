@@ -10,8 +10,8 @@ from cairn.accounts.device_lists import OWN_CHANGES
 from cairn.accounts.errands import FOLLOW_JOIN, Errand, add_errand
 from cairn.accounts.profiles import MEMBER_FIELDS
 from cairn.accounts.users import refuse_if_deactivated
-from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of

@@ -19,9 +19,9 @@ from cairn.accounts.users import (
     refuse_if_deactivated,
     require_account,
 )
-from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.restores import Restore, last_restore
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import command, job, operation
-from cairn.cluster.shard.restores import Restore, last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.canonical import decode_object

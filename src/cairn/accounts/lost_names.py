@@ -16,8 +16,8 @@ from cairn.accounts.devices import suspend_devices
 from cairn.accounts.memberships import memberships_of
 from cairn.accounts.sessions import ENDED, list_devices
 from cairn.accounts.users import ACCOUNTS
+from cairn.cluster.restores import Restore, last_restore
 from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.restores import Restore, last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import MatrixError, forbidden

@@ -20,11 +20,11 @@ from cairn.accounts.errands import (
 from cairn.accounts.joins import follow_join
 from cairn.accounts.previews import bare_preview, preview_of
 from cairn.accounts.users import is_deactivated
-from cairn.cluster.budget.classes import DAY_MS, INVITES, STRANGERS, WORKING, BudgetClass
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.budget.reservations import deletes
 from cairn.cluster.client import Cluster
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
+from cairn.cluster.shard.budget_classes import DAY_MS, INVITES, STRANGERS, WORKING, BudgetClass
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of

@@ -1,7 +1,7 @@
 """Nonces that have been used, remembered until well after they expire."""
 
-from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import command, job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table

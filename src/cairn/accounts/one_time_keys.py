@@ -6,9 +6,9 @@ import msgspec
 from xxhash import xxh3_64_digest
 
 from cairn.accounts.stream import announce
-from cairn.cluster.budget.classes import FLOOR
+from cairn.cluster.restores import unused_from
+from cairn.cluster.shard.budget_classes import FLOOR
 from cairn.cluster.shard.operations import command
-from cairn.cluster.shard.restores import unused_from
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError, invalid_param, too_large

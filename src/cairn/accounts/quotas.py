@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from cairn.cluster.budget.classes import ROW_COST
+from cairn.cluster.shard.budget_classes import ROW_COST
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError

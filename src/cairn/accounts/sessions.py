@@ -3,8 +3,8 @@
 import msgspec
 
 from cairn.accounts.users import ACCOUNTS
+from cairn.cluster.restores import Restore, last_restore, session_generation
 from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.restores import Restore, last_restore, session_generation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import Topic

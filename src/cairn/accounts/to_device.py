@@ -17,9 +17,9 @@ from cairn.accounts.errands import Errand, add_errand
 from cairn.accounts.sessions import DEVICES, list_devices
 from cairn.accounts.stream import announce
 from cairn.cluster.budget import reservations
-from cairn.cluster.budget.classes import DAY_MS, STRANGERS, TO_DEVICE, BudgetClass
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
+from cairn.cluster.shard.budget_classes import DAY_MS, STRANGERS, TO_DEVICE, BudgetClass
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, Table, key_of, parts_of

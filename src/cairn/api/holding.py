@@ -8,17 +8,17 @@ from typing import Any
 
 from cairn.cluster.admission_queue import HELD, INGEST, READS, Kind, Policy, Stage, Ticket
 from cairn.cluster.shard.operations import Operation
-from cairn.federation.inbound.receiving import receive_events
+from cairn.federation.receive.shard.receiving import receive_events
 from cairn.protocol.events import Event
 from cairn.rooms.actions.sending import send_message, send_state
-from cairn.rooms.client.catch_up import Question, catch_up, count_unread
-from cairn.rooms.client.dates import find_by_date
-from cairn.rooms.client.key_changes import tracked_changes
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.pages import read_context, read_messages, read_pages_ahead
-from cairn.rooms.client.state_pages import read_listed, read_state
-from cairn.rooms.client.unread import list_notifications, read_notifications
-from cairn.rooms.relations.reading import read_relations, read_threads
+from cairn.rooms.history.dates import find_by_date
+from cairn.rooms.history.pages import read_context, read_messages, read_pages_ahead
+from cairn.rooms.history.relations import read_relations, read_threads
+from cairn.rooms.history.state_pages import read_listed, read_state
+from cairn.rooms.notifications.unread import list_notifications, read_notifications
+from cairn.rooms.sync.catch_up import Question, catch_up, count_unread
+from cairn.rooms.sync.key_changes import tracked_changes
+from cairn.rooms.views.news import Viewer
 
 CLIENT_PATIENCE_S = 10.0
 """Clients give up at 30 s, and take a 429 well."""

@@ -13,13 +13,13 @@ from cairn.backup.files import Damaged
 from cairn.backup.fitting import explaining_full_disks, refuse_small_disks
 from cairn.backup.shards import Tell, add_segment, for_each, log_rows, patiently, rebuild
 from cairn.backup.store import BlobFiles, Point, ShardCopy
+from cairn.cluster import directory
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.commit.replica import extend_digest
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import FORMAT_VERSION, SetupError
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Head, Tenure
-from cairn.cluster.shard.restores import Restore, restore_writes
+from cairn.cluster.directory import Head, Tenure
+from cairn.cluster.restores import Restore, restore_writes
 from cairn.federation.own_keys import after_restore, parse_rotations
 from cairn.move import custody, pairing
 from cairn.move.cutover import Handover, Refused, Swap

@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 from cairn.backup.files import Damaged
 from cairn.backup.store import ShardCopy
+from cairn.cluster import directory
 from cairn.cluster.commit.records import encode_segment
 from cairn.cluster.commit.replica import Replica
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Head, Manifest, Segment
+from cairn.cluster.directory import Head, Manifest, Segment
 from cairn.cluster.shard.blobs import folder_of
 from cairn.move.inspection import read_catalogue
 from cairn.runtime.errors import Unavailable

@@ -34,7 +34,7 @@ from cairn.backup.files import (
     write_checked,
 )
 from cairn.cluster.deployment.home import SetupError, write_whole
-from cairn.cluster.ownership.directory import Head, Manifest
+from cairn.cluster.directory import Head, Manifest
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
 from cairn.storage.vault import BlobMissing

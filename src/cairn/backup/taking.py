@@ -19,11 +19,11 @@ from msgspec.structs import replace
 from cairn.backup.files import Damaged
 from cairn.backup.shards import RETRY_S, Tell, add_segment, for_each, patiently, rebuild
 from cairn.backup.store import BlobFiles, Point, ShardCopy, Store
+from cairn.cluster import directory
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Head, Manifest, Tenure, ensemble_key
+from cairn.cluster.directory import Head, Manifest, Tenure, ensemble_key
 from cairn.cluster.shard.blobs import catalogue_of, is_listed, may_recur, shard_of_blob
 from cairn.move import pairing, source
 from cairn.move.cutover import Phase

@@ -7,7 +7,7 @@ from typing import Any
 
 import click
 
-from cairn.cluster.ownership.directory import MAX_SHARDS
+from cairn.cluster.directory import MAX_SHARDS
 from cairn.node.ports import DEFAULT_INTERNAL_PORT
 
 PORT = click.IntRange(1, 65535)

@@ -10,7 +10,7 @@ from msgspec import Raw, Struct, msgpack
 from xxhash import xxh3_64_digest
 
 from cairn.cluster.admission_queue import HELD, READS, Ticket
-from cairn.cluster.ownership.directory import View
+from cairn.cluster.directory import View
 from cairn.cluster.shard.operations import (
     OPERATIONS,
     RANDOM_ID_BYTES,

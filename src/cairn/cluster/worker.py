@@ -18,9 +18,9 @@ from cairn.cluster.commit.holding import Holding
 from cairn.cluster.commit.ledger_links import REVIEW_INTERVAL_S
 from cairn.cluster.commit.ledger_writer import LedgerWriter
 from cairn.cluster.commit.proxy import ProxyRoute
+from cairn.cluster.directory import WorkerInfo
 from cairn.cluster.ownership.agreed_time import AgreedTime
 from cairn.cluster.ownership.controller import ShardController, read_recent
-from cairn.cluster.ownership.directory import WorkerInfo
 from cairn.cluster.ownership.heartbeat import BEAT_INTERVAL_S, Heartbeat
 from cairn.cluster.ownership.load_report import LoadMeter
 from cairn.cluster.ownership.viewing import Viewpoint, current_view

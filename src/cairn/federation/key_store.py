@@ -2,9 +2,9 @@
 
 import msgspec
 
-from cairn.cluster.budget.classes import DAY_MS, STRANGERS
 from cairn.cluster.budget.reservations import deletes
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.budget_classes import DAY_MS, STRANGERS
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention

@@ -19,7 +19,7 @@ from hashlib import blake2b
 import msgspec
 from msgspec.structs import replace
 
-from cairn.cluster.ownership import directory
+from cairn.cluster import directory
 from cairn.protocol.canonical import MAX_INTEGER
 from cairn.protocol.signing import KEY_PREFIX, SigningKey, short_key_id
 

@@ -7,11 +7,11 @@ they are kept for good, since they vouch for its events long after it has gone.
 
 from itertools import islice
 
-from cairn.cluster.budget.classes import STRANGERS
 from cairn.cluster.budget.reservations import charge, has_room, release
+from cairn.cluster.outbox import OutboxSender
 from cairn.cluster.shard.ages import stamp_ms
+from cairn.cluster.shard.budget_classes import STRANGERS
 from cairn.cluster.shard.operations import job, operation
-from cairn.cluster.shard.outbox import OutboxSender
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.store.schema import KNOWN_SERVERS

@@ -1,8 +1,8 @@
 """Files stored before format 4 have no reservation, only the counts that quotas kept."""
 
 from cairn.accounts.media.files import MEDIA_CACHE, media_quota, media_usage
-from cairn.cluster.budget import classes as budget
 from cairn.cluster.budget.reservations import charge, held
+from cairn.cluster.shard import budget_classes as budget
 from cairn.cluster.shard.migrating import Progress, migration
 from cairn.cluster.shard.shard import Shard
 

@@ -2,19 +2,19 @@
 
 import msgspec
 
-from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.migrating import Progress, migration
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
-from cairn.federation.inbound.left_out_store import (
+from cairn.federation.fetch.shard.recheck_store import RECHECKS, ask_to_recheck, is_shared
+from cairn.federation.verify.shard.late_state import Point
+from cairn.federation.verify.shard.left_out_store import (
     LEFT_OUT,
     LeftOut,
     keep,
     note_omissions,
     remove_banned,
 )
-from cairn.federation.inbound.recheck_store import RECHECKS, ask_to_recheck, is_shared
-from cairn.federation.inbound.restoring import Point
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.room import Room
 

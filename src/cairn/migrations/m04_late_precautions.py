@@ -2,7 +2,10 @@
 
 from cairn.cluster.shard.migrating import Progress, finish_migration, migration
 from cairn.cluster.shard.shard import Shard
-from cairn.federation.inbound.left_out_store import rooms_with_left_out, withdraw_late_precautions
+from cairn.federation.verify.shard.left_out_store import (
+    rooms_with_left_out,
+    withdraw_late_precautions,
+)
 from cairn.rooms.registry import open_room
 
 

@@ -2,14 +2,14 @@
 
 from cairn.accounts import memberships
 from cairn.accounts.memberships import MEMBERSHIPS, PREVIEW_BYTES
-from cairn.cluster.budget.classes import INVITES
 from cairn.cluster.budget.payers import Payer
+from cairn.cluster.outbox import post
+from cairn.cluster.shard.budget_classes import INVITES
 from cairn.cluster.shard.migrating import Progress, migration
-from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.client.previews import send_preview
+from cairn.rooms.views.previews import send_preview
 
 _FINISHED = ""
 """The key of the row by which formats 4 and 5 marked this step as finished."""

@@ -6,9 +6,10 @@ from cairn.cluster.shard.migrating import Progress, finish_migration, migration
 from cairn.cluster.shard.shard import Shard
 from cairn.migrations.m01_unsaved_heads import REPAIRS
 from cairn.protocol.errors import MatrixError
+from cairn.rooms.compaction import folds
 from cairn.rooms.compaction.operations import DAMAGED
 from cairn.rooms.registry import open_room, room_ids
-from cairn.rooms.repair import filled_gaps, folds
+from cairn.rooms.repair import filled_gaps
 from cairn.rooms.store.event_store import MissingEventError
 
 logger = logging.getLogger(__name__)

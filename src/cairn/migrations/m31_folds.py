@@ -5,8 +5,8 @@ import logging
 from cairn.cluster.shard.migrating import Progress, finish_migration, migration
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import MatrixError
+from cairn.rooms.compaction import folds
 from cairn.rooms.registry import OpenRooms
-from cairn.rooms.repair import folds
 from cairn.rooms.store.event_store import MissingEventError
 from cairn.rooms.store.head import load_head
 from cairn.rooms.store.schema import HEADS

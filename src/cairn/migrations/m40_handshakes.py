@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from cairn.accounts.errands import Errand, add_errand
 from cairn.accounts.memberships import declined_id, membership_in
-from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.front import Front
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.migrating import Progress, migration
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
@@ -19,9 +19,9 @@ from cairn.protocol.identifiers import server_of
 from cairn.rooms.membership import rows
 from cairn.rooms.membership.machine import Remedy, Row, Signed
 from cairn.rooms.registry import open_room
-from cairn.rooms.remote.admission import withdrawal_of
 from cairn.services.accounts.errands import errand
-from cairn.services.membership.store import holding
+from cairn.services.membership.shard.admission import withdrawal_of
+from cairn.services.membership.shard.store import holding
 
 T = TypeVar("T")
 

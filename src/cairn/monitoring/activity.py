@@ -11,7 +11,7 @@ from operator import add
 from msgspec import Struct, field
 
 from cairn.cluster.deployment.access import Access
-from cairn.federation.outbound.backlogs import Backlog
+from cairn.federation.send.front.backlogs import Backlog
 from cairn.net.rpc.peers import remote
 from cairn.runtime.clock import monotonic_s, wall_s
 

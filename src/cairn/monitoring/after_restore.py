@@ -7,7 +7,7 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.rooms.repair.operations import MAX_ROOMS_NAMED
-from cairn.rooms.write.unconfirmed import unconfirmed_rooms
+from cairn.rooms.unconfirmed import unconfirmed_rooms
 
 
 @operation("monitoring.left_by_restore")

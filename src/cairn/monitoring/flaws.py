@@ -7,7 +7,7 @@ from typing import NamedTuple
 from humanfriendly.text import pluralize
 
 from cairn.cluster.client import Cluster
-from cairn.federation.inbound.unverified_report import (
+from cairn.federation.verify.shard.unverified_report import (
     Unverified,
     merge_unverified,
     unverified_state,

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import Health, examine
-from cairn.cluster.deployment.roster import NodeEntry
 from cairn.cluster.front import Front
+from cairn.cluster.roster import NodeEntry
 from cairn.cluster.site import Site
-from cairn.federation.outbound.backlogs import Backlog
+from cairn.federation.send.front.backlogs import Backlog
 from cairn.monitoring.activity import NodeActivity
 from cairn.monitoring.flaws import Flaws, find_flaws_within
 from cairn.monitoring.survey import LISTED, PATIENCE_S, Survey, Surveyor

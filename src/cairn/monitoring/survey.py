@@ -6,12 +6,12 @@ import heapq
 from msgspec import Struct
 
 from cairn.cluster.front import Front
+from cairn.cluster.restores import Restore, last_restore
 from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.restores import Restore, last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
-from cairn.federation.inbound.unverified_report import Unverified
-from cairn.federation.outbound.absences import ABSENCES
+from cairn.federation.send.shard.absences import ABSENCES
+from cairn.federation.verify.shard.unverified_report import Unverified
 from cairn.monitoring.flaws import find_flaws
 from cairn.rooms.actions.summaries import name_of
 from cairn.rooms.registry import open_room, room_ids

@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.directory import ROTATIONS_KEY
 from cairn.cluster.front import Front
-from cairn.cluster.ownership.directory import ROTATIONS_KEY
 from cairn.move import custody, cutover, target
 from cairn.move.channel import Peer
 from cairn.move.cutover import Phase, Reply

@@ -7,8 +7,8 @@ which the ordinary restore path reads. Every write is guarded by the seal that a
 import asyncio
 import contextlib
 
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Head, Manifest
+from cairn.cluster import directory
+from cairn.cluster.directory import Head, Manifest
 from cairn.move.source import Excerpt
 from cairn.move.state import ARRIVING, parse_head
 from cairn.runtime.errors import Unavailable

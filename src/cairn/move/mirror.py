@@ -7,7 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from cairn.cluster.commit.replica import Replica
-from cairn.cluster.ownership.directory import SEAL_KEY, Head, Manifest
+from cairn.cluster.directory import SEAL_KEY, Head, Manifest
 from cairn.cluster.shard.blobs import CATALOGUE
 from cairn.cluster.shard.overlay import Writes
 from cairn.move import source, space

@@ -9,13 +9,13 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from cairn.cluster import directory
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.certificates import replacement_mark
 from cairn.cluster.deployment.profiles import node_profile
 from cairn.cluster.deployment.reports import ask_every_node
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Tenure
+from cairn.cluster.directory import Tenure
 from cairn.move import custody, cutover, pairing, source, space, target
 from cairn.move.channel import Peer
 from cairn.move.comparison import Comparison, compare

@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 from humanfriendly import format_size
 
+from cairn.cluster import directory
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import (
     MIN_EMBEDDED_BUDGET_BYTES,
@@ -16,8 +17,7 @@ from cairn.cluster.deployment.allowances import (
 )
 from cairn.cluster.deployment.certificates import replacement_mark
 from cairn.cluster.deployment.home import Charter, Home, SetupError
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Tenure
+from cairn.cluster.directory import Tenure
 from cairn.move.cutover import Arrival, Handover, Refused, Swap
 from cairn.move.state import carry_out, read_standing
 from cairn.runtime.errors import Unavailable

@@ -7,14 +7,14 @@ from math import inf
 
 import msgspec
 
+from cairn.cluster import directory
 from cairn.cluster.client import Cluster
 from cairn.cluster.commit.ensembles import CHUNK_RECORDS, want_records_in_log
 from cairn.cluster.commit.ledger_writer import COPYING_S
 from cairn.cluster.commit.records import decode_segment
 from cairn.cluster.commit.replica import RECORDS_PER_READ
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Manifest, Tenure
+from cairn.cluster.directory import Manifest, Tenure
 from cairn.move import inspection
 from cairn.move.inspection import Inventory, Page
 from cairn.move.pairing import Size

@@ -4,10 +4,10 @@ from humanfriendly import format_size
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cairn.cluster.budget.total import present_budget
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.total import present_budget
+from cairn.cluster.directory import SHARES_KEY, decode, encode
 from cairn.cluster.front import Front
-from cairn.cluster.ownership.directory import SHARES_KEY, decode, encode
 from cairn.cluster.shard.blobs import folder_of
 from cairn.move.source import Source
 from cairn.net.rpc.peers import remote

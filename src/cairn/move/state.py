@@ -6,8 +6,8 @@ from dataclasses import dataclass
 
 import msgspec
 
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import (
+from cairn.cluster import directory
+from cairn.cluster.directory import (
     ARRIVAL_KEY,
     DEPARTURE_KEY,
     SEAL_KEY,

@@ -4,8 +4,8 @@ import logging
 
 from msgspec.structs import replace
 
+from cairn.cluster import directory
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.ownership import directory
 from cairn.federation.own_keys import OVERLAP_MS, Rotation, new_rotation, own_keys, parse_rotations
 from cairn.move import custody
 from cairn.move.cutover import Arrival

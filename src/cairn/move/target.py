@@ -13,8 +13,8 @@ from cairn.cluster.deployment.health import examine
 from cairn.cluster.deployment.profiles import NodeProfile, node_profile
 from cairn.cluster.deployment.repair import count_unaudited
 from cairn.cluster.deployment.reports import ask_every_node
+from cairn.cluster.directory import ROTATIONS_KEY, VIEW_SPAN, decode, encode, parse_view
 from cairn.cluster.front import Front
-from cairn.cluster.ownership.directory import ROTATIONS_KEY, VIEW_SPAN, decode, encode, parse_view
 from cairn.move import custody, cutover, pairing, space
 from cairn.move.cutover import Handover, Heads, Prepare, Prove, Refused, Reply, Request, Swap
 from cairn.move.follower import prove_shard, report_progress

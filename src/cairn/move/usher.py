@@ -8,8 +8,8 @@ from collections.abc import Callable
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.certificates import replacement_mark
+from cairn.cluster.directory import ROTATIONS_KEY
 from cairn.cluster.front import Front
-from cairn.cluster.ownership.directory import ROTATIONS_KEY
 from cairn.move import custody, cutover, pairing, source, space, target, tunnel
 from cairn.move.channel import Gateway, Peer
 from cairn.move.cutover import Arrival, Departure, Handover, Phase

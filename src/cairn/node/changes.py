@@ -10,7 +10,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from cairn.cluster.budget.total import present_budget
 from cairn.cluster.commit.ensembles import write_off
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
@@ -18,8 +17,9 @@ from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.deployment.home import Home, SetupError, explaining_a_full_disk
 from cairn.cluster.deployment.repair import count_unaudited
 from cairn.cluster.deployment.reports import NodeReport, gather_reports
-from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry, Roster
-from cairn.cluster.ownership.directory import commit_for_certain, decode, encode
+from cairn.cluster.deployment.total import present_budget
+from cairn.cluster.directory import commit_for_certain, decode, encode
+from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
 from cairn.move.cutover import Phase
 from cairn.move.pairing import stored_terms
 from cairn.move.state import Standing

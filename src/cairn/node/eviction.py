@@ -14,9 +14,9 @@ from msgspec.structs import replace
 from cairn.cluster.deployment.health import LOW_FREE_BYTES, Health, examine
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.deployment.reports import ABSENCES_KEY, Absences, gather_reports, read_absences
-from cairn.cluster.deployment.roster import Roster
+from cairn.cluster.directory import encode
 from cairn.cluster.front import Front, standing
-from cairn.cluster.ownership.directory import encode
+from cairn.cluster.roster import Roster
 from cairn.cluster.site import Site
 from cairn.node.changes import await_departure, edit_roster
 from cairn.node.settings import EvictionSettings

@@ -12,8 +12,8 @@ from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.certificates import create_authority
 from cairn.cluster.deployment.home import Charter, Home, SetupError, write_whole
 from cairn.cluster.deployment.key_file import digest_key
-from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.cluster.quantities import parse_size
+from cairn.cluster.roster import NodeEntry, Roster
 from cairn.node.etcd.binary import find_etcd
 from cairn.node.ports import local_node
 from cairn.protocol.identifiers import is_server_name

@@ -13,12 +13,12 @@ from cairn.api.router import Router
 from cairn.api.serving import http_server
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.scratch import Scratch
 from cairn.cluster.front import Front
 from cairn.cluster.ownership.viewing import POLL_INTERVAL_S, ViewFollower
+from cairn.cluster.scratch import Scratch
 from cairn.cluster.settings import Settings
 from cairn.cluster.site import Site
-from cairn.federation.outbound.sender import Sender
+from cairn.federation.send.front.sender import Sender
 from cairn.federation.waking import Waker
 from cairn.monitoring.activity import POST_INTERVAL_S, post_activity
 from cairn.move.pairing import await_pairing

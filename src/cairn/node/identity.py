@@ -10,7 +10,7 @@ from contextlib import suppress
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError, write_whole
-from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.roster import NodeEntry
 from cairn.net.rpc.peers import remote
 from cairn.node.directories import NodeDirectory
 from cairn.protocol.errors import MatrixError

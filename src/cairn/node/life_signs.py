@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.reports import has_other_secrets
-from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.roster import NodeEntry
 from cairn.net.rpc.peers import remote, split_address
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd.standing import ask_each

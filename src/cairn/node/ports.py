@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from cairn.cluster.deployment.home import Charter, SetupError
-from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.roster import NodeEntry
 
 DEFAULT_INTERNAL_PORT = 7400
 BACKLOG = 16384

@@ -4,10 +4,10 @@ import asyncio
 
 from msgspec.structs import replace
 
+from cairn.cluster import directory
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import DEPARTURE_KEY, ROTATIONS_KEY, SEAL_KEY
+from cairn.cluster.directory import DEPARTURE_KEY, ROTATIONS_KEY, SEAL_KEY
 from cairn.cluster.ownership.viewing import FRONT_TIMEOUT_S
 from cairn.federation.own_keys import OwnKey, Rotation, new_rotation, own_keys, parse_rotations
 from cairn.move.cutover import Phase

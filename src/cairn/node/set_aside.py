@@ -21,7 +21,7 @@ import msgspec
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import write_whole
-from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.roster import NodeEntry
 from cairn.node.directories import NodeDirectory
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable

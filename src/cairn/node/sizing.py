@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.deployment.home import Charter
-from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.roster import NodeEntry
 from cairn.node.settings import ProcessSettings
 from cairn.runtime.cores import usable_cores
 

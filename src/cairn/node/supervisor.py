@@ -15,8 +15,7 @@ from cairn.cluster.deployment.fragments import serve_fragments
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.profiles import Configuration, node_profile
 from cairn.cluster.deployment.reports import NodeReport, node_report
-from cairn.cluster.deployment.roster import ROSTER_KEY, Roster
-from cairn.cluster.ownership.directory import (
+from cairn.cluster.directory import (
     BUDGET_KEY,
     DIVIDED_KEY,
     FORMAT_KEY,
@@ -26,6 +25,7 @@ from cairn.cluster.ownership.directory import (
     encode,
 )
 from cairn.cluster.ownership.links import ROUND_S, LinkWatch, compare_reach, echo, is_link_slow
+from cairn.cluster.roster import ROSTER_KEY, Roster
 from cairn.cluster.settings import Settings
 from cairn.monitoring.activity import Board, add_activity, read_activity
 from cairn.move.custody import holds_key

@@ -4,38 +4,17 @@ To keep a table or a cache in step with rooms, write a function and add it here.
 `rooms.store.indexing`. Modules in higher layers add their own to `INDEXERS`, after these.
 """
 
-from cairn.rooms import erased
+from cairn.rooms import erased, relations, unconfirmed
 from cairn.rooms.actions import heirs, listings
-from cairn.rooms.client import (
-    avatars,
-    cards,
-    companions,
-    gists,
-    handed,
-    leaves,
-    listing,
-    live,
-    loud,
-    mentions,
-    missed_redactions,
-    presence,
-    previews,
-    read_marks,
-    receipts,
-    rendering,
-    spans,
-    standing,
-    tallies,
-    typists,
-    unread,
-    verdicts,
-)
 from cairn.rooms.compaction import lapsing
-from cairn.rooms.relations import index as relations
-from cairn.rooms.remote import publishing, undelivered
+from cairn.rooms.ephemeral import companions, presence, receipts, typists
+from cairn.rooms.history import handed, leaves, listing, spans
+from cairn.rooms.notifications import loud, mentions, read_marks, tallies, unread, verdicts
+from cairn.rooms.outbox import publishing, undelivered
 from cairn.rooms.room import Room
 from cairn.rooms.store.indexing import INDEXERS, Indexers
-from cairn.rooms.write import unconfirmed
+from cairn.rooms.sync import live, missed_redactions
+from cairn.rooms.views import avatars, cards, gists, previews, rendering, standing
 
 _indexers: Indexers[Room] = INDEXERS
 

@@ -5,7 +5,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from cairn.cluster.shard.restores import Restore
+from cairn.cluster.restores import Restore
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.events import Event
 from cairn.protocol.names import StateKey

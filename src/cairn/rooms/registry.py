@@ -8,12 +8,12 @@ from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import MatrixError, not_found
 from cairn.protocol.events import Event
 from cairn.protocol.versions import RoomVersion
+from cairn.rooms.intake import local_events
 from cairn.rooms.model import Lookup, Unknown
 from cairn.rooms.room import Room
 from cairn.rooms.store.event_store import Anchors
 from cairn.rooms.store.head import Head, load_head, save_head
 from cairn.rooms.store.schema import HEADS, PREFIX_BYTES, ROOM_PREFIXES
-from cairn.rooms.write import local_events
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 

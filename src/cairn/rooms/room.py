@@ -14,7 +14,10 @@ from contextlib import AbstractContextManager
 
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.events import Event
-from cairn.rooms.compaction import pins
+from cairn.rooms import pins
+from cairn.rooms.gaps import expired
+from cairn.rooms.intake import importing, ingest, local_events
+from cairn.rooms.intake.settling import Writing, settle
 from cairn.rooms.model import (
     Delivery,
     Entry,
@@ -23,8 +26,6 @@ from cairn.rooms.model import (
     StateVersion,
 )
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import expired, importing, ingest, local_events
-from cairn.rooms.write.settling import Writing, settle
 
 _NO_STATES: Mapping[str, StateVersion] = {}
 

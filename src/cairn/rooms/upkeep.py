@@ -10,14 +10,14 @@ from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
+from cairn.rooms.gaps.long_corrections import CORRECTIONS, advance
+from cairn.rooms.intake.importing import clear_some_staged
+from cairn.rooms.intake.settling import settle
 from cairn.rooms.registry import OpenRooms, require_room
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import save_head
 from cairn.rooms.store.schema import ORIGINALS, PREFIX_BYTES, STAGED
 from cairn.rooms.write import parking
-from cairn.rooms.write.importing import clear_some_staged
-from cairn.rooms.write.long_corrections import CORRECTIONS, advance
-from cairn.rooms.write.settling import settle
 from cairn.runtime.clock import now_ms
 from cairn.storage.engine import prefix_end
 

@@ -16,10 +16,10 @@ from typing import NamedTuple
 
 import msgspec
 
+from cairn.cluster import directory
 from cairn.cluster.commit import archiver, committer, ensembles, ledger_links, ledger_writer
 from cairn.cluster.commit.holding import Holding
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Head, Tenure, View
+from cairn.cluster.directory import Head, Tenure, View
 from cairn.net.rpc.connection import pack
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks

@@ -12,11 +12,11 @@ from functools import cache, partial
 from itertools import combinations
 from typing import NamedTuple
 
+from cairn.cluster import directory
 from cairn.cluster.commit import ensembles
 from cairn.cluster.commit.replica import extend_digest
-from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry, Roster
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Head, Manifest
+from cairn.cluster.directory import Head, Manifest
+from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
 from cairn.move import state as move_state
 from cairn.move.cutover import Departure, Phase, Swap
 from cairn.net.rpc.connection import pack

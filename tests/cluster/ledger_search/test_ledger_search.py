@@ -3,8 +3,8 @@
 import msgspec
 import pytest
 
+from cairn.cluster import directory
 from cairn.cluster.commit import ensembles, ledger_links
-from cairn.cluster.ownership import directory
 from cairn.move import state
 from cairn.storage.ledger import Ledger
 from tests.cluster.ledger_search.actors import Violation, stop_time

@@ -49,9 +49,8 @@ def late_news():
 
 def no_fencing():
     """A deposed owner answers, and commits, for as long as it has not heard of its successor."""
-    from cairn.cluster import worker
+    from cairn.cluster import directory, worker
     from cairn.cluster.commit import holding
-    from cairn.cluster.ownership import directory
     from cairn.storage.ledger import Ledger
 
     def read_without_fencing(self, *args):

@@ -4,7 +4,7 @@ Synapse does that when the event that it keeps is another server's. In the contr
 """
 # ruff: noqa: F811
 
-from cairn.federation.outbound import refusals
+from cairn.federation.send.shard import refusals
 from tests.federation.pulling_peer import peer  # noqa: F401
 from tests.federation.test_long_catch_up import LIVE, nothing_is_late, say_live  # noqa: F401
 from tests.federation.test_own_outages import is_trimmed, rig  # noqa: F401

@@ -3,8 +3,8 @@
 The control speaks in 99.
 """
 
-from cairn.rooms.client.catch_up import count_unread
-from cairn.rooms.client.news import Viewer
+from cairn.rooms.sync.catch_up import count_unread
+from cairn.rooms.views.news import Viewer
 from tests.rigs.known_bugs import CONTROL, known_bug, verdict
 from tests.rooms.conftest import on_shard  # noqa: F401
 from tests.rooms.room_rig import ADA, BEN, new_room

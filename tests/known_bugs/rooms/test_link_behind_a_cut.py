@@ -2,10 +2,10 @@
 
 import pytest
 
-from cairn.federation.inbound.stranding import judge_stranded
+from cairn.federation.fetch.shard.stranding import judge_stranded
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.intake import stranded
 from cairn.rooms.model import Verdict
-from cairn.rooms.write import stranded
 from tests.rigs.known_bugs import CONTROL, bug_unless, known_bug
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, Branch, facts, receive

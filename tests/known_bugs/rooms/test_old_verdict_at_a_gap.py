@@ -1,8 +1,8 @@
 """0.5.0 showed a message that cites an unknown auth event, and nothing looks at it again."""
 
-from cairn.federation.inbound.stranding import judge_stranded
+from cairn.federation.fetch.shard.stranding import judge_stranded
+from cairn.rooms.intake import stranded
 from cairn.rooms.model import Verdict
-from cairn.rooms.write import stranded
 from tests.rigs.known_bugs import CONTROL, bug_if, known_bug
 from tests.rigs.local import LocalCluster
 from tests.rigs.migrations import migrate_again

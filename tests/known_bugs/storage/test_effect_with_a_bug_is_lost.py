@@ -2,7 +2,7 @@
 bug is mended. No such bug is known, so one is planted. In the control there is none.
 """
 
-from cairn.cluster.shard import outbox
+from cairn.cluster import outbox
 from tests.cluster import ledger
 from tests.cluster.test_undeliverable_messages import FAULTS, post_one_that_stumbles
 from tests.rigs.known_bugs import CONTROL, bug_unless, known_bug

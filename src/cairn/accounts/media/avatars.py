@@ -8,8 +8,8 @@ import re
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from cairn.cluster.outbox import OutboxSender, post
 from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.outbox import OutboxSender, post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of
 

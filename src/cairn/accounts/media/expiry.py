@@ -5,9 +5,9 @@ import math
 from cairn.accounts.media.avatars import await_marks, is_avatar
 from cairn.accounts.media.files import FILES, ORIGINAL, QUARANTINED, UPLOADS, remove_medium
 from cairn.accounts.media.settings import MediaSettings
-from cairn.cluster.budget import classes
 from cairn.cluster.budget.agreed import agreed, cluster_of
 from cairn.cluster.budget.reservations import deletes, holders
+from cairn.cluster.shard import budget_classes
 from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
@@ -17,7 +17,7 @@ from cairn.runtime.clock import monotonic_s
 PASS_INTERVAL_S = 3600.0
 
 
-@deletes(classes.UPLOADS)
+@deletes(budget_classes.UPLOADS)
 def delete_uploads(shard: Shard, user_id: str, before_ms: int) -> None:
     """Avatars stay, and so does what is quarantined, which may be evidence."""
     await_marks(shard)
@@ -42,6 +42,6 @@ def expire_uploads(shard: Shard) -> None:
     lifetime_s = agreed(cluster_of(shard), "media.max_age", own)
     if lifetime_s < math.inf and monotonic_s() > last.at + PASS_INTERVAL_S:
         with shard.in_background():
-            for user_id in holders(shard, classes.UPLOADS):
+            for user_id in holders(shard, budget_classes.UPLOADS):
                 delete_uploads(shard, user_id, aged_ms(shard) - int(lifetime_s * 1000))
         last.at = monotonic_s()

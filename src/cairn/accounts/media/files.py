@@ -9,11 +9,11 @@ import msgspec
 
 from cairn.accounts.media.settings import MediaSettings
 from cairn.accounts.quotas import Quota
-from cairn.cluster.budget import classes as budget
-from cairn.cluster.budget.classes import BudgetClass
 from cairn.cluster.budget.reservations import charge
+from cairn.cluster.shard import budget_classes as budget
 from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.blobs import condemn_blob
+from cairn.cluster.shard.budget_classes import BudgetClass
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of

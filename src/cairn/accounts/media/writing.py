@@ -17,7 +17,6 @@ from cairn.accounts.media.files import (
     overhead_of_chunk,
     release,
 )
-from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.budget.reservations import (
     charge,
     has_room,
@@ -26,6 +25,7 @@ from cairn.cluster.budget.reservations import (
 )
 from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.blobs import publish_blob, store_blob
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of

@@ -8,8 +8,8 @@ from msgspec.structs import asdict
 
 from cairn.api.admin.auth import require_admin
 from cairn.api.http import Reply, Request, route
-from cairn.cluster.budget.total import set_budget
 from cairn.cluster.deployment.home import SetupError
+from cairn.cluster.deployment.total import set_budget
 from cairn.cluster.site import Site
 from cairn.protocol.errors import invalid_param
 from cairn.rooms.compaction.auditing import rooms_on

@@ -7,8 +7,8 @@ from msgspec import Raw, Struct
 from cairn.api.admin.auth import require_admin
 from cairn.api.http import Reply, Request, route
 from cairn.cluster.client import Cluster
-from cairn.federation.inbound.recheck_store import ask_to_recheck
-from cairn.federation.inbound.unverified_report import give_up_unverified
+from cairn.federation.fetch.shard.recheck_store import ask_to_recheck
+from cairn.federation.verify.shard.unverified_report import give_up_unverified
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.identifiers import is_room_id

@@ -8,7 +8,7 @@ from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import decode_object, encode_checked
 from cairn.protocol.errors import MatrixError, invalid_param, not_found
 from cairn.protocol.identifiers import fits_identifier, is_room_id
-from cairn.rooms.client.filters import MAX_FILTER_BYTES, parse_filter
+from cairn.rooms.views.filters import MAX_FILTER_BYTES, parse_filter
 
 USER = "/_matrix/client/v3/user/{user_id}"
 SERVER_MANAGED = ("m.fully_read", "m.push_rules")

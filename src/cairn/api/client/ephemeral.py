@@ -11,10 +11,10 @@ from cairn.cluster.front import Front
 from cairn.protocol.canonical import MAX_INTEGER, encode_plain
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.identifiers import is_event_id
-from cairn.rooms.client.receipts import PUBLIC_RECEIPT, add_receipt
-from cairn.rooms.client.speakers import check_speaker
-from cairn.rooms.client.typists import set_typing
-from cairn.rooms.client.updates import PRIVATE_RECEIPT
+from cairn.rooms.ephemeral.receipts import PUBLIC_RECEIPT, add_receipt
+from cairn.rooms.ephemeral.speakers import check_speaker
+from cairn.rooms.ephemeral.typists import set_typing
+from cairn.rooms.views.updates import PRIVATE_RECEIPT
 
 ROOM = "/_matrix/client/v3/rooms/{room_id}"
 FULLY_READ = "m.fully_read"

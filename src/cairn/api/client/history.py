@@ -4,11 +4,11 @@ from cairn.accounts.memberships import forget, rooms_of
 from cairn.api.client.auth import authenticate
 from cairn.api.http import Reply, Request, Response, route
 from cairn.protocol.errors import invalid_param, not_found
-from cairn.rooms.client.cursors import position_token
-from cairn.rooms.client.filters import EVERYTHING, MAX_LIMIT, EventFilter, parse_event_filter
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.pages import Walk
-from cairn.rooms.client.state_pages import Selection, read_state_event
+from cairn.rooms.history.cursors import position_token
+from cairn.rooms.history.pages import Walk
+from cairn.rooms.history.state_pages import Selection, read_state_event
+from cairn.rooms.views.filters import EVERYTHING, MAX_LIMIT, EventFilter, parse_event_filter
+from cairn.rooms.views.news import Viewer
 from cairn.services.history import state, timeline
 from cairn.services.history.viewers import check_remembered, read_ignored, viewer_of
 from cairn.services.sync.homes import Homes

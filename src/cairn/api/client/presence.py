@@ -8,8 +8,8 @@ import msgspec
 from cairn.api.client.auth import authenticate, authenticate_as
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.errors import invalid_param
-from cairn.rooms.client.companions import shared_rooms
-from cairn.rooms.client.presence import (
+from cairn.rooms.ephemeral.companions import shared_rooms
+from cairn.rooms.ephemeral.presence import (
     MAX_STATUS_CHARS,
     OFFLINE,
     ONLINE,

@@ -10,10 +10,11 @@ from cairn.api.client.auth import authenticate
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject, encode_checked
 from cairn.protocol.errors import invalid_param, missing_param
-from cairn.rooms.client.default_rules import RuleSet
-from cairn.rooms.client.push_rules import Actions, rule_set
+from cairn.rooms.views.default_rules import RuleSet
+from cairn.rooms.views.push_rules import Actions, rule_set
 from cairn.runtime.clock import wall_s
-from cairn.services.push import inbox, pushers, rules
+from cairn.services.accounts import push_rules as rules
+from cairn.services.push import inbox, pushers
 from cairn.services.push.gateway import NOTIFY_PATH
 from cairn.services.push.notifier import token_for_now
 

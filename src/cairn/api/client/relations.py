@@ -6,8 +6,7 @@ from cairn.api.client.history import viewer_in
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param
-from cairn.rooms.model import Unknown
-from cairn.rooms.relations.reading import (
+from cairn.rooms.history.relations import (
     RECURSION_DEPTH,
     Listed,
     LostRoot,
@@ -15,6 +14,7 @@ from cairn.rooms.relations.reading import (
     read_relations,
     read_threads,
 )
+from cairn.rooms.model import Unknown
 from cairn.services.history import markers
 from cairn.services.history.timeline import room_token
 

@@ -10,7 +10,7 @@ from cairn.protocol.canonical import decode_object
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.identifiers import is_room_id, is_user_id
 from cairn.rooms.actions.reports import REPORTS_SHARD, Report, file_report
-from cairn.rooms.client.news import Viewer
+from cairn.rooms.views.news import Viewer
 from cairn.services.accounts.limits import Rate
 from cairn.services.history import timeline
 

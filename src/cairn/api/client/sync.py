@@ -6,7 +6,7 @@ from cairn.api.http import Reply, Request, route
 from cairn.services.sync.device_lists import changes_between
 from cairn.services.sync.homes import Homes
 from cairn.services.sync.sessions import SyncRequest
-from cairn.services.sync.tokens import parse_token
+from cairn.services.sync_tokens import parse_token
 
 
 @route("GET", "/_matrix/client/v3/sync")

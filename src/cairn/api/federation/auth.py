@@ -6,10 +6,10 @@ from typing import TypeVar
 import msgspec
 
 from cairn.api.http import MAX_JSON_BYTES, Request
-from cairn.federation.inbound.large_transactions import canonical_in_pieces
 from cairn.federation.keyring import Keyring
-from cairn.federation.outbound.sightings import Sightings
+from cairn.federation.receive.front.large_transactions import canonical_in_pieces
 from cairn.federation.request_signing import Claim, parse_authorisation, request_bytes, unauthorised
+from cairn.federation.send.front.sightings import Sightings
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError, bad_json
 from cairn.protocol.signing import verify_signature

@@ -7,7 +7,7 @@ import orjson
 from cairn.api.federation.auth import authenticate
 from cairn.api.http import Reply, Request, Response, route
 from cairn.protocol.errors import bad_json
-from cairn.services.federation import admission
+from cairn.services.membership.front import admission
 
 _V1, _V2 = "/_matrix/federation/v1", "/_matrix/federation/v2"
 

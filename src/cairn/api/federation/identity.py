@@ -6,9 +6,9 @@ import msgspec
 
 from cairn.api.federation.auth import Signed, check_signature, identify
 from cairn.api.http import Reply, Request, route
-from cairn.federation.inbound.witnesses import ROOM_FIELD, Witnesses
 from cairn.federation.keyring import KeyAnswer, Keyring
 from cairn.federation.settings import FederationSettings
+from cairn.federation.verify.front.witnesses import ROOM_FIELD, Witnesses
 from cairn.protocol.canonical import decode_object, encode_canonical
 from cairn.protocol.errors import not_found
 

@@ -9,10 +9,10 @@ import orjson
 
 from cairn.api.federation.auth import Signed, authenticate
 from cairn.api.http import Reply, Request, Response, route
+from cairn.federation.serve.front.history import History
 from cairn.net.http.connection import busy
 from cairn.protocol.canonical import MAX_INTEGER
 from cairn.runtime.clock import monotonic_s
-from cairn.services.federation.history import History
 
 T = TypeVar("T")
 

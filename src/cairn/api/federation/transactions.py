@@ -4,7 +4,7 @@ import orjson
 
 from cairn.api.federation.auth import check_signature, identify
 from cairn.api.http import MAX_JSON_BYTES, Reply, Request, route
-from cairn.federation.inbound.receiver import Receiver
+from cairn.federation.receive.front.receiver import Receiver
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS
 from cairn.protocol.parsing import MAX_EVENT_BYTES
 

@@ -14,9 +14,9 @@ from cairn.cli.batches import ADMIN, room_path
 from cairn.cli.confirming import confirm_loss, yes_option
 from cairn.cli.connect import AdminClient, with_access
 from cairn.cli.quantities import duration_ms, format_time
-from cairn.cluster.budget.total import present_budget, set_budget
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.reports import gather_reports
+from cairn.cluster.deployment.total import present_budget, set_budget
 from cairn.cluster.quantities import parse_size
 from cairn.monitoring.disk_room import disk_room_warnings
 from cairn.move.state import read_standing

@@ -6,7 +6,7 @@ import click
 
 from cairn.cli import options
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.roster import NodeEntry
 from cairn.node.founding import Founding, found, parse_budget
 from cairn.node.settings_file import load_settings
 

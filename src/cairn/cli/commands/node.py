@@ -14,7 +14,7 @@ from cairn.cli.connect import with_access
 from cairn.cli.progress import show_progress
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
-from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.cluster.roster import NodeEntry, Roster
 from cairn.cluster.settings import Settings
 from cairn.node import changes
 from cairn.node.directories import NodeDirectory, RunDirectory

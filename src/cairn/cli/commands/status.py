@@ -22,8 +22,8 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.reports import find_estranged
-from cairn.cluster.deployment.roster import NodeEntry
-from cairn.cluster.ownership.directory import View
+from cairn.cluster.directory import View
+from cairn.cluster.roster import NodeEntry
 from cairn.monitoring.disk_room import disk_room_warnings
 from cairn.move.cutover import Phase
 from cairn.move.pairing import adopt_terms

@@ -4,8 +4,8 @@ So one machine's file can make the cluster keep more, and never less.
 """
 
 from cairn.cluster.client import Cluster
-from cairn.cluster.ownership.directory import View, decode
-from cairn.cluster.shard.outbox import OutboxSender
+from cairn.cluster.directory import View, decode
+from cairn.cluster.outbox import OutboxSender
 from cairn.cluster.shard.shard import Shard
 
 Declaration = dict[str, float]

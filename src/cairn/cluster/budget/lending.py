@@ -4,7 +4,7 @@ A shard uses a loan only after it is recorded here, and stops using it before it
 So the shards' limits never add up to more than the class.
 """
 
-from cairn.cluster.budget.classes import CLASSES, ROW_COST, BudgetClass
+from cairn.cluster.shard.budget_classes import CLASSES, ROW_COST, BudgetClass
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Host, Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention

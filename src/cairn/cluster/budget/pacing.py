@@ -14,8 +14,8 @@ from math import exp
 from typing import NamedTuple
 
 from cairn.cluster.client import Cluster
+from cairn.cluster.directory import View
 from cairn.cluster.front import Front
-from cairn.cluster.ownership.directory import View
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.runtime import clock
 from cairn.runtime.tasks import Tasks

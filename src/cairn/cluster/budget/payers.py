@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from cairn.cluster.budget import reservations
-from cairn.cluster.budget.classes import CLASSES, BudgetClass
+from cairn.cluster.shard.budget_classes import CLASSES, BudgetClass
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import forbidden
 

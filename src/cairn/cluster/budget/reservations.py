@@ -13,11 +13,11 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 
-from cairn.cluster.budget.classes import SCRATCH, BudgetClass, shared_classes
 from cairn.cluster.budget.lending import LENDER, capacity, common_part, set_loans
+from cairn.cluster.outbox import OutboxSender
 from cairn.cluster.shard.ages import ago_ms
+from cairn.cluster.shard.budget_classes import SCRATCH, BudgetClass, shared_classes
 from cairn.cluster.shard.operations import job
-from cairn.cluster.shard.outbox import OutboxSender
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table, key_of, key_of_texts, parts_of
 from cairn.protocol.errors import MatrixError, retry_later

@@ -9,14 +9,14 @@ from contextlib import contextmanager
 
 from msgspec.structs import replace
 
+from cairn.cluster import directory
 from cairn.cluster.budget.reservations import scratch_space
 from cairn.cluster.commit.ensembles import head_at
 from cairn.cluster.commit.holding import Holding
 from cairn.cluster.commit.records import encode_segment
 from cairn.cluster.commit.replica import RECORDS_PER_READ
 from cairn.cluster.commit.snapshots import Snapshot
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Manifest, Segment
+from cairn.cluster.directory import Manifest, Segment
 from cairn.cluster.shard.ages import note_last_write
 from cairn.cluster.shard.blobs import Condemned, Staging, epoch_of, folder_of, listed_blobs
 from cairn.cluster.shard.shard import Shard

@@ -8,13 +8,13 @@ chain of digests. So batches count in order or not at all, and are settled here 
 import asyncio
 from math import inf
 
+from cairn.cluster import directory
 from cairn.cluster.commit.ensembles import head_at
 from cairn.cluster.commit.holding import Attempt, Holding
 from cairn.cluster.commit.ledger_writer import LedgerWriter
 from cairn.cluster.commit.proxy import ProxyRoute
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.commit.replica import extend_digest
-from cairn.cluster.ownership import directory
 from cairn.cluster.shard.shard import Batch
 from cairn.runtime.batcher import Cadence
 from cairn.runtime.clock import monotonic_s

@@ -14,10 +14,10 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
+from cairn.cluster import directory
 from cairn.cluster.commit.replica import extend_digest
-from cairn.cluster.deployment.roster import ROSTER_KEY, Roster
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Head
+from cairn.cluster.directory import Head
+from cairn.cluster.roster import ROSTER_KEY, Roster
 from cairn.net.rpc.peers import Dialer, Server, remote
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable

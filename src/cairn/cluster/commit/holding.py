@@ -4,10 +4,10 @@ import asyncio
 from collections import deque
 from dataclasses import dataclass, field
 
+from cairn.cluster import directory
 from cairn.cluster.commit.ledger_links import Crew
 from cairn.cluster.commit.recent import RecentRecords
 from cairn.cluster.commit.replica import Replica
-from cairn.cluster.ownership import directory
 from cairn.cluster.shard.shard import Batch, Shard
 from cairn.storage.ledger import Entry
 from cairn.storage.log import Change

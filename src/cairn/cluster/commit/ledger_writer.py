@@ -10,11 +10,11 @@ from collections.abc import Callable, Iterable, Mapping
 from itertools import count
 from math import inf
 
+from cairn.cluster import directory
 from cairn.cluster.client import Cluster
 from cairn.cluster.commit.ensembles import Ensemble, dissolve
 from cairn.cluster.commit.holding import Attempt, Holding
 from cairn.cluster.commit.ledger_links import Crew, Recruiter
-from cairn.cluster.ownership import directory
 from cairn.net.rpc.connection import pack
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable

@@ -9,7 +9,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
-from cairn.cluster.ownership.directory import View
+from cairn.cluster.directory import View
 from cairn.net.rpc.peers import Dialer, Server, remote
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import monotonic_s

@@ -15,9 +15,9 @@ from weakref import WeakKeyDictionary
 
 from xxhash import xxh3_64_intdigest
 
+from cairn.cluster import directory
 from cairn.cluster.commit.records import decode_record, decode_segment
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Manifest
+from cairn.cluster.directory import Manifest
 from cairn.cluster.shard.overlay import Writes
 from cairn.runtime.background import background_queue
 from cairn.runtime.errors import Unavailable

@@ -11,8 +11,8 @@ from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.deployment.certificates import MEMBER_NAME, issue
 from cairn.cluster.deployment.fragments import connect_vault
 from cairn.cluster.deployment.home import Home, SetupError
-from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry, Roster
-from cairn.cluster.ownership.directory import WORKER_PREFIX, decode
+from cairn.cluster.directory import WORKER_PREFIX, decode
+from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
 from cairn.net.rpc.peers import Dialer, remote
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable

@@ -8,7 +8,6 @@ from dataclasses import dataclass, field, replace
 from msgspec import structs
 
 from cairn.cluster.admission_queue import OVERLOADED_AFTER_S
-from cairn.cluster.budget.classes import DAY_MS
 from cairn.cluster.commit.ensembles import read_ensembles
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.repair import Demand, find_lost_blobs, gather_verdicts, make_demand
@@ -19,9 +18,10 @@ from cairn.cluster.deployment.reports import (
     read_absences,
     recorded_disks,
 )
-from cairn.cluster.deployment.roster import NodeEntry, Roster
-from cairn.cluster.ownership.directory import VIEW_SPAN, View, parse_view
+from cairn.cluster.directory import VIEW_SPAN, View, parse_view
 from cairn.cluster.ownership.placement import is_resizing
+from cairn.cluster.roster import NodeEntry, Roster
+from cairn.cluster.shard.budget_classes import DAY_MS
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Log
 from cairn.storage.vault.placement import spares

@@ -23,7 +23,7 @@ from zlib import crc32
 import msgspec
 
 from cairn.cluster.deployment.key_file import digest_key, digest_to_keep, key_line
-from cairn.cluster.deployment.roster import Roster
+from cairn.cluster.roster import Roster
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
 

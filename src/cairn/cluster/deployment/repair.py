@@ -16,9 +16,9 @@ import msgspec
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.fragments import loss_mark
 from cairn.cluster.deployment.reports import REPORT_TIMEOUT_S, node_report
-from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.directory import View, manifest_key, parse_manifest
 from cairn.cluster.ownership.controller import ShardController
-from cairn.cluster.ownership.directory import View, manifest_key, parse_manifest
+from cairn.cluster.roster import NodeEntry
 from cairn.cluster.shard.blobs import Staging, folder_of, listed_blobs
 from cairn.net.rpc.peers import remote
 from cairn.protocol.errors import MatrixError

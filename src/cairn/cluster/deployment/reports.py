@@ -9,8 +9,8 @@ from typing import Any, ParamSpec, Protocol, TypeVar
 import msgspec
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.roster import NodeEntry
-from cairn.cluster.ownership.directory import decode
+from cairn.cluster.directory import decode
+from cairn.cluster.roster import NodeEntry
 from cairn.net.rpc.peers import Remote, remote
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable

@@ -3,7 +3,7 @@
 import logging
 from statistics import median_low
 
-from cairn.cluster.ownership.directory import View
+from cairn.cluster.directory import View
 from cairn.runtime import clock
 
 logger = logging.getLogger(__name__)

@@ -8,7 +8,7 @@ is a much faster one. A step must gain more than the measurements' noise, so tha
 from collections.abc import Iterator, Mapping
 from statistics import fmean, median
 
-from cairn.cluster.ownership.directory import WorkerInfo
+from cairn.cluster.directory import WorkerInfo
 
 LEAST_CORES = 0.03
 """What any shard counts for, so that a quiet cluster has equal numbers of them."""

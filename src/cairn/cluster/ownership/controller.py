@@ -7,18 +7,18 @@ from contextlib import suppress
 from functools import partial
 from math import inf
 
+from cairn.cluster import directory
 from cairn.cluster.client import Cluster
 from cairn.cluster.commit.archiver import Archiver
 from cairn.cluster.commit.ensembles import Ledgers, recover
 from cairn.cluster.commit.holding import Holding
 from cairn.cluster.commit.replica import Replica
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Head, Seat, Tenure
+from cairn.cluster.directory import Head, Seat, Tenure
+from cairn.cluster.outbox import OutboxSender
 from cairn.cluster.ownership.early_calls import EarlyCalls
 from cairn.cluster.ownership.heartbeat import Heartbeat
 from cairn.cluster.shard.eras import Eras
 from cairn.cluster.shard.operations import JOBS
-from cairn.cluster.shard.outbox import OutboxSender
 from cairn.cluster.shard.overlay import Overlay
 from cairn.cluster.shard.shard import Host, Shard
 from cairn.cluster.shard.timetable import Timetable

@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from cairn.cluster.client import Cluster
-from cairn.cluster.ownership.directory import WorkerInfo
+from cairn.cluster.directory import WorkerInfo
 from cairn.runtime.clock import elapsed_s
 from cairn.runtime.errors import Unavailable
 

@@ -15,10 +15,10 @@ from itertools import compress
 
 from msgspec.structs import replace
 
+from cairn.cluster import directory
 from cairn.cluster.client import Cluster
 from cairn.cluster.commit.proxy import ProxyRoute
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import View, WorkerInfo
+from cairn.cluster.directory import View, WorkerInfo
 from cairn.cluster.ownership.failure_detector import FailureDetector
 from cairn.cluster.ownership.placement import replan, seniority
 from cairn.runtime.clock import elapsed_s

@@ -9,7 +9,7 @@ from math import exp
 
 import psutil
 
-from cairn.cluster.ownership.directory import LoadReport
+from cairn.cluster.directory import LoadReport
 from cairn.cluster.shard.shard import Shard
 from cairn.runtime.clock import cpu_s, monotonic_s
 

@@ -3,8 +3,8 @@
 from collections import Counter
 from collections.abc import Mapping
 
+from cairn.cluster.directory import Seat, View, WorkerInfo
 from cairn.cluster.ownership.balance import LEAST_CORES, Layout
-from cairn.cluster.ownership.directory import Seat, View, WorkerInfo
 
 NEWCOMER_BEATS, FOUNDER_BEATS = 16, 50
 """A worker that has just joined is slow for a while, and others often follow it, which changes the

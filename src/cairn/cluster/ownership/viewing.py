@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Sequence
 
 from cairn.cluster.client import Cluster
-from cairn.cluster.ownership.directory import View
+from cairn.cluster.directory import View
 from cairn.net.rpc.peers import remote
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable

@@ -12,8 +12,8 @@ from operator import attrgetter
 import msgspec
 from msgspec.structs import replace
 
-from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.blobs import condemn_blob, publish_blob
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.runtime.clock import now_ms

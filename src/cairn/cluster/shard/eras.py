@@ -10,7 +10,7 @@ import secrets
 
 from msgspec import Struct
 
-from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention

@@ -4,7 +4,7 @@ from typing import Any
 
 from msgspec import Raw
 
-from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.late_calls import hear_withdrawals
 from cairn.cluster.shard.operations import RANDOM_ID_BYTES, SENDER_BYTES, Operation, job
 from cairn.cluster.shard.shard import Shard

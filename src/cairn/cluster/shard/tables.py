@@ -7,7 +7,7 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
-from cairn.cluster.budget.classes import FLOOR, HISTORY, BudgetClass
+from cairn.cluster.shard.budget_classes import FLOOR, HISTORY, BudgetClass
 from cairn.cluster.shard.shard import Shard
 from cairn.storage.engine import Row, prefix_end
 

@@ -17,9 +17,8 @@ from operator import attrgetter
 from typing import Generic, TypeVar
 
 from cairn.net.http.connection import busy, party_of
-from cairn.net.http.request import HttpRequest
+from cairn.net.http.request import HttpRequest, Window
 from cairn.runtime.clock import monotonic_s
-from cairn.runtime.eager import Meter
 from cairn.runtime.memory import MIB, MemoryClass, Reservation
 
 R = TypeVar("R", bound=HttpRequest)
@@ -37,7 +36,7 @@ WINDOW_BYTES = 8 * MIB
 _SERVED = attrgetter("served_s")
 
 
-class Lane(Meter):
+class Lane(Window):
     def __init__(self, name: str, share: int, gives_way: bool = False) -> None:
         self.share = share
         self.gives_way = gives_way
@@ -111,7 +110,7 @@ class AdmissionQueue(Generic[R]):
     def enter(self, request: R) -> None:
         lane = request.lane = self._lane_of(request)
         if self._left_s > 0 and not self.waiting:
-            self._pass(request, 0.0)
+            self._pass(request, lane, 0.0)
             return
         if not lane.waiting:
             # Idleness earns no credit, and time that nobody else wanted is no debt.
@@ -124,8 +123,8 @@ class AdmissionQueue(Generic[R]):
             self._loop.call_soon(self._next_turn)
         self.waiting += 1
 
-    def _pass(self, request: R, waited_s: float) -> None:
-        lane, markup = request.lane, 1.0
+    def _pass(self, request: R, lane: Lane, waited_s: float) -> None:
+        markup = 1.0
         if not lane.gives_way:
             self._behind_s = waited_s
         elif 0 < waited_s < LONGEST_DEFERRAL_S:
@@ -149,7 +148,7 @@ class AdmissionQueue(Generic[R]):
                 self.waiting -= 1
                 # A client that gave up will ask again, so working for it now would be wasted.
                 if request.connection.is_open:
-                    self._pass(request, now - request.arrived_s)  # type: ignore[arg-type]
+                    self._pass(request, lane, now - request.arrived_s)  # type: ignore[arg-type]
         finally:
             if self.waiting:
                 self._loop.call_soon(self._next_turn)

@@ -1,15 +1,13 @@
 """One request, from its head to the end of its body."""
 
+from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Callable
-from typing import TYPE_CHECKING
+from typing import Any, Protocol
 
 from cairn.protocol.errors import MatrixError, too_large
 from cairn.runtime.clock import monotonic_s
-
-if TYPE_CHECKING:
-    from cairn.net.http.admission_queue import Lane
-    from cairn.net.http.connection import Connection
-    from cairn.runtime.eager import EagerTask
+from cairn.runtime.eager import EagerTask, Meter
+from cairn.runtime.memory import Reservation
 
 MAX_BODY_BYTES = 1 << 20
 """Unless the handler allows more."""
@@ -21,6 +19,41 @@ PIECE_PATIENCE_S = 120.0
 """For each piece of a body that is streamed, in either direction."""
 
 _LOOPBACK = ("127.", "::1")
+
+
+class Wire(Protocol):
+    """What a request and its reply need of their connection."""
+
+    parser: Any
+    peer: str
+    is_secure: bool
+    is_open: bool
+    is_full: bool
+    is_regulated: bool
+
+    def write(self, data: bytes) -> None: ...
+
+    async def progress(self, deadline_s: float) -> None: ...
+
+    def regulate(self) -> None: ...
+
+    def has_hung_up(self) -> bool: ...
+
+    def finish(self) -> None: ...
+
+    def break_off(self) -> None: ...
+
+
+class Window(Meter, ABC):
+    """What a request needs of its lane in the admission queue."""
+
+    inside: dict["HttpRequest", Reservation]
+
+    @abstractmethod
+    async def enter_window(self, request: "HttpRequest") -> None: ...
+
+    @abstractmethod
+    def leave_window(self, request: "HttpRequest") -> None: ...
 
 
 class HttpRequest:
@@ -36,11 +69,11 @@ class HttpRequest:
     expected_bytes = 0
     """Of a body that is being gathered whole."""
     unread_bytes = 0
-    task: "EagerTask | None" = None
-    lane: "Lane"
+    task: EagerTask | None = None
+    lane: Window
     _body: bytes | None = None
 
-    def __init__(self, connection: "Connection", target: bytes, headers: dict[bytes, bytes]):
+    def __init__(self, connection: Wire, target: bytes, headers: dict[bytes, bytes]):
         self.connection = connection
         parser = connection.parser
         self.method: str = parser.get_method().decode()

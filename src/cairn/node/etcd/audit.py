@@ -13,8 +13,8 @@ from collections.abc import Callable, Sequence
 from typing import Any, NoReturn
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.roster import ROSTER_KEY
-from cairn.cluster.ownership.directory import RECORD_SPAN
+from cairn.cluster.directory import RECORD_SPAN
+from cairn.cluster.roster import ROSTER_KEY
 from cairn.node.etcd.control import Control
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, Span, single

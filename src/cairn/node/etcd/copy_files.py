@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_digest
 
 from cairn.cluster.deployment.home import write_whole
-from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.roster import NodeEntry
 from cairn.node.etcd import wal
 from cairn.node.etcd.database import read_database
 from cairn.node.etcd.recovery import Generation, LogCopy, covering

@@ -17,7 +17,7 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from cairn.cluster.commit.ensembles import written_off
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.roster import NodeEntry
 from cairn.node.etcd import standing as calls
 from cairn.node.etcd.control import Control
 from cairn.node.etcd.copy_files import generation_row

@@ -1,6 +1,6 @@
 """Which machine should lead the log. Every commit waits for it, so it should not be a slow one."""
 
-from cairn.cluster.ownership.directory import View
+from cairn.cluster.directory import View
 
 LOOK_INTERVAL_S = 5.0
 LOOKS_TO_HAND_OVER = 3

@@ -15,8 +15,8 @@ from cairn.cluster.commit.ensembles import Ledgers, relay_fence, serve_ledger
 from cairn.cluster.commit.proxy import serve_as_commit_proxy
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances
-from cairn.cluster.deployment.roster import NodeEntry
 from cairn.cluster.ownership.links import ROUND_S, LinkWatch
+from cairn.cluster.roster import NodeEntry
 from cairn.net.rpc.peers import Server
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd import audit, copy_files, wal, wiping

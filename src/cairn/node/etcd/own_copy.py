@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.roster import NodeEntry
 from cairn.net.rpc.peers import remote
 from cairn.node.children import Child, Program, python_module
 from cairn.node.etcd import copy_files, wal

@@ -8,7 +8,7 @@ import json
 from collections.abc import Collection
 from contextlib import suppress
 
-from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.roster import NodeEntry
 
 
 class Placeholders:

@@ -1,6 +1,6 @@
 """Whether a running member would vote. It counts probes, so a paused machine is no fault."""
 
-from cairn.cluster.deployment.roster import ROSTER_KEY
+from cairn.cluster.roster import ROSTER_KEY
 from cairn.node.etcd.control import CALL_TIMEOUT_S, Control
 from cairn.runtime.errors import Unavailable
 

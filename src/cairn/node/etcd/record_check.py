@@ -9,10 +9,10 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Sequence
 
+from cairn.cluster import directory
 from cairn.cluster.commit.records import decode_record
 from cairn.cluster.deployment.certificates import Credentials
-from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import HEAD_SPAN, RECORD_SPAN, Head
+from cairn.cluster.directory import HEAD_SPAN, RECORD_SPAN, Head
 from cairn.node.etcd.control import Control
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Row

@@ -8,7 +8,7 @@ from typing import Protocol, TypeVar
 import msgspec
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.cluster.roster import NodeEntry, Roster
 from cairn.net.rpc.peers import remote
 from cairn.node.etcd.recovery import Generation, Testimony
 from cairn.node.set_aside import Declaration

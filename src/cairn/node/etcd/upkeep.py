@@ -5,7 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-from cairn.cluster.deployment.roster import ROSTER_KEY
+from cairn.cluster.roster import ROSTER_KEY
 from cairn.node.etcd import wal
 from cairn.node.etcd.control import Control
 from cairn.runtime.randomness import chance

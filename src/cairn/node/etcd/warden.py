@@ -8,8 +8,8 @@ from typing import Any
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances
-from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry, Roster
-from cairn.cluster.ownership.directory import VIEW_SPAN, decode, encode, parse_view
+from cairn.cluster.directory import VIEW_SPAN, decode, encode, parse_view
+from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
 from cairn.node.etcd.control import Control
 from cairn.node.etcd.leading import LOOKS_TO_HAND_OVER, better_leader
 from cairn.node.etcd.seats import (

@@ -4,8 +4,8 @@ from http import HTTPStatus
 
 from msgspec import Struct
 
+from cairn.cluster.outbox import post
 from cairn.cluster.shard.operations import command, operation
-from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol import names

@@ -14,9 +14,9 @@ from cairn.protocol.identifiers import is_room_id
 from cairn.protocol.power import privileged_creators, with_integer_levels
 from cairn.protocol.versions import room_version
 from cairn.rooms.actions.sending import room_of_member, set_state
-from cairn.rooms.client.cards import ENCRYPTION_KEY
 from cairn.rooms.registry import create_room, open_room, require_room
 from cairn.rooms.room import Room
+from cairn.rooms.views.cards import ENCRYPTION_KEY
 
 TOMBSTONE = "m.room.tombstone"
 CANONICAL_ALIAS = "m.room.canonical_alias"

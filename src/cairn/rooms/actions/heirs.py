@@ -3,17 +3,17 @@
 They move once the two rooms name each other and we are in the new one, whichever comes last.
 """
 
+from cairn.cluster.outbox import post
 from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.identifiers import is_room_id, server_of
 from cairn.protocol.names import MEMBER
 from cairn.rooms.actions.aliases import ALIASES, Alias, aliases_of, swap_alias
 from cairn.rooms.actions.listings import PUBLISHED, set_published
-from cairn.rooms.client.successors import predecessor
 from cairn.rooms.model import StateChange
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
+from cairn.rooms.views.successors import predecessor
 
 TOMBSTONE_KEY = ("m.room.tombstone", "")
 

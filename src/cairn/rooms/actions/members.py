@@ -17,12 +17,12 @@ from cairn.rooms.actions import restricted
 from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.actions.notices import refuse_if_unread_notice
 from cairn.rooms.actions.sending import room_of_member, set_state
-from cairn.rooms.client.gists import replaced_by
+from cairn.rooms.intake.freezing import refuse_fetching
 from cairn.rooms.membership import rows
 from cairn.rooms.membership.machine import ChangedHere, needs_handshake
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
-from cairn.rooms.write.freezing import refuse_fetching
+from cairn.rooms.views.gists import replaced_by
 
 MAX_SUGGESTED_SERVERS = 20
 

@@ -5,15 +5,15 @@ from itertools import islice
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject
 from cairn.rooms.actions.founding import CANONICAL_ALIAS
-from cairn.rooms.client.summary import NAME, setting
 from cairn.rooms.model import Found
 from cairn.rooms.registry import open_room
+from cairn.rooms.views.summary import NAME, setting
 from cairn.runtime.clock import now_ms
 
 REPORTS_SHARD = 0

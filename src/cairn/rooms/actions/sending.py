@@ -6,11 +6,11 @@ from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, decode_object, is_same_json
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.rooms.actions import transactions
-from cairn.rooms.client.own_events import send_from
+from cairn.rooms.history.relations import check_relation
+from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.registry import open_room
-from cairn.rooms.relations.reading import check_relation
-from cairn.rooms.remote.outbound_log import OutboundLog
 from cairn.rooms.room import Room
+from cairn.rooms.views.own_events import send_from
 
 
 @operation("rooms.send_message")

@@ -10,11 +10,11 @@ from cairn.protocol.canonical import JsonObject
 from cairn.protocol.client_format import stripped_event
 from cairn.protocol.identifiers import is_room_id
 from cairn.rooms.actions.restricted import admitting_rooms
-from cairn.rooms.client.summary import setting
 from cairn.rooms.registry import open_room
-from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
-from cairn.rooms.write.precautions import visibility_in
+from cairn.rooms.servers import is_allowed
+from cairn.rooms.unverified.precautions import visibility_in
+from cairn.rooms.views.summary import setting
 
 SPACE_CHILD = "m.space.child"
 MAX_CHILDREN, MAX_CHILDREN_BYTES = 2000, 4 << 20

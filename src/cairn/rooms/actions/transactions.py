@@ -3,9 +3,9 @@
 from functools import partial
 from hashlib import blake2b
 
-from cairn.cluster.budget.classes import FLOOR
 from cairn.cluster.sealed import SealedTable
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.budget_classes import FLOOR
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of_texts

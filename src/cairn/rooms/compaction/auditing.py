@@ -8,11 +8,11 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import forbidden
 from cairn.rooms.compaction.digest import digest_of
+from cairn.rooms.past.past_states import PastState
 from cairn.rooms.registry import in_storage_order, open_room, peek_head, require_room, room_ids
-from cairn.rooms.remote.servers import shared_room
+from cairn.rooms.servers import shared_room
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.store.schema import RECORDS
-from cairn.rooms.write.past_states import PastState
 
 
 class StateBefore(Struct):

@@ -10,10 +10,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import chain
 
-from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.tables import Keep, Retention, Table
-from cairn.rooms.compaction import pins, relied_on
+from cairn.rooms import pins
+from cairn.rooms.compaction import relied_on
 from cairn.rooms.compaction.tally import digest_at_cut
+from cairn.rooms.gaps import last_heard, long_corrections
 from cairn.rooms.model import END, START, Checkpoint, Cursor
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints, horizon, schema
@@ -22,7 +24,7 @@ from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import KEPT, KIND, MARK, UNSETTLED
 from cairn.rooms.store.schema import NUMBER_BYTES, unpack_numbers
 from cairn.rooms.store.timeline import MAX_PAGE
-from cairn.rooms.write import last_heard, long_corrections, unjudged
+from cairn.rooms.write import unjudged
 from cairn.runtime.clock import now_ms
 
 UNSWEPT = Table(

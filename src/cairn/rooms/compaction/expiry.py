@@ -1,7 +1,7 @@
 """Moving a room's anchor horizon. State events keep their anchors for ever."""
 
 from cairn.cluster.shard.ages import stamp_ms
-from cairn.rooms.compaction import pins
+from cairn.rooms import pins
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.head import save_head

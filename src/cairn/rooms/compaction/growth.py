@@ -2,8 +2,8 @@
 
 from msgspec import Struct
 
-from cairn.cluster.budget.classes import DAY_MS
 from cairn.cluster.shard.ages import aged_ms
+from cairn.cluster.shard.budget_classes import DAY_MS
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention

@@ -7,8 +7,8 @@ each with its latest edit.
 from collections.abc import Iterable, Iterator
 
 from cairn.protocol.identifiers import is_event_id
+from cairn.rooms import relations
 from cairn.rooms.model import END, Cursor
-from cairn.rooms.relations import index
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import KEPT
 
@@ -22,7 +22,7 @@ def pinned_events(room: Room) -> set[str]:
 
 
 def thread_roots(room: Room, replied_since: Cursor) -> Iterator[str]:
-    for cursor, root_id in index.threads_of(room, END):
+    for cursor, root_id in relations.threads_of(room, END):
         if cursor < replied_since:
             return
         yield root_id
@@ -36,7 +36,7 @@ def keep(room: Room, event_ids: Iterable[str], cut: int) -> set[int]:
         record = room.events.find(event_id)
         if record is not None and record.number <= cut and not record.flags & KEPT:
             numbers.add(record.number)
-            if edit := index.keep_bundle(room, event_id, cut):
+            if edit := relations.keep_bundle(room, event_id, cut):
                 numbers.add(edit)
         room.shard.pause()
     return {number for number in numbers if number <= cut}

@@ -8,14 +8,14 @@ from cairn.protocol.auth import check_against_auth_events
 from cairn.protocol.events import Event, compute_event_id, load_event
 from cairn.protocol.names import MEMBER
 from cairn.protocol.versions import EventIds
+from cairn.rooms.compaction import folds
 from cairn.rooms.compaction.digest import digest_of
 from cairn.rooms.model import END
-from cairn.rooms.repair import folds
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints
 from cairn.rooms.store.event_store import MissingEventError
 from cairn.rooms.store.timeline import MAX_PAGE
-from cairn.rooms.write.blank_copies import is_blank
+from cairn.rooms.unverified.blank_copies import is_blank
 
 
 def problems(room: Room, every_digest: bool) -> Iterator[str]:

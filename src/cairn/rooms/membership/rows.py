@@ -4,14 +4,14 @@ import logging
 from collections import Counter, deque
 
 from cairn.accounts.errands import RETRY_HANDSHAKE, offer_errand
-from cairn.cluster.budget.classes import DAY_MS, WORKING
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
+from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import retry_later
+from cairn.rooms.membership.intents import LIFE_MS
 from cairn.rooms.membership.machine import Aged, Effect, Observation, Row, Signed, next_move, step
-from cairn.rooms.remote.intents import LIFE_MS
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
 

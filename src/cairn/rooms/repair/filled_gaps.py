@@ -9,13 +9,14 @@ from collections.abc import Iterator
 
 from cairn.protocol.identifiers import server_of
 from cairn.rooms import upkeep
+from cairn.rooms.gaps import restating
 from cairn.rooms.model import ACCEPTED, END, Entry
 from cairn.rooms.room import Room
 from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import DISPLACED, PLACED
 from cairn.rooms.store.schema import NUMBER_BYTES, PREFIX_BYTES, TIMELINE
 from cairn.rooms.store.timeline import MAX_PAGE
-from cairn.rooms.write import extremities, provisional, restating
+from cairn.rooms.write import extremities, provisional
 from cairn.storage.engine import prefix_end
 
 

@@ -12,8 +12,8 @@ from collections import Counter
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import CREATE_KEY, MEMBER, POWER_LEVELS_KEY, StateKey
 from cairn.protocol.power import MalformedLevelsError, PowerLevels
+from cairn.rooms import relations
 from cairn.rooms.model import END, Entry
-from cairn.rooms.relations import index as relations
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.head import Tip

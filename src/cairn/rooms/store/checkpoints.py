@@ -7,7 +7,7 @@ from typing import Protocol
 import msgspec
 from msgspec.structs import replace
 
-from cairn.cluster.shard.restores import last_restore
+from cairn.cluster.restores import last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import encode_canonical
 from cairn.protocol.signing import encode_base64

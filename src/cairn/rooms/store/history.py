@@ -488,11 +488,6 @@ class StateHistory:
                 after = int.from_bytes(key[-8:])
                 yield after, unpack_numbers(data)
 
-    def side_changes(self, start: StateVersion) -> Iterator[tuple[int, list[int]]]:
-        """Like `changes`, for a side line and all that began later."""
-        for key, data in CHANGES.under(self._shard, self._prefix, self._key(start)):
-            yield int.from_bytes(key[-8:]), unpack_numbers(data)
-
     def ancestry(self, version: StateVersion) -> tuple[StateVersion, ...]:
         """The last version on each line from the trunk to this one."""
         if version <= LAST_TRUNK_VERSION:

@@ -84,8 +84,3 @@ def decode_record(number: int, data: bytes) -> Record:
     record = Record(number, *_LAYOUT.unpack(data))
     record.reach, record.author = divmod(record.author, 1 << _AUTHOR_BITS)
     return record
-
-
-def author_in(data: bytes) -> int:
-    """For a long scan, which has no time to decode each record."""
-    return int.from_bytes(data[-8:]) % (1 << _AUTHOR_BITS) if len(data) == _LAYOUT.size else 0

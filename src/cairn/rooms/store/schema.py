@@ -8,8 +8,8 @@ sealed into the vault. What follows the current state stays in the engine.
 from collections.abc import Iterable
 from itertools import repeat
 
-from cairn.cluster.budget.classes import FLOOR, WORKING
 from cairn.cluster.sealed import SealedTable
+from cairn.cluster.shard.budget_classes import FLOOR, WORKING
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.rooms.packs import EVENTS
 from cairn.rooms.store.horizon import dead_anchors, dead_records

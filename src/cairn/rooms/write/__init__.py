@@ -1,1 +1,1 @@
-"""Taking an event into a room."""
+"""The three stages of a write: judging an event, storing it and indexing it."""

@@ -9,10 +9,10 @@ from itertools import islice
 
 from cairn.accounts.errands import Errand, add_errand
 from cairn.accounts.lost_names import note_acted
-from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.outbox import post
+from cairn.cluster.restores import Restore, keys_since_restore, last_restore
 from cairn.cluster.shard.ages import aged_ms
-from cairn.cluster.shard.outbox import post
-from cairn.cluster.shard.restores import Restore, keys_since_restore, last_restore
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import retry_later

@@ -16,6 +16,7 @@ from cairn.protocol.hashes import reference_bytes
 from cairn.protocol.names import CREATE, MEMBER, StateKey
 from cairn.protocol.versions import EventIds
 from cairn.rooms.model import ACCEPTED, REJECTED, Cursor, StateVersion, Verdict
+from cairn.rooms.past.amended_states import amended_after
 from cairn.rooms.resolution.lag import Lag, has_step
 from cairn.rooms.store.ground import GROUND_KEYS
 from cairn.rooms.store.outline import is_plain, outline
@@ -23,7 +24,6 @@ from cairn.rooms.store.record import AUTH, KEPT, KIND, PLACED, Record
 from cairn.rooms.store.schema import ANCHORS, PREFIX_BYTES
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import precedents
-from cairn.rooms.write.amended_states import amended_after
 
 _NO_AUTH: Mapping[StateKey, int] = MappingProxyType({})
 _NO_STATES: Mapping[str, StateVersion] = MappingProxyType({})

@@ -13,10 +13,10 @@ from collections import Counter
 from collections.abc import Iterable
 
 from cairn.rooms.model import StateVersion
+from cairn.rooms.past.amended_states import amended_after
 from cairn.rooms.store.head import Head, Parked, Tip
 from cairn.rooms.store.schema import PARKED
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write.amended_states import amended_after
 from cairn.rooms.write.arrival import Arrival
 from cairn.storage.engine import prefix_end
 

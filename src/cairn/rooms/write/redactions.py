@@ -13,12 +13,12 @@ from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import CREATE, MEMBER
 from cairn.protocol.power import LenientLevels
 from cairn.rooms.model import Cursor, Entry, StateVersion
+from cairn.rooms.past.past_states import levels_before
 from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import AUTH, DISPLACED, KIND, REDACTED, Record
 from cairn.rooms.store.schema import NUMBER_BYTES, ORIGINALS, REDACTED_BY, WAITING_REDACTIONS
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.arrival import Arrival
-from cairn.rooms.write.past_states import levels_before
 from cairn.runtime.clock import now_ms
 
 

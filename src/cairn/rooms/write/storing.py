@@ -18,6 +18,7 @@ from cairn.rooms.model import (
     StateChange,
     StateVersion,
 )
+from cairn.rooms.past import edges
 from cairn.rooms.store.event_store import kind_of
 from cairn.rooms.store.head import Tip
 from cairn.rooms.store.indexing import INDEXERS
@@ -38,7 +39,6 @@ from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import (
     after_restore,
     current,
-    edges,
     extremities,
     parking,
     provisional,

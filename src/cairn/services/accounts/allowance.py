@@ -4,9 +4,9 @@ The count is on the member's shard, so it is the same on every front and outlast
 reports in lumps, and so most sends cost no call.
 """
 
-from cairn.cluster.budget.classes import DAY_MS
 from cairn.cluster.front import Front
 from cairn.cluster.shard.ages import aged_ms
+from cairn.cluster.shard.budget_classes import DAY_MS
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention

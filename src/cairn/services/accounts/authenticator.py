@@ -12,7 +12,7 @@ from cairn.accounts.lost_names import soft_logout_reason
 from cairn.accounts.refreshing import refreshed_device
 from cairn.accounts.sessions import SESSIONS, Sessions, list_devices, note_seen
 from cairn.cluster.front import Front
-from cairn.cluster.shard.restores import Restore, lost_times
+from cairn.cluster.restores import Restore, lost_times
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.runtime.clock import wall_s
 from cairn.runtime.memory import MIB, MemoryClass

@@ -10,8 +10,8 @@ from cairn.accounts.devices import NewDevice, sign_in
 from cairn.accounts.refreshing import refresh_session
 from cairn.accounts.sessions import Renewal
 from cairn.cluster.front import Front
+from cairn.cluster.restores import lost_times
 from cairn.cluster.settings import Seconds, Section
-from cairn.cluster.shard.restores import lost_times
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden
 from cairn.protocol.identifiers import is_user_id, server_of

@@ -9,24 +9,24 @@ from typing import Any
 import msgspec
 
 from cairn.accounts.to_device import MAX_PAGE_BYTES, deliver_messages, is_repeat, remember
-from cairn.cluster.budget.classes import TO_DEVICE
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.budget.reservations import RETRY_MS
 from cairn.cluster.front import Front
+from cairn.cluster.shard.budget_classes import TO_DEVICE
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.federation.inbound.edus import edu_handler
-from cairn.federation.inbound.releasing import is_passing
-from cairn.federation.outbound.absences import without_room
+from cairn.federation.fetch.shard.releasing import is_passing
+from cairn.federation.receive.front.edus import edu_handler
+from cairn.federation.send.shard.absences import without_room
+from cairn.federation.serve.front.strangers import Strangers
 from cairn.protocol.canonical import JsonObject, encode_checked
 from cairn.protocol.errors import MatrixError, bad_json, invalid_param, retry_later, too_large
 from cairn.protocol.identifiers import fits_identifier, is_user_id, server_of
 from cairn.protocol.signing import encode_base64
-from cairn.rooms.remote.outbound import queue_edu
-from cairn.rooms.remote.outbound_log import OutboundLog
+from cairn.rooms.outbox.outbound import queue_edu
+from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.runtime.clock import monotonic_s
 from cairn.services.accounts.authenticator import Requester
-from cairn.services.federation.strangers import Strangers
 
 logger = logging.getLogger(__name__)
 

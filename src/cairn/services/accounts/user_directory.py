@@ -29,9 +29,9 @@ from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.identifiers import is_user_id, localpart_of, server_of
 from cairn.protocol.names import JOIN_RULES, MEMBER
 from cairn.rooms.actions.summaries import is_world_readable
-from cairn.rooms.client.summary import setting
 from cairn.rooms.registry import open_room, peek_head, require_room
 from cairn.rooms.room import Room
+from cairn.rooms.views.summary import setting
 from cairn.services.accounts.scatter import scatter
 
 MAX_RESULTS = 100

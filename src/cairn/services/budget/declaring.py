@@ -7,10 +7,10 @@ from humanfriendly import format_timespan
 from cairn.accounts.media.files import MEDIA_CACHE
 from cairn.accounts.media.settings import MediaSettings
 from cairn.cluster.budget.agreed import Declaration, declarations
-from cairn.cluster.budget.classes import SCRATCH, shared_classes
+from cairn.cluster.directory import View, declaration_key, encode
 from cairn.cluster.front import Front, standing
-from cairn.cluster.ownership.directory import View, declaration_key, encode
 from cairn.cluster.settings import Settings
+from cairn.cluster.shard.budget_classes import SCRATCH, shared_classes
 from cairn.cluster.site import Site
 from cairn.rooms.compaction.settings import HistorySettings
 from cairn.storage.log import Change

@@ -3,8 +3,8 @@
 import asyncio
 import logging
 
+from cairn.cluster import directory
 from cairn.cluster.front import Front, standing
-from cairn.cluster.ownership import directory
 from cairn.cluster.site import Site
 from cairn.runtime import clock
 from cairn.services.budget import forecast

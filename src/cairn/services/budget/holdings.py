@@ -4,11 +4,17 @@ from collections import Counter
 
 from msgspec import Struct
 
-from cairn.cluster.budget.classes import CLASSES, SCRATCH, UPLOADS, ShareSettings, shared_classes
 from cairn.cluster.budget.lending import LENDER, capacity
 from cairn.cluster.budget.reservations import DELETERS, held, holders
 from cairn.cluster.front import Front
 from cairn.cluster.shard.ages import stamp_ms
+from cairn.cluster.shard.budget_classes import (
+    CLASSES,
+    SCRATCH,
+    UPLOADS,
+    ShareSettings,
+    shared_classes,
+)
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import invalid_param

@@ -7,14 +7,14 @@ from contextlib import asynccontextmanager
 from humanfriendly import format_size
 from msgspec.structs import asdict, replace
 
-from cairn.cluster.budget.classes import ShareSettings
+from cairn.cluster import directory
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import least_node_budget
-from cairn.cluster.deployment.roster import Roster
-from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.viewing import POLL_INTERVAL_S
+from cairn.cluster.roster import Roster
 from cairn.cluster.settings import Settings
+from cairn.cluster.shard.budget_classes import ShareSettings
 from cairn.runtime.retrying import persist
 from cairn.runtime.tasks import Tasks
 from cairn.services.budget.holdings import share_settings

@@ -14,8 +14,8 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from cairn.accounts.media.files import MEDIA_CACHE
+from cairn.cluster import directory
 from cairn.cluster.budget.agreed import agreed
-from cairn.cluster.budget.classes import CLASSES, ROW_COST, UPLOADS
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, least_log_reserve, log_reserve
@@ -29,9 +29,9 @@ from cairn.cluster.deployment.reports import (
     recorded_disks,
 )
 from cairn.cluster.front import Front
-from cairn.cluster.ownership import directory
 from cairn.cluster.sealed.policy import Limits
 from cairn.cluster.settings import Settings
+from cairn.cluster.shard.budget_classes import CLASSES, ROW_COST, UPLOADS
 from cairn.cluster.site import Site
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.surveying import Ages, Stored, message_ages, stored_layers

@@ -4,12 +4,12 @@ from collections.abc import Iterator
 
 from msgspec import Struct
 
-from cairn.cluster.budget.classes import CLASSES, FLOOR, HISTORY
 from cairn.cluster.commit.archiver import Archived
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.sealed import SealedTable, usage
 from cairn.cluster.sealed.rewriting import limits_of
 from cairn.cluster.sealed.upkeep import free_dropped, live_bytes, seal_due_tables
+from cairn.cluster.shard.budget_classes import CLASSES, FLOOR, HISTORY
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.overlay import Writes
 from cairn.cluster.shard.shard import Shard

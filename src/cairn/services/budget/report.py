@@ -5,9 +5,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from cairn.accounts.to_device import dropped_messages
-from cairn.cluster.budget.classes import DAY_MS, UPLOADS
+from cairn.cluster.directory import Pressure
 from cairn.cluster.front import Front
-from cairn.cluster.ownership.directory import Pressure
+from cairn.cluster.shard.budget_classes import DAY_MS, UPLOADS
 from cairn.rooms.compaction.causes import count_singled_out, last_cut_for_space
 from cairn.rooms.compaction.growth import frozen_rooms
 from cairn.rooms.compaction.retention import RoomRule, list_rules

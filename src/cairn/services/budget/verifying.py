@@ -4,8 +4,8 @@ from http import HTTPStatus
 
 from msgspec import Struct
 
+from cairn.cluster import directory
 from cairn.cluster.front import Front
-from cairn.cluster.ownership import directory
 from cairn.cluster.shard.blobs import listed_blobs
 from cairn.cluster.shard.operations import operation, shard_of
 from cairn.cluster.shard.shard import Shard

@@ -8,10 +8,10 @@ from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, not_found
 from cairn.protocol.names import REDACTION
 from cairn.rooms.answers import compacted_answer
-from cairn.rooms.client.filters import EventFilter
-from cairn.rooms.client.news import Missed, News
-from cairn.rooms.client.notices import cut_notice_id, gap_notice_id, redaction_notice_id
 from cairn.rooms.model import Checkpoint, Compacted, Gap, Unknown
+from cairn.rooms.views.filters import EventFilter
+from cairn.rooms.views.news import Missed, News
+from cairn.rooms.views.notices import cut_notice_id, gap_notice_id, redaction_notice_id
 
 GAPS_KEY = "coop.kettleworth.gaps"
 NOTICE_KEY = "coop.kettleworth.gap"

@@ -5,7 +5,7 @@ from cairn.accounts.errands import Errand
 from cairn.accounts.users import read_account
 from cairn.cluster.front import Front
 from cairn.rooms.actions.summaries import name_of
-from cairn.rooms.write.unconfirmed import TELL_UNCONFIRMED
+from cairn.rooms.unconfirmed import TELL_UNCONFIRMED
 from cairn.services.accounts.errands import errand
 from cairn.services.rooms.notices import send_notice
 

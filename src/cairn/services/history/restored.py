@@ -27,19 +27,20 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
 from cairn.federation.client import endpoint
 from cairn.federation.errors import Refused, RemoteError
-from cairn.federation.inbound.gaps import survey_of
-from cairn.federation.inbound.receiver import Receiver
+from cairn.federation.fetch.shard.gaps import survey_of
 from cairn.federation.lost_keys import LostKeys
 from cairn.federation.outside import remote
+from cairn.federation.receive.front.receiver import Receiver
 from cairn.federation.transactions import MAX_PDUS
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.versions import ROOM_VERSIONS
-from cairn.rooms.client.companions import everyone_tracked, note_device_change
+from cairn.rooms.ephemeral.companions import everyone_tracked, note_device_change
 from cairn.rooms.registry import open_room, require_room, room_ids
-from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
+from cairn.rooms.servers import is_allowed
 from cairn.rooms.store.frozen import AFTER_THAW
+from cairn.rooms.unconfirmed import UNCONFIRMED, note_unconfirmed
 from cairn.rooms.write.after_restore import (
     BEHIND,
     CATCH_UP,
@@ -47,7 +48,6 @@ from cairn.rooms.write.after_restore import (
     expected_servers,
     unsettled_restore,
 )
-from cairn.rooms.write.unconfirmed import UNCONFIRMED, note_unconfirmed
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.accounts.errands import errand

@@ -7,7 +7,7 @@ from itertools import islice
 
 from cairn.cluster.front import Front
 from cairn.protocol.errors import not_found
-from cairn.rooms.client.state_pages import PAGE_EVENTS, Selection, read_listed, read_state
+from cairn.rooms.history.state_pages import PAGE_EVENTS, Selection, read_listed, read_state
 from cairn.services.history.markers import compacted_key
 
 Body = bytes | AsyncIterator[bytes]

@@ -8,18 +8,18 @@ from msgspec.structs import replace
 
 from cairn.accounts.memberships import event_of, membership_in
 from cairn.cluster.front import Front
-from cairn.federation.inbound.backfill import backfill
+from cairn.federation.fetch.front.backfill import backfill
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, not_found
-from cairn.rooms.client.cursors import cursor_token, dated_token, position_token
-from cairn.rooms.client.dates import find_by_date
-from cairn.rooms.client.filters import EventFilter
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.pages import Chunk, Walk, read_context, read_event, read_messages
+from cairn.rooms.history.cursors import cursor_token, dated_token, position_token
+from cairn.rooms.history.dates import find_by_date
+from cairn.rooms.history.pages import Chunk, Walk, read_context, read_event, read_messages
 from cairn.rooms.model import Gap, Unknown
+from cairn.rooms.views.filters import EventFilter
+from cairn.rooms.views.news import Viewer
 from cairn.runtime.clock import now_ms
 from cairn.services.history import markers
-from cairn.services.sync.tokens import PREFIX, parse_token
+from cairn.services.sync_tokens import PREFIX, parse_token
 
 logger = logging.getLogger(__name__)
 

@@ -8,9 +8,9 @@ from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import decode_object
-from cairn.rooms.client.default_rules import PUSH_RULES
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.sight import not_in_room
+from cairn.rooms.views.default_rules import PUSH_RULES
+from cairn.rooms.views.news import Viewer
+from cairn.rooms.views.sight import not_in_room
 
 IGNORED_USERS = "m.ignored_user_list"
 

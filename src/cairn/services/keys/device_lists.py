@@ -17,18 +17,18 @@ from cairn.accounts.errands import Errand, add_errand, finish_errand
 from cairn.accounts.memberships import memberships_of, rooms_of
 from cairn.accounts.sessions import list_devices
 from cairn.cluster.front import Front
+from cairn.cluster.outbox import post
 from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
-from cairn.federation.inbound.edus import edu_handler
+from cairn.federation.receive.front.edus import edu_handler
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import is_user_id, server_of
-from cairn.rooms.client.companions import DEVICE_CHANGES, on_new_server
+from cairn.rooms.ephemeral.companions import DEVICE_CHANGES, on_new_server
 from cairn.rooms.model import Found
+from cairn.rooms.outbox.outbound import queue_edu
 from cairn.rooms.registry import open_room
-from cairn.rooms.remote.outbound import queue_edu
-from cairn.rooms.remote.servers import joined_servers
 from cairn.rooms.room import Room
+from cairn.rooms.servers import joined_servers
 from cairn.runtime.clock import now_ms
 from cairn.services.accounts.errands import errand
 from cairn.services.accounts.scatter import scatter

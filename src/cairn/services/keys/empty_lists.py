@@ -10,14 +10,14 @@ from msgspec import Struct
 from cairn.accounts.device_keys import DEVICE_KEYS
 from cairn.accounts.device_lists import DEVICE_UPDATE, version_of
 from cairn.accounts.sessions import list_devices
-from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.front import Front
 from cairn.cluster.shard.ages import aged_ms
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.canonical import JsonObject
-from cairn.rooms.remote.outbound import queue_edu
+from cairn.rooms.outbox.outbound import queue_edu
 from cairn.services.keys.device_lists import servers_with
 
 SEND_AFTER_MS = (3000, 60_000)

@@ -15,8 +15,8 @@ from cairn.net.networks import parse_networks
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import MEMBER
-from cairn.rooms.client.push_rules import Actions, tweaks_of
-from cairn.rooms.client.unread import Notification
+from cairn.rooms.notifications.unread import Notification
+from cairn.rooms.views.push_rules import Actions, tweaks_of
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.push.pushers import Pusher, remove_pusher

@@ -7,12 +7,12 @@ from msgspec import Raw
 
 from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.push_rules import HIGHLIGHT, NOTIFY
-from cairn.rooms.client.unread import Cutoff, Notification, list_notifications
+from cairn.rooms.notifications.unread import Cutoff, Notification, list_notifications
+from cairn.rooms.views.news import Viewer
+from cairn.rooms.views.push_rules import HIGHLIGHT, NOTIFY
 from cairn.services.history.viewers import read_preferences
 from cairn.services.sync.device_lists import memberships_by_shard
-from cairn.services.sync.tokens import from_text, to_text
+from cairn.services.sync_tokens import from_text, to_text
 
 PREFIX = "n1"
 MAX_LIMIT = 100

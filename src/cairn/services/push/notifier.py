@@ -17,11 +17,11 @@ from cairn.cluster.subscriptions.topics import key_on_shard
 from cairn.protocol.canonical import decode_json
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import MEMBER
-from cairn.rooms.client.catch_up import current_position
-from cairn.rooms.client.news import COUNTS_ONLY, Unread
-from cairn.rooms.client.push_rules import SILENT, Actions, Occasion, level_of, rules_of
-from cairn.rooms.client.summary import NAME
-from cairn.rooms.client.unread import read_notifications
+from cairn.rooms.notifications.unread import read_notifications
+from cairn.rooms.sync.catch_up import current_position
+from cairn.rooms.views.news import COUNTS_ONLY, Unread
+from cairn.rooms.views.push_rules import SILENT, Actions, Occasion, level_of, rules_of
+from cairn.rooms.views.summary import NAME
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
@@ -37,8 +37,8 @@ from cairn.services.sync.counting import count_rooms
 from cairn.services.sync.harvest import Harvest, Scope
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.rooms import RoomReader
-from cairn.services.sync.tokens import Token, parse_token
 from cairn.services.sync.watcher import Watcher
+from cairn.services.sync_tokens import Token, parse_token
 
 logger = logging.getLogger(__name__)
 

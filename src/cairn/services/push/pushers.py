@@ -6,8 +6,8 @@ import msgspec
 
 from cairn.accounts.devices import ON_SIGN_OUT
 from cairn.accounts.sessions import is_signed_in, require_device
+from cairn.cluster.outbox import post
 from cairn.cluster.shard.operations import command, operation
-from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import PagedTopic, key_on_shard

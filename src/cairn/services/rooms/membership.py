@@ -15,8 +15,8 @@ from cairn.rooms.actions import members
 from cairn.rooms.actions.members import Elsewhere, NeedsRooms
 from cairn.services.accounts.allowance import Allowances
 from cairn.services.accounts.profiles import member_profile
-from cairn.services.membership.driver import change_by_handshake
-from cairn.services.membership.invites import invite_remote
+from cairn.services.membership.front.driver import change_by_handshake
+from cairn.services.membership.front.invites import invite_remote
 
 
 async def change_membership(

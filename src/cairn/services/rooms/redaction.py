@@ -3,8 +3,12 @@
 import asyncio
 
 from cairn.cluster.front import Front
-from cairn.federation.inbound.forgotten_senders import copy_from, note_sender, plan_sender_search
-from cairn.federation.inbound.source import Source
+from cairn.federation.fetch.front.forgotten_senders import (
+    copy_from,
+    note_sender,
+    plan_sender_search,
+)
+from cairn.federation.fetch.front.source import Source
 from cairn.protocol.canonical import decode_object
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import REDACTION

@@ -6,11 +6,11 @@ from cairn.accounts.account_data import GLOBAL, Entry, room_account_data
 from cairn.accounts.changes import PAGE_MESSAGES, Changes, account_changes
 from cairn.accounts.stream import EVERY_DEVICE
 from cairn.protocol.canonical import JsonObject
-from cairn.rooms.client.default_rules import PUSH_RULES
-from cairn.services.push.rules import default_content
+from cairn.rooms.views.default_rules import PUSH_RULES
+from cairn.services.accounts.push_rules import default_content
 from cairn.services.sync.reply import Reply
-from cairn.services.sync.tokens import ACCOUNT_STREAM, Token
 from cairn.services.sync.watcher import Watcher
+from cairn.services.sync_tokens import ACCOUNT_STREAM, Token
 
 _encode = msgspec.json.Encoder().encode
 

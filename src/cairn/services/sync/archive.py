@@ -9,7 +9,7 @@ from collections.abc import Iterator
 import msgspec
 import zstandard
 
-from cairn.rooms.client.updates import Chunk, Correction, Line
+from cairn.rooms.views.updates import Chunk, Correction, Line
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(list[Line | Correction]).decode

@@ -15,9 +15,9 @@ from msgspec.structs import replace
 
 from cairn.cluster.client import CALL_PATIENCE_S
 from cairn.cluster.front import Front
-from cairn.rooms.client.catch_up import PART_S, Answer, Question, Want, catch_up
-from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
-from cairn.rooms.client.updates import Presence, Receipt
+from cairn.rooms.sync.catch_up import PART_S, Answer, Question, Want, catch_up
+from cairn.rooms.views.news import QUIET, News, Unread, View, Viewer
+from cairn.rooms.views.updates import Presence, Receipt
 from cairn.runtime.cache import Cache, deep_size
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass

@@ -9,11 +9,11 @@ from xxhash import xxh32_intdigest
 
 from cairn.cluster.client import Cluster
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.client.alerts import has_stock_rules, level_in_line
-from cairn.rooms.client.catch_up import count_unread
-from cairn.rooms.client.news import OLDER_THREADS, News, Unread, View, Viewer
-from cairn.rooms.client.updates import MAIN_THREAD, Line, Receipt
-from cairn.rooms.client.verdicts import BLOCK_EVENTS, EVENTS_IN_A_BURST, EVENTS_PER_S
+from cairn.rooms.notifications.alerts import has_stock_rules, level_in_line
+from cairn.rooms.notifications.verdicts import BLOCK_EVENTS, EVENTS_IN_A_BURST, EVENTS_PER_S
+from cairn.rooms.sync.catch_up import count_unread
+from cairn.rooms.views.news import OLDER_THREADS, News, Unread, View, Viewer
+from cairn.rooms.views.updates import MAIN_THREAD, Line, Receipt
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable

@@ -8,12 +8,12 @@ from cairn.accounts.changes import account_changes
 from cairn.accounts.memberships import Membership, read_memberships
 from cairn.cluster.front import Front
 from cairn.cluster.shard.eras import is_in_history
-from cairn.rooms.client.companions import shared_rooms_of
-from cairn.rooms.client.key_changes import rooms_since, tracked_changes
-from cairn.rooms.client.news import News
+from cairn.rooms.ephemeral.companions import shared_rooms_of
+from cairn.rooms.sync.key_changes import rooms_since, tracked_changes
+from cairn.rooms.views.news import News
 from cairn.services.accounts.scatter import scatter
 from cairn.services.sync.hub import Hub
-from cairn.services.sync.tokens import ACCOUNT_STREAM, Token
+from cairn.services.sync_tokens import ACCOUNT_STREAM, Token
 
 
 @dataclass(slots=True)

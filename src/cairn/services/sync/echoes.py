@@ -12,13 +12,13 @@ timeline.
 
 from msgspec.structs import replace
 
-from cairn.rooms.client.cursors import position_token
-from cairn.rooms.client.news import News
+from cairn.rooms.history.cursors import position_token
+from cairn.rooms.views.news import News
 from cairn.services.sync.excerpts import Excerpt
 from cairn.services.sync.harvest import Harvest
 from cairn.services.sync.rooms import RoomReader
-from cairn.services.sync.tokens import MAX_NAMED_ROOMS
 from cairn.services.sync.watcher import Watcher
+from cairn.services.sync_tokens import MAX_NAMED_ROOMS
 
 
 async def harvest_around_echoes(rooms: RoomReader, watcher: Watcher, is_strict: bool) -> Harvest:

@@ -5,12 +5,12 @@ from typing import Annotated, Literal
 import msgspec
 
 from cairn.cluster.front import Front
-from cairn.federation.inbound.edus import SENT_AT, edu_handler
+from cairn.federation.receive.front.edus import SENT_AT, edu_handler
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject
 from cairn.protocol.identifiers import is_room_id, is_user_of
-from cairn.rooms.client.presence import MAX_STATUS_CHARS, REMOTE_PRESENCE, PresenceSettings
-from cairn.rooms.client.typists import REMOTE_TYPING
-from cairn.rooms.client.updates import Presence
+from cairn.rooms.ephemeral.presence import MAX_STATUS_CHARS, REMOTE_PRESENCE, PresenceSettings
+from cairn.rooms.ephemeral.typists import REMOTE_TYPING
+from cairn.rooms.views.updates import Presence
 from cairn.runtime.clock import now_ms
 
 

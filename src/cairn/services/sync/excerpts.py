@@ -7,19 +7,19 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from cairn.protocol.names import StateKey
-from cairn.rooms.client.cursors import position_token
-from cairn.rooms.client.filters import MAX_LIMIT
-from cairn.rooms.client.news import QUIET, Echo, Missed, News, View, Viewer
-from cairn.rooms.client.push_rules import HIGHLIGHT, NOTIFY
-from cairn.rooms.client.rendering import with_transaction_id
-from cairn.rooms.client.sync_rules import (
+from cairn.rooms.history.cursors import position_token
+from cairn.rooms.views.filters import MAX_LIMIT
+from cairn.rooms.views.news import QUIET, Echo, Missed, News, View, Viewer
+from cairn.rooms.views.push_rules import HIGHLIGHT, NOTIFY
+from cairn.rooms.views.rendering import with_transaction_id
+from cairn.rooms.views.sync_rules import (
     MAX_TIMELINE_BYTES,
     is_wanted,
     lazy_members,
     newest_loser,
     state_beside,
 )
-from cairn.rooms.client.updates import MAIN_THREAD, PRIVATE_RECEIPT, Chunk, Correction, Line
+from cairn.rooms.views.updates import MAIN_THREAD, PRIVATE_RECEIPT, Chunk, Correction, Line
 
 position_of = attrgetter("position")
 _NOBODY: frozenset[str] = frozenset()

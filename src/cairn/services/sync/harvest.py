@@ -4,8 +4,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from cairn.accounts.memberships import Membership
-from cairn.rooms.client.catch_up import Answer
-from cairn.rooms.client.news import News, View
+from cairn.rooms.sync.catch_up import Answer
+from cairn.rooms.views.news import News, View
 from cairn.services.sync.excerpts import Excerpt
 from cairn.services.sync.tail import Tail
 

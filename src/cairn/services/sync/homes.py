@@ -13,8 +13,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 
-from cairn.cluster.deployment.roster import NodeEntry
 from cairn.cluster.front import Front
+from cairn.cluster.roster import NodeEntry
 from cairn.cluster.site import Site
 from cairn.net.rpc.connection import pack
 from cairn.net.rpc.peers import Dialer, remote
@@ -27,7 +27,7 @@ from cairn.services.sync.paging import PageRequest, read_page
 from cairn.services.sync.read_ahead import ReadAhead
 from cairn.services.sync.reply import next_batch_in
 from cairn.services.sync.sessions import SyncRequest, Syncs, mark_of
-from cairn.services.sync.tokens import ISSUER, PREFIX, parse_token
+from cairn.services.sync_tokens import ISSUER, PREFIX, parse_token
 
 LAST_PORT, MAX_HOSTS = 99, 26
 """A node's fronts listen downwards from its last internal port, above the shard workers'."""

@@ -1,7 +1,6 @@
 """Everything that a front follows for its syncing clients: each room once, and each user once."""
 
 import asyncio
-from typing import TYPE_CHECKING
 
 from cairn.accounts.memberships import ROOMS_OF_USER, Membership
 from cairn.accounts.stream import ACCOUNT, EVERY_DEVICE, Announcement
@@ -10,12 +9,9 @@ from cairn.cluster.shard.eras import Lineage, is_in_history
 from cairn.cluster.site import Site
 from cairn.services.history.viewers import read_preferences
 from cairn.services.sync.pacer import Pacer, SyncSettings
-from cairn.services.sync.tail import Tail
+from cairn.services.sync.tail import Tail, Watching
 from cairn.services.sync.tails import Tails
-from cairn.services.sync.tokens import Token
-
-if TYPE_CHECKING:
-    from cairn.services.sync.watcher import Watcher
+from cairn.services.sync_tokens import Token
 
 
 class Reader:
@@ -37,7 +33,7 @@ class Reader:
         """Of the user's shard."""
         self.is_followed = False
         self.tails: dict[str, Tail] = {}
-        self.watchers: set[Watcher] = set()
+        self.watchers: set[Watching] = set()
 
     def is_ready(self) -> bool:
         return self.is_followed and self.preferences_at == self.announced[EVERY_DEVICE]
@@ -62,13 +58,13 @@ class Hub:
         self.is_stopping = False
         front.tasks.spawn(self._end_polls_on_stop())
 
-    def attach(self, user_id: str, watcher: "Watcher") -> Reader:
+    def attach(self, user_id: str, watcher: Watching) -> Reader:
         if user_id not in self.readers:
             self.readers[user_id] = Reader(user_id, self.front.cluster.shard_of(user_id))
         self.readers[user_id].watchers.add(watcher)
         return self.readers[user_id]
 
-    def detach(self, reader: Reader, watcher: "Watcher") -> None:
+    def detach(self, reader: Reader, watcher: Watching) -> None:
         reader.watchers.discard(watcher)
         for tail in reader.tails.values():
             tail.waiting.discard(watcher)

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.pages import Walk
+from cairn.rooms.history.pages import Walk
+from cairn.rooms.views.news import Viewer
 from cairn.services.history import timeline
 from cairn.services.history.viewers import viewer_of
 from cairn.services.sync.hub import Hub

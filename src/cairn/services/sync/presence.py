@@ -3,8 +3,7 @@
 import msgspec
 
 from cairn.cluster.front import Front
-from cairn.rooms.client.filters import EventFilter
-from cairn.rooms.client.presence import (
+from cairn.rooms.ephemeral.presence import (
     OFFLINE,
     REPORT_INTERVAL_S,
     SYNCING,
@@ -12,7 +11,8 @@ from cairn.rooms.client.presence import (
     PresenceSettings,
     presence_content,
 )
-from cairn.rooms.client.updates import Presence
+from cairn.rooms.views.filters import EventFilter
+from cairn.rooms.views.updates import Presence
 from cairn.runtime.clock import monotonic_s
 from cairn.services.sync.device_lists import rooms_shared_by
 from cairn.services.sync.hub import Reader

@@ -15,8 +15,8 @@ from msgspec.structs import replace
 
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.pages import MAX_PAGES_AHEAD, Chunk, PageAhead, Walk, read_pages_ahead
+from cairn.rooms.history.pages import MAX_PAGES_AHEAD, Chunk, PageAhead, Walk, read_pages_ahead
+from cairn.rooms.views.news import Viewer
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass, Reservation

@@ -11,16 +11,16 @@ from msgspec import Raw
 
 from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
-from cairn.rooms.client.cursors import position_token
-from cairn.rooms.client.filters import EVERYTHING
-from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.pages import MAX_PAGE_BYTES, MAX_SCANNED, Walk, read_event
-from cairn.rooms.client.rendering import with_room_id
-from cairn.rooms.client.updates import Line
+from cairn.rooms.history.cursors import position_token
+from cairn.rooms.history.pages import MAX_PAGE_BYTES, MAX_SCANNED, Walk, read_event
+from cairn.rooms.views.filters import EVERYTHING
+from cairn.rooms.views.news import Viewer
+from cairn.rooms.views.rendering import with_room_id
+from cairn.rooms.views.updates import Line
 from cairn.services.sync.excerpts import as_seen
 from cairn.services.sync.hub import Hub, Reader
 from cairn.services.sync.tail import Tail
-from cairn.services.sync.tokens import PREFIX, parse_token
+from cairn.services.sync_tokens import PREFIX, parse_token
 
 _POSITIONS = re.compile("p([0-9]{1,19})(?:_([0-9]{1,19}))?")
 MAX_STALE = 64

@@ -6,11 +6,11 @@ from msgspec import Raw
 from cairn.accounts.memberships import Membership
 from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
-from cairn.rooms.client.filters import EventFilter, Filter
-from cairn.rooms.client.news import OLDER_THREADS, News, Unread, if_finished
-from cairn.rooms.client.receipts import receipt_content
-from cairn.rooms.client.summary import heroes_for
-from cairn.rooms.client.updates import MAIN_THREAD, Presence, Summary
+from cairn.rooms.ephemeral.receipts import receipt_content
+from cairn.rooms.views.filters import EventFilter, Filter
+from cairn.rooms.views.news import OLDER_THREADS, News, Unread, if_finished
+from cairn.rooms.views.summary import heroes_for
+from cairn.rooms.views.updates import MAIN_THREAD, Presence, Summary
 from cairn.services.history.markers import compacted_key, has_stand_ins, timeline_of
 from cairn.services.sync.counting import Told
 from cairn.services.sync.device_lists import DeviceLists

@@ -13,10 +13,10 @@ from cairn.accounts.memberships import PENDING, Membership, as_shown, event_of
 from cairn.cluster.client import CALL_PATIENCE_S
 from cairn.cluster.shard.eras import ANY_ERA
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.client.catch_up import Answer, Question, Want, count_unread
-from cairn.rooms.client.cursors import position_token
-from cairn.rooms.client.missed_redactions import Owed
-from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
+from cairn.rooms.history.cursors import position_token
+from cairn.rooms.sync.catch_up import Answer, Question, Want, count_unread
+from cairn.rooms.sync.missed_redactions import Owed
+from cairn.rooms.views.news import QUIET, News, Unread, View, Viewer
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.sync.asking import ask_in_parts
@@ -31,8 +31,8 @@ from cairn.services.sync.excerpts import Excerpt
 from cairn.services.sync.harvest import Fetched, Harvest, Scope
 from cairn.services.sync.recent import has_seen_all
 from cairn.services.sync.tail import Tail
-from cairn.services.sync.tokens import COUNTED_BY, MAX_NAMED_ROOMS, Token
 from cairn.services.sync.watcher import Watcher
+from cairn.services.sync_tokens import COUNTED_BY, MAX_NAMED_ROOMS, Token
 
 logger = logging.getLogger(__name__)
 

@@ -7,8 +7,8 @@ from xxhash import xxh32_intdigest
 from cairn.accounts.filters import read_filter
 from cairn.cluster.front import Front
 from cairn.protocol.errors import invalid_param
-from cairn.rooms.client.filters import Filter, parse_filter
-from cairn.rooms.client.news import QUIET, View
+from cairn.rooms.views.filters import Filter, parse_filter
+from cairn.rooms.views.news import QUIET, View
 from cairn.runtime.cache import Cache, cached, deep_size
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass
@@ -21,8 +21,8 @@ from cairn.services.sync.read_ahead import ReadAhead
 from cairn.services.sync.reply import Reply, Style
 from cairn.services.sync.rooms import RoomReader
 from cairn.services.sync.shelf import Session, Shelf
-from cairn.services.sync.tokens import ISSUER, Token, parse_token
 from cairn.services.sync.watcher import Watcher
+from cairn.services.sync_tokens import ISSUER, Token, parse_token
 
 DEFAULT_TIMELINE_LIMIT = 10
 MAX_TIMEOUT_S = 300.0

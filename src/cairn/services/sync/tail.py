@@ -3,22 +3,19 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from itertools import chain
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 import msgspec
 
 from cairn.cluster.shard.eras import Lineage
-from cairn.rooms.client.missed_redactions import MAX_STAND_INS
-from cairn.rooms.client.news import News, View, Viewer
-from cairn.rooms.client.past import Span
-from cairn.rooms.client.updates import ANYWHERE, Chunk, Line, Start
 from cairn.rooms.store.head import Card
+from cairn.rooms.sync.missed_redactions import MAX_STAND_INS
+from cairn.rooms.sync.missed_updates import Span
+from cairn.rooms.views.news import News, View, Viewer
+from cairn.rooms.views.updates import ANYWHERE, Chunk, Line, Start
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.sync.archive import Archive
 from cairn.services.sync.excerpts import Excerpt, excerpt_of, joined, position_of
-
-if TYPE_CHECKING:
-    from cairn.services.sync.watcher import Watcher
 
 UNKNOWN = 1 << 63
 MAX_EXCERPT_LINES = 20_000
@@ -30,6 +27,19 @@ NOBODY = Viewer("")
 _EXCERPT_BYTES, _VIEW_BYTES_PER_BYTE = 1500, 8
 _NO_CHUNK = Chunk()
 _encode = msgspec.msgpack.Encoder().encode
+
+
+class Watching(Protocol):
+    """A device that waits for news. See `watcher`."""
+
+    device_id: str
+    changed: set["Tail"]
+
+    def notice(self, tail: "Tail", has_events: bool) -> None: ...
+
+    def notice_move(self, shard: int) -> None: ...
+
+    def wake(self) -> None: ...
 
 
 class Changes:
@@ -103,9 +113,9 @@ class Tail:
         self.redactions = 0
         """Rises whenever an event has, or may have, been redacted."""
         self.readers = 0
-        self.waiting: set[Watcher] = set()
+        self.waiting: set[Watching] = set()
         """Those who have read everything. Each is told once, however much then happens."""
-        self.waiting_for_events: set[Watcher] = set()
+        self.waiting_for_events: set[Watching] = set()
         """Those who have been told only of typing and the like, which can wait longer."""
         self._cut = 0
         self._ends: list[int] = []

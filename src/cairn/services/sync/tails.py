@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.client.past import Span, read_past
-from cairn.rooms.client.updates import ROOM, Chunk
+from cairn.rooms.sync.missed_updates import Span, read_past
+from cairn.rooms.views.updates import ROOM, Chunk
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass

@@ -7,13 +7,13 @@ from cairn.accounts.account_data import GLOBAL, TAGS, Entry, room_account_data, 
 from cairn.accounts.changes import Changes, account_changes
 from cairn.accounts.stream import EVERY_DEVICE
 from cairn.protocol.canonical import JsonObject, decode_object
-from cairn.rooms.client.successors import DIRECT
+from cairn.rooms.views.successors import DIRECT
 from cairn.services.sync.account import account_event, key_counts, with_defaults
 from cairn.services.sync.device_lists import DeviceLists
 from cairn.services.sync.sliding.lists import Labels
 from cairn.services.sync.sliding.request import Extensions
-from cairn.services.sync.tokens import ACCOUNT_STREAM, Token
 from cairn.services.sync.watcher import Watcher
+from cairn.services.sync_tokens import ACCOUNT_STREAM, Token
 
 MAX_TO_DEVICE = 100
 

@@ -13,10 +13,10 @@ from cairn.accounts.memberships import PENDING
 from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.client.missed_redactions import Owed
-from cairn.rooms.client.news import QUIET, View, if_finished
-from cairn.rooms.client.state_pages import space_children
-from cairn.rooms.client.windows import Window, load_window, store_window
+from cairn.rooms.history.state_pages import space_children
+from cairn.rooms.sync.missed_redactions import Owed
+from cairn.rooms.sync.windows import Window, load_window, store_window
+from cairn.rooms.views.news import QUIET, View, if_finished
 from cairn.runtime.cache import deep_size
 from cairn.runtime.clock import monotonic_s
 from cairn.services.sync.counting import Told
@@ -32,8 +32,8 @@ from cairn.services.sync.sliding import results
 from cairn.services.sync.sliding.account import AccountExtensions
 from cairn.services.sync.sliding.lists import Selection, reorder, select
 from cairn.services.sync.sliding.request import Body, covers
-from cairn.services.sync.tokens import BEGINNING, WINDOW_STREAM, Token, parse_token
 from cairn.services.sync.watcher import Watcher
+from cairn.services.sync_tokens import BEGINNING, WINDOW_STREAM, Token, parse_token
 
 
 @dataclass(slots=True)

@@ -8,9 +8,9 @@ from cairn.accounts.memberships import PENDING, Membership, as_shown
 from cairn.protocol import names
 from cairn.protocol.canonical import decode_json
 from cairn.protocol.errors import too_large
-from cairn.rooms.client.cards import ENCRYPTION_KEY
-from cairn.rooms.client.news import View
 from cairn.rooms.store.head import Card
+from cairn.rooms.views.cards import ENCRYPTION_KEY
+from cairn.rooms.views.news import View
 from cairn.services.sync.hub import Reader
 from cairn.services.sync.sliding.request import Body, Config, ListFilters, view_for
 

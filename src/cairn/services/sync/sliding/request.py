@@ -7,8 +7,8 @@ from msgspec import Meta
 
 from cairn.protocol import names
 from cairn.protocol.names import StateKey
-from cairn.rooms.client.filters import EventFilter
-from cairn.rooms.client.news import ANY, View
+from cairn.rooms.views.filters import EventFilter
+from cairn.rooms.views.news import ANY, View
 from cairn.runtime.cache import cached
 from cairn.runtime.memory import MIB, MemoryClass
 

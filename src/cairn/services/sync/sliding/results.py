@@ -6,10 +6,10 @@ from msgspec import Raw
 from cairn.accounts.memberships import PENDING, Membership
 from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
-from cairn.rooms.client.news import News, Unread, View
-from cairn.rooms.client.receipts import receipt_content
-from cairn.rooms.client.summary import heroes_for
-from cairn.rooms.client.updates import Summary
+from cairn.rooms.ephemeral.receipts import receipt_content
+from cairn.rooms.views.news import News, Unread, View
+from cairn.rooms.views.summary import heroes_for
+from cairn.rooms.views.updates import Summary
 from cairn.services.history.markers import compacted_key, timeline_of
 from cairn.services.sync.excerpts import Excerpt
 from cairn.services.sync.sliding.request import Extensions

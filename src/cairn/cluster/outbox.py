@@ -1,0 +1,155 @@
+"""Effects on other shards: committed with their cause, then applied once and in order."""
+
+import asyncio
+import logging
+from collections import deque
+from functools import partial
+from itertools import islice
+from typing import Any, NamedTuple, ParamSpec
+
+from cairn.cluster.client import RETRY, Cluster
+from cairn.cluster.shard.budget_classes import WORKING
+from cairn.cluster.shard.operations import OPERATIONS, Operation, operation, shard_of
+from cairn.cluster.shard.shard import PASSING_FAULTS, Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.protocol.errors import MatrixError
+from cairn.runtime.errors import Unavailable
+
+logger = logging.getLogger(__name__)
+
+P = ParamSpec("P")
+
+MESSAGES_PER_DELIVERY = 256
+MOST_FAILURES = 3
+"""A message whose operation breaks this often is set aside, so that those behind it go on."""
+DEAD_LETTERS_KEPT = 100
+
+
+class Message(NamedTuple):
+    operation: str
+    arguments: bytes
+
+
+OUTBOX = Records(
+    4, "outbox", Message, Retention(Keep.QUEUE, "Until the target has applied it.", (WORKING,))
+)
+COUNTS = Records(5, "outbox counts", int, Retention(Keep.FLOOR, "Two rows a pair of shards."))
+DEAD_LETTERS = Records(
+    6,
+    "dead letters",
+    Message,
+    Retention(Keep.EXPIRES, f"The last {DEAD_LETTERS_KEPT} on each shard.", (WORKING,)),
+)
+
+
+def post(shard: Shard, target: Operation[P, Any], /, *args: P.args, **kwargs: P.kwargs) -> None:
+    """Have another shard run `target`. The current operation replies only once it has.
+
+    Messages that a posted operation posts in turn are not waited for, as that could deadlock.
+    A posted operation takes effect twice after a fault only if it pauses.
+    """
+    if not target.is_postable:
+        raise TypeError(f"{target.name} is not declared with `is_postable`")
+    index = shard_of(args[0], shard.host.shard_count)  # type: ignore[arg-type]
+    number = (COUNTS.get(shard, "sent", index) or 0) + 1
+    COUNTS.put(shard, "sent", index, value=number)
+    message = Message(target.name, bytes(target.encode_arguments(args, kwargs)))
+    OUTBOX.put(shard, index, number, value=message)
+    shard.call.effects.append(shard.local(OutboxSender).expect(index, number))
+
+
+@operation("cluster.deliver")
+def deliver(shard: Shard, index: int, source: int, messages: list[tuple[int, Message]]) -> None:
+    sender = shard.local(OutboxSender)
+    with shard.lock(("deliver", source)):
+        applied = COUNTS.get(shard, "applied", source) or 0
+        for number, (name, arguments) in messages:
+            if number <= applied:
+                shard.await_effects()
+                continue
+            try:
+                OPERATIONS[name].function(shard, *OPERATIONS[name].decode_arguments(arguments))
+            except PASSING_FAULTS as fault:  # Some are refusals too.
+                raise Unavailable(f"{name} has to wait: {fault!r}") from fault
+            except MatrixError as refusal:
+                logger.info("%s refused a message: %s", name, refusal.message)
+            COUNTS.put(shard, "applied", source, value=number)
+            shard.pause()
+    shard.call.effects = [e for e in shard.call.effects if e not in sender.receipts]
+
+
+@operation("cluster.set_aside")
+def set_aside(shard: Shard, index: int, source: int, number: int, message: Message) -> None:
+    """Keep a message for diagnosis. It is never applied later, as that would be out of order."""
+    with shard.lock(("deliver", source)):
+        if number > (COUNTS.get(shard, "applied", source) or 0):
+            count = COUNTS.get(shard, "dead") or 0
+            DEAD_LETTERS.put(shard, count % DEAD_LETTERS_KEPT, value=message)
+            COUNTS.put(shard, "dead", value=count + 1)
+            COUNTS.put(shard, "applied", source, value=number)
+            logger.error("Shard %d cannot apply %s, and has set it aside", index, message.operation)
+
+
+class OutboxSender:
+    """Carries a shard's messages, with one delivery under way to each target."""
+
+    cluster: Cluster
+
+    def __init__(self, shard: Shard) -> None:
+        self.receipts: set[asyncio.Future[None]] = set()
+        self._shard = shard
+        self._waiting: dict[int, deque[tuple[int, asyncio.Future[None]]]] = {}
+
+    def resume(self, cluster: Cluster) -> None:
+        """Take up what earlier owners left. Called before the shard runs any operation."""
+        self.cluster = cluster
+        for key, _ in OUTBOX.under(self._shard):
+            self.expect(*parts_of(key, int, int))
+
+    def expect(self, target: int, number: int) -> asyncio.Future[None]:
+        receipt: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self.receipts.add(receipt)
+        self._shard.add_effect(receipt)
+        if target not in self._waiting:
+            self._waiting[target] = deque()
+            self._shard.tasks.spawn(self._carry(target))
+        self._waiting[target].append((number, receipt))
+        return receipt
+
+    async def _carry(self, target: int) -> None:
+        waiting, source = self._waiting[target], self._shard.index
+        failures = suspects = 0
+        while waiting:
+            # After a failure, that delivery's messages go one at a time, to find the broken one.
+            count = 1 if suspects else MESSAGES_PER_DELIVERY
+            messages: list[tuple[int, Message]] = []
+            try:
+                messages = await self._shard.run(partial(self._read, target, waiting[0][0], count))
+                if failures < MOST_FAILURES:
+                    await self.cluster.call(deliver, target, source, messages)
+                else:
+                    await self.cluster.call(set_aside, target, source, *messages[0])
+            except (Unavailable, MatrixError) as error:
+                logger.warning("Messages to shard %d are delayed: %s", target, error)
+                if isinstance(error, MatrixError):
+                    failures, suspects = failures + bool(suspects), suspects or len(messages)
+                await asyncio.sleep(RETRY.longest_s)
+                continue
+            failures, suspects = 0, max(0, suspects - 1)
+            for _ in messages:
+                receipt = waiting.popleft()[1]
+                self.receipts.remove(receipt)
+                receipt.set_result(None)
+            self._shard.tasks.spawn(self._discard(target, [number for number, _ in messages]))
+        del self._waiting[target]
+
+    def _read(self, target: int, first: int, count: int) -> list[tuple[int, Message]]:
+        rows = islice(OUTBOX.under(self._shard, target, start=(first,)), count)
+        return [(int.from_bytes(number), message) for number, message in rows]
+
+    async def _discard(self, target: int, numbers: list[int]) -> None:
+        def delete() -> None:
+            for number in numbers:
+                OUTBOX.delete(self._shard, target, number)
+
+        await self._shard.run(delete)

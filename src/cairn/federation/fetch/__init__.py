@@ -1,0 +1,1 @@
+"""Fetching the parents, auth events and state that a room lacks."""

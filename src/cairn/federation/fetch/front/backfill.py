@@ -1,0 +1,138 @@
+"""Fetching history that this server never had, when a reader reaches a gap."""
+
+import logging
+
+from cairn.cluster.front import Front
+from cairn.federation.errors import RemoteError
+from cairn.federation.fetch.front.source import Source
+from cairn.federation.fetch.shard.gaps import (
+    add_history,
+    missing_for,
+    plan_backfill,
+    unknown_events,
+)
+from cairn.federation.verify.front.witnesses import HISTORY
+from cairn.protocol.events import Event
+from cairn.rooms.inbox.arrivals import precede_join
+from cairn.rooms.model import StateVersion
+from cairn.runtime.backoff import Backoff
+from cairn.runtime.paced_work import PacedWork
+
+logger = logging.getLogger(__name__)
+
+MAX_EVENTS = 100
+MAX_STARTS = 10
+MAX_EDGES = 10
+"""How many of the oldest events' parents are worth a request for the state there."""
+MAX_PAGES = 10
+"""Of nothing but events that cannot be verified, which are walked through in one go."""
+AFTER_FAILURE = Backoff(1.0, 600.0)
+
+
+async def backfill(
+    front: Front, room_id: str, limit: int = MAX_EVENTS, before: list[str] | None = None
+) -> bool:
+    """Fill a gap from its missing parents, or else go back from the oldest event that we have.
+
+    False if no server in the room will help, or if none would a short while ago.
+    """
+    limit, starts = max(min(limit, MAX_EVENTS), 1), (before or [])[:MAX_STARTS]
+    attempts, key = front.service(_attempts), (room_id, *starts)
+    return bool(await attempts.run(key, lambda: _backfill(front, room_id, limit, starts)))
+
+
+def _attempts(front: Front) -> PacedWork:
+    return PacedWork(AFTER_FAILURE)
+
+
+async def _backfill(front: Front, room_id: str, limit: int, starts: list[str]) -> bool:
+    survey, oldest_parents = await front.cluster.call(plan_backfill, room_id)
+    starts = starts or oldest_parents[:MAX_STARTS]
+    provenance = HISTORY if await front.cluster.call(precede_join, room_id, starts) else None
+    for server in survey.sources if starts else ():
+        try:
+            fetch = _Fetch(front, room_id, Source(front, server, room_id, survey, provenance))
+            if await fetch.run(starts, limit):
+                return True
+            if fetch.unproven.keys() >= set(starts):  # The others would give the same events.
+                break
+        except RemoteError as error:
+            logger.info("No history of %s: %s", room_id, error.message)
+    return False
+
+
+class _Fetch:
+    """From one server."""
+
+    def __init__(self, front: Front, room_id: str, source: Source) -> None:
+        self._call = front.cluster.call
+        self._room_id = room_id
+        self._source = source
+        self.unproven: dict[str, Event] = {}
+
+    async def run(self, starts: list[str], limit: int) -> bool:
+        for _ in range(MAX_PAGES):
+            events, unproven = await self._source.history_with_unproven(starts, limit)
+            related = _ancestry(starts, [*events, *unproven])
+            events = [event for event in events if event.event_id in related]
+            known = len(self.unproven)
+            self.unproven |= {
+                event.event_id: event for event in unproven if event.event_id in related
+            }
+            missing = await self._call(missing_for, self._room_id, self._with_unproven(events))
+            if events and await self._store(events, missing.parents):
+                return True
+            # Events that rest on unproven ones are in the way just as those are.
+            unknown = await self._call(unknown_events, self._room_id, [e.event_id for e in events])
+            self.unproven |= {e.event_id: e for e in events if e.event_id in unknown}
+            starts = missing.parents[:MAX_STARTS]
+            if not starts or not self._source.is_missing_keys or len(self.unproven) == known:
+                break
+        return False
+
+    def _with_unproven(self, events: list[Event]) -> list[Event]:
+        return [*self.unproven.values(), *events]
+
+    async def _store(self, events: list[Event], edges: list[str]) -> bool:
+        source, states, gained = self._source, dict[str, StateVersion](), 0
+        left_out: dict[str, list[str]] = {}
+        for parent in edges[:MAX_EDGES]:
+            if (state := await source.state_after(parent)) is not None:
+                states[parent], left_out[parent] = state, source.lacking_at[parent]
+        await self._store_auth_events(events)
+        unproven, asked = [*self.unproven.values()], set[str]()
+        while True:
+            count, orphans = await self._call(
+                add_history, self._room_id, events, states, unproven, left_out
+            )
+            gained += count
+            # A server knows no state from before its own join, so history begins where it does.
+            for event_id in [each for each in orphans if each not in asked]:
+                if len(asked) >= MAX_EDGES:
+                    return gained > 0
+                asked.add(event_id)
+                if (state := await source.state_before(event_id)) is not None:
+                    states |= dict.fromkeys(orphans[event_id], state)
+                    left_out |= dict.fromkeys(orphans[event_id], source.lacking_at[event_id])
+                    break
+            else:
+                return gained > 0
+
+    async def _store_auth_events(self, events: list[Event]) -> None:
+        lacking = set((await self._call(missing_for, self._room_id, events)).auth_events)
+        lacking -= self.unproven.keys()
+        for event in events:
+            if cited := [event_id for event_id in event.auth_events if event_id in lacking]:
+                await self._source.store_auth_chain(event.event_id, cited)
+                lacking.difference_update(cited)
+
+
+def _ancestry(starts: list[str], events: list[Event]) -> set[str]:
+    """Whatever else a server gives may belong in a later gap, where other keys count."""
+    parents = {event.event_id: event.prev_events for event in events}
+    found, pending = set(starts), list(starts)
+    while pending:
+        new = set(parents.get(pending.pop(), ())) - found
+        found |= new
+        pending += new
+    return found

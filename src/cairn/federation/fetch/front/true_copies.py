@@ -1,0 +1,44 @@
+"""Asking senders for the events that a third server has given us without their content.
+
+It may not have been allowed to see them, or may have emptied them. The sender's server might never
+send them by itself: one that has written us off sends only its newest events.
+"""
+
+import asyncio
+from contextlib import suppress
+
+from cairn.cluster.front import Front
+from cairn.federation.errors import RemoteError
+from cairn.federation.fetch.front.source import Source
+from cairn.federation.fetch.shard.gaps import Survey
+from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
+from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.rooms.unverified.blank_copies import is_blank
+
+MAX_ASKED = 100
+PATIENCE_S = 2.0
+"""The room waits meanwhile, and most such events have simply been redacted."""
+
+
+async def with_true_copies(
+    front: Front, giver: Source, survey: Survey, events: list[Event]
+) -> list[Event]:
+    version, found = ROOM_VERSIONS[survey.version], dict[str, Event]()
+    relayed = (e for e in events if server_of(e.sender) not in (giver.server, front.server_name))
+    blank = [event for event in relayed if is_blank(event, version)]
+    if not blank:
+        return events
+    blank.sort(key=lambda event: event.state_key != "")  # The room's settings matter most.
+    servers = {server_of(event.sender) for event in blank}
+    sources = {server: Source(front, server, blank[0].room_id, survey) for server in servers}
+
+    async def ask(event: Event) -> None:
+        with suppress(RemoteError):
+            for copy in await sources[server_of(event.sender)].events([event.event_id]):
+                found[event.event_id] = copy
+
+    with suppress(TimeoutError):
+        async with asyncio.timeout(PATIENCE_S):
+            await asyncio.gather(*map(ask, blank[:MAX_ASKED]))
+    return [found.get(event.event_id, event) for event in events]

@@ -1,0 +1,220 @@
+"""Judging the inbox's events, each as soon as the last thing that it lacked is in the room."""
+
+import logging
+from collections import deque
+from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
+
+from msgspec import Struct
+
+from cairn.cluster.shard.shard import Shard
+from cairn.federation.verify.shard.left_out_store import restore
+from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import Event
+from cairn.rooms.inbox.arrivals import arrival_in
+from cairn.rooms.inbox.backlog import Waiter
+from cairn.rooms.inbox.built_on import copy_to_judge, is_built_on
+from cairn.rooms.inbox.inbox import Inbox
+from cairn.rooms.membership.intents import join_under_way
+from cairn.rooms.membership.outsiders import spend
+from cairn.rooms.membership.withdrawals import pass_on_withdrawal
+from cairn.rooms.model import Missing, Received, StateVersion, Verdict
+from cairn.rooms.registry import open_room, require_room
+from cairn.rooms.room import Room
+from cairn.rooms.store.record import PLACED
+from cairn.rooms.write import failures, unjudged
+from cairn.runtime import clock
+from cairn.runtime.backoff import Backoff
+
+logger = logging.getLogger(__name__)
+
+TURN_S = 0.01
+"""How long released events keep the room from other writers."""
+LONGEST_TURN_S = 0.1
+"""A turn is as long as the wait for it, or arrivals would add to a queue faster than it drains."""
+AFTER_FAULT = Backoff(1.0, 60.0)
+
+States = Mapping[str, StateVersion]
+
+
+class _Delivery(Struct, gc=False):
+    room: Room
+    origin: str
+    event: Event
+    leads_to: Sequence[str]
+    hidden_parents: tuple[str, ...] = ()
+    follows_unstored: bool = False
+    state_at_receipt: StateVersion = 0
+
+    def keeps_refused(self, is_void: bool) -> bool:
+        # Once one is passed over, so are its refused descendants, which could open a gap to it.
+        if not self.follows_unstored and spend(self.room.shard, self.origin, len(self.event.json)):
+            return True
+        return not is_void and is_built_on(self.room, [self.event.event_id, *self.leads_to])
+
+
+def verdict_on(
+    room: Room,
+    origin: str,
+    event: Event,
+    parent_states: States | None = None,
+    leads_to: Sequence[str] = (),
+) -> Received | Missing:
+    """Like `room.receive`, but an event that is refused outright disturbs no other.
+
+    One that is rejected or soft-failed is stored only within its origin's quota. But a soft-failed
+    state event that a member builds on is the room's state, whoever sent it, and is always stored.
+    `leads_to` names descendants that the inbox waits for.
+    """
+    states, delivery = parent_states or {}, _Delivery(room, origin, event, leads_to)
+    inbox = room.shard.local(Inbox)
+    passed_over, backlog = inbox.passed_over, inbox.backlogs.get(room.room_id)
+    if backlog and (waiter := backlog.waiters.get(event.event_id)):
+        delivery.state_at_receipt = inbox.state_at_receipt(room.room_id, waiter)
+    if passed_over.used_bytes:
+        for parent in absent_parents(room, event):
+            if known := passed_over.get((room.room_id, parent)):
+                state, is_whole = known
+                states, delivery.follows_unstored = {**states, parent: state}, True
+                if is_whole:
+                    delivery.hidden_parents += (parent,)
+    if room.head.has_left_out:
+        restore(room, event.auth_events)
+    writes = room.shard.store.write_count
+    try:
+        outcome = room.receive_in_turn(event, states, delivery)
+    except MatrixError as refusal:
+        if is_passing(refusal):
+            raise
+        return Received(Verdict.REJECTED, 0, refusal.message)
+    except Exception as failure:
+        # This closes the shard, whose next owner would take the event from the inbox again.
+        if room.shard.is_open and room.shard.store.write_count != writes:
+            failures.note(failures.write_of(event), failure)
+        raise
+    if isinstance(outcome, Received) and outcome.state_after is not None:
+        is_whole = set(absent_parents(room, event)).issubset(delivery.hidden_parents)
+        passed_over[room.room_id, event.event_id] = outcome.state_after, is_whole
+        if room.head.stranded_needs:
+            unjudged.note_arrival(room, room.events.fingerprint(event.event_id))
+    if room.head.has_left_out:
+        restore(room, [event.event_id])
+    return outcome
+
+
+def is_passing(refusal: MatrixError) -> bool:
+    """Whether it says nothing about the event, so that the sender must be made to try again."""
+    return refusal.status == 429 or refusal.status >= 500
+
+
+def absent_parents(room: Room, event: Event) -> list[str]:
+    backlog = room.shard.local(Inbox).backlogs.get(room.room_id)
+    waiting = backlog.waiters if backlog else {}
+    return [
+        parent
+        for parent in event.prev_events
+        if parent in waiting or not (record := room.events.find(parent)) or ~record.flags & PLACED
+    ]
+
+
+def first_needs(missing: Missing) -> list[str]:
+    """Auth events are nearly always ancestors, and so come with the parents."""
+    return missing.parents or missing.auth_events
+
+
+def judge(room: Room, waiter: Waiter, states: States) -> list[Waiter]:
+    """Give a waiter its verdict, or note what it still lacks. Gives those that this makes ready.
+
+    `states` need not have our join's parent, whose state is known, and so is never fetched.
+    """
+    inbox = room.shard.local(Inbox)
+    if (copy := copy_to_judge(room, waiter)) is not None:
+        outcome = verdict_on(room, *copy, {**arrival_in(room).parent_states, **states})
+        if isinstance(outcome, Missing):
+            if waiter.copies:
+                inbox.backlogs[room.room_id].note(waiter, first_needs(outcome), copy[0])
+            return []
+        inbox.note_verdict(waiter.event_id, outcome)
+    return inbox.settle(room.room_id, waiter.event_id) if waiter.copies else []
+
+
+def release_children(room: Room, event_id: str) -> None:
+    """Call this, inside `writing()`, for an event that came into the room past the inbox."""
+    if ready := room.shard.local(Inbox).settle(room.room_id, event_id):
+        release(room, ready)
+
+
+def release(room: Room, waiters: Iterable[Waiter]) -> None:
+    """Judge these and their descendants: for one turn now, inside `writing()`, and then later."""
+    ready = deque(waiters)
+    try:
+        _take_turn(room, ready)
+    finally:
+        release_later(room.shard, room.room_id, ready)
+
+
+def release_later(shard: Shard, room_id: str, waiters: Iterable[Waiter]) -> None:
+    """In an operation of their own, so that a long queue holds up no other."""
+    if (ready := deque(waiters)) and shard.is_open:
+        shard.tasks.spawn(_keep_releasing(shard, room_id, ready))
+
+
+def sort_trays(shard: Shard, room_id: str) -> bool:
+    """Find what each event in a room's trays lacks. False if that must wait for a join."""
+    room, inbox = open_room(shard, room_id), shard.local(Inbox)
+    if (room is None or not room.is_joined) and join_under_way(shard, room_id):
+        return False
+    for origin in inbox.origins(room_id):
+        for event in inbox.events(room_id, origin):
+            if room is None or not room.is_joined:
+                pass_on_withdrawal(shard, event)
+            if room is None:  # It was kept for a join that failed.
+                inbox.delete(room_id, origin, event.depth, event.event_id)
+            else:
+                sort_event(room, origin, event)
+            shard.pause()
+    return True
+
+
+def sort_event(room: Room, origin: str, event: Event) -> None:
+    """Find what an event in a tray lacks."""
+    inbox, lacks = room.shard.local(Inbox), absent_parents(room, event)
+    if inbox.get(room.room_id, origin, event.depth, event.event_id) is not None:
+        backlog = inbox.backlogs[room.room_id]
+        waiter = backlog.add(event.event_id, origin, event.depth)
+        backlog.note(waiter, lacks, origin)
+        if not lacks:
+            release_later(room.shard, room.room_id, [waiter])
+
+
+async def _keep_releasing(shard: Shard, room_id: str, ready: deque[Waiter]) -> None:
+    faults = 0
+    while ready:
+        try:
+            await shard.run(partial(_release_all, shard, room_id, ready))
+        except Exception as error:
+            logger.warning("Events in %s cannot be judged just now: %r", room_id, error)
+            ready.rotate(-1)
+            faults += 1
+            await AFTER_FAULT.wait(faults)
+
+
+def _release_all(shard: Shard, room_id: str, ready: deque[Waiter]) -> None:
+    ended = clock.monotonic_s()
+    while ready:
+        room = require_room(shard, room_id)
+        with room.writing():
+            _take_turn(room, ready, min(clock.monotonic_s() - ended, LONGEST_TURN_S))
+        ended = clock.monotonic_s()
+        shard.pause()
+
+
+def _take_turn(room: Room, ready: deque[Waiter], waited_s: float = 0.0) -> None:
+    """A waiter stays in `ready` until it is judged, so a fault loses none."""
+    started, call = clock.monotonic_s(), room.shard.call
+    while ready and room.is_settled:
+        if clock.monotonic_s() - started > max(TURN_S, 0.0 if call.is_background else waited_s):
+            return
+        room.shard.pause()
+        ready.extend(judge(room, ready[0], {}))
+        ready.popleft()

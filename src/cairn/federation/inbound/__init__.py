@@ -1,1 +1,0 @@
-"""Taking in what other servers send, and fetching what it lacks."""

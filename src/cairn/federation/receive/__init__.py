@@ -1,0 +1,1 @@
+"""Taking in the transactions that other servers send."""

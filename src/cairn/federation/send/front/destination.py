@@ -1,0 +1,359 @@
+"""What is waiting for one remote server, sent one transaction at a time and in order."""
+
+import asyncio
+import logging
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
+from itertools import chain
+
+from msgspec.structs import replace
+
+from cairn.federation.send.front.parcels import Context, Parcel
+from cairn.federation.send.front.replay import SILENCE_S, Replay, Turns
+from cairn.federation.send.front.transmitter import Transmitter, rest_after
+from cairn.federation.send.shard.absences import caught_up, owed_to, postpone, seal_updates
+from cairn.federation.send.shard.catch_up import PAGE_EVENTS, owe_rows
+from cairn.federation.send.shard.key_updates import KeyBatch, close_batch
+from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, how_many_fit, pack_signals
+from cairn.rooms.outbox.debts import settle
+from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu
+from cairn.runtime.clock import monotonic_s, now_ms
+
+logger = logging.getLogger(__name__)
+
+MAX_QUEUED = 10_000
+MAX_SIGNALS = 2000
+"""Past this, more typing and presence are dropped. Receipts are not."""
+WRITE_OFF_INTERVAL_S = 1.0
+
+
+class Destination:
+    """A parcel stays queued until the server has it or a shard holds a note of the debt."""
+
+    def __init__(self, context: Context, transmitter: Transmitter) -> None:
+        self.server = transmitter.server
+        self.pdus: list[Parcel] = []
+        self.is_active = False
+        """It is waiting for its turn, sending, or waiting for an absent server."""
+        self._context = context
+        self._transmitter = transmitter
+        self._edus: list[Parcel] = []
+        self._signals: dict[tuple[str, ...], Parcel] = {}
+        """The newest on each subject."""
+        self._signals_sent: list[Parcel] = []
+        self._signals_since = 0.0
+        self._retry_at: float | None = None
+        """Set from a write-off until the server has had all that it is owed."""
+        self._owed_rooms: set[str] = set()
+        """Their debts will bring the server whatever comes before their replays begin."""
+        self._replays: dict[str, tuple[Replay, asyncio.Task[None]]] = {}
+        self._turns = Turns()
+        self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
+        self._has_begun = self._is_stopped = self._must_catch_up = False
+        self._is_present = False
+        """It is owed nothing or took the last transaction, so a delivery has our patience."""
+        self._task: asyncio.Task[None] | None = None
+        self._alarm: asyncio.Future[None] | None = None
+
+    def add_pdu(self, parcel: Parcel, room_id: str) -> None:
+        if room_id in self._owed_rooms:
+            return
+        if not (room_id in self._replays and self._is_replayed(parcel)):
+            self.pdus.append(parcel)
+            if not self.is_active or self._alarm or len(self.pdus) >= MAX_PDUS:
+                self._wake()
+
+    def add_edu(self, parcel: Parcel) -> None:
+        self._edus.append(parcel)
+        self._wake()
+
+    def add_signal(self, parcel: Parcel, subject: tuple[str, ...]) -> None:
+        signals = self._signals
+        if self._retry_at and self._retry_at > monotonic_s():
+            return
+        if not signals:
+            self._signals_since = parcel.arrived_at
+        if len(signals) < MAX_SIGNALS or parcel.number or subject in signals:
+            signals[subject] = parcel
+        if not self.is_active or self._alarm or len(signals) >= MAX_SIGNALS:
+            self._wake()
+
+    def parcels(self) -> Iterator[Parcel]:
+        held = (parcel for replay, _ in self._replays.values() for parcel in replay.held)
+        return chain(self.pdus, held, self._edus, self._signals_sent, self._signals.values())
+
+    def note_absence(self, retry_at: float) -> None:
+        self._retry_at, self._must_catch_up = retry_at, True
+        self._wake()
+
+    def write_off_soon(self, reason: str) -> None:
+        """For a queue that is too long, or that keeps a shard from trimming its log.
+
+        Nothing happens if the queue is our own fault. The shards then hold their sends instead.
+        """
+        waiting = len(self.pdus) + len(self._edus)
+        if self._must_write_off or not self.is_active:
+            return
+        if not self._transmitter.conduct.is_excused(waiting):
+            logger.warning("%s is written off: %s", self.server, reason)
+            self._must_write_off = True
+            if self._is_sending:
+                self._transmitter.abandon()
+            self._wake()
+
+    def stop(self) -> None:
+        """For good. Another sender takes over from the shards' cursors."""
+        self._is_running = True  # So that a turn that it is waiting for starts nothing.
+        self._is_stopped = True
+        self._end_replays(set(self._replays))
+        if self._task is not None:
+            self._task.cancel()
+        if self._is_sending:
+            self._transmitter.abandon()
+
+    def _wake(self) -> None:
+        if self._alarm is not None:
+            if not self._alarm.done():
+                self._alarm.set_result(None)
+        elif self._is_running:
+            if len(self.pdus) + len(self._edus) + len(self._signals) > MAX_QUEUED:
+                self.write_off_soon("too much is waiting for it")
+        elif self._gains_nothing_by_waiting():
+            self._start()
+        elif not self.is_active:
+            self.is_active = True
+            self._context.pacer.request(self._waiting_since(), self._start)
+
+    def _gains_nothing_by_waiting(self) -> bool:
+        is_full = len(self.pdus) >= MAX_PDUS or len(self._edus) >= MAX_EDUS
+        return is_full or len(self._signals) >= MAX_SIGNALS or self._must_write_off
+
+    def _waiting_since(self) -> float:
+        since = self._signals_since if self._signals else monotonic_s()
+        for queue in (self.pdus, self._edus):
+            if queue and queue[0].arrived_at < since:
+                since = queue[0].arrived_at
+        return since
+
+    def _start(self) -> bool:
+        if self._is_running:
+            return False
+        self.is_active = self._is_running = True
+        self._task = self._context.tasks.spawn(self._run())
+        return not (self._retry_at or self._transmitter.is_connected)
+
+    async def _run(self) -> None:
+        """Whatever goes wrong, it ends only with the queue in someone's care."""
+        failures = 0
+        while True:
+            try:
+                if await self._step():
+                    break
+            except Exception as error:
+                self._is_checked = False
+                await rest_after(error, f"Sending to {self.server}", failures := failures + 1)
+        self.is_active = self._is_running = False
+        if self.pdus or self._edus or self._signals:
+            self._wake()
+
+    async def _step(self) -> bool:
+        """True once the server is present, and has had its turn."""
+        if not self._is_checked:
+            await self._check_absence()
+        elif self._must_write_off:
+            await self._write_off()
+        elif self._retry_at and self._retry_at > monotonic_s():
+            await self._wait_out_absence(self._retry_at)
+        elif self._must_catch_up:
+            await self._catch_up()
+        elif ended := [room_id for room_id, (_, task) in self._replays.items() if task.done()]:
+            await self._settle(ended)
+        elif backlogs := self._rooms_with_backlogs():
+            logger.info("%s has fallen behind in %s", self.server, ", ".join(backlogs))
+            await self._write_off_rooms(backlogs)
+        elif self._replays and not (self.pdus or self._edus or self._signals):
+            await self._sleep(None)
+        else:
+            await self._send_queued()
+            is_owed_nothing = self._retry_at is None and not self._replays
+            return self._is_checked and is_owed_nothing and not self._must_write_off
+        return False
+
+    async def _check_absence(self) -> None:
+        """Only the pushed copy is read. A reply could be older than a push that overtook it."""
+        sightings = self._context.sightings
+        self._retry_at = await sightings.retry_time(self.server, has_changed=self._has_begun)
+        self._must_catch_up = self._retry_at is not None
+        if self._retry_at is None:
+            self._owed_rooms.clear()  # Another sender has caught the server up.
+            self._is_present = True
+        self._is_checked = self._has_begun = True
+
+    def _rooms_with_backlogs(self) -> set[str]:
+        """Queues that could overrun the server. A young one is only the room's present rate."""
+        if len(self.pdus) <= PAGE_EVENTS or not isinstance(row := self.pdus[PAGE_EVENTS].row, Pdu):
+            return set()
+        age_ms = now_ms() - row.event.origin_server_ts if self.pdus[PAGE_EVENTS].number else 0
+        if not (age_ms > SILENCE_S * 1000 or self._transmitter.conduct.is_slow()):
+            return set()
+        lengths = Counter(parcel.room_id for parcel in self.pdus if parcel.number)
+        return {room_id for room_id, length in lengths.items() if length > PAGE_EVENTS}
+
+    async def _send_queued(self) -> None:
+        edus = _fitting(self._edus, MAX_EDUS)
+        if updates := [p.row for p in edus if isinstance(p.row, DurableEdu) and p.row.subject]:
+            batch, are_sealed = await self._context.call(seal_updates, self.server, updates)
+            if (batch and not await self._send_batch(batch)) or not are_sealed:
+                return
+            others = [p for p in edus if not (isinstance(p.row, DurableEdu) and p.row.subject)]
+            self._edus[: len(edus)] = edus = others
+        most_pdus = MAX_PDUS
+        if len(edus) < len(self._edus):
+            # A room key must not be overtaken by the message that it decrypts.
+            waiting = self._edus[len(edus)].arrival
+            most_pdus = min(MAX_PDUS, bisect_left(self.pdus, waiting, key=lambda p: p.arrival))
+        pdus = _fitting(self.pdus, most_pdus)
+        has_signals = self._signals or self._signals_sent
+        signals = self._take_signals(MAX_EDUS - len(edus)) if has_signals else ()
+        if (edus or pdus or signals) and await self._deliver(edus, pdus, signals):
+            del self.pdus[: len(pdus)], self._edus[: len(edus)]
+            self._signals_sent = []
+            for parcel in pdus if self._replays else ():
+                if parcel.delivered:
+                    parcel.delivered.set()
+
+    async def _send_batch(self, batch: KeyBatch) -> bool:
+        if not await self._deliver(self._context.parcels(batch.updates), [], (), batch.sealed_ms):
+            return False
+        await self._context.call(close_batch, self.server, batch.sealed_ms)
+        return True
+
+    async def _deliver(
+        self,
+        edus: list[Parcel],
+        pdus: list[Parcel],
+        signals: Sequence[bytes] = (),
+        sealed_ms: int = 0,
+    ) -> bool:
+        """If that fails, the server is written off. What it refuses is set aside."""
+        texts = [*(each.json for each in edus), *signals], [each.json for each in pdus]
+        patience_s = self._context.patience_s if self._is_present else 0
+        self._is_sending, self._transmitter.is_catching_up = True, self._retry_at is not None
+        try:
+            is_taken = await self._transmitter.deliver(*texts, patience_s, sealed_ms)
+        finally:
+            self._is_sending = False
+        if self._is_stopped:
+            # The cancellation was lost in a race with a failure, which is then not the server's.
+            raise asyncio.CancelledError
+        self._is_present = is_taken
+        if is_taken and (refused := self._transmitter.refused):
+            parcels = [parcel for parcel in pdus + edus if parcel.json in refused]
+            for room_id in self._replays.keys() & {parcel.room_id for parcel in parcels}:
+                self._replays[room_id][0].is_whole = False
+            await self._owe(parcels, are_refused=True)
+        elif not (is_taken or self._must_write_off):
+            if patience_s:
+                logger.info("%s is written off: it does not answer", self.server)
+            await self._write_off()
+            self._is_checked = False
+            await self._context.call(postpone, self.server)
+        return is_taken
+
+    def _take_signals(self, most: int) -> list[bytes]:
+        waiting = [*self._signals_sent, *self._signals.values()]
+        edus, taken = pack_signals([parcel.signal for parcel in waiting if parcel.signal], most)
+        self._signals_sent = waiting[:taken]
+        self._signals = {each.signal.subject: each for each in waiting[taken:] if each.signal}
+        return edus
+
+    async def _write_off(self) -> None:
+        """All that the logs hold for the server. The replays of other rooms go on."""
+        while rooms := {parcel.room_id for parcel in self.parcels() if parcel.number} - {""}:
+            await self._write_off_rooms(rooms)
+        while edus := _fitting(self._edus, MAX_QUEUED):
+            await self._owe(edus)
+            del self._edus[: len(edus)]
+        self._signals, self._signals_sent = {}, []
+        self._must_write_off = False
+
+    async def _write_off_rooms(self, room_ids: Collection[str]) -> None:
+        self._end_replays(room_ids)
+        await self._owe([parcel for parcel in self.pdus if parcel.room_id in room_ids])
+        self._owed_rooms.update(room_ids)
+        self.pdus = [parcel for parcel in self.pdus if parcel.room_id not in room_ids]
+
+    async def _owe(self, parcels: list[Parcel], are_refused: bool = False) -> None:
+        self._is_checked = False
+        await owe_rows(self._context.front, self.server, [p.row for p in parcels], are_refused)
+
+    def _end_replays(self, room_ids: Collection[str]) -> None:
+        """Their debts stay, and the live events that they held are queued again."""
+        for room_id in self._replays.keys() & room_ids:
+            replay, task = self._replays.pop(room_id)
+            task.cancel()
+            self.pdus += [replace(p, arrival=next(self._context.arrivals)) for p in replay.held]
+        self.pdus = [each for each in self.pdus if each.number or each.room_id not in room_ids]
+
+    async def _wait_out_absence(self, retry_at: float) -> None:
+        self._is_present = False
+        self._end_replays(set(self._replays))
+        if next(self.parcels(), None):
+            await self._write_off()
+            await asyncio.sleep(WRITE_OFF_INTERVAL_S)
+        else:
+            await self._sleep(retry_at - monotonic_s())
+
+    async def _sleep(self, longest_s: float | None) -> None:
+        self._alarm = asyncio.get_running_loop().create_future()
+        try:
+            await asyncio.wait([self._alarm], timeout=longest_s)
+        finally:
+            self._alarm = None
+
+    async def _catch_up(self) -> None:
+        """Send the next of the EDUs that the server is owed. After the last, replay its rooms."""
+        # From here on a new event is queued, since the pages that are to be read may lack it.
+        self._owed_rooms.clear()
+        self._must_catch_up, call = False, self._context.call
+        owed = await call(owed_to, self.server)
+        if owed.batch or owed.edus:
+            self._must_catch_up = True
+            if owed.batch and not await self._send_batch(owed.batch):
+                return
+            edus = self._context.parcels(list(owed.edus.values()))
+            if not edus or await self._deliver(edus, []):
+                await call(caught_up, self.server, [], list(owed.edus))
+        elif not owed.rooms:
+            self._is_checked = False
+        for room_id in (begun := owed.rooms.keys() - self._replays.keys()):
+            replay = Replay(self._context, self._turns, self.server, room_id, self._push)
+            task = self._context.tasks.spawn(replay.run(owed.rooms[room_id]))
+            task.add_done_callback(lambda _: self._wake())
+            self._replays[room_id] = replay, task
+        self.pdus = [p for p in self.pdus if not (p.room_id in begun and self._is_replayed(p))]
+
+    def _is_replayed(self, parcel: Parcel) -> bool:
+        return self._replays[parcel.room_id][0].takes(parcel)
+
+    async def _push(self, parcels: list[Parcel]) -> None:
+        if parcels:
+            self.pdus += [replace(each, arrival=next(self._context.arrivals)) for each in parcels]
+            delivered = self.pdus[-1].delivered = asyncio.Event()
+            self._wake()
+            await delivered.wait()
+
+    async def _settle(self, room_ids: list[str]) -> None:
+        """Here and not in each replay's task, so that it cannot cross a write-off."""
+        call, ended = self._context.call, {each: self._replays[each][0] for each in room_ids}
+        await asyncio.gather(*[call(settle, r, self.server, ended[r].is_whole) for r in ended])
+        await call(caught_up, self.server, room_ids, [])
+        self._end_replays(ended)
+        self._must_catch_up |= not self._replays
+
+
+def _fitting(queue: list[Parcel], most: int) -> list[Parcel]:
+    if not queue:
+        return []
+    return queue[: how_many_fit([parcel.json for parcel in queue[:most]], most)]

@@ -1,0 +1,346 @@
+"""A front's share of outbound federation: it is pushed every shard's log for the lanes it holds.
+
+Nothing here needs to survive. A front that gains lanes starts again from the shards' cursors, which
+repeats at most the last few seconds. Receivers ignore repeats.
+"""
+
+import asyncio
+import heapq
+from dataclasses import dataclass, field
+from itertools import count
+
+import msgspec
+from msgspec import Raw
+
+from cairn.cluster.client import Moved
+from cairn.cluster.front import Front, standing
+from cairn.federation.outside import remote, web
+from cairn.federation.send.front.backlogs import Backlog
+from cairn.federation.send.front.blame import OwnFaults
+from cairn.federation.send.front.destination import Destination
+from cairn.federation.send.front.key_order import KeyOrder
+from cairn.federation.send.front.parcels import Context, Parcel
+from cairn.federation.send.front.sender_count import SHORT_SHARE, SenderCount
+from cairn.federation.send.front.transmitter import Equipment, Transmitter, rest_after
+from cairn.federation.signer import Signer
+from cairn.federation.transactions import TransactionMaker
+from cairn.net.rpc.connection import Connection
+from cairn.protocol.errors import MatrixError
+from cairn.rooms.outbox.lanes import LANES, lane_of, share_lanes
+from cairn.rooms.outbox.outbound_log import acknowledge, subscribe
+from cairn.rooms.outbox.outbound_rows import Cursor, Pdu, Progress, Push, SentRow
+from cairn.rooms.outbox.subscribers import OUTBOUND_PUSH, WINDOW_BYTES
+from cairn.runtime.clock import monotonic_s
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.load import load
+from cairn.runtime.tasks import Tasks
+
+ACKNOWLEDGE_INTERVAL_S = 2.0
+MAX_BACKLOGS = 10
+MAX_IDLE_DESTINATIONS = 20_000
+SLICE_S = 0.002
+
+_decode_push = msgspec.msgpack.Decoder(Push).decode
+_decode_row = msgspec.msgpack.Decoder(SentRow).decode
+_subscriptions = count(1)
+
+
+@standing
+class Sender:
+    def __init__(self, front: Front) -> None:
+        self._front = front
+        self._transmitters: dict[str, Transmitter] = {}
+        """They outlast a change of lanes, as each connection took a handshake."""
+        self._assignment: _Assignment | None = None
+        self._lanes_may_change = asyncio.Event()
+        self._fronts: list[str] = []
+        self.count = SenderCount(front, self._lanes_may_change.set)
+        self.faults = OwnFaults()
+        signer, maker = front.service(Signer), TransactionMaker(front.server_name)
+        self._equipment = Equipment(
+            lambda: signer.key,
+            maker,
+            web(front),
+            remote(front).discovery,
+            self.count.add_work,
+            self.faults,
+            self.faults.is_in_touch,
+        )
+        front.cluster.is_shut_in = self.faults.is_shut_in
+        front.cluster.on_view.append(self._on_view)
+        front.cluster.dialer.handlers[OUTBOUND_PUSH] = self._on_push
+        front.tasks.spawn(self._follow_lanes())
+
+    def backlogs(self) -> list[Backlog]:
+        """The few servers whose next event is oldest."""
+        return self._assignment.backlogs() if self._assignment else []
+
+    def transmitter(self, server: str) -> Transmitter:
+        if (found := self._transmitters.get(server)) is None:
+            found = self._transmitters[server] = Transmitter(server, self._equipment)
+        return found
+
+    def forget(self, server: str) -> None:
+        self._transmitters.pop(server).abandon()
+
+    def _on_view(self) -> None:
+        self.faults.note_in_touch()
+        if self._front.cluster.view.outward_fronts() != self._fronts:
+            self._lanes_may_change.set()
+
+    def _on_push(self, connection: Connection, number: int, body: Raw) -> None:
+        if self._assignment:
+            self._assignment.receive(_decode_push(body))
+
+    async def _follow_lanes(self) -> None:
+        front, mask = self._front, 0
+        await self.count.first_answer()
+        try:
+            while True:
+                self._lanes_may_change.clear()
+                self._fronts = front.cluster.view.outward_fronts()
+                shares = share_lanes(self._fronts, self.count.among(len(self._fronts)))
+                if (share := shares.get(front.name, 0)) != mask:
+                    self._take_lanes(mask := share)
+                await self._lanes_may_change.wait()
+        finally:
+            if self._assignment:
+                self._assignment.end()
+
+    def _take_lanes(self, mask: int) -> None:
+        front = self._front
+        if not (mask and self._assignment and self._assignment.narrow(mask)):
+            if self._assignment:
+                self._assignment.end()
+            self._assignment = _Assignment(self, front, mask) if mask else None
+        for server in [each for each in self._transmitters if not mask >> lane_of(each) & 1]:
+            self.forget(server)
+        if not mask:
+            ending = front.cluster.call_all(subscribe, front.name, next(_subscriptions), b"", 0)
+            front.tasks.spawn(ending)
+
+
+@dataclass(slots=True)
+class _Stream:
+    """What has come from one shard."""
+
+    index: int
+    subscription: int = 0
+    pushes: asyncio.Queue[Push | None] = field(default_factory=asyncio.Queue)
+    """Bounded by the shard's window. None says that the subscription has ended."""
+    servers: dict[str, list[str]] = field(default_factory=dict)
+    """For each room."""
+    received_bytes: int = 0
+    read: int = 0
+    """The last row that has been given to its destinations, or is held for its keys."""
+    read_earlier: int = 0
+    progress: Cursor = field(default_factory=Cursor)
+    acknowledged: Progress = field(default_factory=lambda: Progress(0, 0, Cursor()))
+    is_acknowledging: bool = False
+
+
+class _Assignment:
+    """The time during which a front holds one set of lanes."""
+
+    def __init__(self, sender: Sender, front: Front, mask: int) -> None:
+        self._sender = sender
+        self._front = front
+        self._mask = mask
+        self._is_narrowed = False
+        self._context = context = Context(front, self._wait_for_all_keys)
+        self._key_order = KeyOrder(front, context.tasks, self._release)
+        self._destinations: dict[str, Destination] = {}
+        self._streams = [_Stream(index) for index in range(front.cluster.shard_count)]
+        self._has_news = asyncio.Event()
+        self._readers = Tasks()
+        self._start_reading()
+        context.tasks.repeat(self._report_progress, 0)
+        context.sightings.on_absence = self._on_absence
+        for server, retry_at in context.sightings.retry_at.items():
+            self._on_absence(server, retry_at)
+
+    def end(self) -> None:
+        self._mask = 0
+        self._readers.cancel()
+        self._context.tasks.cancel()
+        for destination in self._destinations.values():
+            destination.stop()
+
+    def narrow(self, mask: int) -> bool:
+        """Go on with some of the lanes, repeating nothing. False if there are new ones too."""
+        if mask & ~self._mask:
+            return False
+        self._mask, self._is_narrowed = mask, True
+        self._start_reading()
+        for server in [each for each in self._destinations if not mask >> lane_of(each) & 1]:
+            self._destinations.pop(server).stop()
+        return True
+
+    def receive(self, push: Push) -> None:
+        if push.subscription == (stream := self._streams[push.shard]).subscription:
+            stream.pushes.put_nowait(push)
+
+    def backlogs(self) -> list[Backlog]:
+        now = monotonic_s()
+        waiting = (each for each in self._destinations.values() if each.pdus)
+        oldest = heapq.nsmallest(MAX_BACKLOGS, waiting, key=lambda each: each.pdus[0].arrival)
+        return [
+            Backlog(each.server, len(each.pdus), int((now - each.pdus[0].arrived_at) * 1000))
+            for each in oldest
+        ]
+
+    def _on_absence(self, server: str, retry_at: float) -> None:
+        if self._mask >> lane_of(server) & 1:
+            (self._destinations.get(server) or self._add(server)).note_absence(retry_at)
+
+    def _add(self, server: str) -> Destination:
+        added = Destination(self._context, self._sender.transmitter(server))
+        self._destinations[server] = added
+        return added
+
+    def _start_reading(self) -> None:
+        self._readers.cancel()
+        for stream in self._streams:
+            stream.subscription = 0  # No later acknowledgement may speak for earlier lanes.
+            self._readers.spawn(self._keep_reading(stream))
+
+    async def _keep_reading(self, stream: _Stream) -> None:
+        """Whatever goes wrong, it subscribes again, after the last row that it passed on."""
+        failures = 0
+        while True:
+            try:
+                await self._read(stream)
+                failures = 0
+            except Moved:
+                return
+            except Exception as error:
+                what = f"Sending shard {stream.index}'s events"
+                await rest_after(error, what, failures := failures + 1)
+
+    async def _read(self, stream: _Stream) -> None:
+        """Until the shard moves, or the link to it breaks."""
+        front, lanes = self._front, self._mask.to_bytes(LANES // 8)
+        lost = await self._context.sightings.follow(stream.index)
+        pushes = stream.pushes = asyncio.Queue()
+        lost.add_done_callback(lambda _: pushes.put_nowait(None))
+        stream.subscription, stream.received_bytes, stream.servers = next(_subscriptions), 0, {}
+        await front.cluster.call(
+            subscribe, stream.index, front.name, stream.subscription, lanes, stream.read
+        )
+        self._sender.faults.note_backlog()
+        self._has_news.set()
+        while push := await pushes.get():
+            await self._distribute(stream, push)
+            stream.received_bytes = push.sent_bytes
+            self._acknowledge_if_due(stream)
+
+    async def _distribute(self, stream: _Stream, push: Push) -> None:
+        if push.forgets_rooms:
+            stream.servers.clear()
+        now = slice_start = monotonic_s()
+        for number, room_id, servers, encoded in push.rows:
+            if servers is not None:
+                stream.servers[room_id] = servers
+            parcel = self._context.parcel(stream.index, number, now, _decode_row(encoded))
+            if not self._key_order.hold(parcel, room_id, stream.servers[room_id]):
+                self._hand_out(parcel, room_id, stream.servers[room_id])
+            if number:
+                stream.read = number
+                self._has_news.set()
+            if (spent_s := monotonic_s() - slice_start) > SLICE_S:
+                self._sender.count.add_work(spent_s)
+                await asyncio.sleep(0)
+                slice_start = monotonic_s()
+        self._sender.count.add_work(monotonic_s() - slice_start)
+        self._key_order.note_read(stream.index, push.scanned)
+
+    def _release(self, parcel: Parcel, room_id: str, servers: list[str]) -> None:
+        """Lanes may have been given up while it was held."""
+        began, mask = monotonic_s(), self._mask
+        if self._is_narrowed:
+            servers = [server for server in servers if mask >> lane_of(server) & 1]
+        parcel.arrival = next(self._context.arrivals)
+        self._hand_out(parcel, room_id, servers)
+        self._sender.count.add_work(monotonic_s() - began)
+
+    async def _wait_for_all_keys(self) -> None:
+        await self._key_order.wait_for_keys(range(len(self._streams)))
+
+    def _hand_out(self, parcel: Parcel, room_id: str, servers: list[str]) -> None:
+        known, add = self._destinations.get, self._add
+        if parcel.signal is not None:
+            subject = parcel.signal.subject
+            for server in servers:
+                (known(server) or add(server)).add_signal(parcel, subject)
+        elif isinstance(parcel.row, Pdu):
+            for server in servers:
+                (known(server) or add(server)).add_pdu(parcel, room_id)
+        else:
+            for server in servers:
+                (known(server) or add(server)).add_edu(parcel)
+
+    async def _report_progress(self) -> None:
+        """It sleeps while every shard knows that all is delivered."""
+        await self._has_news.wait()
+        await asyncio.sleep(ACKNOWLEDGE_INTERVAL_S)
+        if load.busy_share() > SHORT_SHARE:
+            self._sender.faults.note_backlog()
+        # Reporting the last round's reading leaves out servers that only await their turn.
+        cursors = [Cursor(stream.read_earlier) for stream in self._streams]
+        for destination in self._destinations.values():
+            if destination.is_active:
+                _note_debts(destination, cursors)
+        self._has_news.clear()
+        first_held = self._key_order.first_held()
+        for stream, cursor in zip(self._streams, cursors, strict=True):
+            handed_out = first_held.get(stream.index, stream.read + 1) - 1
+            stream.progress, stream.read_earlier = cursor, handed_out
+            # Only a reply says that the log is full, and other lanes' rows may have filled it.
+            is_reported = self._acknowledge_if_due(stream, wants_reply=bool(cursor.behind))
+            if is_reported or cursor != Cursor(stream.read):
+                self._has_news.set()
+        self._sender.count.review()
+        if len(self._destinations) > MAX_IDLE_DESTINATIONS:
+            for server in [name for name, each in self._destinations.items() if not each.is_active]:
+                del self._destinations[server]
+                self._sender.forget(server)
+
+    def _acknowledge_if_due(self, stream: _Stream, wants_reply: bool = False) -> bool:
+        known = stream.acknowledged
+        if known.subscription == stream.subscription:
+            is_window_closing = stream.received_bytes - known.received_bytes >= WINDOW_BYTES // 2
+            is_due = wants_reply or is_window_closing or stream.progress != known.cursor
+        else:
+            is_due = bool(stream.read or stream.received_bytes)
+        if is_due and not stream.is_acknowledging:
+            stream.is_acknowledging = True
+            self._context.tasks.spawn(self._acknowledge(stream))
+        return is_due
+
+    async def _acknowledge(self, stream: _Stream) -> None:
+        progress = Progress(stream.subscription, stream.received_bytes, stream.progress)
+        try:
+            needed = await self._front.cluster.call(
+                acknowledge, stream.index, self._front.name, progress
+            )
+        except Moved:
+            return
+        except (Unavailable, MatrixError):
+            self._has_news.set()
+            stream.is_acknowledging = False
+            return
+        stream.acknowledged, stream.is_acknowledging = progress, False
+        for server, reached in progress.cursor.behind.items():
+            if reached < needed and (destination := self._destinations.get(server)):
+                destination.write_off_soon("the outbound log is full")
+        self._acknowledge_if_due(stream)
+
+
+def _note_debts(destination: Destination, cursors: list[Cursor]) -> None:
+    server = destination.server
+    for parcel in destination.parcels():
+        cursor = cursors[parcel.shard]
+        if 0 < parcel.number <= cursor.number and parcel.number <= cursor.behind.get(
+            server, cursor.number
+        ):
+            cursor.behind[server] = parcel.number - 1

@@ -1,0 +1,141 @@
+"""Writing off what a server has not taken, and reading what a room owes it."""
+
+import asyncio
+from collections.abc import Iterator
+from itertools import chain, islice, takewhile
+
+from msgspec import Struct
+
+from cairn.cluster.front import Front
+from cairn.cluster.outbox import post
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.federation.send.shard.absences import write_off
+from cairn.federation.send.shard.refusals import set_aside
+from cairn.protocol.building import MAX_CITED_PARENTS
+from cairn.protocol.identifiers import server_of
+from cairn.rooms.model import Entry, Found, Unknown
+from cairn.rooms.outbox import debts, undelivered
+from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu, SentRow
+from cairn.rooms.registry import open_room
+from cairn.rooms.room import Room
+from cairn.rooms.servers import readable_up_to
+from cairn.rooms.serving.reading import Viewer
+
+PAGE_EVENTS = 32
+"""Even whole, three servers' pages fit in Synapse's queue."""
+MAX_SCANNED = 5000
+"""For one page. Most of a room's events may be other servers'."""
+
+
+class Page(Struct, array_like=True):
+    pdus: list[Pdu] = []
+    start: int = 0
+    """The number from which all our events are owed, or 0 if only refused ones are."""
+    through: int = 0
+    has_more: bool = False
+    tips: list[Pdu] = []
+    """With the last page, the newest extremities. From them the server pulls others' events."""
+
+
+@operation("federation.missed_events")
+def missed_events(shard: Shard, room_id: str, server: str, start: int, after: int) -> Page:
+    """`start` is that of the caller's earlier pages, as another sender may settle the debt."""
+    if (room := open_room(shard, room_id)) is None:
+        return Page()
+    viewer, version, pdus = Viewer(room, server), room.version.identifier, []
+    owed_from, cut = debts.replay_start(shard, room_id, server), -1
+    if owed_from and not 0 < start <= owed_from:
+        start, after = owed_from, 0
+    while cut != room.head.cut:  # What a cut takes while this pauses is then among the copies.
+        cut, newest = room.head.cut, room.last_number
+        entries, read_to = _own_events(room, server, after, start)
+    read_to = read_to or newest
+    essentials = dict(islice(_readable_essentials(room, server, after), PAGE_EVENTS))
+    numbers = sorted(n for n in {*essentials, *entries} if n <= read_to)[:PAGE_EVENTS]
+    for number in numbers:
+        if entry := room.entry(number) or entries.get(number):
+            event = entry.event if essentials.get(number) else viewer.show(entry)
+            pdus.append(Pdu(event, version, number=number))
+    debts.watch_pulls(room_id, server, listed := [pdu.event.event_id for pdu in pdus])
+    through = numbers[-1] if len(numbers) == PAGE_EVENTS else read_to
+    page = Page(pdus, start, through, through < newest)
+    if not page.has_more:
+        tips = room.extremities[-MAX_CITED_PARENTS:] if server in room.joined_servers else []
+        found = (room.lookup(tip) for tip in tips if tip not in listed)
+        held = (each.entry for each in found if isinstance(each, Found))
+        page.tips = [
+            Pdu(viewer.show(e), version, number=e.number) for e in held if e.number <= newest
+        ]
+        with room.writing():
+            room.pin([*listed, *tips], debts.AFTER_RETURN_MS // 1000)
+    return page
+
+
+def _own_events(room: Room, server: str, after: int, start: int) -> tuple[dict[int, Entry], int]:
+    """A page of copies and then of the replay. Also the last number read, if that is not all."""
+    cut, readable, read_to = room.head.cut, readable_up_to(room, server), 0
+    owed = undelivered.owed_to(room.shard, room.room_id, server, after)
+    if start:
+        first, last = max(start, after + 1, cut + 1), int(min(readable, room.last_number))
+        read_to = first + MAX_SCANNED if first + MAX_SCANNED < last else 0
+        copies = takewhile(lambda entry: entry.number <= cut, owed)
+        owed = chain(copies, undelivered.uncut(room, first, read_to or last))
+    page = islice(owed, PAGE_EVENTS)
+    return {entry.number: entry for entry in page if entry.number <= readable}, read_to
+
+
+def _readable_essentials(room: Room, server: str, after: int) -> Iterator[tuple[int, bool]]:
+    """Each with whether it removes one of the server's users."""
+    for number, essential in debts.essentials_for(room.shard, room.room_id, server, after):
+        if essential.server or number <= readable_up_to(room, server):
+            yield number, bool(essential.server)
+
+
+@operation("federation.owe_dropped_events")
+def owe_dropped_events(
+    shard: Shard, room_id: str, server: str, its_tips: list[str], oldest_given: str
+) -> None:
+    """After a pull that fell short of the server's extremities. It lacks what lies between.
+
+    That is Synapse's only sign of having dropped events that it acknowledged.
+    """
+    if (room := open_room(shard, room_id)) is None:
+        return
+    with shard.in_background():
+        oldest = Viewer(room, server).or_copy(oldest_given, room.lookup(oldest_given))
+        tips = [tip for tip in map(room.lookup, its_tips) if not isinstance(tip, Unknown)]
+        held = [tip.entry.event for tip in tips if isinstance(tip, Found)]
+        # An event of its own is as deep as the first of ours that it lacked then.
+        depths = [event.depth - (server_of(event.sender) == server) for event in held]
+        if not (isinstance(oldest, Found) and tips):
+            return
+        first, last = 0, oldest.entry.number - 1
+        for number in range(last, max(room.head.cut, last - MAX_SCANNED), -1):
+            if (entry := room.entry(number)) and server_of(entry.event.sender) != server:
+                if entry.event.depth <= max(depths, default=0):
+                    break
+                first = number if server_of(entry.event.sender) == shard.server_name else first
+            shard.pause()
+        else:  # The gap goes further back, perhaps over all of a recent replay.
+            began = debts.paid_from(shard, room_id, server)
+            first = began if 0 < began <= (first or last) else first
+    if first and not debts.is_being_replayed(shard, room_id, server, first):
+        debts.owe(shard, shard.index, server, {room_id: first})
+        post(shard, set_aside, server, [room_id], [])
+
+
+async def owe_rows(front: Front, server: str, rows: list[SentRow], are_refused: bool) -> None:
+    """Have the shards keep these for the server: written off, or set aside if it refuses them."""
+    cluster, edus = front.cluster, [row for row in rows if isinstance(row, DurableEdu)]
+    pdus = sorted((row for row in rows if isinstance(row, Pdu)), key=lambda pdu: pdu.number)
+    firsts = {pdu.event.room_id: pdu.number for pdu in reversed(pdus)}
+    parts = {i: {room: firsts[room] for room in ids} for i, ids in cluster.by_shard(firsts).items()}
+    await asyncio.gather(
+        *[cluster.call(debts.owe, i, server, parts[i], are_refused) for i in parts]
+    )
+    if are_refused:
+        await cluster.call(set_aside, server, list(firsts), edus)
+    else:
+        removals = {pdu.event.room_id: pdu for pdu in pdus if pdu.also == server and not pdu.number}
+        await cluster.call(write_off, server, {room: removals.get(room) for room in firsts}, edus)

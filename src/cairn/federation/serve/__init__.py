@@ -1,0 +1,1 @@
+"""Answering other servers' reads. The shard's side is `cairn.rooms.serving`."""

@@ -1,0 +1,1 @@
+"""Checking other servers' signatures, and state whose keys cannot be found."""

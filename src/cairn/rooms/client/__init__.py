@@ -1,1 +1,0 @@
-"""Rooms as clients read them: timelines, state, receipts and typing, on the room's shard."""

@@ -1,0 +1,1 @@
+"""What a room carries beside its events: receipts, typing, presence and device changes."""

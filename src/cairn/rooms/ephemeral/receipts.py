@@ -1,0 +1,281 @@
+"""Read receipts: each member's newest of each kind and thread."""
+
+from collections import OrderedDict, deque
+from collections.abc import Callable
+from operator import attrgetter
+
+from cairn.cluster.shard.budget_classes import FLOOR, WORKING
+from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, key_of_texts, parts_of
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.identifiers import server_of
+from cairn.rooms.ephemeral import early_receipts
+from cairn.rooms.ephemeral.latest import Latest
+from cairn.rooms.ephemeral.speakers import require_speaker, speakers_among
+from cairn.rooms.hooks import Hook
+from cairn.rooms.membership.intents import join_under_way
+from cairn.rooms.model import Compacted, Found, StateChange
+from cairn.rooms.outbox.outbound import broadcast_edu
+from cairn.rooms.registry import open_room, require_room
+from cairn.rooms.room import Room
+from cairn.rooms.servers import is_allowed
+from cairn.rooms.views.news import Viewer
+from cairn.rooms.views.notices import NOTICE_PREFIX, cut_notice_id
+from cairn.rooms.views.updates import ROOM, Receipt
+from cairn.runtime.clock import now_ms
+
+PUBLIC_RECEIPT = "m.read"
+MAX_IN_SNAPSHOT = 200
+MAX_KEPT = 1000
+TRIM_AFTER = 250
+MAX_PER_USER = 200
+MAX_IN_STEP = 100
+
+_READER = attrgetter("user_id")
+
+ByRoom = dict[str, list[Receipt]]
+
+RECEIPTS = Latest(
+    73,
+    "receipts",
+    Receipt,
+    Retention(
+        Keep.EXPIRES,
+        f"A room's newest {MAX_KEPT}, and each local member's newest {MAX_PER_USER} threads.",
+        (FLOOR,),
+    ),
+)
+FLOODS = Records(
+    84,
+    "receipts, not yet sorted in",
+    list[Receipt],
+    Retention(Keep.QUEUE, "A busy room's last 10 seconds, until they are trimmed.", (WORKING,)),
+)
+"""By room and position: receipts as they came, a transaction's in one row. Most of a busy room's
+would go into `RECEIPTS` only to be trimmed, at several reads and writes each."""
+
+on_receipt: Hook[Callable[[Room, Receipt], None]] = Hook()
+"""A local user's receipt has moved."""
+
+
+class _Flood:
+    """A room's rows in `FLOODS`."""
+
+    def __init__(self) -> None:
+        self.rows: deque[int] = deque()
+        self.newest: OrderedDict[tuple[str, str], Receipt] = OrderedDict()
+        """Those of their receipts that are still to go into `RECEIPTS`, oldest first."""
+
+    def note(self, receipts: list[Receipt]) -> None:
+        self.rows.append(receipts[-1].position)
+        for receipt in receipts:
+            self.newest[subject := (receipt.user_id, receipt.thread_id)] = receipt
+            self.newest.move_to_end(subject)
+            if len(self.newest) > MAX_KEPT:
+                self.newest.popitem(last=False)
+
+
+class _Growth:
+    def __init__(self, shard: Shard) -> None:
+        self.added: dict[str, int] = {}
+        """Remote receipts in each room since it was last trimmed, up to about `TRIM_AFTER`."""
+        self.floods: dict[str, _Flood] = {}
+        for key, receipts in FLOODS.under(shard):
+            self.flood_in(parts_of(key, str)[0]).note(receipts)
+
+    def flood_in(self, room_id: str) -> _Flood:
+        if room_id not in self.floods:
+            self.floods[room_id] = _Flood()
+        return self.floods[room_id]
+
+
+def receipts_for(room: Room, viewer: Viewer, since: int | None) -> list[Receipt]:
+    """The newest receipts after `since`, and all of the viewer's own.
+
+    They may be later than the reader's new token, and then come again. One that was within it may
+    have been replaced since, and the reader is owed one of the two.
+    """
+    limit = MAX_IN_SNAPSHOT if since is None else MAX_KEPT
+    found = receipts_after(room, since or 0, limit)
+    if len(found) == limit:
+        own = own_receipts(room, viewer.user_id)
+        found = [r for r in own if (since or 0) < r.position < found[0].position] + found
+    return [receipt for receipt in found if viewer.sees_receipt(receipt)]
+
+
+def receipts_after(room: Room, since: int, limit: int) -> list[Receipt]:
+    found = RECEIPTS.newest(room, since, room.shard.position, limit)
+    if flood := room.shard.local(_Growth).floods.get(room.room_id):
+        found += [receipt for receipt in flood.newest.values() if receipt.position > since]
+        found = sorted(found, key=_position)[-limit:]
+    return found
+
+
+def own_receipts(room: Room, user_id: str) -> list[Receipt]:
+    return RECEIPTS.about(room, key_of(user_id))
+
+
+def receipt_content(receipts: list[Receipt]) -> JsonObject:
+    """The content of one `m.receipt` event. Of a user's two on one event, the unthreaded wins."""
+    newest = {(r.user_id, r.kind, r.thread_id): r for r in receipts}
+    content: JsonObject = {}
+    for receipt in newest.values():
+        users = content.setdefault(receipt.event_id, {}).setdefault(receipt.kind, {})
+        if not receipt.thread_id or receipt.user_id not in users:
+            users[receipt.user_id] = _data(receipt)
+    return content
+
+
+@operation("rooms.add_receipt", binds_request=True, is_ordered=True)
+def add_receipt(
+    shard: Shard, room_id: str, user_id: str, kind: str, event_id: str, thread_id: str
+) -> None:
+    """For a local user. One that would move backwards is ignored."""
+    room = require_speaker(shard, room_id, user_id)
+    receipt = Receipt(0, user_id, kind, thread_id, event_id, now_ms())
+    position = _position_of(room, event_id)
+    old = RECEIPTS.get(room, _subject(receipt))
+    receipt.read_position = (old.read_position if old else 0) if position is None else position
+    if old and (old.event_id == event_id or receipt.read_position < old.read_position):
+        return
+    _store(room, receipt)
+    if thread_id and not old:
+        threads = sorted((r for r in own_receipts(room, user_id) if r.thread_id), key=_position)
+        for stale in threads[:-MAX_PER_USER]:
+            RECEIPTS.delete(room, _subject(stale))
+    for observer in on_receipt.observers:
+        observer(room, receipt)
+    if kind == PUBLIC_RECEIPT:
+        read = {user_id: {"event_ids": [event_id], "data": _data(receipt)}}
+        broadcast_edu(shard, room_id, "m.receipt", {room_id: {kind: read}})
+
+
+def _position_of(room: Room, event_id: str) -> int | None:
+    """How far its reader has read. None if the event says nothing of that, and 0 if it is old."""
+    found = room.lookup(event_id)
+    if isinstance(found, Found):
+        return None if found.entry.cursor is None else found.entry.position
+    if isinstance(found, Compacted):
+        # One that was fetched late has a number past the cut.
+        number = min(found.number, room.head.cut)
+    elif (cut := room.checkpoint) and event_id == cut_notice_id(room.room_id, cut.number):
+        number = room.head.cut
+    else:
+        return 0 if found.may_have_expired or event_id.startswith(NOTICE_PREFIX) else None
+    return record.position if (record := room.events.record(number)) else 0
+
+
+def receive_receipts(shard: Shard, by_room: ByRoom) -> None:
+    """A remote server has put its users' receipts in order, so the last to arrive is the newest."""
+    for room_id, receipts in by_room.items():
+        for start in range(0, len(receipts), MAX_IN_STEP):
+            some = receipts[start : start + MAX_IN_STEP]
+            room = open_room(shard, room_id)
+            readers = speakers_among(room, map(_READER, some)) if room else set()
+            allowed = [receipt for receipt in some if receipt.user_id in readers]
+            if room and allowed:
+                _take(room, allowed)
+            if len(allowed) < len(some):
+                early = [each for each in some if each.user_id not in readers]
+                _hold(shard, room_id, room, early)
+            shard.pause()
+
+
+def _hold(shard: Shard, room_id: str, room: Room | None, receipts: list[Receipt]) -> None:
+    """All are from one server. If that is in the room, those with no space to wait show at once."""
+    server = server_of(receipts[0].user_id)
+    if room is not None and room.is_joined:
+        if not is_allowed(room, server):
+            return
+    elif not join_under_way(shard, room_id):
+        return
+    is_in_room = room is not None and server in room.joined_servers
+    for receipt in receipts:
+        if not early_receipts.hold(shard, room_id, receipt, is_in_room) and room and is_in_room:
+            _take(room, [*early_receipts.take(shard, room_id, receipt.user_id), receipt])
+
+
+def apply_early_receipts(room: Room, changes: list[StateChange]) -> None:
+    for change in changes:
+        is_join = change.new_membership == "join" != change.old_membership
+        if is_join and (early := early_receipts.take(room.shard, room.room_id, change.key[1])):
+            _take(room, early)
+
+
+def _take(room: Room, receipts: list[Receipt]) -> None:
+    shard, growth = room.shard, room.shard.local(_Growth)
+    count = growth.added.get(room.room_id, 0)
+    if count < TRIM_AFTER and room.room_id not in growth.floods:
+        growth.added[room.room_id] = count + len(receipts)
+        for receipt in receipts:
+            _store(room, receipt)
+        return
+    for receipt in receipts:
+        receipt.position = shard.next_position()
+        ROOM.add(shard, room.room_id, receipt)
+    FLOODS.put(shard, room.room_id, receipts[-1].position, value=receipts)
+    growth.flood_in(room.room_id).note(receipts)
+
+
+@job(10.0)
+def trim_receipts(shard: Shard) -> None:
+    growth = shard.local(_Growth)
+    grown = {room_id for room_id, count in growth.added.items() if count >= TRIM_AFTER}
+    for room_id in grown | growth.floods.keys():
+        room, flood = require_room(shard, room_id), growth.flood_in(room_id)
+        _sort_in(room, flood)
+        # Only then may receipts be stored directly: one left in the flood would replace them.
+        if not flood.rows:
+            del growth.floods[room_id]
+        growth.added.pop(room_id, None)
+        _trim(room)
+
+
+def _sort_in(room: Room, flood: _Flood) -> None:
+    """The oldest rows go first, so that whatever a new owner finds of them is harmless to redo.
+
+    Those that come meanwhile are left for the next time, or this might never end.
+    """
+    last = flood.rows[-1] if flood.rows else 0
+    while flood.rows and flood.rows[0] <= last:
+        if flood.newest and next(iter(flood.newest.values())).position <= last:
+            _, receipt = flood.newest.popitem(last=False)
+            RECEIPTS.put(room, _subject(receipt), receipt)
+        else:
+            FLOODS.delete(room.shard, room.room_id, flood.rows.popleft())
+        room.shard.pause()
+
+
+def _trim(room: Room) -> None:
+    kept = RECEIPTS.newest(room, 0, room.shard.position, MAX_KEPT)
+    if len(kept) < MAX_KEPT:
+        return
+    for receipt in RECEIPTS.after(room, 0):
+        if receipt.position >= kept[0].position:
+            return
+        subject = _subject(receipt)
+        is_remote = server_of(receipt.user_id) != room.shard.server_name
+        # It may have been replaced during a pause.
+        if is_remote and RECEIPTS.get(room, subject) == receipt:
+            RECEIPTS.delete(room, subject)
+        room.shard.pause()
+
+
+def _store(room: Room, receipt: Receipt) -> None:
+    receipt.position = room.shard.next_position()
+    RECEIPTS.publish(room, _subject(receipt), receipt)
+
+
+def _subject(receipt: Receipt) -> bytes:
+    return key_of_texts(receipt.user_id, receipt.kind, receipt.thread_id)
+
+
+def _position(receipt: Receipt) -> int:
+    return receipt.position
+
+
+def _data(receipt: Receipt) -> JsonObject:
+    if receipt.thread_id:
+        return {"ts": receipt.ts, "thread_id": receipt.thread_id}
+    return {"ts": receipt.ts}

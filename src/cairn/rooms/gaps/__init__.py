@@ -1,0 +1,1 @@
+"""Events whose parents are missing or compacted, and what changes when those arrive."""

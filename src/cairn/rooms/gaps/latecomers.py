@@ -1,0 +1,224 @@
+"""Soft-failing events that are judged after their descendants.
+
+The current state is no test for them: it may have their sender's later leave. Nor is no test at
+all, which would let a banned user speak through any gap. So they are judged by the state that was
+current when they would have come:
+
+- One that scrollback puts into a gap, by the state when the gap opened.
+- One that was soft-failed and then proves to have had a descendant here, by the state before the
+  room went on from that descendant. It makes no difference whether it was sent or fetched.
+- One that waited while the room crossed a gap, by the state when it began to wait.
+"""
+
+from collections.abc import Iterable, Mapping
+
+from cairn.protocol.auth import check_against_state
+from cairn.protocol.events import Event
+from cairn.protocol.names import MEMBER, StateKey
+from cairn.rooms.model import EMPTY_STATE, END, SOFT_FAILED, Cursor, StateVersion
+from cairn.rooms.store.event_store import LIVE
+from cairn.rooms.store.record import DISPLACED, PLACED, VERDICT, Record
+from cairn.rooms.store.schema import NUMBER_BYTES
+from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.unverified import precautions
+from cairn.rooms.write import provisional, unjudged
+from cairn.rooms.write.arrival import Arrival, authorities, check_auth_events, state_before
+from cairn.rooms.write.revising import announce
+
+
+def true_depth(room: StoredRoom, arrival: Arrival, known: Mapping[str, int]) -> int:
+    """At least that of its parents, whatever it claims. `known` has the true depths of some."""
+    event = arrival.event
+    entries = filter(None, (room.entry(parent.number) for parent in arrival.parents))
+    parents = (known.get(entry.event.event_id, entry.event.depth) for entry in entries)
+    return max(event.depth, max(parents, default=0) + 1)
+
+
+def state_before_gap(room: StoredRoom, place: Cursor) -> StateVersion:
+    """What was current before the event arrived into whose slot `place` falls."""
+    rows = room.order.rows(room.cut, place[:NUMBER_BYTES], 1, backwards=True)
+    slot = int.from_bytes(rows[0][0][:NUMBER_BYTES]) if rows else room.head.cut
+    return room.events.current_at(slot) or EMPTY_STATE
+
+
+def ignores_removal(room: StoredRoom, arrival: Arrival, state: StateVersion) -> bool:
+    """Whether that state has put the sender out, and the event shows no later way back in.
+
+    A peer's state must not excuse it then: resolution drops a ban whose sender has since left, if
+    some state has the leave without the ban. Pauses.
+    """
+    number = room.state_number(key := (MEMBER, arrival.event.sender), state)
+    membership = room.history.membership(key, number)
+    if membership == "leave":
+        return arrival.auth.get(key, 0) in room.auth_chain([room.event(number)])
+    if membership != "ban" or number in (chain := room.auth_chain([arrival.event])):
+        return False
+    # Of two bans at once, an unban cites only the one that won.
+    for each in set(chain).difference(room.auth_chain([room.event(number)])):
+        room.shard.pause()
+        if room.graph.node(each).key == key and room.history.membership(key, each) == "leave":
+            lookup = authorities(room, state)
+            if check_against_state(room.event(each), room.version, lookup) is None:
+                return False
+    return True
+
+
+def is_away_by_choice(room: StoredRoom, event: Event, state: StateVersion) -> bool:
+    member = room.state_event((MEMBER, event.sender), state)
+    return member is None or (member.membership != "join" and member.sender == event.sender)
+
+
+def has_lost_its_ban(room: StoredRoom, event: Event, then: StateVersion) -> bool:
+    """Whether resolution has since dropped the sender's ban, rather than someone lifting it."""
+    ban, now = room.state_number(key := (MEMBER, event.sender), then), room.state_number(key)
+    if room.history.membership(key, ban) != "ban" or room.membership(event.sender) == "ban":
+        return False
+    return bool(now) and ban not in room.auth_chain([room.event(now)])
+
+
+def allows(room: StoredRoom, event: Event, state: StateVersion) -> bool:
+    return check_against_state(event, room.version, authorities(room, state)) is None
+
+
+def is_only_overtaken(
+    room: StoredRoom, event: Event, then: StateVersion, own: StateVersion
+) -> bool:
+    """Whether the current state would allow an event, but for changes that may descend from it.
+
+    Those are the changes since `then` that came through a gap, and its sender's own leave. The
+    event's `own` state stands in for them. A ban that came in the ordinary way still counts.
+    """
+
+    def lookup(key: StateKey) -> Event | None:
+        number, state = room.state_number(key), room.current
+        if number and number != room.state_number(key, then):
+            is_from_gap = room.events.kept_record(number).flags & (PLACED | DISPLACED) != PLACED
+            if is_from_gap or room.event(number).sender == key[1] == event.sender:
+                state = own
+        return authorities(room, state)(key)
+
+    return check_against_state(event, room.version, lookup) is None
+
+
+def came_in_time(room: StoredRoom, arrival: Arrival, then: StateVersion) -> bool:
+    """For an event that the current state forbids: whether we had it before that was so. Pauses.
+
+    `then` was current when it began to wait, or is zero.
+    """
+    event, record = arrival.event, arrival.record
+    if record and event.state_key is not None and room.state_number(event.key) == record.number:
+        return True  # A peer's state brought this very event.
+    if not then or not is_only_overtaken(room, event, then, arrival.before):
+        return False
+    return _passes_across_gap(room, arrival, then)
+
+
+def overtaken_at(room: StoredRoom, child: int) -> int:
+    """The event number at which the room went on from a child without its parent, or 0."""
+    if (given := provisional.given_for(room, child)) is None or not given.counts:
+        return 0
+    return given.counts_from or int.from_bytes(room.order.cursor_of(child)[:NUMBER_BYTES])
+
+
+def pardon_ancestors(room: StoredRoom, child: int, parents: Iterable[str]) -> None:
+    """Show those that were soft-failed only because they came after the child. Pauses.
+
+    Each lies behind an extremity, so the extremities and the state stay as they are.
+    """
+    if not (since := overtaken_at(room, child)):
+        return
+    then, informed = room.events.current_at(since - 1), set[int]()
+    for number, parent_numbers in _late_ancestors(room, parents, since):
+        record = room.events.kept_record(number)
+        if overtaken_at(room, number) > since:
+            provisional.note_counted_earlier(room, number, since)
+        if record.before == then or not informed.isdisjoint(parent_numbers):
+            informed.add(number)  # It follows all that we knew then, so its own state is the newer.
+        if room.order.is_behind_cut(room.order.cursor_of(number)):
+            continue
+        if then is not None and record.verdict is SOFT_FAILED and _came_after(room, number, since):
+            state = record.before if number in informed else then
+            if is_excused(room, room.event(number), record, state):
+                room.shard.atomically(show, room, number)
+        room.shard.pause()
+
+
+def _late_ancestors(
+    room: StoredRoom, start: Iterable[str], since: int
+) -> list[tuple[int, list[int]]]:
+    """Those that may have been judged after an event number, oldest first, with their parents."""
+    found: dict[int, tuple[tuple[Cursor, int], list[int]]] = {}
+    pending = [(record, (END, 0)) for record in filter(None, map(room.events.find, start))]
+    while pending:
+        room.shard.pause()
+        record, rank = pending.pop()
+        # What is judged later than it was stored is displaced. Behind a refused event, a gap may
+        # have closed before anything was known to descend from it.
+        if record.number in found or not (
+            record.number > since or record.flags & (DISPLACED | VERDICT)
+        ):
+            continue
+        if (cursor := room.events.cursor(record)) is None:
+            continue
+        # One behind the cut can have parents after it, and counts as just before its child.
+        rank = (cursor, 0) if cursor >= room.cut else (rank[0], rank[1] - 1)
+        parents = list(filter(None, map(room.events.find, _parent_ids(room, record.number))))
+        pending += ((parent, rank) for parent in parents)
+        found[record.number] = rank, [parent.number for parent in parents]
+    return [(number, found[number][1]) for number in sorted(found, key=found.__getitem__)]
+
+
+def _parent_ids(room: StoredRoom, number: int) -> tuple[str, ...]:
+    if (entry := room.entry(number)) is not None:
+        return entry.event.prev_events
+    return unjudged.LINKS.get(room.shard, room.room_id, number) or ()
+
+
+def _came_after(room: StoredRoom, number: int, since: int) -> bool:
+    """Whether it was judged after that event number. It may have been an outlier before."""
+    moves = room.order.moves_of(number)
+    first_place = moves[0][1] if moves else room.order.cursor_of(number)
+    is_in_gap = first_place[NUMBER_BYTES:] != LIVE
+    return is_in_gap or int.from_bytes(first_place[:NUMBER_BYTES]) > since
+
+
+def is_excused(room: StoredRoom, event: Event, record: Record, state: StateVersion) -> bool:
+    """Whether a soft-failed event would have been taken across a gap, in that state. Pauses."""
+    arrival = Arrival(event, room.events.fingerprint(event.event_id), record, before=record.before)
+    if event.state_key is not None and record.after == record.before:
+        return False
+    if check_auth_events(room, arrival) or arrival.reason or not allows(room, event, record.before):
+        return False
+    if room.head.precautions and precautions.objection(room, event):
+        return False
+    return not state or _passes_across_gap(room, arrival, state)
+
+
+def _passes_across_gap(room: StoredRoom, arrival: Arrival, state: StateVersion) -> bool:
+    if allows(room, arrival.event, state):
+        return True
+    is_out = ignores_removal(room, arrival, state)
+    return not is_out and allows(room, arrival.event, state_before(room, {state, arrival.before}))
+
+
+def show(room: StoredRoom, number: int) -> None:
+    """For a soft-failed event. It stays out of the extremities, like any that is displaced."""
+    record = room.events.kept_record(number)
+    room.order.place(record, room.order.cursor_of(number), is_displaced=True)
+    record.flags &= ~VERDICT
+    room.events.save(record)
+    announce(room, record)
+
+
+def first_possible_place(room: StoredRoom, place: Cursor, depth: int) -> Cursor:
+    """The event may also lie in an earlier gap, such as the one before our join.
+
+    It then comes before whatever followed that gap, and must not be held to it. But its sender
+    chooses its depth, so this is no excuse for one who was put out or silenced.
+    """
+    for gap in room.order.gaps(room.cut, place):
+        room.shard.pause()
+        for _, number in room.order.rows(gap.cursor, gap.cursor + b"\0", 1, backwards=False):
+            if gap.missing and (child := room.entry(number)) and child.event.depth >= depth:
+                return gap.cursor
+    return place

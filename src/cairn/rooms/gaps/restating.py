@@ -1,0 +1,239 @@
+"""Working out again the states of an event and its descendants, once a peer's word proves false.
+
+They are read in the timeline's order, which is causal. One that the false state rejected is taken
+after all, if the corrected current state allows it. One that it wrongly allowed has been shown,
+and stays so, but leaves the state as it was.
+"""
+
+from collections.abc import Container, Iterator, Sequence
+
+from msgspec import Struct
+
+from cairn.rooms.gaps import latecomers
+from cairn.rooms.model import ACCEPTED, END, REJECTED, SOFT_FAILED, Cursor, Entry, StateVersion
+from cairn.rooms.past.amended_states import amended_after
+from cairn.rooms.store.head import Tip
+from cairn.rooms.store.record import DISPLACED, KEPT, PLACED, VERDICT, Record
+from cairn.rooms.store.schema import COVERED, NUMBER_BYTES, WANTED, pack_numbers, unpack_numbers
+from cairn.rooms.store.timeline import MAX_PAGE
+from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.unverified.late_auth import reconsider
+from cairn.rooms.write import parking, provisional
+from cairn.rooms.write.arrival import (
+    Arrival,
+    check_auth_events,
+    check_state,
+    state_before,
+)
+from cairn.rooms.write.provisional import GIVEN, Given, Word
+from cairn.rooms.write.revising import announce
+from cairn.rooms.write.storing import store
+
+MAX_EVENTS = 100_000
+"""The room takes no event while they are read. More are left to `long_corrections`."""
+
+
+class Restated(Struct):
+    tips: list[Tip] = []
+    """The extremities among the descendants, with their true states."""
+    covered: set[int] = set()
+    """The events that have been taken after all, and what lies behind them."""
+    has_soft_failed: bool = False
+
+
+def is_quick(room: StoredRoom, cursor: Cursor) -> bool:
+    return room.head.last - int.from_bytes(cursor[:NUMBER_BYTES]) <= MAX_EVENTS
+
+
+def forget_cached_states(room: StoredRoom) -> None:
+    room.head.restorations += bool(room.head.restorations)
+    room.save_head()
+    room.resolvers.forget()
+    room.order.insertions += 1
+
+
+def state_from_parents(
+    room: StoredRoom,
+    record: Record,
+    parents: Sequence[str],
+    given: Given | None,
+    arrived: Container[str] = (),
+) -> StateVersion:
+    """A peer's word holds for the parents that it has yet to be compared with, but `arrived`."""
+    said = {k: state for k, state in given.states.items() if k not in arrived} if given else {}
+    if given and said and given.word is Word.EVENT:
+        return record.before
+    if given and said and given.word is Word.REVISED:
+        return next(iter(said.values()))
+    states = set(said.values())
+    for event_id in parents:
+        if event_id not in said:
+            parent = room.events.find(event_id)
+            is_known = parent is not None and parent.flags & PLACED
+            states.add(amended_after(room, parent) if parent and is_known else record.before)
+    return state_before(room, states)
+
+
+def restate(room: StoredRoom, number: int, arrived: Container[str]) -> Restated:
+    """From an event whose missing parents `arrived`. It leaves the extremities to the caller."""
+    head = room.head
+    head.is_restating = True
+    forget_cached_states(room)
+    restated = _walk(room, number, arrived, None)
+    if not restated.has_soft_failed:
+        return restated
+    # Only now is it known what the current state should have been.
+    gone = restated.covered | {tip.number for tip in restated.tips}
+    tips = [*restated.tips, *(tip for tip in head.tips if tip.number not in gone)]
+    states = {tip.state for tip in tips}.union(parking.states_without(room, gone))
+    return _walk(room, head.closing[0], arrived, state_before(room, states))
+
+
+def _walk(
+    room: StoredRoom, number: int, arrived: Container[str], current: StateVersion | None
+) -> Restated:
+    head, has_soft_failed = room.head, False
+    tips, passed = dict[int, Tip](), set[int]()
+    follows: dict[str, set[int]] = {}  # Each descendant, with the nearest revived ones behind it.
+    for entry in entries_from(room, room.order.cursor_of(number)):
+        event, is_first = entry.event, entry.number == number
+        if not is_first and follows.keys().isdisjoint(event.prev_events):
+            continue
+        behind = set[int]().union(*(follows.get(parent, ()) for parent in event.prev_events))
+        given = provisional.given_for(room, entry.number)
+        if given and given.word is Word.JOIN:
+            passed |= behind
+            continue
+        record = judge_again(room, entry, given, arrived if is_first else ())
+        if record.verdict is SOFT_FAILED:
+            has_soft_failed = True
+            # Its sender may have been put out only after it came.
+            states = (current, record.current) if current is not None else ()
+            if any(latecomers.is_excused(room, event, record, each) for each in states):
+                fingerprint = room.events.fingerprint(event.event_id)
+                arrival = Arrival(event, fingerprint, record, before=record.before)
+                record = room.shard.atomically(_revive, room, record, arrival)
+        is_revived = record.number in head.revived
+        if is_revived or is_extremity(room, record.number):
+            state = amended_after(room, record)
+            tips[record.number] = Tip(record.number, event.event_id, event.depth, state)
+            passed |= behind
+            behind = {record.number} if is_revived else set()
+        elif record.flags & (VERDICT | DISPLACED):
+            provisional.add_behind(room, record.number, behind)
+        follows[event.event_id] = behind
+    room.order.insertions += 1  # Cached pages hold the old states.
+    covered = set[int]()
+    for each in head.revived:
+        listed = map(
+            room.events.record, unpack_numbers(COVERED.get(room.shard, room.events.key(each)))
+        )
+        covered |= provisional.covered_by(room, filter(None, listed))
+    staying = [tip for each, tip in tips.items() if each not in passed and each not in covered]
+    return Restated(staying, covered.union(head.revived), has_soft_failed)
+
+
+def reinstate(room: StoredRoom, arrival: Arrival, old: Record) -> None:
+    """A join's answer has a state event that we rejected, perhaps only for a false state.
+
+    If its auth events allow it, states can name it from now on. It is not shown.
+    """
+    event = arrival.event
+    if event.state_key is None or check_auth_events(room, arrival) or arrival.reason is not None:
+        return
+
+    def commit() -> None:
+        cursor = room.events.cursor(old)
+        if cursor is None or room.order.is_behind_cut(cursor):
+            new = store(room, arrival)
+        else:
+            new = _store_as_state(room, old, arrival, cursor)
+            new.flags |= PLACED | SOFT_FAILED
+            new.before, new.after = old.before, old.after
+        room.events.save(new)
+        room.save_head()
+
+    room.shard.atomically(commit)
+
+
+def entries_from(room: StoredRoom, start: Cursor) -> Iterator[Entry]:
+    while rows := room.order.rows(start, END, MAX_PAGE, backwards=False):
+        for cursor, number in rows:
+            room.shard.pause()
+            entry = room.entry(number) if number else None
+            if entry and entry.cursor == cursor and room.events.kept_record(number).flags & PLACED:
+                yield entry
+        start = rows[-1][0] + b"\0"
+
+
+def is_extremity(room: StoredRoom, number: int) -> bool:
+    is_tip = any(tip.number == number for tip in room.head.tips)
+    return is_tip or bool(room.head.parked and parking.parked_among(room, [number]))
+
+
+def judge_again(
+    room: StoredRoom, entry: Entry, given: Given | None, arrived: Container[str]
+) -> Record:
+    event, record = entry.event, room.events.kept_record(entry.number)
+    before = state_from_parents(room, record, event.prev_events, given, arrived)
+    was_void = record.verdict is REJECTED or (record.flags & KEPT and record.after == record.before)
+    if before == record.before and not was_void:
+        return record
+    fingerprint = room.events.fingerprint(event.event_id)
+    arrival = Arrival(event, fingerprint, record if record.flags & KEPT else None, before=before)
+    if was_void or record.flags & KEPT:
+        arrival.parents = list(filter(None, map(room.events.find, event.prev_events)))
+        if check_auth_events(room, arrival):
+            arrival.refuse(REJECTED, "Some of its auth events have expired")
+        elif arrival.verdict is ACCEPTED:
+            check_state(room, arrival, before, REJECTED)
+            if arrival.reason is not None:
+                reconsider(room, arrival)
+    if was_void and arrival.verdict is ACCEPTED and record.verdict is not ACCEPTED:
+        arrival.verdict = SOFT_FAILED  # Until the second walk.
+        return room.shard.atomically(_revive, room, record, arrival)
+    after = _state_after(room, record, arrival)
+    record.before, record.after = arrival.before, after
+    room.events.save(record)
+    return record
+
+
+def _state_after(room: StoredRoom, record: Record, arrival: Arrival) -> StateVersion:
+    if not record.flags & KEPT or arrival.verdict is REJECTED:
+        return arrival.before
+    return room.history.derive(arrival.before, {arrival.event.key: record.number})
+
+
+def _revive(room: StoredRoom, record: Record, arrival: Arrival) -> Record:
+    cursor = room.order.cursor_of(record.number)
+    if arrival.event.state_key is not None and not record.flags & KEPT:
+        record = _store_as_state(room, record, arrival, cursor)
+    record.flags = record.flags & ~VERDICT | PLACED | arrival.verdict
+    record.before, record.after = arrival.before, _state_after(room, record, arrival)
+    room.events.save(record)
+    if arrival.verdict is ACCEPTED:
+        room.head.revived.append(record.number)
+        announce(room, record)
+    room.save_head()
+    return record
+
+
+def _store_as_state(room: StoredRoom, old: Record, arrival: Arrival, cursor: Cursor) -> Record:
+    """A rejected state event was stored as a message, and so needs a new number."""
+    shard, head, arrival.record = room.shard, room.head, old
+    new = store(room, arrival)
+    room.order.place(new, cursor)
+    if listed := COVERED.get(shard, room.events.key(old.number)):
+        COVERED.put(shard, room.events.key(new.number), listed)
+    provisional.add_behind(room, old.number, [new.number])
+    head.closing = [new.number if each == old.number else each for each in head.closing]
+    given = provisional.given_for(room, old.number)
+    if given is not None:
+        GIVEN.delete(shard, room.room_id, old.number)
+        provisional.save(room, new.number, given)
+        head.closing.append(new.number)  # Whatever blocks it knows only the old number.
+    for fingerprint in map(room.events.fingerprint, arrival.event.prev_events):
+        if old.number in (children := room.order.waiting_children(fingerprint)):
+            children[children.index(old.number)] = new.number
+            WANTED.put(shard, room.prefix + fingerprint, pack_numbers(children))
+    return new

@@ -1,0 +1,1 @@
+"""Pages of a room's timeline, state and relations, for one member."""

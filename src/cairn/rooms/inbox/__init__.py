@@ -1,0 +1,1 @@
+"""Other servers' events that were acknowledged but cannot be judged yet."""

@@ -1,0 +1,454 @@
+"""Events that were acknowledged but cannot be judged yet. They stay until they can be, or expire.
+
+Each room has a tray for each origin, and `quotas` bounds what an origin may hold. What the events
+lack is kept in the room's `Backlog`, which a new owner rebuilds from the trays. `releasing` judges
+them, and `fetch_requests` has the rest fetched.
+"""
+
+import asyncio
+import logging
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+import msgspec
+
+from cairn.cluster.budget.reservations import (
+    charge,
+    deletes,
+    held,
+    is_crowded,
+    is_full,
+    most_for_one,
+    release,
+)
+from cairn.cluster.shard.ages import ago_ms, stamp_ms
+from cairn.cluster.shard.budget_classes import DAY_MS, INBOX, STRANGERS, BudgetClass
+from cairn.cluster.shard.operations import job
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import (
+    Keep,
+    Records,
+    Retention,
+    Table,
+    key_of,
+    key_of_texts,
+    parts_of,
+)
+from cairn.protocol.errors import retry_later
+from cairn.protocol.events import Event
+from cairn.rooms.inbox.backlog import Backlog, Hole, Waiter
+from cairn.rooms.inbox.quotas import class_for, has_space, is_quota_full
+from cairn.rooms.model import Received, StateVersion, Verdict
+from cairn.rooms.registry import open_room
+from cairn.rooms.write.redactions import is_awaited
+from cairn.runtime import clock
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
+
+logger = logging.getLogger(__name__)
+
+LIFETIME_MS = 30 * DAY_MS
+SMALL_TRAY_BYTES = 128 << 10
+"""A tray this small may add links to a backlog that others have filled."""
+ROW_BYTES = 700
+"""About what a row takes besides the JSON of its event."""
+MAX_LINKS = 500_000
+"""From a room's waiters to what they lack. Each takes about 600 bytes of memory."""
+REFUSED = MemoryClass("refused events", 8 * MIB)
+AT_HAND = MemoryClass("events in inboxes", 16 * MIB)
+"""In a busy room most events wait here for a moment, behind some parent that is being fetched."""
+HEARD_EVERY_S = 30.0
+OVERDRAFT = 0.25
+"""Of an origin's share."""
+
+DEAD_END = "This server's share is full of events whose parents it does not give"
+NO_ORIGIN = ""
+"""Stands for a room's left-out events, where a tray's origin is expected."""
+
+_UNTIL_JUDGED = Retention(
+    Keep.QUEUE,
+    "Until judged, or for 30 days if space is short. An origin waits when it is full.",
+    (INBOX, STRANGERS),
+)
+EVENTS = Table(150, "inbox", _UNTIL_JUDGED)
+UNVERIFIED = Table(151, "inbox, awaiting keys", _UNTIL_JUDGED)
+TRAY_BYTES = Records(152, "inbox trays", int, _UNTIL_JUDGED)
+
+# A row is a stamp and then MessagePack. The stamp is a byte for its class, the time of storing and,
+# if that byte has `_WITH_STATE`, the room's current state at that time. Format 5 set another bit,
+# which means nothing now. Rows from format 3 have no stamp, and begin with another byte.
+_WITH_STATE = 8
+_CLASSES = {
+    n | bit: each for n, each in ((1, INBOX), (2, STRANGERS)) for bit in (0, 4, _WITH_STATE)
+}
+_STAMP_BYTES = 7
+_STATE_BYTES = 8
+_decode_event = msgspec.msgpack.Decoder(Event).decode
+_decode_json = msgspec.msgpack.Decoder(bytes).decode
+
+
+@dataclass(slots=True)
+class _Tray:
+    key: bytes
+    size: int = 0
+    heard_at: float | None = None
+    grown_at: float = 0.0
+
+
+@dataclass(slots=True)
+class News:
+    """What has happened since `fetch_requests` last looked. Pairs are a room and an origin."""
+
+    due: dict[Hole, None] = field(default_factory=dict)
+    heard: set[tuple[str, str]] = field(default_factory=set)
+    """The origin is alive, and has events waiting."""
+    unverified: set[tuple[str, str]] = field(default_factory=set)
+    unsorted: set[str] = field(default_factory=set)
+    """Rooms whose trays may have events that their backlogs lack."""
+    stuck: set[str] = field(default_factory=set)
+    """Rooms in which new events may be waiting behind a dead end."""
+    doubted: set[str] = field(default_factory=set)
+    """Rooms with a merge whose state is in doubt."""
+
+
+def _key(room_id: str, origin: str, depth: int, event_id: str) -> bytes:
+    return key_of_texts(room_id, origin) + depth.to_bytes(8) + key_of_texts(event_id)
+
+
+class Inbox:
+    def __init__(self, shard: Shard) -> None:
+        self.backlogs: dict[str, Backlog] = {}
+        """There is one for just as long as the room has a tray."""
+        self.refused: Cache[str, bool] = Cache(REFUSED)
+        """Events that left the inbox without being stored, and whether that is final. If it is not,
+        they are worth fetching again once a member builds on them."""
+        self.passed_over: Cache[tuple[str, str], tuple[StateVersion, bool]] = Cache(REFUSED)
+        """By room and ID, refused events that were not stored: the state after each, and whether
+        all its ancestors were known."""
+        self._dropped: Cache[tuple[str, str], Hole] = Cache(REFUSED, lambda *_: 300)
+        self.has_news = asyncio.Event()
+        self._news = News()
+        self._at_hand: Cache[tuple[str, str, int, str], tuple[Event, bytes, bytes]] = Cache(AT_HAND)
+        """Each with its key and its row."""
+        self._shard = shard
+        self._trays: dict[str, dict[str, _Tray]] = {}
+        for key, size in TRAY_BYTES.under(shard):
+            room_id, origin = parts_of(key, str, str)
+            self._tray(room_id, origin).size = size
+            self.ask_to_sort(room_id)
+            self.ask_to_verify(room_id, origin)
+
+    def origins(self, room_id: str) -> list[str]:
+        return list(self._trays.get(room_id, ()))
+
+    def is_open(self, hole: Hole) -> bool:
+        backlog = self.backlogs.get(hole.room_id)
+        return backlog is not None and backlog.holes.get(hole.event_id) is hole
+
+    def dropped_behind(self, room_id: str, event_id: str) -> Hole | None:
+        """For a shown message that gave up its space. It is not taken back while that is open."""
+        hole = self._dropped.get((room_id, event_id)) if self._dropped.used_bytes else None
+        return hole if hole is not None and self.is_open(hole) else None
+
+    def has_space(self, room_id: str, origin: str, size: int = 0, share: float = 1.0) -> bool:
+        """Within that share of the origin's quota. It may suspend."""
+        if self._has_too_many_links(room_id, origin, share):
+            return False
+        claim = self._claim(room_id, origin, size, share)
+        return has_space(self._shard, *claim) or self._has_overdraft(room_id, origin, size, share)
+
+    def is_full(self, room_id: str, origin: str, size: int, share: float) -> bool:
+        """After `has_space` has failed: whether space is short, and not only a loan of it late."""
+        if self._has_too_many_links(room_id, origin, share):
+            return True
+        return is_quota_full(self._shard, *self._claim(room_id, origin, size, share))
+
+    def refusal(self, room_id: str, origin: str, size: int) -> str | None:
+        """None if there is space. Otherwise an error for the event, or a 429 for the request.
+
+        Strangers share their space, so a 429 would let them hold up one another's other rooms.
+        Nor does a 429 help if the space will never be freed. Pauses.
+        """
+        if self.has_space(room_id, origin, size):
+            return None
+        if self._stuck_rooms(origin) and self.is_full(room_id, origin, size, 1.0):
+            for stuck_id in self._stuck_rooms(origin):
+                self._drop_shown(stuck_id)
+            if self.has_space(room_id, origin, size):
+                return None
+            if room_id in self._dead_bytes(origin) and self.is_full(room_id, origin, size, 1.0):
+                return DEAD_END
+        is_stranger = class_for(self._shard, room_id, origin) is STRANGERS
+        if is_stranger and is_full(self._shard, STRANGERS, origin, size + ROW_BYTES):
+            return "The sending server is not in the room, and there is no space for its events"
+        raise retry_later("Too many of this server's events await their parents or keys", 5000)
+
+    def add(self, origin: str, event: Event, current: StateVersion = 0) -> Waiter:
+        """The caller must go on to note what it lacks, or else to judge it."""
+        self.store(origin, event, current)
+        return self.backlogs[event.room_id].add(event.event_id, origin, event.depth)
+
+    def store(self, origin: str, event: Event, current: StateVersion = 0) -> None:
+        """Leaves it out of the backlog, so the caller must go on to have it sorted."""
+        key = _key(*(place := (event.room_id, origin, event.depth, event.event_id)))
+        if EVENTS.get(self._shard, key) is None:
+            contents = msgspec.msgpack.encode(event)
+            row = self._put(EVENTS, key, event.room_id, origin, contents, current)
+            self._resize(event.room_id, origin, len(event.json))
+            self._at_hand.put(place, (event, key, row), 1200 + 3 * len(event.json))
+
+    def ask_to_sort(self, room_id: str) -> None:
+        if room_id in self._trays:
+            self._tell().unsorted.add(room_id)
+
+    def get(self, room_id: str, origin: str, depth: int, event_id: str) -> Event | None:
+        place = room_id, origin, depth, event_id
+        if at_hand := self._at_hand.get(place):
+            return at_hand[0]
+        row = EVENTS.get(self._shard, _key(*place))
+        return None if row is None else _decode_event(_contents(row))
+
+    def state_at_receipt(self, room_id: str, waiter: Waiter) -> StateVersion:
+        """What was current when it began to wait, or 0 if that is unknown."""
+        for origin, depth in list(waiter.copies):
+            at_hand = self._at_hand.get(place := (room_id, origin, depth, waiter.event_id))
+            row = at_hand[2] if at_hand else EVENTS.get(self._shard, _key(*place))
+            if row and row[0] in _CLASSES and row[0] & _WITH_STATE:
+                return int.from_bytes(row[_STAMP_BYTES : _STAMP_BYTES + _STATE_BYTES])
+        return 0
+
+    def events(self, room_id: str, origin: str) -> Iterator[Event]:
+        """By depth. One may have been removed since its page was read."""
+        rows = EVENTS.under(self._shard, key_of(room_id, origin))
+        return (_decode_event(_contents(row)) for _, row in rows)
+
+    def delete(self, room_id: str, origin: str, depth: int, event_id: str) -> None:
+        if at_hand := self._at_hand.pop((room_id, origin, depth, event_id)):
+            event, key, row = at_hand
+        elif stored := EVENTS.get(self._shard, key := _key(room_id, origin, depth, event_id)):
+            event, row = _decode_event(_contents(stored)), stored
+        else:
+            return
+        self._remove(EVENTS, key, row, origin)
+        self._resize(room_id, origin, -len(event.json))
+
+    def settle(self, room_id: str, event_id: str) -> list[Waiter]:
+        """An event has its verdict, and leaves if it was here. Gives the waiters now ready."""
+        if (backlog := self.backlogs.get(room_id)) is None:
+            return []
+        if (waiter := backlog.waiters.get(event_id)) is not None:
+            for origin, depth in waiter.copies:
+                self.delete(room_id, origin, depth, event_id)
+            backlog.remove(waiter)
+        return backlog.fill(event_id)
+
+    def note_verdict(self, event_id: str, outcome: Received) -> None:
+        if not outcome.number:
+            is_state = outcome.verdict is Verdict.SOFT_FAILED and outcome.state_after is None
+            self.refused[event_id] = not is_state
+
+    def add_unverified(self, room_id: str, origin: str, event_id: str, json: bytes) -> None:
+        if UNVERIFIED.get(self._shard, key := key_of(room_id, origin, event_id)) is None:
+            self._put(UNVERIFIED, key, room_id, origin, msgspec.msgpack.encode(json))
+            self._resize(room_id, origin, len(json))
+        self.ask_to_verify(room_id, origin)
+
+    def unverified(self, room_id: str, origin: str, after: str = "") -> Iterator[tuple[str, bytes]]:
+        stem = key_of(room_id, origin)
+        for key, row in UNVERIFIED.under(self._shard, stem, stem + key_of(after + "\0")):
+            yield parts_of(key[len(stem) :], str)[0], _decode_json(_contents(row))
+
+    def ask_to_verify(self, room_id: str, origin: str) -> None:
+        self._tell().unverified.add((room_id, origin))
+
+    def ask_about_merges(self, room_id: str) -> None:
+        self._tell().doubted.add(room_id)
+
+    def remove_unverified(self, room_id: str, origin: str, event_id: str) -> None:
+        if row := UNVERIFIED.get(self._shard, key := key_of(room_id, origin, event_id)):
+            self._remove(UNVERIFIED, key, row, origin)
+            self._resize(room_id, origin, -len(_decode_json(_contents(row))))
+
+    def expire(self, before_ms: int, only: tuple[BudgetClass, str] | None = None) -> None:
+        """Drop what was stored before then by one origin in one class, or else by anyone if it need
+        not be kept. Pauses."""
+        trays = [(r, o) for r, of_room in self._trays.items() for o in of_room]
+        for room_id, origin in (tray for tray in trays if only is None or tray[1] == only[1]):
+            dropped = 0
+            for table in (EVENTS, UNVERIFIED):
+                for key, _ in table.under(self._shard, key_of(room_id, origin)):
+                    row = self._stamped(table, key, room_id, origin)
+                    is_old = row is not None and int.from_bytes(row[1:_STAMP_BYTES]) < before_ms
+                    if row and is_old:
+                        budget_class = _CLASSES[row[0]]
+                        if (
+                            budget_class is only[0]
+                            if only
+                            else not self._is_kept(table, key, budget_class)
+                        ):
+                            self._drop(table, key)
+                            dropped += 1
+                    self._shard.pause()
+            if dropped:
+                logger.warning(
+                    "Dropped %d events from %s in %s that still lacked a parent or a key",
+                    dropped,
+                    origin,
+                    room_id,
+                )
+
+    def note_heard(self, room_id: str, origin: str) -> None:
+        tray, now = self._tray(room_id, origin), clock.monotonic_s()
+        if tray.heard_at is None or now > tray.heard_at + HEARD_EVERY_S:
+            tray.heard_at = now
+            self._tell().heard.add((room_id, origin))
+
+    def take_news(self) -> News:
+        self.has_news.clear()
+        news, self._news = self._news, News()
+        return news
+
+    def _stuck_rooms(self, origin: str) -> list[str]:
+        return [
+            room_id
+            for room_id, trays in self._trays.items()
+            if origin in trays and self.backlogs[room_id].overdue()
+        ]
+
+    def _drop_shown(self, room_id: str) -> None:
+        """The room has their bodies. One stays behind each hole, so that it is still pursued."""
+        if (backlog := self.backlogs.get(room_id)) is None:
+            return
+        for waiter, hole in reversed(list(backlog.shown.items())):
+            if self.is_open(hole) and backlog.children[hole.event_id][0] is not waiter:
+                self._dropped[room_id, waiter.event_id] = hole
+                for origin, depth in list(waiter.copies):
+                    backlog.drop(waiter.event_id, origin, depth)
+                    self.delete(room_id, origin, depth, waiter.event_id)
+            self._shard.pause()
+
+    def _dead_bytes(self, origin: str) -> dict[str, int]:
+        """By room, what it has here that cannot be shown, and waits for something it has denied."""
+        return {
+            room_id: tray.size
+            for room_id in self._stuck_rooms(origin)
+            if (tray := self._trays[room_id][origin]).grown_at < self.backlogs[room_id].offered_at
+            and self.backlogs[room_id].is_dead_end_for(origin)
+        }
+
+    def _has_overdraft(self, room_id: str, origin: str, size: int, share: float) -> bool:
+        """So that its other rooms can still wait for a parent, while dead ends fill its share."""
+        dead = self._dead_bytes(origin)
+        if not dead or room_id in dead or class_for(self._shard, room_id, origin) is not INBOX:
+            return False
+        allowed = min(sum(dead.values()), int(most_for_one(self._shard, INBOX) * OVERDRAFT * share))
+        return has_space(self._shard, INBOX, origin, size + ROW_BYTES - allowed)
+
+    def _has_too_many_links(self, room_id: str, origin: str, share: float) -> bool:
+        tray = self._trays.get(room_id, {}).get(origin)
+        is_large = tray is not None and tray.size >= SMALL_TRAY_BYTES
+        return is_large and self.backlogs[room_id].links >= MAX_LINKS * share
+
+    def _claim(
+        self, room_id: str, origin: str, size: int, share: float
+    ) -> tuple[BudgetClass, str, int]:
+        budget_class = class_for(self._shard, room_id, origin)
+        spare = int(held(self._shard, budget_class, origin) * (1 / share - 1))
+        return budget_class, origin, size + spare + ROW_BYTES
+
+    def _tell(self) -> News:
+        self.has_news.set()
+        return self._news
+
+    def _tray(self, room_id: str, origin: str) -> _Tray:
+        if (trays := self._trays.get(room_id)) is None:
+            trays = self._trays[room_id] = {}
+            self.backlogs[room_id] = Backlog(
+                room_id,
+                lambda hole: self._tell().due.setdefault(hole),
+                lambda: self._tell().stuck.add(room_id),
+            )
+        return trays.get(origin) or trays.setdefault(origin, _Tray(key_of(room_id, origin)))
+
+    def _put(
+        self,
+        table: Table,
+        key: bytes,
+        room_id: str,
+        origin: str,
+        contents: bytes,
+        current: StateVersion = 0,
+    ) -> bytes:
+        mark = 1 if class_for(self._shard, room_id, origin) is INBOX else 2
+        if current:
+            mark, contents = mark | _WITH_STATE, current.to_bytes(_STATE_BYTES) + contents
+        row = bytes([mark]) + stamp_ms(self._shard).to_bytes(_STAMP_BYTES - 1) + contents
+        charge(self._shard, _CLASSES[mark], origin, len(key) + len(row))
+        table.put(self._shard, key, row)
+        return row
+
+    def _remove(self, table: Table, key: bytes, row: bytes, origin: str) -> None:
+        table.delete(self._shard, key)
+        if (budget_class := _CLASSES.get(row[0])) is not None:
+            release(self._shard, budget_class, origin, len(key) + len(row))
+
+    def _stamped(self, table: Table, key: bytes, room_id: str, origin: str) -> bytes | None:
+        row = table.get(self._shard, key)
+        if row is None or row[0] in _CLASSES:
+            return row
+        return self._put(table, key, room_id, origin, row)
+
+    def _is_kept(self, table: Table, key: bytes, budget_class: BudgetClass) -> bool:
+        """Past its lifetime. What was acknowledged, and nobody has seen, goes only for space."""
+        if budget_class is not INBOX or is_crowded(self._shard, INBOX):
+            return False
+        kinds = (str, str, str) if table is UNVERIFIED else (str, str, int, str)
+        room_id, *_, event_id = parts_of(key, *kinds)
+        if (room := open_room(self._shard, room_id)) is None or not room.is_joined:
+            return False
+        record = room.events.find(event_id)
+        return not (record and record.has_place) and not is_awaited(room, event_id)
+
+    def _drop(self, table: Table, key: bytes) -> None:
+        if table is UNVERIFIED:
+            self.remove_unverified(*parts_of(key, str, str, str))
+        else:
+            room_id, origin, depth, event_id = parts_of(key, str, str, int, str)
+            if (backlog := self.backlogs.get(room_id)) is not None:
+                backlog.drop(event_id, origin, depth)
+            self.delete(room_id, origin, depth, event_id)
+
+    def _resize(self, room_id: str, origin: str, change: int) -> None:
+        tray = self._tray(room_id, origin)
+        tray.size += change
+        if change > 0:
+            tray.grown_at = clock.monotonic_s()
+        if tray.size:
+            TRAY_BYTES.table.put(self._shard, tray.key, msgspec.msgpack.encode(tray.size))
+            return
+        TRAY_BYTES.table.delete(self._shard, tray.key)
+        del self._trays[room_id][origin]
+        if not self._trays[room_id]:
+            del self._trays[room_id], self.backlogs[room_id]
+
+
+def _contents(row: bytes) -> bytes:
+    if row[0] not in _CLASSES:
+        return row
+    return row[_STAMP_BYTES + (_STATE_BYTES if row[0] & _WITH_STATE else 0) :]
+
+
+@job(3600.0)
+def expire_inbox(shard: Shard) -> None:
+    if any(TRAY_BYTES.under(shard)):
+        shard.local(Inbox).expire(ago_ms(shard, LIFETIME_MS))
+
+
+@deletes(INBOX)
+def _free_inbox(shard: Shard, owner: str, before_ms: int) -> None:
+    shard.local(Inbox).expire(before_ms, (INBOX, owner))
+
+
+@deletes(STRANGERS)
+def _free_strangers(shard: Shard, owner: str, before_ms: int) -> None:
+    shard.local(Inbox).expire(before_ms, (STRANGERS, owner))

@@ -1,0 +1,47 @@
+"""What an origin's events may take of the disk budget while they are of no use to the room.
+
+A server with a member in the room draws on `INBOX`, and any other on `STRANGERS`. For what is
+stored for good, see `rooms.remote.outsiders`.
+"""
+
+from contextlib import suppress
+
+from cairn.cluster.budget.lending import capacity
+from cairn.cluster.budget.reservations import LoanPending, has_room, held, is_full, make_room
+from cairn.cluster.shard.budget_classes import EVERYONE, INBOX, STRANGERS, BudgetClass
+from cairn.cluster.shard.shard import Shard
+from cairn.rooms.membership.intents import join_under_way
+from cairn.rooms.registry import OpenRooms
+
+LIGHT_BYTES = 64 << 10
+HEADROOM_BYTES = 1 << 20
+"""Origins that hold more than `LIGHT_BYTES` leave this much of a shard's part to the rest."""
+
+
+def class_for(shard: Shard, room_id: str, origin: str) -> BudgetClass:
+    room = shard.local(OpenRooms).by_id(room_id)
+    if room is not None and room.is_joined:
+        return INBOX if origin in room.joined_servers else STRANGERS
+    return INBOX if join_under_way(shard, room_id) else STRANGERS
+
+
+def has_space(shard: Shard, budget_class: BudgetClass, origin: str, size: int) -> bool:
+    """It may suspend for a room's own server, which should not be refused just before a loan."""
+    if budget_class is STRANGERS:
+        return has_room(shard, STRANGERS, origin, size)
+    with suppress(LoanPending):  # As for a stranger, `is_quota_full` tells the two apart.
+        return all(make_room(shard, INBOX, *claim) for claim in _claims(shard, origin, size))
+    return False
+
+
+def is_quota_full(shard: Shard, budget_class: BudgetClass, origin: str, size: int) -> bool:
+    claims = _claims(shard, origin, size) if budget_class is INBOX else [(origin, size)]
+    return any(is_full(shard, budget_class, *claim) for claim in claims)
+
+
+def _claims(shard: Shard, origin: str, size: int) -> list[tuple[str, int]]:
+    """Owners and sizes for which there must be room."""
+    if held(shard, INBOX, origin) <= LIGHT_BYTES:
+        return [(origin, size)]
+    headroom = min(HEADROOM_BYTES, capacity(shard.host, INBOX) // 8)
+    return [(EVERYONE, size + headroom), (origin, size)]

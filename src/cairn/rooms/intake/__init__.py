@@ -1,0 +1,1 @@
+"""The ways into a room: our own events, other servers' events, and whole states."""

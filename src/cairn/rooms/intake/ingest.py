@@ -1,0 +1,386 @@
+"""Taking in other servers' events: live ones, ancestors for gaps, and outliers."""
+
+import heapq
+from collections.abc import Container, Iterable, Mapping, Sequence
+from functools import partial
+
+from cairn.protocol.building import MAX_PREV_EVENTS, TOO_MANY_PARENTS
+from cairn.protocol.events import Event
+from cairn.protocol.names import ALIASES
+from cairn.protocol.visibility import visible
+from cairn.rooms.gaps import expired, latecomers, long_corrections, restating
+from cairn.rooms.gaps.passed_over import note_passed_over
+from cairn.rooms.intake.settling import settle
+from cairn.rooms.model import (
+    ACCEPTED,
+    END,
+    REJECTED,
+    SOFT_FAILED,
+    START,
+    Cursor,
+    Delivery,
+    Missing,
+    Received,
+    StateVersion,
+)
+from cairn.rooms.past.past_states import PastState
+from cairn.rooms.resolution.lag import Lag
+from cairn.rooms.store.indexing import INDEXERS
+from cairn.rooms.store.record import PLACED, Record
+from cairn.rooms.store.schema import NUMBER_BYTES
+from cairn.rooms.store.timeline import GapFiller
+from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.unverified import blank_copies, precautions
+from cairn.rooms.unverified.late_auth import PASSED_OVER, reconsider
+from cairn.rooms.write import failures, parking, provisional
+from cairn.rooms.write.arrival import (
+    Arrival,
+    check_auth_events,
+    check_state,
+    find_parents,
+    identify,
+    state_before,
+)
+from cairn.rooms.write.placing import admit, admit_outlier
+
+_FOREIGN = "The event belongs to another room, or its ID to another event"
+_OUTSIDER = "The sender is not in the room, and its server has had its share of space"
+
+States = Mapping[str, StateVersion]
+
+
+def receive(
+    room: StoredRoom,
+    event: Event,
+    supplied: States,
+    is_own: bool = False,
+    delivery: Delivery | None = None,
+) -> Received | Missing:
+    """A refused event is not stored if it is our own, or if `delivery` says no."""
+    if room.head.target is not None or room.head.closing:
+        settle(room)
+    if len(event.prev_events) > MAX_PREV_EVENTS:
+        return Received(REJECTED, 0, TOO_MANY_PARENTS)
+    arrival = _judge(room, event, supplied, is_own)
+    if not isinstance(arrival, Arrival):
+        return arrival
+    if arrival.record is not None and arrival.record.is_stranded:
+        return _admit_shown(room, arrival, arrival.record, True)
+    if room.head.horizon:
+        origin = delivery.origin if delivery else None
+        if expired.is_history(room, arrival, origin) and _has_expired(room, arrival):
+            return Received(arrival.verdict, admit(room, arrival, moves_tips=False).number)
+        if origin and expired.is_replayed(room, arrival, origin):
+            return Received(SOFT_FAILED, 0, expired.REPLAYED, state_after=arrival.before)
+    if arrival.before != room.head.current:
+        if arrival.verdict is ACCEPTED and (arrival.absent_parents or not arrival.cites_current):
+            _check_current_state(room, arrival, delivery.state_at_receipt if delivery else 0)
+        if arrival.lag is None:
+            room.resolvers.note_state_before(arrival.before)
+    if room.head.precautions and arrival.verdict is ACCEPTED:
+        arrival.refuse(SOFT_FAILED, precautions.objection(room, event))
+    if room.is_unmergeable and not is_own and _is_surplus_fork(room, arrival):
+        arrival.refuse(SOFT_FAILED, parking.TOO_MANY_FORKS)
+    if arrival.verdict is not ACCEPTED:
+        is_void = event.state_key is None or arrival.verdict is REJECTED
+        if is_own or (delivery and not delivery.keeps_refused(is_void)):
+            after = arrival.before if is_void else None
+            return Received(arrival.verdict, 0, arrival.reason, state_after=after)
+    elif delivery and _is_outsiders(room, event) and not delivery.keeps_refused(False):
+        return Received(SOFT_FAILED, 0, _OUTSIDER)
+    if delivery and delivery.hidden_parents:
+        # They would leave a gap, and a reader's backfill would then show what had been refused.
+        arrival.absent_parents = _without(arrival.absent_parents, delivery.hidden_parents)
+    if arrival.children:
+        take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
+    record = admit(room, arrival, True, is_own)
+    if room.head.precautions and arrival.verdict is ACCEPTED:
+        precautions.note_accepted(room, event)
+    if arrival.children:
+        note_passed_over(room, record, arrival.children)
+    return Received(arrival.verdict, record.number, arrival.reason)
+
+
+def _admit_shown(room: StoredRoom, arrival: Arrival, record: Record, is_pushed: bool) -> Received:
+    """A stranded message keeps its place. The current state allowed it when it was shown."""
+    arrival.cursor = cursor = room.order.cursor_of(record.number)
+    setting = precautions.visibility_in(room, PastState(record.before), record.number)
+    is_open = visible(setting, None, joined_later=True)
+    arrival.has_new_readers = not is_open and arrival.before != record.before
+    is_tip = is_pushed and not room.order.is_behind_cut(cursor)
+    admit(room, arrival, is_tip and not (room.is_unmergeable and _is_surplus_fork(room, arrival)))
+    return Received(arrival.verdict, record.number, arrival.reason)
+
+
+def _is_surplus_fork(room: StoredRoom, arrival: Arrival) -> bool:
+    covered = provisional.covered_by(room, arrival.parents)
+    return arrival.verdict is ACCEPTED and parking.is_one_fork_too_many(room, arrival, covered)
+
+
+def _is_outsiders(room: StoredRoom, event: Event) -> bool:
+    """Before version 6 anyone may set aliases. It is accepted, but within an outsider's quota."""
+    return event.type == ALIASES and room.membership(event.sender) != "join"
+
+
+def backfill(
+    room: StoredRoom, events: Sequence[Event], supplied: States, unproven: Sequence[Event] = ()
+) -> dict[str, Received | Missing]:
+    settle(room)
+    ordered = _oldest_first([*unproven, *events], by_parents=True)
+    sound, states = {event.event_id for event in events}, dict(supplied)
+    filler = GapFiller(room.shard, room.order, room.events)
+    places = _plan_places(room, ordered, filler)
+    results: dict[str, Received | Missing] = {}
+    depths: dict[str, int] = {}
+    for event in ordered:
+        room.shard.pause()
+        if event.event_id not in places:
+            if (record := room.events.find(event.event_id)) and record.flags & PLACED:
+                if event.event_id in sound:
+                    blank_copies.offer(room, event)
+                results[event.event_id] = Received(record.verdict, record.number, None, True)
+        elif event.event_id not in sound:
+            _pass_over(room, event, states)
+        elif isinstance(arrival := _judge(room, event, states), Arrival):
+            depth = depths[event.event_id] = latecomers.true_depth(room, arrival, depths)
+            if arrival.record is not None and arrival.record.is_stranded:
+                results[event.event_id] = _admit_shown(room, arrival, arrival.record, False)
+                continue
+            if not (room.head.horizon and _has_expired(room, arrival)):
+                _check_latecomer(room, arrival, places[event.event_id], depth)
+                take_place(room, arrival, filler, places[event.event_id])
+            record = admit(room, arrival, moves_tips=False)
+            note_passed_over(room, record, arrival.children)
+            results[event.event_id] = Received(arrival.verdict, record.number, arrival.reason)
+        else:
+            results[event.event_id] = arrival
+            _pass_over(room, event, states)
+    return results
+
+
+def _pass_over(room: StoredRoom, event: Event, states: dict[str, StateVersion]) -> None:
+    """Let the children of an event that cannot be stored go on from the state before it."""
+    if event.event_id not in states and (
+        found := find_parents(room, Arrival(event, b"", None), states)
+    ):
+        states[event.event_id] = state = state_before(room, found)
+        if event.state_key is not None:
+            PASSED_OVER.put(room.shard, room.room_id, event.event_id, value=state)
+
+
+def add_outliers(room: StoredRoom, events: Sequence[Event]) -> dict[str, Received | Missing]:
+    settle(room)
+    results: dict[str, Received | Missing] = {}
+    for event in _oldest_first(events, by_parents=False):
+        room.shard.pause()
+        results[event.event_id] = _add_outlier(room, event)
+    return results
+
+
+def missing_for(room: StoredRoom, events: Sequence[Event]) -> Missing:
+    find = room.events.find
+
+    def is_placed(event_id: str) -> bool:
+        return (record := find(event_id)) is not None and bool(record.flags & PLACED)
+
+    given = {event.event_id for event in events}
+    new = [event for event in events if not is_placed(event.event_id)]
+    parents = {parent for event in new for parent in event.prev_events} - given
+    cited = {cited for event in new for cited in event.auth_events} - given
+    return Missing(
+        sorted(parent for parent in parents if not is_placed(parent)),
+        sorted(event_id for event_id in cited if find(event_id) is None),
+    )
+
+
+def _add_outlier(room: StoredRoom, event: Event) -> Received | Missing:
+    arrival = identify(room, event)
+    if arrival is None:
+        return Received(REJECTED, 0, _FOREIGN)
+    if room.head.importing and arrival.record and arrival.record.verdict is REJECTED:
+        restating.reinstate(room, arrival, arrival.record)
+    if arrival.record is not None:
+        return Received(arrival.record.verdict, arrival.record.number, None, True)
+    if failures.failures and failures.is_hopeless(failures.write_of(event)):
+        return Received(REJECTED, 0, failures.REASON)
+    if missing := check_auth_events(room, arrival):
+        return Missing([], list(missing))
+    return Received(arrival.verdict, admit_outlier(room, arrival).number, arrival.reason)
+
+
+def _judge(
+    room: StoredRoom, event: Event, supplied: States, is_own: bool = False
+) -> Arrival | Received | Missing:
+    """Check an event against its auth events and the state before it. Stores no event."""
+    if is_own and event.state_key is None:
+        # We have just made it, on parents that it would have replaced if it were stored.
+        arrival = Arrival(event, room.events.fingerprint(event.event_id), None)
+    elif (identified := identify(room, event)) is not None:
+        arrival = identified
+    else:
+        return Received(REJECTED, 0, _FOREIGN)
+    if (record := arrival.record) is not None:
+        blank_copies.keep_the_better(room, arrival)
+        if record.flags & PLACED:
+            return Received(record.verdict, record.number, None, True)
+    if failures.failures and failures.is_hopeless(failures.write_of(event)):
+        return Received(REJECTED, 0, failures.REASON)
+    states = find_parents(room, arrival, supplied)
+    missing_auth = check_auth_events(room, arrival)
+    if states is None or (missing_auth and not (record and record.is_stranded)):
+        return Missing(_without(arrival.absent_parents, supplied), list(missing_auth))
+    if len(states) == 1:
+        (before,) = states
+        arrival.before = before
+        arrival.lag = lag = (before, 0) if before == room.head.current else room.lags.of(before)
+    else:
+        lag = _resolve_parents(room, arrival, states)
+    is_as_cited = arrival.cites_current and lag is not None and arrival.cited_since <= lag[0]
+    if arrival.verdict is ACCEPTED and not is_as_cited:
+        check_state(room, arrival, arrival.before, REJECTED)
+        if arrival.reason is not None:
+            reconsider(room, arrival)
+    if missing_auth and arrival.verdict is ACCEPTED:  # Its state alone can only withdraw it.
+        return Missing([], list(missing_auth))
+    if room.head.gaps:
+        arrival.children = room.order.waiting_children(arrival.fingerprint)
+    return arrival
+
+
+def _without(event_ids: Sequence[str], others: Container[str]) -> list[str]:
+    return [each for each in event_ids if each not in others]
+
+
+def _resolve_parents(room: StoredRoom, arrival: Arrival, states: set[StateVersion]) -> Lag | None:
+    if states and (lag := room.lags.union(states)):
+        arrival.lag, arrival.before = lag, room.lags.name(lag)
+        # The name is whole, so an error in judging the event need not close the shard.
+        room.shard.pause()
+    else:
+        parents = [parent.number for parent in arrival.parents]
+        is_as_before = (
+            not arrival.absent_parents and min(parents, default=0) > room.head.restored_through
+        )
+        recalled = room.resolvers.recall(parents) if is_as_before else None
+        arrival.before = state_before(room, states) if recalled is None else recalled
+    return arrival.lag
+
+
+def _check_current_state(room: StoredRoom, arrival: Arrival, at_receipt: StateVersion) -> None:
+    """Across a gap our own state may be the stale one, so the sender's counts too."""
+    state = room.head.current
+    if arrival.absent_parents and not latecomers.ignores_removal(room, arrival, state):
+        state = state_before(room, {arrival.before, *room.head.tip_states()})
+    check_state(room, arrival, state, SOFT_FAILED)
+    if arrival.verdict is SOFT_FAILED and latecomers.came_in_time(room, arrival, at_receipt):
+        arrival.verdict, arrival.reason = ACCEPTED, None
+
+
+def _check_latecomer(room: StoredRoom, arrival: Arrival, place: Cursor, depth: int) -> None:
+    allows = partial(latecomers.allows, room, arrival.event)
+    if arrival.verdict is not ACCEPTED:
+        return
+    then = latecomers.state_before_gap(room, place)
+    if then and not allows(then) and latecomers.is_away_by_choice(room, arrival.event, then):
+        place = latecomers.first_possible_place(room, place, depth)
+        then = latecomers.state_before_gap(room, place)
+    if then and not allows(then):
+        is_out = latecomers.ignores_removal(room, arrival, then)
+        if not is_out or latecomers.has_lost_its_ban(room, arrival.event, then):
+            then = state_before(room, {arrival.before, then})
+        check_state(room, arrival, then, SOFT_FAILED)
+
+
+def _has_expired(room: StoredRoom, arrival: Arrival) -> bool:
+    """If so, the fetched event has been given its place. A redaction's body is still needed."""
+    if (place := expired.place_of(room, arrival)) is not None:
+        arrival.cursor, arrival.keeps_body = place, arrival.event.redacts is not None
+    return place is not None
+
+
+def ceiling_of(room: StoredRoom, children: Iterable[int]) -> Cursor | None:
+    """The place ahead of which their parent belongs. None for the end of the timeline.
+
+    A parent follows its child behind the cut only if the checkpoint stands for both. A cut also
+    passes stranded and refused events. Their parents go ahead of all that the cut has left.
+    """
+    order, places = room.order, list[Cursor]()
+    for child in children:
+        place = order.cursor_of(child)
+        came_expired = child > order.horizon >= int.from_bytes(place[:NUMBER_BYTES])
+        if order.is_behind_cut(place) and not (
+            came_expired or provisional.is_in_checkpoint(room, child)
+        ):
+            places += (cursor for cursor, _ in order.rows(order.cut, END, 1, backwards=False))
+        else:
+            places.append(place)
+    return min(places, default=None)
+
+
+def take_place(
+    room: StoredRoom, arrival: Arrival, filler: GapFiller, planned: Cursor | None
+) -> None:
+    child = ceiling_of(room, arrival.children)
+    if child is not None and (planned is None or planned > child):
+        planned = filler.reserve(filler.latest_of(arrival.event.prev_events), child)
+    arrival.cursor = planned
+    if planned is not None:
+        for number in filler.late_ancestors(arrival.event, planned):
+            long_corrections.note_move(room, planned[:NUMBER_BYTES])
+            filler.pull(number, planned)
+            if (entry := room.entry(number)) is not None:
+                INDEXERS.moved.run(room, entry)
+            room.shard.pause()
+
+
+def _plan_places(room: StoredRoom, ordered: list[Event], filler: GapFiller) -> dict[str, Cursor]:
+    """Places are found newest first, though states can only be found oldest first."""
+    floors: dict[str, Cursor] = {}
+    for event in ordered:
+        inherited = (floors.get(parent, START) for parent in event.prev_events)
+        floors[event.event_id] = max([filler.latest_of(event.prev_events), *inherited])
+    places: dict[str, Cursor] = {}
+    ceilings: dict[str, list[Cursor]] = {}
+    for event in reversed(ordered):
+        room.shard.pause()
+        event_id = event.event_id
+        if (record := room.events.find(event_id)) and record.flags & PLACED:
+            continue
+        waiting = room.order.waiting_children(room.events.fingerprint(event_id))
+        above = [ceiling_of(room, waiting), *ceilings.get(event_id, ())]
+        child = min(filter(None, above), default=None)
+        if child is not None and not room.order.is_behind_cut(child):
+            own = record and room.events.cursor(record)
+            places[event_id] = min(own, child) if own else filler.reserve(floors[event_id], child)
+            for parent in event.prev_events:
+                ceilings.setdefault(parent, []).append(places[event_id])
+    return places
+
+
+def _oldest_first(events: Sequence[Event], by_parents: bool) -> list[Event]:
+    """Each once, after what it cites. Depth, which a sender can lie about, only breaks ties.
+
+    Chosen IDs allow cycles. Events on one come last, and are then found to be missing something.
+    """
+    by_id = {event.event_id: event for event in events}
+    waiting: dict[str, int] = {}
+    citers: dict[str, list[Event]] = {}
+    for event in by_id.values():
+        cited = event.auth_events + event.prev_events if by_parents else event.auth_events
+        needs = {event_id for event_id in cited if event_id in by_id}
+        waiting[event.event_id] = len(needs)
+        for event_id in needs:
+            citers.setdefault(event_id, []).append(event)
+    ready = sorted(_age(by_id[event_id]) for event_id, count in waiting.items() if not count)
+    ordered = []
+    while ready:
+        ordered.append(event := by_id.pop(heapq.heappop(ready)[2]))
+        for citer in citers.get(event.event_id, ()):
+            waiting[citer.event_id] -= 1
+            if not waiting[citer.event_id]:
+                heapq.heappush(ready, _age(citer))
+    return [*ordered, *by_id.values()]
+
+
+def _age(event: Event) -> tuple[int, int, str]:
+    return event.depth, event.origin_server_ts, event.event_id

@@ -1,0 +1,1 @@
+"""Which of a room's events notify each member, and their unread counts."""

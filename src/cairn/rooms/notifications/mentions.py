@@ -1,0 +1,67 @@
+"""Where each local member was mentioned: the last few in full, and the rest as bits."""
+
+import msgspec
+
+from cairn.cluster.shard.budget_classes import FLOOR
+from cairn.cluster.shard.tables import Keep, Records, Retention, Table
+from cairn.rooms.model import Checkpoint
+from cairn.rooms.notifications.verdicts import BLOCK_EVENTS
+from cairn.rooms.room import Room
+from cairn.rooms.store.schema import NUMBER_BYTES
+from cairn.rooms.views.push_rules import HIGHLIGHT
+from cairn.rooms.views.updates import Alert
+
+MAX_MENTIONS_KEPT = 20
+EVERYONE = ""
+"""Stands for all members among mentions."""
+MAX_DELETED_BY_CUT = 8192
+"""An observer cannot pause. The next cut deletes what this one leaves."""
+
+MENTIONS = Records(
+    79,
+    "mentions",
+    list[Alert],
+    Retention(Keep.EXPIRES, f"A local member's last {MAX_MENTIONS_KEPT} in each room.", (FLOOR,)),
+)
+EARLIER = Table(361, "earlier mentions", Retention(Keep.COMPACTED, "Until a cut passes the block."))
+"""By room, block of event numbers and member: a bit for each mention that has left `MENTIONS`."""
+
+
+def remember_mentions(room: Room, alert: Alert) -> None:
+    """For an alert that `may_highlight`."""
+    shard = room.shard
+    for user_id in {*alert.mentions, *([EVERYONE] if alert.level == HIGHLIGHT else [])}:
+        if user_id == EVERYONE or room.membership(user_id) == "join":
+            kept = MENTIONS.get(shard, room.room_id, user_id) or []
+            kept.append(msgspec.structs.replace(alert, mentions=(user_id,)))
+            if len(kept) > MAX_MENTIONS_KEPT and (number := kept.pop(0).number) > room.head.cut:
+                block, offset = divmod(number, BLOCK_EVENTS)
+                bits = _bits(room, block, user_id) | 1 << offset
+                EARLIER.put(shard, _key(room, block, user_id), bits.to_bytes(BLOCK_EVENTS // 8))
+            MENTIONS.put(shard, room.room_id, user_id, value=kept)
+
+
+def last_mentions(room: Room, user_id: str) -> list[Alert]:
+    """Of the member and of everyone, oldest first."""
+    rows = [MENTIONS.get(room.shard, room.room_id, each) or [] for each in (EVERYONE, user_id)]
+    # A cut keeps a few bodies for other servers, so having one does not show that it counts.
+    kept = {alert.number: alert for row in rows for alert in row if alert.number > room.head.cut}
+    return sorted(kept.values(), key=lambda alert: alert.position)
+
+
+def earlier_mentions(room: Room, block: int, user_id: str) -> int:
+    return _bits(room, block, EVERYONE) | _bits(room, block, user_id)
+
+
+def drop_blocks(room: Room, checkpoint: Checkpoint) -> None:
+    end = _key(room, checkpoint.cut // BLOCK_EVENTS, EVERYONE)
+    for key, _ in EARLIER.scan(room.shard, room.prefix, end, MAX_DELETED_BY_CUT):
+        EARLIER.delete(room.shard, key)
+
+
+def _bits(room: Room, block: int, user_id: str) -> int:
+    return int.from_bytes(EARLIER.get(room.shard, _key(room, block, user_id)) or b"")
+
+
+def _key(room: Room, block: int, user_id: str) -> bytes:
+    return room.prefix + block.to_bytes(NUMBER_BYTES) + user_id.encode()

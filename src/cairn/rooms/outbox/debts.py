@@ -1,0 +1,171 @@
+"""What a room owes to servers that have been written off, or have fallen behind in it.
+
+Our events are replayed to such a server, since a cut could take them before it fetched them.
+For those that were cut meanwhile, see `undelivered`, which may have to drop some. A server must
+still hear of a redaction of something that it holds, and that it was put out. So a room lists those
+two kinds, and keeps them through cuts while any server may be owed them.
+"""
+
+from collections.abc import Iterable, Iterator
+
+from msgspec import Struct
+
+from cairn.cluster.shard.ages import aged_ms, ago_ms, stamp_ms
+from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
+
+OWED_FOR_MS = 30 * DAY_MS
+"""How long anything is kept for a server that is away."""
+AFTER_RETURN_MS = 3_600_000
+
+
+class Essential(Struct, array_like=True, gc=False):
+    sent_ms: int
+    server: str
+    """Whose user the event removes. Empty for a redaction, which is for every server."""
+
+
+ESSENTIALS = Records(
+    128,
+    "redactions and removals sent",
+    Essential,
+    Retention(Keep.COMPACTED, "Dropped at a cut, unless it is owed and under 30 days old."),
+)
+"""By room and event number."""
+DEBTS = Records(
+    129, "debts of rooms", int, Retention(Keep.QUEUE, "Until the server is caught up.", (WORKING,))
+)
+"""By room and server: the number of the first event that the server missed."""
+REPLAYS = Records(
+    245, "replays of rooms", int, Retention(Keep.QUEUE, "As long as the debt.", (WORKING,))
+)
+"""Beside a debt: the number from which to replay, or 0 for no replay. With no row, the debt's own.
+
+A debt for an event that the server refuses lasts for weeks, while it takes all the later ones.
+"""
+RETURNS = Records(
+    244, "returned servers", tuple[int, int], Retention(Keep.EXPIRES, "For an hour.", (WORKING,))
+)
+"""By room and server: where its debt began, and when it last took some. A stock server answers
+first, and only later asks for the parents of what it took."""
+
+_pages: Cache[tuple[str, str], dict[str, bool]] = Cache(MemoryClass("pages of replays", 8 * MIB))
+"""By room and server: the events being replayed, and whether it has pulled each. If this is lost,
+they are pushed."""
+
+
+@operation("federation.owe")
+def owe(
+    shard: Shard, index: int, server: str, first_missed: dict[str, int], was_sent: bool = False
+) -> None:
+    for room_id, number in first_missed.items():
+        starts = replay_start(shard, room_id, server), 0 if was_sent else max(number, 1)
+        REPLAYS.put(shard, room_id, server, value=min(filter(None, starts), default=0))
+        if (known := DEBTS.get(shard, room_id, server)) is None or number < known:
+            DEBTS.put(shard, room_id, server, value=number)
+
+
+def replay_start(shard: Shard, room_id: str, server: str) -> int:
+    start = REPLAYS.get(shard, room_id, server)
+    return (DEBTS.get(shard, room_id, server) or 0) if start is None else start
+
+
+@operation("federation.pay")
+def pay(shard: Shard, room_id: str, server: str, start: int, through: int, is_whole: bool) -> None:
+    """So that a replay which fails need not start again. `is_whole` says that none was refused."""
+    if not 0 < start <= replay_start(shard, room_id, server) <= through:
+        return
+    REPLAYS.put(shard, room_id, server, value=through + 1)
+    first_missed = DEBTS.get(shard, room_id, server)
+    if is_whole and first_missed is not None and first_missed <= through:
+        _note_return(shard, room_id, server)
+        DEBTS.put(shard, room_id, server, value=through + 1)
+
+
+@operation("rooms.debts.settle", is_postable=True)
+def settle(shard: Shard, room_id: str, server: str, is_whole: bool = True) -> None:
+    if not is_whole:  # The debt stays, for the event that the server refuses.
+        REPLAYS.put(shard, room_id, server, value=0)
+        return
+    _note_return(shard, room_id, server)
+    DEBTS.delete(shard, room_id, server)
+    REPLAYS.delete(shard, room_id, server)
+
+
+def paid_from(shard: Shard, room_id: str, server: str) -> int:
+    """Where the debt began that the server has lately taken, or 0."""
+    return (RETURNS.get(shard, room_id, server) or (0, 0))[0]
+
+
+def is_being_replayed(shard: Shard, room_id: str, server: str, number: int) -> bool:
+    """Or already has been, by the replay under way. Going back for that could go on for ever."""
+    start = replay_start(shard, room_id, server)
+    return start > 0 and min(start, paid_from(shard, room_id, server) or start) <= number
+
+
+def watch_pulls(room_id: str, server: str, page: list[str]) -> None:
+    known = _pages.get((room_id, server), {})
+    _pages[room_id, server] = {event_id: known.get(event_id, False) for event_id in page}
+
+
+def note_pull(room_id: str, server: str, event_ids: Iterable[str]) -> None:
+    """The server has asked for the parents of some of these, and is being given the others."""
+    if page := _pages.get((room_id, server)):
+        pulled = page.keys() & event_ids
+        if any(page[event_id] for event_id in pulled):  # An earlier answer may have been lost.
+            page.update(dict.fromkeys(page, False))
+        page.update(dict.fromkeys(pulled, True))
+
+
+@operation("debts.pulled_by")
+def pulled_by(shard: Shard, room_id: str, server: str) -> set[str]:
+    return {each for each, is_pulled in _pages.get((room_id, server), {}).items() if is_pulled}
+
+
+def _note_return(shard: Shard, room_id: str, server: str) -> None:
+    if (first := DEBTS.get(shard, room_id, server)) is not None:
+        earlier, _ = RETURNS.get(shard, room_id, server) or (first, 0)
+        RETURNS.put(shard, room_id, server, value=(min(first, earlier), stamp_ms(shard)))
+
+
+def forget_returns(shard: Shard) -> None:
+    """Pauses."""
+    for key, _ in RETURNS.under(shard):
+        row = RETURNS.get(shard, *(names := parts_of(key, str, str)))
+        if row and row[1] + AFTER_RETURN_MS <= aged_ms(shard):
+            RETURNS.delete(shard, *names)
+        shard.pause()
+
+
+def essentials_for(
+    shard: Shard, room_id: str, server: str, after: int
+) -> Iterator[tuple[int, Essential]]:
+    """Those that the server has missed, by rising number. Pauses."""
+    if (first_missed := DEBTS.get(shard, room_id, server)) is not None:
+        for key, each in ESSENTIALS.under(shard, room_id, start=(max(first_missed, after + 1),)):
+            if each.server in ("", server):
+                yield int.from_bytes(key), each
+            shard.pause()
+
+
+def essentials_owed(shard: Shard, room_id: str, cut: int, in_log_from: int | None) -> Iterator[int]:
+    """Those that a server may still be owed. It forgets the others up to the cut, and pauses.
+
+    `in_log_from` is the room's oldest event in the outbound log, which may yet become a debt.
+    """
+    debts = {parts_of(key, str)[0]: number for key, number in DEBTS.under(shard, room_id)}
+    if debts:
+        debts[""] = min(debts.values())
+    for key, each in ESSENTIALS.under(shard, room_id):
+        number = int.from_bytes(key)
+        is_in_log = in_log_from is not None and number >= in_log_from
+        is_missed = debts.get(each.server, number + 1) <= number
+        if is_in_log or (is_missed and each.sent_ms > ago_ms(shard, OWED_FOR_MS)):
+            yield number
+        elif number <= cut:
+            ESSENTIALS.delete(shard, room_id, number)
+        shard.pause()

@@ -1,0 +1,102 @@
+"""Putting a room's events into the outbound log, in the step that stores them."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from cairn.cluster.shard.ages import stamp_ms
+from cairn.protocol.events import Event
+from cairn.protocol.identifiers import is_server_name, server_of
+from cairn.rooms import pins
+from cairn.rooms.descent import Descents
+from cairn.rooms.membership.intents import is_being_joined_by
+from cairn.rooms.model import Entry, StateChange
+from cairn.rooms.outbox import undelivered
+from cairn.rooms.outbox.debts import ESSENTIALS, Essential, essentials_owed
+from cairn.rooms.outbox.outbound_log import OutboundLog
+from cairn.rooms.outbox.outbound_rows import Pdu, ServerChange
+from cairn.rooms.room import Room
+from cairn.rooms.servers import REMOVALS
+from cairn.rooms.stored_room import StoredRoom
+
+
+def publish(room: Room, entry: Entry, skip: str = "") -> None:
+    """Send an event to the room's servers, and to one that the event has just put out."""
+    shard, event, number = room.shard, entry.event, entry.number
+    also, was = _removed_user(room, entry)
+    also = "" if also == skip else also
+    is_sent = shard.local(OutboundLog).add_pdu(
+        Pdu(event, room.version.identifier, also, skip, number)
+    )
+    if is_sent and (also or event.redacts):
+        ESSENTIALS.put(shard, room.room_id, number, value=Essential(stamp_ms(shard), also))
+    if also and was == "join":
+        REMOVALS.put(shard, room.room_id, also, value=number)
+
+
+def publish_own_event(room: Room, entry: Entry) -> None:
+    if server_of(entry.event.sender) == room.shard.server_name and not _is_relayed(
+        room, entry.event
+    ):
+        publish(room, entry)
+
+
+def track_servers(room: Room, changes: list[StateChange]) -> None:
+    gained: defaultdict[str, int] = defaultdict(int)
+    for change in changes:
+        if step := (change.new_membership == "join") - (change.old_membership == "join"):
+            gained[server_of(change.key[1])] += step
+    for server, step in gained.items():
+        count = room.joined_servers.get(server, 0)
+        if (count > 0) != (count - step > 0) and server != room.shard.server_name:
+            room.shard.local(OutboundLog).server_changed(
+                ServerChange(room.room_id, server, count > 0)
+            )
+
+
+def _parents_owed(room: StoredRoom, cut: int) -> Iterator[int]:
+    """A peer has our own events from the log, in order. Those of others it may have to fetch.
+
+    It asks for them by naming their child, which must therefore stay too.
+    """
+    descents = Descents(room)
+    for event, late in room.shard.local(OutboundLog).events_overdue(room.room_id):
+        child = room.events.find(event.event_id)
+        if child and (descent := descents.of(child.number, event)):
+            for number in descent.parents:
+                parent = descents.of(number) if number <= cut else None
+                if parent and parent.server != room.shard.server_name and late != {parent.server}:
+                    yield number
+                    yield child.number
+        room.shard.pause()
+
+
+def _kept_for_peers(room: StoredRoom, cut: int) -> Iterator[int]:
+    """What a cut must leave, for peers to accept the events that are yet to reach them."""
+    log, descents = room.shard.local(OutboundLog), Descents(room)
+    log.copy_bodies(room.room_id, cut)
+    undelivered.keep_through(room, cut)
+    yield from _parents_owed(room, cut)
+    for number in essentials_owed(room.shard, room.room_id, cut, log.oldest_event(room.room_id)):
+        if descent := descents.of(number):
+            yield number
+            yield from descent.parents
+
+
+def _is_relayed(room: Room, event: Event) -> bool:
+    """The server that takes our join sends it to the others."""
+    return event.membership == "join" and is_being_joined_by(room.shard, event)
+
+
+def _removed_user(room: Room, entry: Entry) -> tuple[str, str]:
+    """The server of a remote user whom the event removes, and the membership that they had."""
+    event = entry.event
+    if event.membership in ("leave", "ban") and event.state_key is not None:
+        server = server_of(event.state_key)
+        if server != room.shard.server_name and is_server_name(server):
+            was = room.membership(event.state_key, entry.state_before)
+            if was in ("join", "invite", "knock"):
+                return server, was
+    return "", ""
+
+
+pins.OWED.append(_kept_for_peers)

@@ -1,1 +1,0 @@
-"""Events that refer to other events: replies in threads, edits, reactions and references."""

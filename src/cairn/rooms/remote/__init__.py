@@ -1,1 +1,0 @@
-"""What a room's shard does for remote servers."""

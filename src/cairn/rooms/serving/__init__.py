@@ -1,0 +1,1 @@
+"""A room's history and state, as other servers may read them."""

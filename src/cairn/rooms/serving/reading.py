@@ -1,0 +1,354 @@
+"""A room's history as another server may read it.
+
+Lists leave out any event that has a compacted parent. A stock server that is given an event asks
+for each parent and the state there, and drops the event and all its descendants if it gets a 404.
+"""
+
+import heapq
+from collections.abc import Collection, Iterable, Iterator
+from itertools import chain, islice
+
+import msgspec
+
+from cairn.accounts.erasures import has_erasures
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.events import Event, redact_event
+from cairn.protocol.identifiers import server_of
+from cairn.protocol.names import AUTH_TYPES, HISTORY_VISIBILITY, MEMBER
+from cairn.protocol.visibility import server_may_see
+from cairn.rooms.answers import compacted_answer
+from cairn.rooms.erased import erasure_over, is_needed_whole
+from cairn.rooms.history.dates import nearest_event
+from cairn.rooms.model import (
+    REJECTED,
+    Checkpoint,
+    Compacted,
+    Entry,
+    Found,
+    Lookup,
+    StateVersion,
+    Unknown,
+)
+from cairn.rooms.outbox.debts import note_pull
+from cairn.rooms.outbox.undelivered import copy_for
+from cairn.rooms.past.past_states import PastState
+from cairn.rooms.registry import find_event, require_room
+from cairn.rooms.room import Room
+from cairn.rooms.servers import is_allowed, may_ask_about, readable_up_to, shared_room
+from cairn.rooms.serving.state_reads import WholeState, whole_state_before
+from cairn.rooms.store import checkpoints
+from cairn.rooms.store.record import PLACED
+from cairn.rooms.unverified.precautions import visibility_in
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
+
+MAX_LIST_BYTES = 4 << 20
+MAX_MEMBERS_SEARCHED = 2000
+PAGE_EVENTS = 512
+"""Few enough for the allocator to reuse the buffers of a page."""
+NEIGHBOURS = 3
+
+_past_users: Cache[tuple[int, str], tuple[StateVersion, list[str]]] = Cache(
+    MemoryClass("past users of servers", 4 * MIB)
+)
+"""By room and server: a version of the trunk, and all that had a membership by then."""
+
+Body = tuple[str, bytes]
+"""An event's ID and its JSON."""
+
+
+class Reading(msgspec.Struct):
+    """An answer, and the unsigned statement to put beside it if it reaches compacted history."""
+
+    version: str = ""
+    events: list[Event] = []
+    notice: JsonObject | None = None
+    state: WholeState | None = None
+    numbers: list[int] | None = None
+    is_hidden: bool = False
+    """The server may not see the room as it was in `state`."""
+    strands_own_tip: bool = False
+    """It leaves out a parent of our newest event, which a stock server will therefore drop."""
+
+
+class Viewer:
+    """What one server may see of a room, for the length of a request."""
+
+    def __init__(self, room: Room, server: str) -> None:
+        self._room = room
+        self._server = server
+        self._verdicts: dict[PastState, bool] = {}
+
+    def show(self, entry: Entry) -> Event:
+        is_seen = self._sees_outlier(entry) if entry.state_before is None else self.may_see(entry)
+        is_seen = is_seen and not self.is_erased(entry)
+        return entry.event if is_seen else redact_event(entry.event, self._room.version)
+
+    def show_state(self, entry: Entry) -> Event:
+        """A server keeps the copy that it gets, so what it will need or judge by stays whole."""
+        return entry.event if is_needed_whole(self._room, entry) else self.show(entry)
+
+    def is_erased(self, entry: Entry) -> bool:
+        """An erased member's event stays whole for the servers that it was sent to."""
+        room = self._room
+        if erasure_over(room, entry) is None:
+            return False
+        if entry.state_before is None:
+            return True
+        state = PastState.at_event(room, entry.state_before, entry.number)
+        return all(state.membership(room, user) != "join" for user in self._users(state.version))
+
+    def or_copy(self, event_id: str, found: Lookup) -> Lookup:
+        """What is compacted may have been kept for the server while it was away."""
+        copy = None if isinstance(found, Found) else copy_for(self._room, self._server, event_id)
+        return Found(copy) if copy else found
+
+    def notice(self, event_id: str, lookup: Lookup) -> JsonObject | None:
+        """The compacted answer. It names the event only to a server that could have seen it."""
+        room_id = self._room.room_id
+        if isinstance(lookup, Found):
+            return None
+        lookup = checkpoints.absent_for_reader(self._room, lookup, self._last_readable())
+        if isinstance(lookup, Compacted) and not self.may_see(lookup):
+            return compacted_answer(room_id, None, lookup.checkpoint)
+        return compacted_answer(room_id, event_id, lookup)
+
+    def cut_notice(self, last: Checkpoint) -> JsonObject | None:
+        told = checkpoints.for_reader(self._room, last, self._last_readable())
+        return compacted_answer(self._room.room_id, None, told)
+
+    def may_see(self, event: Entry | Compacted) -> bool:
+        before, after = event.state_before, event.state_after
+        if before is None or after is None:
+            return self._is_history_shared()
+        states = (PastState.at_event(self._room, each, event.number) for each in (before, after))
+        return any(map(self._sees, states))
+
+    def _last_readable(self) -> int:
+        return int(min(readable_up_to(self._room, self._server), self._room.last_number))
+
+    def _sees_outlier(self, entry: Entry) -> bool:
+        """With no state known around it, it is whole only for what a server needs it for.
+
+        Anyone can have us fetch and store any event, by citing it as an auth event.
+        """
+        event = entry.event
+        if server_of(event.sender) == self._server:
+            return True
+        if event.state_key is None or entry.verdict is REJECTED:
+            return False
+        return (
+            event.type in AUTH_TYPES
+            or event.type == HISTORY_VISIBILITY
+            or self._room.state_number(event.key) == entry.number
+            or self._is_history_shared()
+        )
+
+    def _is_history_shared(self) -> bool:
+        return server_may_see(visibility_in(self._room, None), ())
+
+    def _sees(self, state: PastState) -> bool:
+        if state not in self._verdicts:
+            visibility = visibility_in(self._room, state)
+            memberships = (
+                state.membership(self._room, user) for user in self._users(state.version)
+            )
+            self._verdicts[state] = server_may_see(visibility, memberships)
+        return self._verdicts[state]
+
+    def _users(self, state: StateVersion) -> Iterator[str]:
+        """The server's users, the likeliest first. Some come twice."""
+        joined = islice(self._room.members("join", self._server), MAX_MEMBERS_SEARCHED)
+        yield from (user_id for user_id, _ in joined)
+        members = list(islice(self._room.state_items(state, type=MEMBER), MAX_MEMBERS_SEARCHED))
+        yield from (user_id for (_, user_id), _ in members if server_of(user_id) == self._server)
+        if len(members) == MAX_MEMBERS_SEARCHED:
+            yield from self._all_users(state)
+
+    def _all_users(self, state: StateVersion) -> list[str]:
+        """Those who left have no index, so one search of a large room serves all earlier states."""
+        room, history = self._room, self._room.history
+        searched, users = _past_users.get(key := (history.owner, self._server), (-1, []))
+        if searched < history.ancestry(state)[0]:
+            searched, users = room.current, []
+            with room.shard.in_background():
+                for (_, user_id), _ in room.state_items(searched, type=MEMBER):
+                    if server_of(user_id) == self._server:
+                        users.append(user_id)
+                    room.shard.pause()
+            _past_users.put(key, (searched, users), 200 + sum(60 + len(user) for user in users))
+        return users
+
+
+class _Walk:
+    """Ancestors, the nearest first."""
+
+    def __init__(self, room: Room, server: str, known: Collection[str], min_depth: int) -> None:
+        self.reading = Reading(room.version.identifier)
+        self.left_out: set[str] = set()
+        self._room = room
+        self._viewer = Viewer(room, server)
+        self._known = known
+        self._min_depth = min_depth
+        self._visited = set(known)
+        self._lookups: dict[str, Lookup] = {}
+        self._next: list[tuple[bool, int, int, Entry]] = []
+
+    def lookup(self, event_id: str, child: int = 0) -> Lookup:
+        if event_id not in self._lookups:
+            found = self._just_before(event_id, child) or self._room.lookup(event_id)
+            found = self._lookups[event_id] = self._viewer.or_copy(event_id, found)
+            if not isinstance(found, Found) and self.reading.notice is None:
+                self.reading.notice = self._viewer.notice(event_id, found)
+        return self._lookups[event_id]
+
+    def run(self, start: Iterable[str], limit: int) -> Reading:
+        self._visit(start, is_direct=True)
+        events, size, has_more = self.reading.events, 0, False
+        while self._next and not has_more:
+            entry = heapq.heappop(self._next)[-1]
+            parents = [parent for parent in entry.event.prev_events if parent not in self._known]
+            found = (self.lookup(parent, entry.number) for parent in parents)
+            if not any(isinstance(parent, Compacted) for parent in found):
+                events.append(self._viewer.show(entry))
+                size += len(entry.event.json)
+                self._visit(parents, is_direct=False)
+            else:
+                self.left_out.add(entry.event.event_id)
+            has_more = len(events) >= limit or size > MAX_LIST_BYTES
+            self._room.shard.pause()
+        return self.reading
+
+    def _just_before(self, event_id: str, child: int) -> Found | None:
+        """A parent is usually in its child's block, while its anchor could be in any."""
+        for number in range(child - 1, max(0, child - 1 - NEIGHBOURS), -1):
+            if (entry := self._room.entry(number)) and entry.event.event_id == event_id:
+                return Found(entry)
+        return None
+
+    def _visit(self, event_ids: Iterable[str], is_direct: bool) -> None:
+        for event_id in event_ids:
+            if event_id not in self._visited:
+                self._visited.add(event_id)
+                if isinstance(found := self.lookup(event_id), Found):
+                    self._consider(found.entry, is_direct)
+
+    def _consider(self, entry: Entry, is_direct: bool) -> None:
+        record = self._room.events.record(entry.number)
+        if record and record.flags & PLACED and entry.event.depth >= self._min_depth:
+            heapq.heappush(self._next, (not is_direct, -entry.event.depth, entry.number, entry))
+
+
+@operation("federation.read_event")
+def read_event(shard: Shard, index: int, origin: str, event_id: str) -> tuple[Reading, bool]:
+    """The event if this shard has it for that server, and whether the shard has dropped anchors."""
+    with shard.in_background():
+        room, found = find_event(shard, event_id)
+    if room and may_ask_about(room, origin, [event_id]) and is_allowed(room, origin):
+        viewer = Viewer(room, origin)
+        found = viewer.or_copy(event_id, found)
+        events = [viewer.show(found.entry)] if isinstance(found, Found) else []
+        return Reading(room.version.identifier, events, viewer.notice(event_id, found)), False
+    # To an outsider an event must look like one that never was.
+    _, nothing = find_event(shard, "")
+    return Reading(), isinstance(nothing, Unknown) and nothing.may_have_expired
+
+
+@operation("federation.read_backfill")
+def read_backfill(shard: Shard, room_id: str, origin: str, start: list[str], limit: int) -> Reading:
+    room = shared_room(shard, room_id, origin)
+    with shard.in_background():
+        return _Walk(room, origin, (), 0).run(start, limit)
+
+
+@operation("federation.read_missing")
+def read_missing(
+    shard: Shard,
+    room_id: str,
+    origin: str,
+    earliest: list[str],
+    latest: list[str],
+    limit: int,
+    min_depth: int,
+) -> Reading:
+    room = shared_room(shard, room_id, origin, latest)
+    walk = _Walk(room, origin, {*earliest, *latest}, min_depth)
+    with shard.in_background():
+        tips = [found.entry.event for found in map(walk.lookup, latest) if isinstance(found, Found)]
+        reading = walk.run([parent for tip in tips for parent in tip.prev_events], limit)
+    reading.events.sort(key=lambda event: event.depth)
+    note_pull(room_id, origin, (event.event_id for event in tips + reading.events))
+    reading.strands_own_tip = any(
+        server_of(tip.sender) == shard.server_name and tip.event_id in room.extremities
+        for tip in tips
+        if not walk.left_out.isdisjoint(tip.prev_events)
+    )
+    return reading
+
+
+@operation("federation.read_state_version")
+def read_state_version(shard: Shard, room_id: str, origin: str, event_id: str) -> Reading:
+    """The exact state before an event, which outlives the event's body."""
+    room = shared_room(shard, room_id, origin, [event_id])
+    found = room.lookup(event_id)
+    viewer = Viewer(room, origin)
+    reading = Reading(room.version.identifier, notice=viewer.notice(event_id, found))
+    if (record := room.events.find(event_id)) is not None and record.flags & PLACED:
+        with shard.in_background():
+            event = found.entry if isinstance(found, Found) else found
+            reading.is_hidden = isinstance(event, Unknown) or not viewer.may_see(event)
+            reading.state = whole_state_before(room, record)
+    is_expired = reading.state is None and reading.notice is None and room.head.horizon
+    if is_expired and (checkpoint := room.checkpoint):
+        reading.notice = viewer.cut_notice(checkpoint)
+    return reading
+
+
+@operation("federation.read_auth_chain")
+def read_auth_chain(shard: Shard, room_id: str, origin: str, event_id: str) -> Reading:
+    room = shared_room(shard, room_id, origin, [event_id])
+    found = room.lookup(event_id)
+    reading = Reading(room.version.identifier, notice=Viewer(room, origin).notice(event_id, found))
+    if isinstance(found, Found):
+        with shard.in_background():
+            reading.numbers = room.auth_chain([found.entry.event])
+    return reading
+
+
+@operation("federation.read_date")
+def read_date(shard: Shard, room_id: str, origin: str, ts: int, backwards: bool) -> Reading:
+    """The event nearest to a time, unless a nearer one could be in history that we lack."""
+    room = shared_room(shard, room_id, origin)
+    nearest, reading = nearest_event(room, ts, backwards, lambda entry: True), Reading()
+    if nearest.cut is not None:
+        reading.notice = compacted_answer(room_id, None, nearest.cut)
+    elif nearest.event_id and not nearest.gap:
+        found = room.lookup(nearest.event_id)
+        reading.events = [found.entry.event] if isinstance(found, Found) else []
+    return reading
+
+
+@operation("federation.read_bodies")
+def read_bodies(
+    shard: Shard, room_id: str, numbers: list[int], hidden_from: str | None = None
+) -> list[Body]:
+    """As many of these state events as fit in one answer, and at least one. Numbers must rise.
+
+    `hidden_from` is the server that asks, if they are of a state that it may not see.
+    """
+    room, bodies, size = require_room(shard, room_id), [], 0
+    viewer = Viewer(room, hidden_from) if hidden_from else None
+    may_be_erased, ours = has_erasures(shard), f':{shard.server_name}"'.encode()
+    with shard.in_background():
+        for number, event_id, json in chain.from_iterable(room.events.read_many(numbers)):
+            entry = room.entry(number) if viewer or (may_be_erased and ours in json) else None
+            if entry and erasure_over(room, entry):
+                json = redact_event(entry.event, room.version).json
+            elif entry and viewer:
+                json = viewer.show_state(entry).json
+            bodies.append((event_id, json))
+            if (size := size + len(json)) > MAX_LIST_BYTES:
+                break
+    return bodies

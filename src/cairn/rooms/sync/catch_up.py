@@ -1,0 +1,281 @@
+"""A reader's news from all their rooms in one shard, when a front's tails cannot give it."""
+
+from itertools import chain
+
+import msgspec
+from msgspec.structs import replace
+
+from cairn.accounts.memberships import PENDING
+from cairn.cluster.shard.eras import ANY_ERA, Eras
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.net.rpc.connection import MAX_MESSAGE_BYTES
+from cairn.protocol.names import MEMBER
+from cairn.rooms.ephemeral.companions import device_changes, everyone_tracked
+from cairn.rooms.ephemeral.presence import presence_in, withdrawals_in
+from cairn.rooms.ephemeral.receipts import receipts_after, receipts_for
+from cairn.rooms.ephemeral.typists import Typists
+from cairn.rooms.notifications.unread import unread_in
+from cairn.rooms.notifications.verdicts import Allowance
+from cairn.rooms.registry import in_storage_order, open_room
+from cairn.rooms.sync.missed_redactions import MAX_AT_DEPARTURE, MAX_STAND_INS, Owed, add_missed
+from cairn.rooms.sync.stretch import Stretch
+from cairn.rooms.views.failures import contained
+from cairn.rooms.views.gists import own_gists
+from cairn.rooms.views.news import COUNTS_ONLY, QUIET, News, Unread, View, Viewer
+from cairn.rooms.views.sight import Sight
+from cairn.rooms.views.summary import summary_of
+from cairn.rooms.views.updates import DeviceChange
+from cairn.runtime.clock import monotonic_s
+
+FULL_ANSWER_BYTES = 8 << 20
+PART_S = 5.0
+"""An answer ends after this long, so that a request which is given up loses little work."""
+MAX_ROOM_BYTES = MAX_MESSAGE_BYTES - 2 * FULL_ANSWER_BYTES
+
+
+class Want(msgspec.Struct, array_like=True, gc=False):
+    room_id: str
+    moved_at: int
+    """Where the reader's membership last changed in this room, as their own shard has it."""
+    has_left: bool = False
+    is_new: bool = False
+    """The reader has just joined."""
+    is_unsent: bool = False
+    """The reader has nothing of this room, though they may have been in it for long."""
+    view: int = 0
+    needs_count: bool = False
+    """Give the room's unread counts even if it has no news."""
+    is_outside: bool = False
+    """The reader's own shard tells of their membership. Give only a departure that it replaced."""
+    since: int | None = None
+    """Replaces the question's, if the last reply stopped early in this room."""
+    owed: Owed | None = None
+    """Set if the reader may lack redactions from before this question's stretch."""
+
+
+class Question(msgspec.Struct, array_like=True):
+    viewer: Viewer
+    views: list[View]
+    wants: list[Want]
+    since: int | None
+    """None for a first sync."""
+    full_state: bool = False
+    era: int = ANY_ERA
+    """That of `since`."""
+    through: int = 0
+    """The position of the answer that this goes on from."""
+
+
+class Answer(msgspec.Struct, array_like=True):
+    position: int
+    joined: list[News] = []
+    left: list[News] = []
+    unread: dict[str, Unread] = {}
+    unanswered: list[Want] = []
+    """To be asked again, as the answer is large or late enough."""
+    failed: list[str] = []
+    """Rooms that could not be read."""
+    era: int = 0
+    was_rolled_back: bool = False
+    """The question's position is not in this shard's history, so every room is sent whole."""
+
+    def end_redactions_alike(self) -> int:
+        """If some room has more to tell of, end every room's at one position, and return that."""
+        ends = [news.redactions[-1].position for news in self.joined if news.has_more_redactions]
+        end = min(ends, default=0)
+        for news in self.joined if ends else ():
+            news.redactions = [each for each in news.redactions if each.position <= end]
+        return end
+
+
+@operation("rooms.catch_up")
+def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
+    """None if a membership has changed and the reader's shard has yet to hear. Ask again soon."""
+    eras = shard.local(Eras)
+    shard.local(Typists)  # It takes a position when it is made.
+    answer = Answer(question.through or shard.position, era=eras.current)
+    if question.since and not eras.has(question.era, question.since):
+        answer.was_rolled_back, question.since = True, 0
+        for want in question.wants:
+            want.is_new, want.since, want.owed = True, None, None
+    wants = in_storage_order(shard, question.wants, lambda want: want.room_id)
+    size, deadline, allowance = 0, monotonic_s() + PART_S, Allowance()
+    for done, want in enumerate(wants):
+        if size > FULL_ANSWER_BYTES or (done and monotonic_s() > deadline):
+            answer.unanswered.append(want)
+            continue
+        told = answer.left if want.has_left else answer.joined
+        count = len(told)
+        answer.failed.append(want.room_id)
+        with contained(shard, want.room_id):
+            if not _add_room(shard, question, want, answer, allowance):
+                return None
+            if len(told) > count:
+                size += (room_bytes := _size(told[-1]))
+                if room_bytes > MAX_ROOM_BYTES:
+                    del told[-1]
+                    raise OverflowError(f"The room's news has {room_bytes} bytes")
+            answer.failed.pop()
+        shard.pause()
+    return answer
+
+
+@operation("rooms.count_unread")
+def count_unread(
+    shard: Shard, index: int, viewer: Viewer, room_ids: list[str]
+) -> dict[str, Unread]:
+    """For rooms whose news a front has. One that the viewer is not in is left out."""
+    counts, through, allowance = {}, shard.position, Allowance()
+    for room_id in room_ids:
+        with contained(shard, room_id):
+            if (room := open_room(shard, room_id)) and (sight := Sight(room, viewer)).is_joined:
+                counts[room_id] = unread_in(sight, through, allowance)
+        shard.pause()
+    return counts
+
+
+def _size(news: News) -> int:
+    return sum(map(len, chain(news.timeline, news.state, news.members.values())))
+
+
+def _add_room(
+    shard: Shard, question: Question, want: Want, answer: Answer, allowance: Allowance
+) -> bool:
+    if (room := open_room(shard, want.room_id)) is None:
+        return True
+    sight = Sight(room, question.viewer)
+    if want.since is not None:
+        question = replace(question, since=want.since)
+    if want.is_outside:
+        if (left_at := sight.standing.left_position) <= (question.since or 0):
+            return True
+        want = replace(want, moved_at=max(want.moved_at, left_at))
+    if want.has_left:
+        answer.left.append(_departure(sight, question, want))
+        return True
+    if not sight.is_joined or sight.standing.position != want.moved_at:
+        return False
+    if news := _joined(sight, question, want, answer.position, shard.local(Typists)):
+        answer.joined.append(news)
+    if (news or want.needs_count) and question.views[want.view] != QUIET:
+        answer.unread[room.room_id] = Unread(answer.position)
+        with contained(shard, room.room_id):
+            answer.unread[room.room_id] = unread_in(sight, answer.position, allowance)
+    return True
+
+
+@operation("rooms.current_position")
+def current_position(shard: Shard, index: int) -> tuple[int, int]:
+    """With its era."""
+    return shard.position, shard.local(Eras).current
+
+
+def _joined(
+    sight: Sight, question: Question, want: Want, through: int, typists: Typists
+) -> News | None:
+    room, viewer = sight.room, question.viewer
+    if question.views[want.view] == QUIET:
+        devices = _devices(sight, question, want, through)
+        return News(room.room_id, devices=devices) if devices else None
+    if question.views[want.view] == COUNTS_ONLY:
+        is_stirred = want.is_new or question.since is None or room.position > question.since
+        is_stirred = is_stirred or bool(receipts_after(room, question.since or 0, 1))
+        return News(room.room_id) if is_stirred else None
+    held_to, was_joined = _held_before_joining(sight, question, want)
+    since = None if (want.is_new and not was_joined) or want.is_unsent else question.since
+    news = News(room.room_id, is_snapshot=since is None or question.full_state)
+    start, shown = held_to if since is None else since, set[int]()
+    if since is None or room.position > since or question.full_state:
+        stretch = Stretch(sight, question.views[want.view], news, start, through)
+        if want.since and since is not None:
+            stretch.resume_after(since)
+        stretch.add_timeline()
+        # One who rejoins may still hold a timeline, which this one does not continue.
+        news.is_limited |= want.is_new and since is None and question.since is not None
+        if news.is_limited and question.since is not None:
+            stretch.add_echo(may_close_gap=since is not None)
+        if stretch.add_state(full=question.full_state or want.is_new):
+            news.summary = summary_of(room)
+            stretch.add_heroes(news.summary)
+        shown = stretch.shown_redactions()
+    if owed := _owed(question, want, start):
+        add_missed(room, news, owed, through, shown, MAX_STAND_INS)
+    known_to = None if question.since is None else since or 0
+    # One who gets the room whole may have had it before, and been told of typists.
+    if (typing := typists.since(room.room_id, known_to)) is not None:
+        news.typing = [user_id for user_id in typing if user_id not in viewer.ignored]
+    news.receipts = receipts_for(room, viewer, since)
+    news.devices = _devices(sight, question, want, through)
+    news.presence = presence_in(room.shard, room.room_id, known_to)
+    has_news = news.prev_batch or news.receipts or news.devices or news.presence
+    return news if has_news or news.redactions or news.typing is not None else None
+
+
+def _owed(question: Question, want: Want, start: int | None) -> Owed | None:
+    if not question.views[want.view].limit or (start is None and not want.is_unsent):
+        return None
+    return want.owed or (None if start is None else Owed(start, start))
+
+
+def _held_before_joining(sight: Sight, question: Question, want: Want) -> tuple[int | None, bool]:
+    """For one who is back: how far their device has the room, and if they were in it till then."""
+    if not want.is_new or want.is_unsent or not question.since:
+        return None, False
+    # A token can pass a join before the reader's own shard has heard of it.
+    held_to = min(question.since, want.moved_at - 1)
+    if not _may_hold_events(sight, held_to):
+        return None, False
+    return held_to, held_to == question.since and _was_joined(sight, held_to)
+
+
+def _was_joined(sight: Sight, position: int) -> bool:
+    return sight.room.membership(sight.viewer.user_id, sight.room.state_at(position) or 0) == "join"
+
+
+def _may_hold_events(sight: Sight, position: int) -> bool:
+    """A device that has synced to here has none, if the most it has had is a first invite."""
+    room, key = sight.room, (MEMBER, sight.viewer.user_id)
+    if (state := room.state_at(position)) is None:
+        return sight.standing.left_position > 0
+    if not (number := room.state_number(key, state)):
+        return False
+    is_pending = room.history.membership(key, number) in PENDING
+    return not is_pending or own_gists(room, key[1], number)[1] is not None
+
+
+def _devices(sight: Sight, question: Question, want: Want, through: int) -> list[DeviceChange]:
+    if question.since is None:
+        return []
+    if want.is_new:
+        return everyone_tracked(sight.room, has_left=False)
+    return device_changes(sight.room, question.since, through)
+
+
+def _departure(sight: Sight, question: Question, want: Want) -> News:
+    room, standing = sight.room, sight.standing
+    if question.views[want.view] == COUNTS_ONLY:
+        return News(room.room_id)
+    since = None
+    if question.since is not None and not want.is_unsent:
+        since = min(question.since, want.moved_at - 1)
+    was_in = standing.left_position > (since or 0)
+    is_whole = since is None
+    if since is not None and was_in:
+        if is_whole := not _was_joined(sight, since):
+            since = since if _may_hold_events(sight, since) else None
+    elif since is not None:
+        since = want.moved_at - 1
+    news = News(room.room_id, is_snapshot=is_whole)
+    stretch = Stretch(sight, question.views[want.view], news, since, want.moved_at)
+    stretch.end_at_departure(was_in)
+    stretch.add_timeline()
+    news.is_limited |= is_whole and since is not None
+    if owed := _owed(question, want, since):
+        through = min(want.moved_at, standing.left_position)
+        add_missed(room, news, owed, through, stretch.shown_redactions(), MAX_AT_DEPARTURE)
+    stretch.add_state(full=question.full_state or is_whole)
+    if question.since is not None and standing.left_position > question.since:
+        news.devices = everyone_tracked(room, has_left=True)
+        news.presence = withdrawals_in(room.shard, room.room_id)
+    return news

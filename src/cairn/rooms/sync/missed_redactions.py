@@ -1,0 +1,126 @@
+"""Telling a device of the redactions that its timelines leave out.
+
+One may lie in a `limited` sync's gap, which a client need never fill, or behind a cut. The device
+may hold the target's text. So each redaction that applies leaves its target's ID until the anchor
+horizon, and a sync has a stand-in for each that it does not show.
+"""
+
+from collections.abc import Container
+from copy import copy
+
+import msgspec
+
+from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.budget_classes import HISTORY
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.protocol.identifiers import server_of
+from cairn.rooms.model import Entry
+from cairn.rooms.room import Room
+from cairn.rooms.store.schema import NUMBER_BYTES, REDACTION_TARGETS
+from cairn.rooms.views.cards import card_of
+from cairn.rooms.views.filters import MAX_LIMIT
+from cairn.rooms.views.news import Missed, News
+from cairn.rooms.views.sight import is_withheld
+from cairn.rooms.views.updates import ROOM, Start
+
+MAX_STAND_INS = MAX_LIMIT
+"""For one room in one reply. The next reply goes on."""
+MAX_AT_DEPARTURE = 100_000
+"""No later reply tells of a room that was left."""
+
+
+class Owed(msgspec.Struct, array_like=True, frozen=True):
+    """Which redactions a device must be told of, by two positions."""
+
+    after: int
+    held_to: int
+    """The device was sent no event that came later."""
+
+
+class Unproven(msgspec.Struct, array_like=True):
+    """A redaction that applies only if its server also sent the target, which we have forgotten."""
+
+    room_id: str
+    number: int
+    server: str
+    target_id: str
+    came_ms: int
+    due_ms: int
+
+
+UNPROVEN = Records(
+    360,
+    "redactions whose target is sought",
+    Unproven,
+    Retention(Keep.EXPIRES, "Until the sender's server answers, or for 30 days.", (HISTORY,)),
+)
+"""By the time of the next try, room and number. `federation.inbound.forgotten_senders` asks."""
+
+_decode = msgspec.msgpack.Decoder(tuple[int, str]).decode
+
+
+def note_redaction(room: Room, entry: Entry) -> None:
+    if target_id := _effective_target(room, entry):
+        target = room.events.find(target_id)
+        _put(room, room.position, entry.number, target.position if target else 0, target_id)
+
+
+def note_redaction_in_gap(room: Room, entry: Entry) -> None:
+    """Syncs have passed its place. Whoever pages through the gap meets it before a target there."""
+    if not (target_id := _effective_target(room, entry)):
+        return
+    target = room.events.find(target_id)
+    place = room.order.cursor_of(target.number) if target else b""
+    if place[:NUMBER_BYTES] != (entry.cursor or b"")[:NUMBER_BYTES]:
+        announce(room, entry.number, target_id)
+    else:
+        note_redaction(room, entry)
+
+
+def announce(room: Room, number: int, target_id: str) -> None:
+    """Tell every device that has synced the room, though no event joins the end of the timeline."""
+    _put(room, position := room.shard.next_position(), number, 0, target_id)
+    ROOM.add(room.shard, room.room_id, Start(position, copy(card_of(room))))
+
+
+def add_missed(
+    room: Room, news: News, owed: Owed, through: int, shown: Container[int], most: int
+) -> None:
+    """Leaving out the redactions whose numbers are in `shown`. Pauses."""
+    found = news.redactions
+    for key, row in REDACTION_TARGETS.under(room.shard, room.prefix, _key(room, owed.after + 1)):
+        if (position := int.from_bytes(key[-16:-8])) > through:
+            break
+        came_at, target_id = _decode(row)
+        if came_at <= owed.held_to and int.from_bytes(key[-8:]) not in shown:
+            if len(found) >= most and position > found[-1].position:
+                news.has_more_redactions = True
+                break
+            found.append(Missed(position, target_id, room.head.received_s * 1000))
+        room.shard.pause()
+
+
+def _effective_target(room: Room, entry: Entry) -> str | None:
+    """If that depends on a forgotten sender, the search for the sender begins."""
+    if not (target_id := entry.event.redacts):
+        return None
+    if not (room.head.horizon or room.events.find(target_id)):
+        return None
+    if not is_withheld(room, entry):
+        return target_id
+    if room.sender_of(target_id) is None:
+        shard, server = room.shard, server_of(entry.event.sender)
+        row = Unproven(
+            room.room_id, entry.number, server, target_id, stamp_ms(shard), aged_ms(shard)
+        )
+        UNPROVEN.put(shard, row.due_ms, row.room_id, row.number, value=row)
+    return None
+
+
+def _put(room: Room, position: int, number: int, came_at: int, target_id: str) -> None:
+    row = msgspec.msgpack.encode((came_at, target_id))
+    REDACTION_TARGETS.put(room.shard, _key(room, position) + number.to_bytes(8), row)
+
+
+def _key(room: Room, position: int) -> bytes:
+    return room.prefix + position.to_bytes(8)

@@ -1,0 +1,77 @@
+"""Which rooms each sliding-sync connection has been sent, so that any front can carry it on.
+
+It is kept on the user's shard, and written only when a window changes. A few are kept for each
+connection, since a reply may be lost, and a request that was given up may still be running.
+"""
+
+import msgspec
+
+from cairn.cluster.shard.budget_classes import FLOOR
+from cairn.cluster.shard.eras import era_of
+from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, key_of
+from cairn.rooms.sync.missed_redactions import Owed
+from cairn.rooms.views.news import View
+from cairn.runtime.clock import now_ms
+
+LIFETIME_MS = 7 * 86_400_000
+MAX_PER_USER = 64
+SPARE_WINDOWS = 2
+
+
+class Window(msgspec.Struct, array_like=True):
+    views: list[View] = []
+    rooms: dict[str, int] = {}
+    """Each room with the index of its view."""
+    absent: dict[str, Owed] = {}
+    """Rooms that have left it, with the redactions that they are owed on their return."""
+
+
+class _Row(msgspec.Struct, array_like=True):
+    stored_ms: int
+    windows: dict[int, msgspec.Raw]
+
+
+WINDOWS = Records(
+    78,
+    "sliding sync windows",
+    _Row,
+    Retention(Keep.EXPIRES, f"Seven days, for a user's last {MAX_PER_USER} connections.", (FLOOR,)),
+)
+_decode = msgspec.msgpack.Decoder(Window).decode
+
+
+@operation("rooms.load_window")
+def load_window(shard: Shard, user_id: str, connection: str, number: int) -> Window | None:
+    row = WINDOWS.get(shard, user_id, connection)
+    return _decode(row.windows[number]) if row and number in row.windows else None
+
+
+@operation("rooms.store_window")
+def store_window(
+    shard: Shard, user_id: str, connection: str, base: int, window: Window
+) -> tuple[int, int]:
+    """Returns the window's number and its era. `base` is that of the one it follows."""
+    row = WINDOWS.get(shard, user_id, connection)
+    windows = row.windows if row else {}
+    kept = {base, *sorted(windows)[-SPARE_WINDOWS:]}
+    windows = {number: stored for number, stored in windows.items() if number in kept}
+    number = shard.next_position()
+    windows[number] = msgspec.Raw(msgspec.msgpack.encode(window))
+    WINDOWS.put(shard, user_id, connection, value=_Row(now_ms(), windows))
+    if row is None:
+        ages = [(other.stored_ms, key) for key, other in WINDOWS.under(shard, user_id)]
+        if len(ages) > MAX_PER_USER:
+            WINDOWS.table.delete(shard, key_of(user_id) + min(ages)[1])
+    return number, era_of(shard)
+
+
+@job(3600.0)
+def expire_windows(shard: Shard) -> None:
+    for key, _ in WINDOWS.table.under(shard):
+        # Read again, since it may have been stored anew during a pause.
+        row = WINDOWS.table.get(shard, key)
+        if row and WINDOWS.decode(row).stored_ms < now_ms() - LIFETIME_MS:
+            WINDOWS.table.delete(shard, key)
+        shard.pause()

@@ -1,0 +1,1 @@
+"""How a room fails safe while a signature or an event's content cannot be verified."""

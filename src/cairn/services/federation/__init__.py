@@ -1,1 +1,0 @@
-"""Federation work that runs on fronts: receiving, sending, joining and filling gaps."""
