@@ -41,4 +41,17 @@ If it believes the gap and keeps old timelines, the message stays on the wrong s
 
 **Tests.** `tests/real_clients/test_speaking_while_behind.py` and `tests/client/test_own_message_after_a_gap.py`.
 
-**Checked** by a second reader, a model. The proof holds for history that is missing. It does not for a gap of over 1,000 events or a filter with a `limit`: replies that are not `limited` could bring such a gap in order, at the price of delaying the newest messages. That is the open bug `js-sdk-far-behind`.
+**Checked** by a second reader, a model. The proof holds for history that is missing. It does not for a gap of over 1,000 events or a filter with a `limit`: replies that are not `limited` could bring such a gap in order, at the price of delaying the newest messages. That was the bug `js-sdk-far-behind`.
+
+## Over 1,000 events behind
+
+Long-polls with no `limit` now bring such a gap in parts, oldest first. Each part is the stretch that a sync would have read at that position, with its own state, and the token holds the room there.
+
+The old rule took any message of the user's that was over ten minutes old for the device's own. With parts, a phone would have been sent days of history because its owner had spoken from a laptop.
+So each room now keeps where a user's devices last spoke. That costs one small read and write for each local send, and also ends the 1,000 events that such phones were sent. The read is not measured.
+0.5.0 kept no such row, so a device that spoke before the upgrade and has not synced since gets no parts.
+
+Two cases stay, and the first reader's remedy is not open to either. Their proof has no second reader yet.
+
+- **A named `limit`.** The specification says that a timeline which is limited has the most recent events. A client that names a limit has asked to skip the rest. With 10, a gap of 50,000 would take 5,000 round trips.
+- **`timeout=0`.** It must show every acknowledged write, so it ends at the newest event, and a reply's size is bounded. Past that size it is `limited`.

@@ -1,5 +1,7 @@
 """matrix-js-sdk does not believe a `limited` timeline that has its own message."""
 
+import asyncio
+
 import pytest
 
 from tests.client.readers import bodies, room_filter, section
@@ -81,3 +83,23 @@ async def test_a_token_is_never_behind_the_state_that_came_with_it(ada, bob, is_
     assert "m.room.topic" in [event["type"] for event in told["state"]["events"]]
     page = (await bob.read(room, "messages", dir="b", limit=1, from_=bob.since)).ok()
     assert page["chunk"][0]["type"] == "m.room.topic"
+
+
+async def test_long_polls_bring_a_large_gap_in_order(ada, bob):
+    await bob.join(room := await ada.create_room())
+    since = (await bob.now())["next_batch"]
+    for topic in "first", "second":
+        await asyncio.gather(*[ada.say(room, *["x"] * 55) for _ in range(20)])
+        await ada.call("PUT", "rooms", room, "state", "m.room.topic", body={"topic": topic})
+    await bob.say(room, "own")
+    await ada.say(room, "last")
+    assert bodies(section(await bob.now(), room)["timeline"]["events"])[-1] == "last"
+    bob.since, events = since, []
+    while not events or events[-1]["content"].get("body") != "last":
+        told = section(await bob.until(lambda reply: section(reply, room)), room)
+        assert not told["timeline"]["limited"]
+        assert not told.get("state", {}).get("events")
+        assert len(told["timeline"]["events"]) <= 1000
+        events += told["timeline"]["events"]
+    assert len(events) == len({event["event_id"] for event in events}) == 2204
+    assert [events[at]["content"]["topic"] for at in (1100, 2201)] == ["first", "second"]

@@ -7,7 +7,7 @@ import pytest
 from cairn.rooms.registry import require_room
 from cairn.rooms.store import node_facts
 from cairn.rooms.store.auth_graph import AuthGraph
-from cairn.rooms.store.node_facts import Ages, MemberServers
+from cairn.rooms.store.node_facts import Ages
 from tests.rooms.room_rig import Branch, new_room, receive
 
 
@@ -26,18 +26,6 @@ def test_no_node_is_called_older_than_it_is(wild_share):
     assert answered > (0 if wild_share else 10_000)
 
 
-def test_a_server_is_right_or_forgotten(monkeypatch):
-    monkeypatch.setattr(node_facts, "MAX_SERVERS", len(node_facts._names) + 20)
-    chance, rooms, truth = random.Random(1), [MemberServers(), MemberServers()], {}
-    for number in range(1, 1000):
-        room, server = chance.choice(rooms), f"s{chance.randrange(number // 10 + 1)}.test"
-        room.note(number, server)
-        truth[room, number] = server
-        assert room.get(number) == server
-        old = chance.randint(1, number)
-        assert all(each.get(old) in ("", truth.get((each, old))) for each in rooms)
-
-
 def test_a_new_owner_reads_the_nodes_that_the_last_one_need_not(on_shard, monkeypatch):
     users, read, node = [f"@guest:s{n}.test" for n in range(4)], [], AuthGraph.node
     monkeypatch.setattr(AuthGraph, "node", lambda graph, n: read.append(n) or node(graph, n))
@@ -46,9 +34,8 @@ def test_a_new_owner_reads_the_nodes_that_the_last_one_need_not(on_shard, monkey
 
     def ask(room):
         read.clear()
-        for join, user in zip(joins[:-1], users, strict=False):
+        for join in joins[:-1]:
             number = room.events.require(join.event_id)
-            assert room.graph.server_of_member(number) == user.partition(":")[2]
             assert room.graph.is_before(number, joins[-1].origin_server_ts + 1)
         return len(read)
 

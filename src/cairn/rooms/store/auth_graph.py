@@ -16,12 +16,11 @@ from msgspec import Struct
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS, key_of_texts
 from cairn.protocol.events import Event
-from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import POWER_LEVELS_KEY, StateKey
 from cairn.protocol.resolution import is_power_event
 from cairn.rooms.store.cache import new_owner
 from cairn.rooms.store.event_store import MissingEventError
-from cairn.rooms.store.node_facts import Ages, MemberServers
+from cairn.rooms.store.node_facts import Ages
 from cairn.rooms.store.schema import CITATIONS, CITED_ACROSS, NODES
 from cairn.runtime.cache import FixedCache, GenerationalCache, fixed_cache
 from cairn.runtime.memory import MIB, MemoryClass
@@ -65,7 +64,6 @@ class AuthGraph:
         self._prefix = prefix
         self._owner = new_owner()
         self._ages = Ages()
-        self._servers = MemberServers()
 
     def node(self, number: int) -> Node:
         node = _nodes.get(self._owner + number)
@@ -83,11 +81,6 @@ class AuthGraph:
             self._ages.is_surely_before(number, origin_server_ts)
             or self.node(number).origin_server_ts < origin_server_ts
         )
-
-    def server_of_member(self, number: int) -> str:
-        if not (server := self._servers.get(number)):
-            self._servers.note(number, server := server_of(self.node(number).key[1]))
-        return server
 
     def remembering(self) -> "AuthGraph":
         """The same graph, keeping every node it reads: a large conflict outgrows the cache."""
@@ -172,8 +165,6 @@ class AuthGraph:
         NODES.put(self._shard, self._prefix + number.to_bytes(8), _encode(node))
         _nodes.put(self._owner + number, node)
         self._ages.note(number, event.origin_server_ts)
-        if event.membership is not None:
-            self._servers.note(number, server_of(key[1]))
         if not is_counted:
             self._set_count(number, 0)
         return newly_cited

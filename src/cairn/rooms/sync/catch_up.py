@@ -65,6 +65,8 @@ class Question(msgspec.Struct, array_like=True):
     """That of `since`."""
     through: int = 0
     """The position of the answer that this goes on from."""
+    stops: int = 0
+    """In how many rooms the answer may end before the newest event."""
 
 
 class Answer(msgspec.Struct, array_like=True):
@@ -112,6 +114,7 @@ def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
             if not _add_room(shard, question, want, answer, allowance):
                 return None
             if len(told) > count:
+                question.stops -= told[-1].stops_at is not None
                 size += (room_bytes := _size(told[-1]))
                 if room_bytes > MAX_ROOM_BYTES:
                     del told[-1]
@@ -195,6 +198,10 @@ def _joined(
         news.is_limited |= want.is_new and since is None and question.since is not None
         if news.is_limited and question.since is not None:
             stretch.add_echo(may_close_gap=since is not None)
+        may_stop = question.stops and not (news.is_snapshot or want.is_new)
+        if news.is_limited and may_stop and (part := stretch.oldest_part()):
+            stretch, news = part
+            stretch.add_timeline()
         if stretch.add_state(full=question.full_state or want.is_new):
             news.summary = summary_of(room)
             stretch.add_heroes(news.summary)

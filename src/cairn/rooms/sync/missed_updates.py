@@ -25,7 +25,7 @@ from cairn.rooms.sync.missed_redactions import Owed, add_missed
 from cairn.rooms.views.failures import contained
 from cairn.rooms.views.gists import replaced_by
 from cairn.rooms.views.news import News
-from cairn.rooms.views.own_events import transaction_of
+from cairn.rooms.views.own_events import sent_from
 from cairn.rooms.views.rendering import render_for_members
 from cairn.rooms.views.sight import is_withheld
 from cairn.rooms.views.updates import MAIN_THREAD, Chunk, Line, Stale, Update, merge
@@ -127,7 +127,7 @@ def _event(
     updates: list[Update] = []
     if is_shown := not is_withheld(room, entry):
         json = render_for_members(room, entry, replaced_by(room, entry))
-        alert, transaction = alert_of(room, entry), transaction_of(room, entry)
+        alert, transaction = alert_of(room, entry), sent_from(room, entry)
         line = line_of(room, entry, json, transaction, alert, may_write=False)
         line.arrived_ms = arrived_ms
         updates += [line, *_made_stale(room, entry, line)]

@@ -4,7 +4,7 @@ The rules are in `sync_rules`.
 """
 
 from collections.abc import Iterable
-from functools import partial
+from functools import cached_property, partial
 from itertools import chain
 from operator import itemgetter
 
@@ -19,14 +19,13 @@ from cairn.rooms.history.handed import Handed, note_handed, take_back
 from cairn.rooms.history.listing import listed_events
 from cairn.rooms.history.trails import Trail
 from cairn.rooms.model import EMPTY_STATE, START, Cursor, Entry, StateVersion
-from cairn.rooms.notifications.read_marks import last_spoken
 from cairn.rooms.notifications.recent import has_more_after
 from cairn.rooms.past.past_states import PastState
 from cairn.rooms.store.event_store import FEW_EVENTS
 from cairn.rooms.sync.stand_ins import stand_in
 from cairn.rooms.views.filters import MAX_LIMIT
 from cairn.rooms.views.news import ANY, Echo, News, View
-from cairn.rooms.views.own_events import is_device_forgotten, transaction_id_of
+from cairn.rooms.views.own_events import is_device_forgotten, last_sent, transaction_id_of
 from cairn.rooms.views.rendering import render_member
 from cairn.rooms.views.sight import Sight
 from cairn.rooms.views.summary import SUMMARY_TYPES, heroes_for
@@ -94,8 +93,9 @@ class Stretch:
         self._shows_state = was_in
         self._through = min(self._through, self._sight.standing.left_position)
 
-    def add_timeline(self) -> None:
-        room, viewer = self._room, self._sight.viewer
+    def read_timeline(self) -> tuple[list[Entry], Cursor | None, int]:
+        """Newest first, with where it stops and the room's count of moves. Sets `is_limited`."""
+        room = self._room
         stop = None if self._since is None else room.cursor_since(self._since)
         while True:
             moves = room.head.moves
@@ -104,6 +104,11 @@ class Stretch:
                 break
         if self._shows_state:
             self._stop_at_loser(newest_first)
+        return newest_first, stop, moves
+
+    def add_timeline(self) -> None:
+        room, viewer = self._room, self._sight.viewer
+        newest_first, stop, moves = self.read_timeline()
         farewell = self._unplaced_farewell(newest_first)
         entries = self._entries = newest_first[::-1]
         self._news.timeline = [self._sight.render(entry, with_room_id=False) for entry in entries]
@@ -132,13 +137,42 @@ class Stretch:
             self.add_timeline()
         news.echo = self._echo(self._entries) if news.is_limited else None
 
+    def oldest_part(self) -> "tuple[Stretch, News] | None":
+        """As much of a `limited` stretch's start as one reply can bring with no gap.
+
+        Only if the device has sent a message in the stretch, after an event that it lacks.
+        """
+        room, since = self._room, self._since or 0
+        if not self._view.may_grow or self._last_sent <= since:
+            return None
+        start, view = room.cursor_since(since), replace(self._view, limit=MAX_LIMIT)
+        if start < room.cut or room.order.gaps(start, self._end, 1):
+            return None
+        entries = room.timeline(start, MAX_LIMIT, backwards=False).entries
+        lacked = (each.position for each in entries if not self._is_echo(each))
+        if min(lacked, default=entries[-1].position if entries else 0) >= self._last_sent:
+            return None
+        ends = sorted(each.position for each in entries if since < each.position < self._through)
+        while ends:
+            news = News(room.room_id, stops_at=(ends[-1], min(room.position, self._through)))
+            part = Stretch(self._sight, view, news, since, ends[-1])
+            part.read_timeline()
+            if not news.is_limited:
+                return part, news
+            del ends[len(ends) // 2 :]
+        return None
+
+    @cached_property
+    def _last_sent(self) -> int:
+        return last_sent(self._room, self._sight.viewer.user_id, self._sight.viewer.device_id)
+
     def _has_closable_echo(self) -> bool:
         """Whether one is in the timeline or in its gap, and a reply can hold them both."""
         room, since = self._room, self._since or 0
         if has_more_after(room, since, MAX_LIMIT):
             return False
         entries = self._entries
-        if last_spoken(self._sight) > since:
+        if self._last_sent > since:
             stop = room.cursor_since(since)
             entries = room.timeline(self._end, MAX_LIMIT, backwards=True, stop=stop).entries[::-1]
         return self._echo(entries) is not None
@@ -235,7 +269,7 @@ class Stretch:
         if entry.event.sender != viewer.user_id or entry.event.state_key is not None:
             return False
         if self._view.may_grow and is_device_forgotten(self._room, entry):
-            return True
+            return entry.position <= self._last_sent
         return transaction_id_of(self._room, entry, viewer.device_id) is not None
 
     def _is_wanted(self, entry: Entry) -> bool:

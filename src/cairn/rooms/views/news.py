@@ -160,3 +160,5 @@ class News(msgspec.Struct, array_like=True):
     has_more_redactions: bool = False
     echo: Echo | None = None
     """Set if the timeline is `limited`, and the device lacks an event before one of its own."""
+    stops_at: tuple[int, int] | None = None
+    """If later events are left for the next reply: the positions of this end, and of theirs."""

@@ -1,15 +1,19 @@
 """Which device sent an event, so that it can match the event with its local echo."""
 
+from operator import itemgetter
+
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject
+from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
 
 LIFETIME_MS = 600_000
+MAX_DEVICES = 10
 
 Transaction = tuple[str, str]
 """A device ID and its transaction ID."""
@@ -21,6 +25,14 @@ SENT = Records(
     Retention(Keep.EXPIRES, "Ten minutes.", (WORKING,)),
 )
 """By shard position, which is the order of expiry: the time, the event's number, and who."""
+
+LAST_SENT = Records(
+    610,
+    "where devices last spoke",
+    dict[str, int],
+    Retention(Keep.FLOOR, f"One row a local user and room, for their last {MAX_DEVICES} devices."),
+)
+"""By room and user: a shard position for each device, the oldest first."""
 
 
 class _Sending:
@@ -47,12 +59,31 @@ def claim_transaction(room: Room, entry: Entry) -> Transaction | None:
         SENT.put(
             room.shard, entry.position, value=(stamp_ms(room.shard), entry.number, transaction)
         )
+        key = room.room_id, entry.event.sender
+        known = (LAST_SENT.get(room.shard, *key) or {}) | {transaction[0]: entry.position}
+        newest = sorted(known.items(), key=itemgetter(1))[-MAX_DEVICES:]
+        LAST_SENT.put(room.shard, *key, value=dict(newest))
     return transaction
+
+
+def last_sent(room: Room, user_id: str, device_id: str) -> int:
+    """A position after which the device has sent nothing in this room."""
+    known = LAST_SENT.get(room.shard, room.room_id, user_id) or {}
+    return known.get(device_id) or (min(known.values()) if len(known) == MAX_DEVICES else 0)
 
 
 def transaction_of(room: Room, entry: Entry) -> Transaction | None:
     row = SENT.get(room.shard, entry.position)
     return row[2] if row and row[1] == entry.number else None
+
+
+def sent_from(room: Room, entry: Entry) -> Transaction | None:
+    """Like `transaction_of`, but a device's last event keeps its device, with an empty ID."""
+    found, sender = transaction_of(room, entry), entry.event.sender
+    if found or server_of(sender) != room.shard.server_name:
+        return found
+    known = LAST_SENT.get(room.shard, room.room_id, sender) or {}
+    return next(((device, "") for device, at in known.items() if at == entry.position), None)
 
 
 def transaction_id_of(room: Room, entry: Entry, device_id: str) -> str | None:

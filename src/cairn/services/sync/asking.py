@@ -160,6 +160,7 @@ async def _from_drafts(
             draft is None
             or (draft.want, draft.view) != (replace(want, view=0), question.views[want.view])
             or draft.tail is not hub.tails.rooms.get(room_id)
+            or (draft.news and draft.news.stops_at and not question.stops)
             or draft.era != answer.era
             or draft.through > answer.position
             or not draft.catch_up(question.viewer)

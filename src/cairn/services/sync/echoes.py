@@ -2,8 +2,9 @@
 
 matrix-js-sdk holds its message from the send's reply. If a `limited` timeline has an event that it
 holds, it takes the timeline for continuous, and drops all before that event. Where the client has
-named no limit, the timeline grows to close the gap (`View.may_grow`). If it is still `limited`, a
-long-poll ends it just before the message, and its token has the next reply go on from there.
+named no limit, the timeline grows to close the gap (`View.may_grow`), and long-polls bring a gap
+that is too large for one reply in parts (`News.stops_at`). If it is still `limited`, a long-poll
+ends it just before the message, and its token has the next reply go on from there.
 
 A sync with `timeout=0` must show every acknowledged write, and cannot stop early. Nor can one
 whose state changes after the message. The next long-poll then marks the gap again, with an empty
@@ -28,6 +29,10 @@ async def harvest_around_echoes(rooms: RoomReader, watcher: Watcher, is_strict: 
     was_held = {room_id: held[0] for room_id, held in token.held.items()}
     harvest = await rooms.harvest(is_strict=is_strict)
     for index, excerpt in enumerate(harvest.joined):
+        if stop := excerpt.news.stops_at:
+            token.held[room_id := excerpt.news.room_id] = stop
+            if followed := watcher.reader.tails.get(room_id):
+                watcher.notice(followed)
         if (echo := excerpt.news.echo) is None:
             continue
         news, tail = excerpt.news, watcher.reader.tails.get(excerpt.news.room_id)

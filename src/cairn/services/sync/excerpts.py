@@ -37,6 +37,7 @@ class Excerpt:
         "is_eventful",
         "last_notifying",
         "memory_bytes",
+        "needs_shard",
         "news",
         "notifying",
         "rendered",
@@ -61,6 +62,8 @@ class Excerpt:
         self.ephemeral: dict[str, Raw] | None = None
         """These two are for the API that serves it to fill in."""
         self.memory_bytes = 0
+        self.needs_shard = False
+        """Only the shard can bring this viewer's gap in parts."""
 
 
 def joined(chunks: list[Chunk], since: int) -> Chunk:
@@ -96,10 +99,12 @@ def excerpt_of(room_id: str, chunk: Chunk, view: View, viewer: Viewer) -> Excerp
         senders.update([line.sender for line in events])
         _add_alerts(excerpt, events)
         _add_lines(excerpt, chunk.lines, events, view, viewer)
-        if view.may_grow and news.is_limited and view.limit < len(events) <= MAX_LIMIT:
+        if view.may_grow and news.is_limited:
             excerpt.concerned = excerpt.concerned.union(e.sender for e in events if e.transaction)
             if viewer.user_id in excerpt.concerned and _echo(chunk.lines, events, viewer):
-                return excerpt_of(room_id, chunk, replace(view, limit=MAX_LIMIT), viewer)
+                if view.limit < len(events) <= MAX_LIMIT:
+                    return excerpt_of(room_id, chunk, replace(view, limit=MAX_LIMIT), viewer)
+                excerpt.needs_shard = True
     if chunk.typing is not None:
         typists = chunk.typing.user_ids
         news.typing = [user_id for user_id in typists if user_id not in viewer.ignored]
@@ -166,10 +171,10 @@ def _add_lines(
 
 
 def _echo(lines: list[Line | Correction], shown: list[Line], viewer: Viewer) -> Echo | None:
-    if not (own := [index for index, line in enumerate(shown) if _transaction_id(line, viewer)]):
+    if not (own := [index for index, line in enumerate(shown) if _is_own(line, viewer)]):
         return None
     events = (line for line in lines if isinstance(line, Line))
-    lacked = next((line for line in events if not _transaction_id(line, viewer)), None)
+    lacked = next((line for line in events if not _is_own(line, viewer)), None)
     if lacked is None or lacked.position > shown[own[-1]].position:
         return None
     position = shown[own[0]].position
@@ -226,7 +231,11 @@ def as_seen(line: Line, viewer: Viewer) -> bytes:
     return with_transaction_id(line.json, own) if own else line.json
 
 
+def _is_own(line: Line, viewer: Viewer) -> bool:
+    return _transaction_id(line, viewer) is not None
+
+
 def _transaction_id(line: Line, viewer: Viewer) -> str | None:
-    """If the viewer's own device sent the event."""
+    """If the viewer's own device sent the event. Empty if the ID has expired."""
     own = line.sender == viewer.user_id and line.transaction
     return own[1] if own and own[0] == viewer.device_id else None

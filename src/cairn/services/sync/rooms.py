@@ -374,6 +374,9 @@ class RoomReader:
         since = None if self.is_first else self.token.shards.get(shard, 0)
         era = self.token.eras.get(shard, 0)
         question = Question(self.viewer, [], [], since, self.full_state, era)
+        if not self._is_strict:
+            shards = max(1, len(self._watcher.reader.memberships))
+            question.stops = max(1, MAX_NAMED_ROOMS // shards)
         work = self._fetch(shard, question, self._known_in(shard))
         task = self._asking[shard] = self._watcher.hub.front.tasks.spawn(work)
         task.add_done_callback(self._answered)

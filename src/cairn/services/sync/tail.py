@@ -295,7 +295,8 @@ class Tail:
         if viewer.user_id in shared.concerned or (
             viewer.ignored and not viewer.ignored.isdisjoint(shared.senders)
         ):
-            return excerpt_of(self.room_id, self.after(since), view, viewer)
+            own = excerpt_of(self.room_id, self.after(since), view, viewer)
+            return None if own.needs_shard else own
         return shared
 
     def _share(self, key: tuple[int, View], excerpt: Excerpt) -> None:
