@@ -5,6 +5,7 @@ It runs after the audit, as the governor drops anchors only when it may cut no m
 
 import asyncio
 import base64
+from collections import Counter
 
 from sim.matrix.events import Event
 from sim.matrix.signing import Json
@@ -41,7 +42,7 @@ async def probe_expired_anchors(rig: Rig, world: World, server: RemoteServer) ->
 
     await asyncio.to_thread(_shift_clocks, rig, _HOURS_LATER)
     await _send(world, who, room)
-    has_expired = await _press_until_expired(rig, world, who, room, old[-1])
+    pressed = await _press_until_expired(rig, world, who, room, old)
     first = (await world.ask(who, "GET", path_of("sync", filter=_EVERYTHING))).json
     state = (await world.ask(who, "GET", path_of("rooms", room_id, "state"))).json
     await asyncio.to_thread(_restart_all, rig)
@@ -58,7 +59,7 @@ async def probe_expired_anchors(rig: Rig, world: World, server: RemoteServer) ->
     world.note(
         "expired",
         room=room_id,
-        has_expired=has_expired,
+        **pressed,
         old=[event.id for event in old],
         late=late.id,
         synced=[
@@ -71,13 +72,15 @@ async def probe_expired_anchors(rig: Rig, world: World, server: RemoteServer) ->
 
 
 async def _press_until_expired(
-    rig: Rig, world: World, who: Member, room: Room, event: Event
-) -> bool:
+    rig: Rig, world: World, who: Member, room: Room, old: list[Event]
+) -> Json:
     """State cannot be freed, so under a lower budget the governor drops old anchors.
 
-    It takes no messages from so light a room, which is therefore compacted by hand. That comes
-    last, as a cut keeps what is still owed to a server, and no anchor expires past such an event.
+    It takes no messages from so light a room, which is therefore compacted by hand. The cut
+    may keep bodies that are still owed to a server, and the governor must later let those go.
     """
+    path, body = ADMIN_API + path_of("rooms", room.id, "compact"), {"keep_newest": 1}
+    cut = (await world.doors.client(rig.token(), "POST", path, body)).json
     nodes = len(await asyncio.to_thread(rig.cluster.nodes))
     await asyncio.to_thread(rig.set_budget, 10 * nodes * NODE_BUDGET_BYTES)
     heavy = (await world.ask(who, "POST", "/createRoom", {})).json["room_id"]
@@ -89,16 +92,28 @@ async def _press_until_expired(
 
     for _ in range(nodes * _BURSTS_PER_NODE):
         await asyncio.gather(*(add_state() for _ in range(_BURST)))
-    path, body = ADMIN_API + path_of("rooms", room.id, "compact"), {"keep_newest": 1}
-    await world.doors.client(rig.token(), "POST", path, body)
     await asyncio.to_thread(rig.set_budget, nodes * NODE_BUDGET_BYTES)
 
-    async def has_expired() -> bool:
+    async def status_of(event: Event) -> str:
         answer = await _look_up(world, who, room, event)
-        return bool(answer.get(COMPACTED, {}).get("status") == "unknown_or_expired")
+        return str(answer.get(COMPACTED, {}).get("status") or answer.get("errcode", "shown"))
+
+    async def has_expired() -> bool:
+        return await status_of(old[-1]) == "unknown_or_expired"
 
     try:
-        return await until(has_expired)
+        if await until(has_expired):
+            return {"has_expired": True}
+        budget = (await world.doors.client(rig.token(), "GET", f"{ADMIN_API}/budget")).json
+        clues = {
+            "old_events": Counter([await status_of(event) for event in old]),
+            "events_cut": cut["events"],
+            "floor_bytes": budget["floor_bytes"] - budget["layers"]["logs"],
+            "message_bytes": budget["layers"]["messages"],
+            "room_bytes": budget["room_bytes"],
+            "warnings": budget["warnings"],
+        }
+        return {"has_expired": False, "clues": clues}
     finally:
         await asyncio.to_thread(rig.set_budget, 10 * nodes * NODE_BUDGET_BYTES)
 

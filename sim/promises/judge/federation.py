@@ -45,7 +45,8 @@ def _judge_outages(record: Record, findings: Findings) -> None:
 def _judge_expiry(record: Record, findings: Findings) -> None:
     if record["expiry_began"]:
         has_expired = any(entry["has_expired"] for entry in record["expired"])
-        findings.require("compacted", has_expired, "no anchor expired, so nothing is shown")
+        clues = [entry.get("clues") for entry in record["expired"]] or ["the probe did not end"]
+        findings.require("compacted", has_expired, "no anchor expired, so nothing is shown", *clues)
     for entry in record["expired"]:
         room, (before, after) = entry["room"], entry["states"]
         for way in ("synced", "history"):

@@ -93,6 +93,25 @@ def make_cut(room: Room, cut: int) -> Checkpoint:
     return checkpoint
 
 
+def release_pins(room: Room) -> None:
+    """Drop the bodies that the last cut kept, and that nobody needs any more.
+
+    A quiet room has no next cut to do that. The caller holds the room's compaction lock.
+    """
+    if room.checkpoint is None:
+        return
+    cut, held = room.head.cut, set(pins.held(room))
+    extremities = list(map(room.events.require, room.checkpoint.extremities))
+    if not (unneeded := held - pins.needed(room, cut, extremities)):
+        return
+    wanted = chain(relied_on.pinned_events(room), relied_on.thread_roots(room, _past(cut)))
+    relied = relied_on.keep(room, wanted, cut) | horizon.spared_in(room.shard, room.prefix)
+    _spare(room, relied & held, held)
+    with _holding(room):
+        for number in unneeded - relied - pins.needed_lately(room, cut, extremities):
+            schema.PINNED.delete(room.shard, room.events.key(number))
+
+
 def sweep(room: Room) -> None:
     head, shard, prefix, key = room.head, room.shard, room.prefix, room.events.key
     cut = head.cut

@@ -73,6 +73,9 @@ def expire_anchors(shard: Shard, room_id: str, before_ms: int, dry_run: bool = F
     """Drop the anchors of compacted messages. Gives how many events the horizon passed."""
     room = require_room(shard, room_id)
     with _compacting(room):
+        if not dry_run:
+            with shard.in_background():
+                cutting.release_pins(room)
         passed = (horizon := expiry.choose_horizon(room, before_ms)) - room.head.horizon
         if passed and not dry_run:
             expiry.expire(room, horizon)

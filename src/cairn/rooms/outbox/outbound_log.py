@@ -205,9 +205,21 @@ class OutboundLog:
     # For compaction.
 
     def oldest_event(self, room_id: str) -> int | None:
-        """The number, in its room, of the first event that is still in the log."""
-        events = self._events.get(room_id)
-        return events[0][1] if events else None
+        """The number, in its room, of the first event in the log that a server may still lack.
+
+        A delivered event stays in the log while a server of any other room is behind.
+        """
+        if events := self._events.get(room_id):
+            passed = min(cursor.number for cursor in self._cursors)
+            behind = [each for cursor in self._cursors for each in cursor.behind.items()]
+            shared, taken = _NOBODY, passed
+            for number, event_number, item in events:
+                if item.recipients is not shared:
+                    shared = item.recipients
+                    taken = min([passed, *(at for server, at in behind if server in shared)])
+                if number > taken:
+                    return event_number
+        return None
 
     def events_overdue(self, room_id: str) -> Iterator[tuple[Event, set[str]]]:
         """A room's events that servers are reported to be behind with, and those servers."""

@@ -74,13 +74,15 @@ async def cut_history(front: Front, cut: Cut) -> bool:
 
 
 async def free_anchors(front: Front, rooms: list[Ages]) -> bool:
-    latest_ms = await time_ago(front, int(history_of(front).anchor_min_age * 1000))
-    horizon = choose_horizon(rooms, latest_ms)
-    expired = await _in_rooms(
-        front,
-        list(horizon),
-        lambda room_id: front.cluster.call(expire_anchors, room_id, horizon[room_id]),
-    )
+    """A room's last compacted events keep their anchors, so the oldest may have none to give."""
+    latest_ms, expired = await time_ago(front, int(history_of(front).anchor_min_age * 1000)), 0
+
+    async def expire(room_id: str) -> int:
+        return await front.cluster.call(expire_anchors, room_id, horizon[room_id])
+
+    while not expired and (horizon := choose_horizon(rooms, latest_ms)):
+        expired = await _in_rooms(front, list(horizon), expire)
+        rooms = [room for room in rooms if room.room_id not in horizon]
     if expired:
         logger.info("Dropped the anchors of %d events", expired)
         await front.cluster.call_all(reclaim_anchors)

@@ -132,12 +132,12 @@ Cut = dict[str, int]
 
 
 def choose_horizon(rooms: Sequence[Ages], latest_ms: int) -> Cut:
-    """The oldest quarter of the time for which anchors may go."""
+    """The oldest quarter of the time for which anchors may go, in whole seconds."""
     oldest = {
         room.room_id: room.oldest_anchor_ms
         for room in rooms
         if room.oldest_anchor_ms is not None and room.oldest_anchor_ms + 1000 <= latest_ms
     }
     first_ms = min(oldest.values(), default=latest_ms)
-    before_ms = first_ms + max(1000, (latest_ms - first_ms) // 4)
+    before_ms = first_ms + max(1000, (latest_ms - first_ms) // 4000 * 1000)
     return {room_id: before_ms for room_id, at_ms in oldest.items() if at_ms < before_ms}
