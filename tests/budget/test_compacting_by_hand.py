@@ -94,7 +94,6 @@ async def test_nothing_more_is_begun_for_a_command_that_has_gone(monkeypatch):
     by_hand = ByHand(SimpleNamespace(cluster=cluster))
     front = SimpleNamespace(service=lambda _: by_hand, settings=Settings({}))
     monkeypatch.setattr("cairn.services.budget.by_hand.LOOK_S", 0)
-    monkeypatch.setattr(budget, "require_admin", everywhere)
     requests = [SimpleNamespace(front=front, json=wish, is_dispensable=False) for _ in range(5)]
     work = [budget.reclaim(requests[0]), *(budget.compact(each, "!a") for each in requests[1:])]
     tasks = list(map(asyncio.create_task, work))

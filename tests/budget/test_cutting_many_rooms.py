@@ -31,13 +31,9 @@ async def test_the_command_unpacks_a_block_of_many_rooms_once(tmp_path, monkeypa
         settle(shard)
         return sum(part.rows for part in AUTH_EVENTS.tree(shard).manifest.parts())
 
-    async def admit(_):
-        return None
-
     async with LocalCluster(tmp_path, shards=1) as local:
         rows = await local.on_shard(0, fill)
         await local.reopen(0)
-        monkeypatch.setattr(budget, "require_admin", admit)
         monkeypatch.setattr(BLOCKS.memory, "limit_bytes", 700_000)
         monkeypatch.setattr(tree.UNPACKER, "run", lambda work: unpacked.append(1) or run(work))
         listed = await budget.room_ids(SimpleNamespace(front=local))

@@ -13,9 +13,11 @@ UNTIMED = ["PUT /_matrix/federation/v1/invite/{room_id}/{event_id}"]
 
 def test_every_client_and_federation_handler_has_a_case():
     router = Router(ROUTES)
-    timed = {router.find(c.method, c.path.partition("?")[0])[0].endpoint for c in CASES}
+    timed = {router.find(c.method, c.path.partition("?")[0])[0].endpoint.__wrapped__ for c in CASES}
     public = [route for route in ROUTES if route[1].startswith(("/_matrix/", "/.well-known/"))]
-    assert sorted(f"{m} {path}" for m, path, h in public if h not in timed) == sorted(UNTIMED)
+    assert sorted(f"{m} {path}" for m, path, h in public if h.__wrapped__ not in timed) == sorted(
+        UNTIMED
+    )
 
 
 async def test_every_case_succeeds(start_cairn):

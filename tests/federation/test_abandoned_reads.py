@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.api.federation import room_history
+from cairn.api.http import ROUTES
 from cairn.cluster.client import Cluster
 from cairn.federation.serve.front import history, shared_reads
 from cairn.net.rpc.peers import Dialer
@@ -35,7 +36,7 @@ async def test_reads_that_were_given_up_never_reach_the_shard(monkeypatch):
         writer.write(f"GET {path} HTTP/1.1\r\nHost: a\r\n\r\n".encode())
         return reader, writer
 
-    monkeypatch.setattr(room_history, "authenticate", authenticate)
+    monkeypatch.setattr(room_history, "for_servers", authenticate)
     monkeypatch.setattr(shared_reads, "READS_PER_ORIGIN", 1)
     front = SimpleNamespace(cluster=Cluster("", 1, Dialer(None)), server_name="a")
     front.cluster.call = call
@@ -43,7 +44,7 @@ async def test_reads_that_were_given_up_never_reach_the_shard(monkeypatch):
     front.service = lambda _: reads
     service = history.History(front)
     front.service = lambda _: service
-    server = bare_server([("GET", PATH, room_history.state_ids)], front)
+    server = bare_server(ROUTES, front)
     listener = socket.create_server(("127.0.0.1", 0))
     address = listener.getsockname()
     server.serve(listener, None)
@@ -82,7 +83,7 @@ async def test_a_read_that_outlasts_its_patience_is_told_when_to_retry(
         request.deadline_s = monotonic_s() + 0.05
         return SimpleNamespace(origin="far.test", parse=lambda gap: gap([], ["$a"]))
 
-    monkeypatch.setattr(room_history, "authenticate", authenticate)
+    monkeypatch.setattr(room_history, "for_servers", authenticate)
     front = SimpleNamespace(cluster=Cluster("", 1, Dialer(None)), server_name="a")
     front.cluster.call = lambda *_: asyncio.Event().wait()
     reads = shared_reads.SharedReads(front)
@@ -90,7 +91,7 @@ async def test_a_read_that_outlasts_its_patience_is_told_when_to_retry(
     service = history.History(front)
     front.service = lambda _: service
     route = f"/_matrix/federation/v1/{handler.__name__}{arguments}"
-    server = bare_server([(method, route, handler)], front)
+    server = bare_server(ROUTES, front)
     listener = socket.create_server(("127.0.0.1", 0))
     address = listener.getsockname()
     server.serve(listener, None)

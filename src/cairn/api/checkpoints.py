@@ -9,20 +9,19 @@ _CLIENT = f"/_matrix/client/unstable/{NAMESPACE}/rooms/{{room_id}}/checkpoints"
 _PEER = f"/_matrix/federation/unstable/{NAMESPACE}/rooms/{{room_id}}/checkpoints"
 
 
-@route("GET", _CLIENT)
-@route("GET", _PEER)
-async def checkpoints(request: Request, room_id: str) -> Reply:
-    return await chain_page(request.front, await _asker(request), room_id, request.count("from", 0))
-
-
-@route("GET", _CLIENT + "/{number}/state")
-@route("GET", _PEER + "/{number}/state")
-async def checkpoint_state(request: Request, room_id: str, number: str) -> Reply:
-    asker = await _asker(request)
-    return await state_page(request.front, asker, room_id, number, request.param("from"))
-
-
-async def _asker(request: Request) -> str:
+async def _for_members_and_servers(request: Request) -> str:
     if request.path.startswith("/_matrix/client/"):
         return (await clients.authenticate(request)).user_id
-    return (await peers.authenticate(request)).origin
+    return (await peers.for_servers(request)).origin
+
+
+@route("GET", _CLIENT, _for_members_and_servers)
+@route("GET", _PEER, _for_members_and_servers)
+async def checkpoints(request: Request, who: str, room_id: str) -> Reply:
+    return await chain_page(request.front, who, room_id, request.count("from", 0))
+
+
+@route("GET", _CLIENT + "/{number}/state", _for_members_and_servers)
+@route("GET", _PEER + "/{number}/state", _for_members_and_servers)
+async def checkpoint_state(request: Request, who: str, room_id: str, number: str) -> Reply:
+    return await state_page(request.front, who, room_id, number, request.param("from"))

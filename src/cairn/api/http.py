@@ -1,7 +1,7 @@
 """Requests, responses and routes, whichever HTTP server carries them.
 
-    @route("GET", "/_matrix/client/v3/rooms/{room_id}/state")
-    async def room_state(request: Request, room_id: str) -> Reply: ...
+    @route("GET", "/_matrix/client/v3/rooms/{room_id}/state", for_members())
+    async def room_state(request: Request, who: Requester, room_id: str) -> Reply: ...
 
 `api.dispatch` finds the route and turns errors into responses.
 """
@@ -9,6 +9,8 @@
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
+from functools import wraps
+from inspect import signature
 from typing import Any, TypeVar
 from urllib.parse import unquote_plus
 
@@ -51,6 +53,8 @@ class Request(ABC):
     path: str
     """Still percent-encoded."""
     query_string: str
+    arguments: dict[str, str]
+    """The parameters in its path, decoded."""
     deadline_s: float
     """On the monotonic clock. Whatever makes it wait before it is worked on gives up by then."""
     sender = ""
@@ -147,17 +151,36 @@ class Request(ABC):
             raise bad_json("The body is nested too deeply") from error
 
 
+Guard = Callable[[Request], Awaitable[T]]
+
 ROUTES: list[tuple[str, str, Callable[..., Awaitable[Reply]]]] = []
 
 
-def route(method: str, template: str) -> Callable[[Handler], Handler]:
+async def for_anyone(request: Request) -> None:
+    """The guard of a route that needs no credentials."""
+
+
+def route(method: str, template: str, guard: Guard[object]) -> Callable[[Handler], Handler]:
     """Serve a path. Each `{name}` is one segment, decoded and passed by that name.
+
+    The guard says who may call it, and refuses everybody else before the handler runs.
+    A handler with a parameter named `who` gets the guard's result.
 
     Decorators stack. A `/_matrix/client/v3/` route also answers under `r0`.
     """
 
     def register(handler: Handler) -> Handler:
-        ROUTES.append((method, template, handler))
+        wants_caller = "who" in signature(handler).parameters
+
+        @wraps(handler)
+        async def guarded(request: Request, **arguments: str) -> Reply:
+            request.arguments = arguments
+            who = await guard(request)
+            if wants_caller:
+                return await handler(request, who=who, **arguments)
+            return await handler(request, **arguments)
+
+        ROUTES.append((method, template, guarded))
         return handler
 
     return register

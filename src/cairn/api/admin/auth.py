@@ -7,17 +7,17 @@ from cairn.api.http import Request
 from cairn.cluster.site import Site
 
 
-async def require_admin(request: Request) -> str | None:
+async def for_admins(request: Request) -> str | None:
     """The admin's user ID, or None for the operator."""
     if _presents(request, request.front.service(Site).access.home.admin_secret()):
         return None
     return (await authenticate(request, as_admin=True)).user_id
 
 
-async def require_watcher(request: Request) -> None:
+async def for_watchers(request: Request) -> None:
     """Both secrets are checked on this front, so they work while the shards do not."""
     if not _presents(request, request.front.service(Site).access.home.watcher_secret()):
-        await require_admin(request)
+        await for_admins(request)
 
 
 def _presents(request: Request, secret: str) -> bool:

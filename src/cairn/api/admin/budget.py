@@ -6,7 +6,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.structs import asdict
 
-from cairn.api.admin.auth import require_admin
+from cairn.api.admin.auth import for_admins
 from cairn.api.http import Reply, Request, route
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.deployment.total import set_budget
@@ -49,15 +49,13 @@ class _Compaction(Struct, forbid_unknown_fields=True):
     dry_run: bool = False
 
 
-@route("GET", ADMIN + "/budget")
+@route("GET", ADMIN + "/budget", for_admins)
 async def get_budget(request: Request) -> Reply:
-    await require_admin(request)
     return await budget_report(request.front)
 
 
-@route("PUT", ADMIN + "/budget")
+@route("PUT", ADMIN + "/budget", for_admins)
 async def put_budget(request: Request) -> Reply:
-    await require_admin(request)
     wish = await request.json(_Budget)
     shares = Meter.of(request.front).configured_shares() if wish.set_aside else None
     try:
@@ -67,23 +65,20 @@ async def put_budget(request: Request) -> Reply:
     return wish
 
 
-@route("GET", ADMIN + "/budget/owners")
+@route("GET", ADMIN + "/budget/owners", for_admins)
 async def get_owners(request: Request) -> Reply:
-    await require_admin(request)
     return await class_reports(request.front, min(request.count("limit", 10), MAX_OWNERS))
 
 
-@route("POST", ADMIN + "/budget/free")
+@route("POST", ADMIN + "/budget/free", for_admins)
 async def post_free(request: Request) -> Reply:
-    await require_admin(request)
     wish = await request.json(_Freeing)
     return await free_owner(request.front, wish.owner, wish.classes, wish.dry_run)
 
 
-@route("GET", ADMIN + "/rooms")
+@route("GET", ADMIN + "/rooms", for_admins)
 async def room_ids(request: Request) -> Reply:
     """In the best order to visit them: shards take turns, and rooms that share blocks follow on."""
-    await require_admin(request)
     cluster = request.front.cluster
     rules = [rule for share in await cluster.call_all(list_rules) for rule in share.items()]
     shares = await cluster.call_all(rooms_on)
@@ -98,22 +93,19 @@ async def _room_id(request: Request, room: str) -> str:
     return (await resolve_alias(request.front, room)).room_id if room.startswith("#") else room
 
 
-@route("GET", ADMIN + "/rooms/{room_id}/retention")
+@route("GET", ADMIN + "/rooms/{room_id}/retention", for_admins)
 async def get_rule(request: Request, room_id: str) -> Reply:
-    await require_admin(request)
     return await request.front.cluster.call(read_rule, await _room_id(request, room_id))
 
 
-@route("POST", ADMIN + "/rooms/{room_id}/thaw")
+@route("POST", ADMIN + "/rooms/{room_id}/thaw", for_admins)
 async def post_thaw(request: Request, room_id: str) -> Reply:
-    await require_admin(request)
     await request.front.cluster.call(thaw, await _room_id(request, room_id))
     return {}
 
 
-@route("PUT", ADMIN + "/rooms/{room_id}/retention")
+@route("PUT", ADMIN + "/rooms/{room_id}/retention", for_admins)
 async def put_rule(request: Request, room_id: str) -> Reply:
-    await require_admin(request)
     rule = await request.json(RoomRule)
     if rule.max_age_ms is not None and (rule.is_exempt or not 0 <= rule.max_age_ms < now_ms()):
         raise invalid_param("A room is either exempt or has an age limit, which cannot be negative")
@@ -121,10 +113,9 @@ async def put_rule(request: Request, room_id: str) -> Reply:
     return rule
 
 
-@route("POST", ADMIN + "/rooms/{room_id}/compact")
+@route("POST", ADMIN + "/rooms/{room_id}/compact", for_admins)
 async def compact(request: Request, room_id: str) -> Reply:
     """With no limit given, it keeps what is younger than `history.min_age`."""
-    await require_admin(request)
     front, wish = request.front, await request.json(_Compaction, empty=b"{}")
     age_ms = wish.older_than_ms
     if age_ms is None and wish.keep_newest is None:
@@ -141,24 +132,21 @@ async def compact(request: Request, room_id: str) -> Reply:
     return asdict(done) | ({"spared_ms": grace_ms} if is_spared else {})
 
 
-@route("POST", ADMIN + "/reclaim")
+@route("POST", ADMIN + "/reclaim", for_admins)
 async def reclaim(request: Request) -> Reply:
-    await require_admin(request)
     request.is_dispensable = True
     await request.front.service(ByHand).reclaim()
     return {}
 
 
-@route("POST", ADMIN + "/rooms/{room_id}/verify")
+@route("POST", ADMIN + "/rooms/{room_id}/verify", for_admins)
 async def verify_room(request: Request, room_id: str) -> Reply:
-    await require_admin(request)
     peer, anchors = request.param("against"), request.param("anchors") == "true"
     return await check_room(request.front, await _room_id(request, room_id), peer, anchors)
 
 
-@route("POST", ADMIN + "/fragments/verify")
+@route("POST", ADMIN + "/fragments/verify", for_admins)
 async def verify_fragments(request: Request) -> Reply:
-    await require_admin(request)
     if (index := request.count("shard", 0)) >= request.front.cluster.shard_count:
         raise invalid_param("There is no such shard")
     return await check_fragments(request.front, index)

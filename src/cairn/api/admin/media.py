@@ -3,7 +3,7 @@
 from cairn.accounts.media import moderation
 from cairn.accounts.media.cache import evict_media
 from cairn.accounts.media.files import File
-from cairn.api.admin.auth import require_admin
+from cairn.api.admin.auth import for_admins
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param
@@ -15,43 +15,39 @@ MAX_PAGE = 1000
 EVERYTHING = 2**62
 
 
-@route("POST", V1 + "/media/quarantine/{server}/{media_id}")
+@route("POST", V1 + "/media/quarantine/{server}/{media_id}", for_admins)
 async def post_quarantine(request: Request, server: str, media_id: str) -> Reply:
     return await _quarantine(request, server, media_id, is_on=True)
 
 
-@route("POST", V1 + "/media/unquarantine/{server}/{media_id}")
+@route("POST", V1 + "/media/unquarantine/{server}/{media_id}", for_admins)
 async def post_unquarantine(request: Request, server: str, media_id: str) -> Reply:
     return await _quarantine(request, server, media_id, is_on=False)
 
 
-@route("POST", V1 + "/user/{user_id}/media/quarantine")
+@route("POST", V1 + "/user/{user_id}/media/quarantine", for_admins)
 async def post_quarantine_user(request: Request, user_id: str) -> Reply:
-    await require_admin(request)
     count = await quarantine_uploads(request.front, user_id)
     return {"num_quarantined": count}
 
 
-@route("GET", V1 + "/users/{user_id}/media")
+@route("GET", V1 + "/users/{user_id}/media", for_admins)
 async def get_uploads(request: Request, user_id: str) -> Reply:
-    await require_admin(request)
     start, limit = request.count("from", 0), min(request.count("limit", 100), MAX_PAGE)
     page, total = await request.front.cluster.call(moderation.list_uploads, user_id, start, limit)
     following = {"next_token": start + limit} if start + limit < total else {}
     return {"media": [_shown(*upload) for upload in page], "total": total, **following}
 
 
-@route("DELETE", V1 + "/media/{server}/{media_id}")
+@route("DELETE", V1 + "/media/{server}/{media_id}", for_admins)
 async def delete_medium(request: Request, server: str, media_id: str) -> Reply:
-    await require_admin(request)
     medium = medium_named(request.front, server, media_id)
     await request.front.cluster.call(moderation.delete_medium, medium.shard, medium.key)
     return {"deleted_media": [media_id], "total": 1}
 
 
-@route("POST", V1 + "/purge_media_cache")
+@route("POST", V1 + "/purge_media_cache", for_admins)
 async def post_purge_cache(request: Request) -> Reply:
-    await require_admin(request)
     if not (before_ms := request.count("before_ts", 0)):
         raise invalid_param("before_ts must be a time in milliseconds")
     freed = await request.front.cluster.call_all(evict_media, EVERYTHING, before_ms)
@@ -59,7 +55,6 @@ async def post_purge_cache(request: Request) -> Reply:
 
 
 async def _quarantine(request: Request, server: str, media_id: str, is_on: bool) -> Reply:
-    await require_admin(request)
     await quarantine_medium(request.front, medium_named(request.front, server, media_id), is_on)
     return {}
 

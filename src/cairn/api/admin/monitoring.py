@@ -3,8 +3,8 @@
 from functools import cache
 from importlib.resources import files
 
-from cairn.api.admin.auth import require_watcher
-from cairn.api.http import Reply, Request, Response, route
+from cairn.api.admin.auth import for_watchers
+from cairn.api.http import Reply, Request, Response, for_anyone, route
 from cairn.cluster.ownership.viewing import FRONT_TIMEOUT_S
 from cairn.cluster.site import Site
 from cairn.monitoring.metrics import exposition
@@ -39,12 +39,12 @@ _PAGE_HEADERS = (
 )
 
 
-@route("GET", HEALTH)
+@route("GET", HEALTH, for_anyone)
 async def health(request: Request) -> Reply:
     return Response(b"OK", 200, _TEXT, _FRESH)
 
 
-@route("GET", "/ready")
+@route("GET", "/ready", for_anyone)
 async def ready(request: Request) -> Reply:
     """About this front alone. A failover stalls all fronts alike, and they hold its requests."""
     front = request.front
@@ -54,31 +54,28 @@ async def ready(request: Request) -> Reply:
     return Response(b"Not ready", 503, _TEXT, _FRESH)
 
 
-@route("GET", "/_cairn/admin/v1/metrics")
+@route("GET", "/_cairn/admin/v1/metrics", for_watchers)
 async def metrics(request: Request) -> Reply:
-    await require_watcher(request)
     text = exposition(await observe(request.front, with_plots=False))
     return Response(text, 200, "text/plain; version=0.0.4; charset=utf-8", _FRESH)
 
 
-@route("GET", "/_cairn/admin/v1/overview")
+@route("GET", "/_cairn/admin/v1/overview", for_watchers)
 async def overview(request: Request) -> Reply:
-    await require_watcher(request)
     return (await observe(request.front, with_plots=True)).overview
 
 
-@route("GET", "/_cairn/admin/v1/outlook")
+@route("GET", "/_cairn/admin/v1/outlook", for_watchers)
 async def outlook(request: Request) -> Reply:
-    await require_watcher(request)
     return await read_outlook(request.front)
 
 
-@route("GET", "/_cairn/dashboard")
+@route("GET", "/_cairn/dashboard", for_anyone)
 async def dashboard(request: Request) -> Reply:
     return await dashboard_file(request, "index.html")
 
 
-@route("GET", "/_cairn/dashboard/{name}")
+@route("GET", "/_cairn/dashboard/{name}", for_anyone)
 async def dashboard_file(request: Request, name: str) -> Reply:
     """These are the same on every server. All figures come from `overview`."""
     if name not in _ASSETS:

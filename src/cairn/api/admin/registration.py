@@ -9,9 +9,9 @@ from msgspec import UNSET, Meta, UnsetType
 from cairn.accounts import registration_tokens as tokens
 from cairn.accounts.lost_names import reopen_registration
 from cairn.accounts.registration_tokens import HOME, RegistrationToken
-from cairn.api.admin.auth import require_admin
+from cairn.api.admin.auth import for_admins
 from cairn.api.admin.budget import ADMIN
-from cairn.api.http import Reply, Request, route
+from cairn.api.http import Reply, Request, for_anyone, route
 from cairn.protocol.canonical import JsonObject
 from cairn.services.accounts.login import Login
 from cairn.services.accounts.registration import (
@@ -47,12 +47,12 @@ class NewToken(msgspec.Struct):
     expiry_time: Number | None = None
 
 
-@route("GET", "/_synapse/admin/v1/register")
+@route("GET", "/_synapse/admin/v1/register", for_anyone)
 async def get_nonce(request: Request) -> Reply:
     return {"nonce": new_nonce(request.front)}
 
 
-@route("POST", "/_synapse/admin/v1/register")
+@route("POST", "/_synapse/admin/v1/register", for_anyone)
 async def post_register(request: Request) -> Reply:
     front, body = request.front, await request.json(Application)
     user_id = new_user_id(front, body.username)
@@ -63,18 +63,16 @@ async def post_register(request: Request) -> Reply:
     return login.reply()
 
 
-@route("GET", TOKENS)
+@route("GET", TOKENS, for_admins)
 async def get_tokens(request: Request) -> Reply:
-    await require_admin(request)
     found = await request.front.cluster.call(tokens.list_tokens, HOME)
     if request.param("valid") is not None:
         found = [token for token in found if token.is_valid() == request.flag("valid")]
     return {"registration_tokens": list(map(_shown, found))}
 
 
-@route("POST", TOKENS + "/new")
+@route("POST", TOKENS + "/new", for_admins)
 async def post_token(request: Request) -> Reply:
-    await require_admin(request)
     new = await request.json(NewToken, empty=b"{}")
     text = new.token or secrets.token_urlsafe(new.length)[: new.length]
     token = RegistrationToken(text, new.uses_allowed, new.expiry_time)
@@ -82,22 +80,19 @@ async def post_token(request: Request) -> Reply:
     return _shown(token)
 
 
-@route("GET", TOKENS + "/{token}")
+@route("GET", TOKENS + "/{token}", for_admins)
 async def get_token(request: Request, token: str) -> Reply:
-    await require_admin(request)
     return _shown(await request.front.cluster.call(tokens.read_token, HOME, token))
 
 
-@route("PUT", TOKENS + "/{token}")
+@route("PUT", TOKENS + "/{token}", for_admins)
 async def put_token(request: Request, token: str) -> Reply:
-    await require_admin(request)
     limits = msgspec.to_builtins(await request.json(Limits))
     return _shown(await request.front.cluster.call(tokens.change_token, HOME, token, limits))
 
 
-@route("DELETE", TOKENS + "/{token}")
+@route("DELETE", TOKENS + "/{token}", for_admins)
 async def delete_token(request: Request, token: str) -> Reply:
-    await require_admin(request)
     await request.front.cluster.call(tokens.delete_token, HOME, token)
     return {}
 
@@ -107,8 +102,7 @@ def _shown(token: RegistrationToken) -> JsonObject:
     return msgspec.structs.asdict(token) | {"pending": 0}
 
 
-@route("POST", f"{ADMIN}/registration/reopen")
+@route("POST", f"{ADMIN}/registration/reopen", for_admins)
 async def post_reopen(request: Request) -> Reply:
-    await require_admin(request)
     await request.front.cluster.call_all(reopen_registration)
     return {}

@@ -3,7 +3,7 @@
 from msgspec import Raw
 from msgspec.structs import asdict
 
-from cairn.api.admin.auth import require_admin
+from cairn.api.admin.auth import for_admins
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import not_found
@@ -15,24 +15,24 @@ from cairn.services.accounts.scatter import scatter
 _V1 = "/_synapse/admin/v1/"
 
 
-@route("GET", _V1 + "event_reports")
+@route("GET", _V1 + "event_reports", for_admins)
 async def list_event_reports(request: Request) -> Reply:
     return await _list(request, "event")
 
 
-@route("GET", _V1 + "room_reports")
+@route("GET", _V1 + "room_reports", for_admins)
 async def list_room_reports(request: Request) -> Reply:
     return await _list(request, "room")
 
 
-@route("GET", _V1 + "user_reports")
+@route("GET", _V1 + "user_reports", for_admins)
 async def list_user_reports(request: Request) -> Reply:
     return await _list(request, "user")
 
 
-@route("GET", _V1 + "event_reports/{number}")
-@route("GET", _V1 + "room_reports/{number}")
-@route("GET", _V1 + "user_reports/{number}")
+@route("GET", _V1 + "event_reports/{number}", for_admins)
+@route("GET", _V1 + "room_reports/{number}", for_admins)
+@route("GET", _V1 + "user_reports/{number}", for_admins)
 async def get_report(request: Request, number: str) -> Reply:
     report = await _find(request, number)
     [shown] = await _shown(request, [report])
@@ -44,9 +44,9 @@ async def get_report(request: Request, number: str) -> Reply:
     return shown
 
 
-@route("DELETE", _V1 + "event_reports/{number}")
-@route("DELETE", _V1 + "room_reports/{number}")
-@route("DELETE", _V1 + "user_reports/{number}")
+@route("DELETE", _V1 + "event_reports/{number}", for_admins)
+@route("DELETE", _V1 + "room_reports/{number}", for_admins)
+@route("DELETE", _V1 + "user_reports/{number}", for_admins)
 async def dismiss_report(request: Request, number: str) -> Reply:
     report = await _find(request, number)
     await request.front.cluster.call(reports.delete_report, REPORTS_SHARD, report.id)
@@ -54,7 +54,6 @@ async def dismiss_report(request: Request, number: str) -> Reply:
 
 
 async def _list(request: Request, subject: str) -> JsonObject:
-    await require_admin(request)
     user, room = request.param("user_id") or "", request.param("room_id") or ""
     found = [
         report
@@ -81,7 +80,6 @@ async def _shown(request: Request, found: list[Report]) -> list[JsonObject]:
 
 
 async def _find(request: Request, number: str) -> Report:
-    await require_admin(request)
     wanted, call = parse_count(number), request.front.cluster.call
     if wanted is None or not (report := await call(reports.read_report, REPORTS_SHARD, wanted)):
         raise not_found("There is no such report")

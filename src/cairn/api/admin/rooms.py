@@ -4,7 +4,7 @@ import asyncio
 
 from msgspec import Raw, Struct
 
-from cairn.api.admin.auth import require_admin
+from cairn.api.admin.auth import for_admins
 from cairn.api.http import Reply, Request, route
 from cairn.cluster.client import Cluster
 from cairn.federation.fetch.shard.recheck_store import ask_to_recheck
@@ -31,9 +31,8 @@ async def _rooms_on(cluster: Cluster, shard: int) -> list[Particulars]:
     return rooms
 
 
-@route("GET", _ROOMS)
+@route("GET", _ROOMS, for_admins)
 async def list_rooms(request: Request) -> Reply:
-    await require_admin(request)
     field = request.param("order_by") or "name"
     if field not in Particulars.__struct_fields__:
         raise invalid_param(f"order_by must be one of {', '.join(Particulars.__struct_fields__)}")
@@ -69,28 +68,24 @@ async def list_rooms(request: Request) -> Reply:
     return page
 
 
-@route("DELETE", "/_cairn/admin/v1/rooms/{room_id}/unverified")
+@route("DELETE", "/_cairn/admin/v1/rooms/{room_id}/unverified", for_admins)
 async def give_up_keys(request: Request, room_id: str) -> Reply:
-    await require_admin(request)
     return {"events": await request.front.cluster.call(give_up_unverified, room_id)}
 
 
-@route("POST", "/_cairn/admin/v1/rooms/{room_id}/unverified")
+@route("POST", "/_cairn/admin/v1/rooms/{room_id}/unverified", for_admins)
 async def look_for_keys(request: Request, room_id: str) -> Reply:
-    await require_admin(request)
     await request.front.cluster.call(ask_to_recheck, room_id)
     return {}
 
 
-@route("GET", _ROOMS + "/{room_id}")
+@route("GET", _ROOMS + "/{room_id}", for_admins)
 async def get_room(request: Request, room_id: str) -> Reply:
-    await require_admin(request)
     return await request.front.cluster.call(inventory.room_particulars, room_id)
 
 
-@route("GET", _ROOMS + "/{room_id}/members")
+@route("GET", _ROOMS + "/{room_id}/members", for_admins)
 async def get_members(request: Request, room_id: str) -> Reply:
-    await require_admin(request)
     members: list[str] = []
     while page := await request.front.cluster.call(
         inventory.joined_users, room_id, None, members[-1] if members else None
@@ -99,23 +94,21 @@ async def get_members(request: Request, room_id: str) -> Reply:
     return {"members": members, "total": len(members)}
 
 
-@route("GET", _ROOMS + "/{room_id}/state")
+@route("GET", _ROOMS + "/{room_id}/state", for_admins)
 async def get_state(request: Request, room_id: str) -> Reply:
-    await require_admin(request)
     events = await request.front.cluster.call(inventory.whole_state, room_id)
     return {"state": list(map(Raw, events))}
 
 
-@route("GET", _ROOMS + "/{room_id}/block")
+@route("GET", _ROOMS + "/{room_id}/block", for_admins)
 async def get_block(request: Request, room_id: str) -> Reply:
-    await require_admin(request)
     by = await request.front.cluster.call(blocking.blocked_by, room_id)
     return {"block": False} if by is None else {"block": True, "user_id": by}
 
 
-@route("PUT", _ROOMS + "/{room_id}/block")
-async def put_block(request: Request, room_id: str) -> Reply:
-    admin = await require_admin(request) or "operator"
+@route("PUT", _ROOMS + "/{room_id}/block", for_admins)
+async def put_block(request: Request, who: str | None, room_id: str) -> Reply:
+    admin = who or "operator"
     if not is_room_id(room_id):
         raise invalid_param("That is not a room ID")
     wish = await request.json(_Block)

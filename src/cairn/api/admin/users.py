@@ -10,7 +10,7 @@ from cairn.accounts.memberships import rooms_of
 from cairn.accounts.roll import Member, Search, find_members, read_member
 from cairn.accounts.sessions import list_devices
 from cairn.accounts.users import read_account
-from cairn.api.admin.auth import require_admin
+from cairn.api.admin.auth import for_admins
 from cairn.api.client.devices import Removal
 from cairn.api.http import Reply, Request, Response, route
 from cairn.cluster.front import Front
@@ -57,16 +57,20 @@ class Standing(msgspec.Struct):
     admin: bool
 
 
-@route("GET", V1 + "/server_version")
+async def _for_admins_of_user(request: Request) -> str | None:
+    admin = await for_admins(request)
+    _check_local(request.front, request.arguments["user_id"])
+    return admin
+
+
+@route("GET", V1 + "/server_version", for_admins)
 async def get_server_version(request: Request) -> Reply:
     """Tools call this first, to see that they have found the API."""
-    await require_admin(request)
     return {"server_version": f"Cairn {version('cairn-homeserver')}"}
 
 
-@route("GET", V2 + "/users")
+@route("GET", V2 + "/users", for_admins)
 async def get_users(request: Request) -> Reply:
-    await require_admin(request)
     start = request.count("from", 0)
     end = start + min(request.count("limit", 100), MAX_PAGE)
     admins = None if request.param("admins") is None else request.flag("admins")
@@ -83,15 +87,14 @@ async def get_users(request: Request) -> Reply:
     return {"users": members[start:end], "total": total, **following}
 
 
-@route("GET", V2 + "/users/{user_id}")
+@route("GET", V2 + "/users/{user_id}", _for_admins_of_user)
 async def get_user(request: Request, user_id: str) -> Reply:
-    await _require_admin_for(request, user_id)
     return await _details(request.front, user_id)
 
 
-@route("PUT", V2 + "/users/{user_id}")
-async def put_user(request: Request, user_id: str) -> Reply:
-    front, admin = request.front, await _require_admin_for(request, user_id)
+@route("PUT", V2 + "/users/{user_id}", _for_admins_of_user)
+async def put_user(request: Request, who: str | None, user_id: str) -> Reply:
+    front, admin = request.front, who
     changes = await request.json(Changes)
     account = await front.cluster.call(read_account, user_id)
     is_new, is_locked = account is None, account is not None and account.is_locked
@@ -107,74 +110,60 @@ async def put_user(request: Request, user_id: str) -> Reply:
     return Response(await _details(front, user_id), 201 if is_new else 200)
 
 
-@route("POST", "/_cairn/admin/v1/users")
+@route("POST", "/_cairn/admin/v1/users", for_admins)
 async def post_user(request: Request) -> Reply:
     """Unlike Synapse's call, it never changes an account that exists."""
-    await require_admin(request)
     new = await request.json(NewUser)
     _check_local(request.front, new.user_id)
     await _create(request.front, new.user_id, new.password, new.admin)
     return Response(await _details(request.front, new.user_id), 201)
 
 
-@route("POST", V1 + "/reset_password/{user_id}")
+@route("POST", V1 + "/reset_password/{user_id}", _for_admins_of_user)
 async def post_reset_password(request: Request, user_id: str) -> Reply:
-    await _require_admin_for(request, user_id)
     reset = await request.json(Reset)
     changes = Changes(reset.new_password, reset.logout_devices, reset.keep_data)
     await _apply(request.front, user_id, changes)
     return {}
 
 
-@route("POST", V1 + "/deactivate/{user_id}")
+@route("POST", V1 + "/deactivate/{user_id}", _for_admins_of_user)
 async def post_deactivate(request: Request, user_id: str) -> Reply:
-    await _require_admin_for(request, user_id)
     body = await request.json(Deactivation, empty=b"{}")
     await request.front.cluster.call(lifecycle.deactivate, user_id, body.erase)
     return {"id_server_unbind_result": "success"}
 
 
-@route("GET", V1 + "/users/{user_id}/admin")
+@route("GET", V1 + "/users/{user_id}/admin", _for_admins_of_user)
 async def get_admin(request: Request, user_id: str) -> Reply:
-    await _require_admin_for(request, user_id)
     return Standing((await request.front.cluster.call(read_member, user_id)).admin)
 
 
-@route("PUT", V1 + "/users/{user_id}/admin")
-async def put_admin(request: Request, user_id: str) -> Reply:
-    admin = await _require_admin_for(request, user_id)
+@route("PUT", V1 + "/users/{user_id}/admin", _for_admins_of_user)
+async def put_admin(request: Request, who: str | None, user_id: str) -> Reply:
     standing = await request.json(Standing)
-    _check_not_demoting_self(admin, user_id, standing.admin)
+    _check_not_demoting_self(who, user_id, standing.admin)
     await _apply(request.front, user_id, Changes(admin=standing.admin))
     return {}
 
 
-@route("GET", V1 + "/users/{user_id}/joined_rooms")
+@route("GET", V1 + "/users/{user_id}/joined_rooms", _for_admins_of_user)
 async def get_joined_rooms(request: Request, user_id: str) -> Reply:
-    await _require_admin_for(request, user_id)
     rooms = await request.front.cluster.call(rooms_of, user_id)
     return {"joined_rooms": rooms, "total": len(rooms)}
 
 
-@route("GET", V2 + "/users/{user_id}/devices")
+@route("GET", V2 + "/users/{user_id}/devices", _for_admins_of_user)
 async def get_devices(request: Request, user_id: str) -> Reply:
-    await _require_admin_for(request, user_id)
     devices = await request.front.cluster.call(list_devices, user_id)
     shown = [device.shown(name) | {"user_id": user_id} for name, device in devices.items()]
     return {"devices": shown, "total": len(shown)}
 
 
-@route("POST", V2 + "/users/{user_id}/delete_devices")
+@route("POST", V2 + "/users/{user_id}/delete_devices", _for_admins_of_user)
 async def post_delete_devices(request: Request, user_id: str) -> Reply:
-    await _require_admin_for(request, user_id)
     await request.front.cluster.call(remove_devices, user_id, (await request.json(Removal)).devices)
     return {}
-
-
-async def _require_admin_for(request: Request, user_id: str) -> str | None:
-    admin = await require_admin(request)
-    _check_local(request.front, user_id)
-    return admin
 
 
 def _check_local(front: Front, user_id: str) -> None:

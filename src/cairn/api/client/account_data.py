@@ -3,7 +3,7 @@
 from cairn.accounts import account_data
 from cairn.accounts.account_data import GLOBAL, TAGS, read_account_data, tags_in
 from cairn.accounts.filters import read_filter, store_filter
-from cairn.api.client.auth import authenticate_as
+from cairn.api.client.auth import for_owner
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import decode_object, encode_checked
 from cairn.protocol.errors import MatrixError, invalid_param, not_found
@@ -15,24 +15,22 @@ SERVER_MANAGED = ("m.fully_read", "m.push_rules")
 MAX_TAG_BYTES = 4 << 10
 
 
-@route("GET", USER + "/account_data/{kind}")
-@route("GET", USER + "/rooms/{room_id}/account_data/{kind}")
+@route("GET", USER + "/account_data/{kind}", for_owner())
+@route("GET", USER + "/rooms/{room_id}/account_data/{kind}", for_owner())
 async def get_account_data(
     request: Request, user_id: str, kind: str, room_id: str | None = None
 ) -> Reply:
-    await authenticate_as(request, user_id)
     content = await request.front.cluster.call(read_account_data, user_id, _scope(room_id), kind)
     if content is None:
         raise not_found("There is no account data of that type")
     return content
 
 
-@route("PUT", USER + "/account_data/{kind}")
-@route("PUT", USER + "/rooms/{room_id}/account_data/{kind}")
+@route("PUT", USER + "/account_data/{kind}", for_owner())
+@route("PUT", USER + "/rooms/{room_id}/account_data/{kind}", for_owner())
 async def put_account_data(
     request: Request, user_id: str, kind: str, room_id: str | None = None
 ) -> Reply:
-    await authenticate_as(request, user_id)
     if kind in SERVER_MANAGED:
         raise MatrixError(405, "M_BAD_JSON", f"{kind} has an API of its own")
     content = await _object_in(request, account_data.MAX_CONTENT_BYTES)
@@ -42,17 +40,15 @@ async def put_account_data(
     return {}
 
 
-@route("GET", USER + "/rooms/{room_id}/tags")
+@route("GET", USER + "/rooms/{room_id}/tags", for_owner())
 async def get_tags(request: Request, user_id: str, room_id: str) -> Reply:
-    await authenticate_as(request, user_id)
     content = await request.front.cluster.call(read_account_data, user_id, _scope(room_id), TAGS)
     return {"tags": tags_in(content)}
 
 
-@route("PUT", USER + "/rooms/{room_id}/tags/{tag}")
-@route("DELETE", USER + "/rooms/{room_id}/tags/{tag}")
+@route("PUT", USER + "/rooms/{room_id}/tags/{tag}", for_owner())
+@route("DELETE", USER + "/rooms/{room_id}/tags/{tag}", for_owner())
 async def change_tag(request: Request, user_id: str, room_id: str, tag: str) -> Reply:
-    await authenticate_as(request, user_id)
     content = await _object_in(request, MAX_TAG_BYTES) if request.method == "PUT" else None
     await request.front.cluster.call(
         account_data.write_tag, user_id, _scope(room_id), _name(tag), content
@@ -60,17 +56,15 @@ async def change_tag(request: Request, user_id: str, room_id: str, tag: str) -> 
     return {}
 
 
-@route("POST", USER + "/filter")
+@route("POST", USER + "/filter", for_owner())
 async def post_filter(request: Request, user_id: str) -> Reply:
-    await authenticate_as(request, user_id)
     definition = await _object_in(request, MAX_FILTER_BYTES)
     parse_filter(definition.decode())
     return {"filter_id": await request.front.cluster.call(store_filter, user_id, definition)}
 
 
-@route("GET", USER + "/filter/{filter_id}")
+@route("GET", USER + "/filter/{filter_id}", for_owner())
 async def get_filter(request: Request, user_id: str, filter_id: str) -> Reply:
-    await authenticate_as(request, user_id)
     definition = await request.front.cluster.call(read_filter, user_id, filter_id)
     if definition is None:
         raise not_found("There is no such filter")

@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from cairn.api.http import Request
+from cairn.api.http import Guard, Request
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.runtime.clock import wall_s
 from cairn.services.accounts.allowance import Allowances
@@ -13,9 +13,9 @@ from cairn.services.accounts.authenticator import (
     expired_token,
     not_an_admin,
 )
-from cairn.services.accounts.limits import Rate, limit_rate
+from cairn.services.accounts.limits import LOOKUP, Rate, limit_rate
 
-__all__ = ["Requester", "access_token", "authenticate", "authenticate_as", "authenticate_writer"]
+__all__ = ["Requester"]
 
 
 def access_token(request: Request) -> str | None:
@@ -62,9 +62,28 @@ async def authenticate_writer(
     return requester
 
 
-async def authenticate_as(request: Request, user_id: str, rate: Rate | None = None) -> Requester:
-    """For paths that name a user, and that only this user may call."""
-    requester = await authenticate(request, rate)
-    if requester.user_id != user_id:
-        raise forbidden("You may do this only for your own account")
-    return requester
+def for_members(rate: Rate | None = None, even_expired: bool = False) -> Guard[Requester]:
+    return partial(authenticate, rate=rate, even_expired=even_expired)
+
+
+def for_writers(rate: Rate, events: int = 1, is_remedy: bool = False) -> Guard[Requester]:
+    return partial(authenticate_writer, rate=rate, events=events, is_remedy=is_remedy)
+
+
+def for_owner(rate: Rate | None = None) -> Guard[Requester]:
+    """For paths with a `user_id`, which only that user may call."""
+
+    async def guard(request: Request) -> Requester:
+        requester = await authenticate(request, rate)
+        if requester.user_id != request.arguments["user_id"]:
+            raise forbidden("You may do this only for your own account")
+        return requester
+
+    return guard
+
+
+async def for_visitors(request: Request) -> str | None:
+    """Anyone may look things up, at a limited rate. Gives a member's user ID."""
+    user_id = (await authenticate(request)).user_id if access_token(request) else None
+    limit_rate(request.front, LOOKUP, user_id or request.peer_address())
+    return user_id

@@ -6,7 +6,10 @@ import msgspec
 
 from cairn.accounts.devices import read_device, remove_devices, rename_device
 from cairn.accounts.sessions import MAX_DEVICES, list_devices
-from cairn.api.client.auth import authenticate
+from cairn.api.client.auth import (
+    Requester,
+    for_members,
+)
 from cairn.api.client.interactive import Guarded, confirm_password
 from cairn.api.http import Reply, Request, route
 from cairn.services.accounts.limits import KEY_CHANGE
@@ -21,38 +24,33 @@ class Removal(Guarded):
     devices: Annotated[list[str], msgspec.Meta(max_length=MAX_DEVICES)]
 
 
-@route("GET", "/_matrix/client/v3/devices")
-async def get_devices(request: Request) -> Reply:
-    who = await authenticate(request)
+@route("GET", "/_matrix/client/v3/devices", for_members())
+async def get_devices(request: Request, who: Requester) -> Reply:
     devices = await request.front.cluster.call(list_devices, who.user_id)
     return {"devices": [device.shown(device_id) for device_id, device in devices.items()]}
 
 
-@route("GET", "/_matrix/client/v3/devices/{device_id}")
-async def get_device(request: Request, device_id: str) -> Reply:
-    who = await authenticate(request)
+@route("GET", "/_matrix/client/v3/devices/{device_id}", for_members())
+async def get_device(request: Request, who: Requester, device_id: str) -> Reply:
     return (await request.front.cluster.call(read_device, who.user_id, device_id)).shown(device_id)
 
 
-@route("PUT", "/_matrix/client/v3/devices/{device_id}")
-async def put_device(request: Request, device_id: str) -> Reply:
-    who = await authenticate(request, KEY_CHANGE)
+@route("PUT", "/_matrix/client/v3/devices/{device_id}", for_members(KEY_CHANGE))
+async def put_device(request: Request, who: Requester, device_id: str) -> Reply:
     name = (await request.json(Naming)).display_name
     await request.front.cluster.call(rename_device, who.user_id, device_id, name)
     return {}
 
 
-@route("DELETE", "/_matrix/client/v3/devices/{device_id}")
-async def delete_device(request: Request, device_id: str) -> Reply:
-    who = await authenticate(request)
+@route("DELETE", "/_matrix/client/v3/devices/{device_id}", for_members())
+async def delete_device(request: Request, who: Requester, device_id: str) -> Reply:
     await confirm_password(request.front, who, (await request.json(Guarded, empty=b"{}")).auth)
     await request.front.cluster.call(remove_devices, who.user_id, [device_id])
     return {}
 
 
-@route("POST", "/_matrix/client/v3/delete_devices")
-async def post_delete_devices(request: Request) -> Reply:
-    who = await authenticate(request)
+@route("POST", "/_matrix/client/v3/delete_devices", for_members())
+async def post_delete_devices(request: Request, who: Requester) -> Reply:
     removal = await request.json(Removal)
     await confirm_password(request.front, who, removal.auth)
     await request.front.cluster.call(remove_devices, who.user_id, removal.devices)

@@ -2,8 +2,10 @@
 
 from typing import ClassVar
 
-from cairn.api.client.auth import authenticate
-from cairn.api.http import Reply, Request, route
+from cairn.api.client.auth import (
+    for_members,
+)
+from cairn.api.http import Reply, Request, for_anyone, route
 from cairn.cluster.settings import Section
 from cairn.protocol.errors import not_found
 from cairn.protocol.versions import ROOM_VERSIONS
@@ -22,14 +24,13 @@ class ClientSettings(Section, frozen=True):
     """The address that `/.well-known/matrix/client` gives to clients. Empty serves no such file."""
 
 
-@route("GET", "/_matrix/client/versions")
+@route("GET", "/_matrix/client/versions", for_anyone)
 async def get_versions(request: Request) -> Reply:
     return {"versions": VERSIONS, "unstable_features": UNSTABLE_FEATURES}
 
 
-@route("GET", "/_matrix/client/v3/capabilities")
+@route("GET", "/_matrix/client/v3/capabilities", for_members())
 async def get_capabilities(request: Request) -> Reply:
-    await authenticate(request)
     default = request.front.settings.of(RoomSettings).default_version
     available = dict.fromkeys(ROOM_VERSIONS, "stable")
     return {
@@ -45,7 +46,7 @@ async def get_capabilities(request: Request) -> Reply:
     }
 
 
-@route("GET", "/.well-known/matrix/client")
+@route("GET", "/.well-known/matrix/client", for_anyone)
 async def get_well_known(request: Request) -> Reply:
     base_url = request.front.settings.of(ClientSettings).base_url
     if not base_url:

@@ -5,7 +5,11 @@ from typing import Annotated
 import msgspec
 
 from cairn.accounts.account_data import write_account_data
-from cairn.api.client.auth import authenticate, authenticate_as
+from cairn.api.client.auth import (
+    Requester,
+    for_members,
+    for_owner,
+)
 from cairn.api.http import Reply, Request, route
 from cairn.cluster.front import Front
 from cairn.protocol.canonical import MAX_INTEGER, encode_plain
@@ -29,17 +33,17 @@ class _Receipt(msgspec.Struct):
     thread_id: object = None
 
 
-@route("PUT", ROOM + "/typing/{user_id}")
+@route("PUT", ROOM + "/typing/{user_id}", for_owner())
 async def typing(request: Request, room_id: str, user_id: str) -> Reply:
-    await authenticate_as(request, user_id)
     body = await request.json(_Typing)
     await request.front.cluster.call(set_typing, room_id, user_id, body.typing * body.timeout)
     return {}
 
 
-@route("POST", ROOM + "/receipt/{kind}/{event_id}")
-async def receipt(request: Request, room_id: str, kind: str, event_id: str) -> Reply:
-    who = await authenticate(request)
+@route("POST", ROOM + "/receipt/{kind}/{event_id}", for_members())
+async def receipt(
+    request: Request, who: Requester, room_id: str, kind: str, event_id: str
+) -> Reply:
     thread_id = (await request.json(_Receipt, empty=b"{}")).thread_id
     if kind not in (PUBLIC_RECEIPT, PRIVATE_RECEIPT, FULLY_READ):
         raise invalid_param(f"The type must be {PUBLIC_RECEIPT}, {PRIVATE_RECEIPT} or {FULLY_READ}")
@@ -51,9 +55,8 @@ async def receipt(request: Request, room_id: str, kind: str, event_id: str) -> R
     return {}
 
 
-@route("POST", ROOM + "/read_markers")
-async def read_markers(request: Request, room_id: str) -> Reply:
-    who = await authenticate(request)
+@route("POST", ROOM + "/read_markers", for_members())
+async def read_markers(request: Request, who: Requester, room_id: str) -> Reply:
     body = await request.json(dict[str, object])
     for kind in (PUBLIC_RECEIPT, PRIVATE_RECEIPT, FULLY_READ):
         if body.get(kind) is not None:

@@ -4,9 +4,14 @@ from typing import Literal
 
 from msgspec import Struct
 
-from cairn.api.client.auth import access_token, authenticate
+from cairn.api.client.auth import (
+    Requester,
+    authenticate,
+    for_members,
+    for_visitors,
+)
 from cairn.api.client.membership import locate_room
-from cairn.api.http import Reply, Request, route
+from cairn.api.http import Reply, Request, for_anyone, route
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.numbers import parse_count
@@ -30,56 +35,58 @@ class _Visibility(Struct):
     visibility: Literal["public", "private"] = "public"
 
 
-@route("GET", _ALIAS)
+@route("GET", _ALIAS, for_anyone)
 async def get_alias(request: Request, alias: str) -> Reply:
     limit_rate(request.front, LOOKUP, request.peer_address())
     return await aliases.resolve_alias(request.front, alias)
 
 
-@route("PUT", _ALIAS)
-async def put_alias(request: Request, alias: str) -> Reply:
-    requester = await authenticate(request, SEND)
+@route("PUT", _ALIAS, for_members(SEND))
+async def put_alias(request: Request, who: Requester, alias: str) -> Reply:
     target = await request.json(_AliasTarget)
-    await aliases.create_alias(request.front, requester, alias, target.room_id)
+    await aliases.create_alias(request.front, who, alias, target.room_id)
     return {}
 
 
-@route("DELETE", _ALIAS)
-async def delete_alias(request: Request, alias: str) -> Reply:
-    await aliases.delete_alias(request.front, await authenticate(request, SEND), alias)
+@route("DELETE", _ALIAS, for_members(SEND))
+async def delete_alias(request: Request, who: Requester, alias: str) -> Reply:
+    await aliases.delete_alias(request.front, who, alias)
     return {}
 
 
-@route("GET", "/_matrix/client/v3/rooms/{room_id}/aliases")
-async def room_aliases(request: Request, room_id: str) -> Reply:
-    requester = await authenticate(request)
-    viewer = None if requester.is_admin else requester.user_id
+@route("GET", "/_matrix/client/v3/rooms/{room_id}/aliases", for_members())
+async def room_aliases(request: Request, who: Requester, room_id: str) -> Reply:
+    viewer = None if who.is_admin else who.user_id
     return {"aliases": await request.front.cluster.call(aliases_of, room_id, viewer)}
 
 
-@route("GET", _LISTING)
+@route("GET", _LISTING, for_anyone)
 async def get_visibility(request: Request, room_id: str) -> Reply:
     is_listed = await request.front.cluster.call(is_published, room_id)
     return {"visibility": "public" if is_listed else "private"}
 
 
-@route("PUT", _LISTING)
-async def put_visibility(request: Request, room_id: str) -> Reply:
-    requester = await authenticate(request, SEND)
+@route("PUT", _LISTING, for_members(SEND))
+async def put_visibility(request: Request, who: Requester, room_id: str) -> Reply:
     wish = await request.json(_Visibility)
-    await directory.publish(request.front, requester, room_id, wish.visibility == "public")
+    await directory.publish(request.front, who, room_id, wish.visibility == "public")
     return {}
 
 
-@route("GET", "/_matrix/client/v3/publicRooms")
-@route("POST", "/_matrix/client/v3/publicRooms")
-async def public_rooms(request: Request) -> Reply:
+async def _for_the_directory(request: Request) -> None:
     front = request.front
-    server = request.param("server") or front.server_name
-    if server == front.server_name and front.settings.of(DirectorySettings).public:
+    is_ours = (request.param("server") or front.server_name) == front.server_name
+    if is_ours and front.settings.of(DirectorySettings).public:
         limit_rate(front, LOOKUP, request.peer_address())
     else:
         await authenticate(request, LOOKUP)
+
+
+@route("GET", "/_matrix/client/v3/publicRooms", _for_the_directory)
+@route("POST", "/_matrix/client/v3/publicRooms", _for_the_directory)
+async def public_rooms(request: Request) -> Reply:
+    front = request.front
+    server = request.param("server") or front.server_name
     if request.method == "POST":
         listing = await request.json(Listing, empty=b"{}")
     else:
@@ -89,9 +96,9 @@ async def public_rooms(request: Request) -> Reply:
     return await directory.list_remote_rooms(front, server, listing)
 
 
-@route("GET", "/_matrix/client/v1/rooms/{room_id}/hierarchy")
-async def hierarchy(request: Request, room_id: str) -> Reply:
-    user_id = (await authenticate(request, LOOKUP)).user_id
+@route("GET", "/_matrix/client/v1/rooms/{room_id}/hierarchy", for_members(LOOKUP))
+async def hierarchy(request: Request, who: Requester, room_id: str) -> Reply:
+    user_id = who.user_id
     limit = max(1, min(request.count("limit", MAX_SPACE_PAGE), MAX_SPACE_PAGE))
     depth = min(request.count("max_depth", MAX_SPACE_DEPTH), MAX_SPACE_DEPTH)
     only_suggested = request.flag("suggested_only")
@@ -107,9 +114,7 @@ async def hierarchy(request: Request, room_id: str) -> Reply:
     return page
 
 
-@route("GET", "/_matrix/client/v1/room_summary/{room}")
-@route("GET", "/_matrix/client/unstable/im.nheko.summary/summary/{room}")
-async def room_summary(request: Request, room: str) -> Reply:
-    user_id = (await authenticate(request)).user_id if access_token(request) else None
-    limit_rate(request.front, LOOKUP, user_id or request.peer_address())
-    return await spaces.preview_room(request.front, user_id, *await locate_room(request, room))
+@route("GET", "/_matrix/client/v1/room_summary/{room}", for_visitors)
+@route("GET", "/_matrix/client/unstable/im.nheko.summary/summary/{room}", for_visitors)
+async def room_summary(request: Request, who: str | None, room: str) -> Reply:
+    return await spaces.preview_room(request.front, who, *await locate_room(request, room))

@@ -1,7 +1,7 @@
 """Reading a room: its timeline, its events, its state and its members."""
 
 from cairn.accounts.memberships import forget, rooms_of
-from cairn.api.client.auth import authenticate
+from cairn.api.client.auth import Requester, for_members
 from cairn.api.http import Reply, Request, Response, route
 from cairn.protocol.errors import invalid_param, not_found
 from cairn.rooms.history.cursors import position_token
@@ -18,49 +18,49 @@ ROOM = "/_matrix/client/v3/rooms/{room_id}"
 DEFAULT_LIMIT = 10
 
 
-@route("GET", ROOM + "/messages")
-async def messages(request: Request, room_id: str) -> Reply:
-    who, wanted = await authenticate(request), _filter(request)
+@route("GET", ROOM + "/messages", for_members())
+async def messages(request: Request, who: Requester, room_id: str) -> Reply:
+    wanted = _filter(request)
     limit = min(request.count("limit", wanted.capped_limit(DEFAULT_LIMIT)), MAX_LIMIT)
     walk = Walk(request.param("from"), request.param("to"), request.is_backwards(), limit, wanted)
     asked = PageRequest(who.user_id, who.device_id, room_id, walk)
     return await request.front.service(Homes).page(asked)
 
 
-@route("GET", ROOM + "/event/{event_id}")
-async def event(request: Request, room_id: str, event_id: str) -> Reply:
-    who = await authenticate(request)
+@route("GET", ROOM + "/event/{event_id}", for_members())
+async def event(request: Request, who: Requester, room_id: str, event_id: str) -> Reply:
     viewer = Viewer(who.user_id, who.device_id, await read_ignored(request.front, who.user_id))
     return await timeline.event(request.front, room_id, viewer, event_id)
 
 
-@route("GET", ROOM + "/context/{event_id}")
-async def context(request: Request, room_id: str, event_id: str) -> Reply:
-    viewer = await viewer_in(request, room_id)
+@route("GET", ROOM + "/context/{event_id}", for_members())
+async def context(request: Request, who: Requester, room_id: str, event_id: str) -> Reply:
+    viewer = await viewer_in(request, who, room_id)
     limit = min(request.count("limit", DEFAULT_LIMIT), MAX_LIMIT)
     return await timeline.context(request.front, room_id, viewer, event_id, limit, _filter(request))
 
 
-@route("GET", "/_matrix/client/v1/rooms/{room_id}/timestamp_to_event")
-async def event_at(request: Request, room_id: str) -> Reply:
-    who = await authenticate(request)
+@route("GET", "/_matrix/client/v1/rooms/{room_id}/timestamp_to_event", for_members())
+async def event_at(request: Request, who: Requester, room_id: str) -> Reply:
     request.required("ts")
     ts, backwards = request.count("ts", 0), request.is_backwards()
     return await timeline.event_at(request.front, room_id, who.user_id, ts, backwards)
 
 
-@route("GET", ROOM + "/state")
-async def whole_state(request: Request, room_id: str) -> Reply:
-    user_id = await _reader(request, room_id)
+@route("GET", ROOM + "/state", for_members())
+async def whole_state(request: Request, who: Requester, room_id: str) -> Reply:
+    user_id = await _reader(request, who, room_id)
     body = await state.state_events(request.front, room_id, user_id, Selection(), b"[", b"]")
     return Response(body)
 
 
-@route("GET", ROOM + "/state/{kind}")
-@route("GET", ROOM + "/state/{kind}/")
-@route("GET", ROOM + "/state/{kind}/{state_key}")
-async def state_event(request: Request, room_id: str, kind: str, state_key: str = "") -> Reply:
-    user_id, form = await _reader(request, room_id), request.param("format") or "content"
+@route("GET", ROOM + "/state/{kind}", for_members())
+@route("GET", ROOM + "/state/{kind}/", for_members())
+@route("GET", ROOM + "/state/{kind}/{state_key}", for_members())
+async def state_event(
+    request: Request, who: Requester, room_id: str, kind: str, state_key: str = ""
+) -> Reply:
+    user_id, form = await _reader(request, who, room_id), request.param("format") or "content"
     if form not in ("content", "event"):
         raise invalid_param("format must be content or event")
     key, whole = (kind, state_key), form == "event"
@@ -70,9 +70,9 @@ async def state_event(request: Request, room_id: str, kind: str, state_key: str 
     return found
 
 
-@route("GET", ROOM + "/members")
-async def members(request: Request, room_id: str) -> Reply:
-    user_id = await _reader(request, room_id)
+@route("GET", ROOM + "/members", for_members())
+async def members(request: Request, who: Requester, room_id: str) -> Reply:
+    user_id = await _reader(request, who, room_id)
     at = timeline.room_token(request.front, room_id, request.param("at"))
     selection = Selection(
         only_members=True,
@@ -86,32 +86,27 @@ async def members(request: Request, room_id: str) -> Reply:
     return Response(body)
 
 
-@route("GET", ROOM + "/joined_members")
-async def joined_members(request: Request, room_id: str) -> Reply:
-    who = await authenticate(request)
+@route("GET", ROOM + "/joined_members", for_members())
+async def joined_members(request: Request, who: Requester, room_id: str) -> Reply:
     return Response(await state.joined_members(request.front, room_id, who.user_id))
 
 
-@route("GET", "/_matrix/client/v3/joined_rooms")
-async def joined_rooms(request: Request) -> Reply:
-    who = await authenticate(request)
+@route("GET", "/_matrix/client/v3/joined_rooms", for_members())
+async def joined_rooms(request: Request, who: Requester) -> Reply:
     return {"joined_rooms": await request.front.cluster.call(rooms_of, who.user_id)}
 
 
-@route("POST", ROOM + "/forget")
-async def forget_room(request: Request, room_id: str) -> Reply:
-    who = await authenticate(request)
+@route("POST", ROOM + "/forget", for_members())
+async def forget_room(request: Request, who: Requester, room_id: str) -> Reply:
     await request.front.cluster.call(forget, who.user_id, room_id)
     return {}
 
 
-async def viewer_in(request: Request, room_id: str) -> Viewer:
-    who = await authenticate(request)
+async def viewer_in(request: Request, who: Requester, room_id: str) -> Viewer:
     return await viewer_of(request.front, who.user_id, who.device_id, room_id)
 
 
-async def _reader(request: Request, room_id: str) -> str:
-    who = await authenticate(request)
+async def _reader(request: Request, who: Requester, room_id: str) -> str:
     await check_remembered(request.front, who.user_id, room_id)
     return who.user_id
 

@@ -4,7 +4,10 @@ import msgspec
 
 from cairn.accounts import backups
 from cairn.accounts.backups import LATEST, Backup
-from cairn.api.client.auth import authenticate
+from cairn.api.client.auth import (
+    Requester,
+    for_members,
+)
 from cairn.api.http import Reply, Request, Response, route
 from cairn.protocol.canonical import JsonObject, encode_checked
 from cairn.protocol.errors import invalid_param, not_found
@@ -30,26 +33,23 @@ class Rooms(msgspec.Struct):
     rooms: dict[str, Room]
 
 
-@route("POST", VERSIONS)
-async def post_version(request: Request) -> Reply:
-    who = await authenticate(request)
+@route("POST", VERSIONS, for_members())
+async def post_version(request: Request, who: Requester) -> Reply:
     body = await request.json(Description, MAX_DESCRIPTION_BYTES)
     version = await request.front.cluster.call(backups.create_backup, who.user_id, *body.stored())
     return {"version": str(version)}
 
 
-@route("GET", VERSIONS)
-@route("GET", VERSIONS + "/{version}")
-async def get_version(request: Request, version: str | None = None) -> Reply:
-    who = await authenticate(request)
+@route("GET", VERSIONS, for_members())
+@route("GET", VERSIONS + "/{version}", for_members())
+async def get_version(request: Request, who: Requester, version: str | None = None) -> Reply:
     backup = await request.front.cluster.call(backups.read_backup, who.user_id, _number(version))
     described = {"algorithm": backup.algorithm, "auth_data": msgspec.Raw(backup.auth_data)}
     return {"version": str(backup.version), **described, **_tally(backup)}
 
 
-@route("PUT", VERSIONS + "/{version}")
-async def put_version(request: Request, version: str) -> Reply:
-    who = await authenticate(request)
+@route("PUT", VERSIONS + "/{version}", for_members())
+async def put_version(request: Request, who: Requester, version: str) -> Reply:
     body = await request.json(Description, MAX_DESCRIPTION_BYTES)
     if body.version not in (None, version):
         raise invalid_param("The body names another version than the path")
@@ -59,18 +59,18 @@ async def put_version(request: Request, version: str) -> Reply:
     return {}
 
 
-@route("DELETE", VERSIONS + "/{version}")
-async def delete_version(request: Request, version: str) -> Reply:
-    who = await authenticate(request)
+@route("DELETE", VERSIONS + "/{version}", for_members())
+async def delete_version(request: Request, who: Requester, version: str) -> Reply:
     await request.front.cluster.call(backups.delete_backup, who.user_id, _number(version))
     return {}
 
 
-@route("PUT", KEYS)
-@route("PUT", KEYS + "/{room_id}")
-@route("PUT", KEYS + "/{room_id}/{session_id}")
-async def put_keys(request: Request, room_id: str = "", session_id: str = "") -> Reply:
-    who = await authenticate(request)
+@route("PUT", KEYS, for_members())
+@route("PUT", KEYS + "/{room_id}", for_members())
+@route("PUT", KEYS + "/{room_id}/{session_id}", for_members())
+async def put_keys(
+    request: Request, who: Requester, room_id: str = "", session_id: str = ""
+) -> Reply:
     version = _number(request.required("version"))
     if session_id:
         rooms = {room_id: Room({session_id: await request.json(Session)})}
@@ -81,18 +81,17 @@ async def put_keys(request: Request, room_id: str = "", session_id: str = "") ->
     return _tally(await back_up(request.front, who.user_id, version, rooms))
 
 
-@route("GET", KEYS)
-@route("GET", KEYS + "/{room_id}")
-async def get_keys(request: Request, room_id: str | None = None) -> Reply:
-    front, who = request.front, await authenticate(request)
+@route("GET", KEYS, for_members())
+@route("GET", KEYS + "/{room_id}", for_members())
+async def get_keys(request: Request, who: Requester, room_id: str | None = None) -> Reply:
+    front = request.front
     version = _number(request.required("version"))
     await front.cluster.call(backups.read_backup, who.user_id, version)
     return Response(restore(front, who.user_id, version, room_id))
 
 
-@route("GET", KEYS + "/{room_id}/{session_id}")
-async def get_key(request: Request, room_id: str, session_id: str) -> Reply:
-    who = await authenticate(request)
+@route("GET", KEYS + "/{room_id}/{session_id}", for_members())
+async def get_key(request: Request, who: Requester, room_id: str, session_id: str) -> Reply:
     version = _number(request.required("version"))
     page = await request.front.cluster.call(
         backups.room_keys_page, who.user_id, version, [room_id, session_id], None
@@ -102,11 +101,12 @@ async def get_key(request: Request, room_id: str, session_id: str) -> Reply:
     return page[0].json
 
 
-@route("DELETE", KEYS)
-@route("DELETE", KEYS + "/{room_id}")
-@route("DELETE", KEYS + "/{room_id}/{session_id}")
-async def delete_keys(request: Request, room_id: str = "", session_id: str = "") -> Reply:
-    who = await authenticate(request)
+@route("DELETE", KEYS, for_members())
+@route("DELETE", KEYS + "/{room_id}", for_members())
+@route("DELETE", KEYS + "/{room_id}/{session_id}", for_members())
+async def delete_keys(
+    request: Request, who: Requester, room_id: str = "", session_id: str = ""
+) -> Reply:
     version = _number(request.required("version"))
     scope = [part for part in (room_id, session_id) if part]
     call = request.front.cluster.call

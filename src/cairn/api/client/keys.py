@@ -3,7 +3,10 @@
 import msgspec
 
 from cairn.accounts.cross_signing import USAGES
-from cairn.api.client.auth import authenticate
+from cairn.api.client.auth import (
+    Requester,
+    for_members,
+)
 from cairn.api.client.interactive import Guarded, confirm_password
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
@@ -30,31 +33,28 @@ class SigningKeys(Guarded):
     user_signing_key: JsonObject | None = None
 
 
-@route("POST", "/_matrix/client/v3/keys/upload")
-async def post_upload(request: Request) -> Reply:
-    who = await authenticate(request, KEY_CHANGE)
+@route("POST", "/_matrix/client/v3/keys/upload", for_members(KEY_CHANGE))
+async def post_upload(request: Request, who: Requester) -> Reply:
     return {"one_time_key_counts": await upload(request.front, who, await request.json(Upload))}
 
 
-@route("POST", "/_matrix/client/v3/keys/query")
-async def post_query(request: Request) -> Reply:
-    who = await authenticate(request, LOOKUP)
+@route("POST", "/_matrix/client/v3/keys/query", for_members(LOOKUP))
+async def post_query(request: Request, who: Requester) -> Reply:
     query = await request.json(Query)
     timeout_ms = query.timeout or DEFAULT_TIMEOUT_MS
     return await query_keys(request.front, who.user_id, query.device_keys, timeout_ms)
 
 
-@route("POST", "/_matrix/client/v3/keys/claim")
+@route("POST", "/_matrix/client/v3/keys/claim", for_members(LOOKUP))
 async def post_claim(request: Request) -> Reply:
-    await authenticate(request, LOOKUP)
     body = await request.json(Claim)
     return await claim(request.front, body.one_time_keys, body.timeout or DEFAULT_TIMEOUT_MS)
 
 
-@route("POST", "/_matrix/client/v3/keys/device_signing/upload")
-@route("POST", "/_matrix/client/unstable/keys/device_signing/upload")
-async def post_signing_keys(request: Request) -> Reply:
-    front, who = request.front, await authenticate(request, KEY_CHANGE)
+@route("POST", "/_matrix/client/v3/keys/device_signing/upload", for_members(KEY_CHANGE))
+@route("POST", "/_matrix/client/unstable/keys/device_signing/upload", for_members(KEY_CHANGE))
+async def post_signing_keys(request: Request, who: Requester) -> Reply:
+    front = request.front
     body = await request.json(SigningKeys)
     keys = {usage: key for usage in USAGES if (key := getattr(body, f"{usage}_key")) is not None}
     if not await upload_signing_keys(front, who.user_id, keys, proven=False):
@@ -63,9 +63,8 @@ async def post_signing_keys(request: Request) -> Reply:
     return {}
 
 
-@route("POST", "/_matrix/client/v3/keys/signatures/upload")
-@route("POST", "/_matrix/client/unstable/keys/signatures/upload")
-async def post_signatures(request: Request) -> Reply:
-    who = await authenticate(request, KEY_CHANGE)
+@route("POST", "/_matrix/client/v3/keys/signatures/upload", for_members(KEY_CHANGE))
+@route("POST", "/_matrix/client/unstable/keys/signatures/upload", for_members(KEY_CHANGE))
+async def post_signatures(request: Request, who: Requester) -> Reply:
     signed = await request.json(dict[str, dict[str, JsonObject]])
     return {"failures": await upload_signatures(request.front, who.user_id, signed)}

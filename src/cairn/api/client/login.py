@@ -3,9 +3,12 @@
 import msgspec
 
 from cairn.accounts.devices import remove_devices, remove_other_devices
-from cairn.api.client.auth import authenticate
+from cairn.api.client.auth import (
+    Requester,
+    for_members,
+)
 from cairn.api.client.interactive import PASSWORD, Credentials
-from cairn.api.http import Reply, Request, route
+from cairn.api.http import Reply, Request, for_anyone, route
 from cairn.protocol.errors import MatrixError
 from cairn.services.accounts.limits import LOGIN, LOOKUP, limit_everywhere, limit_rate
 from cairn.services.accounts.login import DeviceId, DeviceName, Login, log_in, refresh
@@ -23,12 +26,12 @@ class Refresh(msgspec.Struct):
     refresh_token: str
 
 
-@route("GET", "/_matrix/client/v3/login")
+@route("GET", "/_matrix/client/v3/login", for_anyone)
 async def get_login(request: Request) -> Reply:
     return {"flows": [{"type": PASSWORD}]}
 
 
-@route("POST", "/_matrix/client/v3/login")
+@route("POST", "/_matrix/client/v3/login", for_anyone)
 async def post_login(request: Request) -> Reply:
     address = request.peer_address()
     await limit_everywhere(request.front, LOGIN, address)
@@ -43,21 +46,19 @@ async def post_login(request: Request) -> Reply:
     return login.reply()
 
 
-@route("POST", "/_matrix/client/v3/refresh")
+@route("POST", "/_matrix/client/v3/refresh", for_anyone)
 async def post_refresh(request: Request) -> Reply:
     limit_rate(request.front, LOOKUP, request.peer_address())
     return await refresh(request.front, (await request.json(Refresh, MAX_BODY_BYTES)).refresh_token)
 
 
-@route("POST", "/_matrix/client/v3/logout")
-async def post_logout(request: Request) -> Reply:
-    who = await authenticate(request, even_expired=True)
+@route("POST", "/_matrix/client/v3/logout", for_members(even_expired=True))
+async def post_logout(request: Request, who: Requester) -> Reply:
     await request.front.cluster.call(remove_devices, who.user_id, [who.device_id])
     return {}
 
 
-@route("POST", "/_matrix/client/v3/logout/all")
-async def post_logout_all(request: Request) -> Reply:
-    who = await authenticate(request)
+@route("POST", "/_matrix/client/v3/logout/all", for_members())
+async def post_logout_all(request: Request, who: Requester) -> Reply:
     await request.front.cluster.call(remove_other_devices, who.user_id, None)
     return {}

@@ -6,7 +6,11 @@ from collections.abc import AsyncIterator
 from cairn.accounts.media.files import ORIGINAL, File
 from cairn.accounts.media.settings import MediaSettings
 from cairn.accounts.media.writing import check_reservation, reserve
-from cairn.api.client.auth import authenticate
+from cairn.api.client.auth import (
+    Requester,
+    authenticate,
+    for_members,
+)
 from cairn.api.http import Reply, Request, Response, route
 from cairn.api.media import disposition, requested_file, requested_thumbnail
 from cairn.protocol.errors import MatrixError, not_found
@@ -28,72 +32,67 @@ _HEADERS = [
 _RANGE = re.compile(r"bytes=(?:([0-9]{1,18})-([0-9]{0,18})|-([0-9]{1,18}))")
 
 
-@route("GET", CURRENT + "/config")
-@route("GET", LEGACY + "/config")
-async def get_config(request: Request) -> Reply:
-    await authenticate(request)
-    return {"m.upload.size": int(request.front.settings.of(MediaSettings).max_size)}
-
-
-@route("POST", LEGACY + "/upload")
-async def post_upload(request: Request) -> Reply:
-    who = await authenticate(request, UPLOAD)
-    medium = new_medium(request.front, who.user_id)
-    await _receive(request, medium, who.user_id)
-    return {"content_uri": medium.uri}
-
-
-@route("POST", "/_matrix/media/v1/create")
-async def post_create(request: Request) -> Reply:
-    who = await authenticate(request, UPLOAD)
-    medium = new_medium(request.front, who.user_id)
-    until_ms = await request.front.cluster.call(reserve, who.user_id, medium.key)
-    return {"content_uri": medium.uri, "unused_expires_at": until_ms}
-
-
-@route("PUT", LEGACY + "/upload/{server}/{media_id}")
-async def put_upload(request: Request, server: str, media_id: str) -> Reply:
-    who = await authenticate(request, UPLOAD)
-    medium = medium_named(request.front, server, media_id)
-    await request.front.cluster.call(check_reservation, medium.shard, medium.key, who.user_id)
-    await _receive(request, medium, who.user_id)
-    return {}
-
-
-@route("GET", CURRENT + "/download/{server}/{media_id}")
-@route("GET", CURRENT + "/download/{server}/{media_id}/{name}")
-@route("GET", LEGACY + "/download/{server}/{media_id}")
-@route("GET", LEGACY + "/download/{server}/{media_id}/{name}")
-async def get_download(request: Request, server: str, media_id: str, name: str = "") -> Reply:
-    caller = await _caller(request)
-    file = await requested_file(request, medium_named(request.front, server, media_id), caller)
-    return await _response(request, file, name)
-
-
-@route("GET", CURRENT + "/thumbnail/{server}/{media_id}")
-@route("GET", LEGACY + "/thumbnail/{server}/{media_id}")
-async def get_thumbnail(request: Request, server: str, media_id: str) -> Reply:
-    caller = await _caller(request)
-    medium = medium_named(request.front, server, media_id)
-    return await _response(request, await requested_thumbnail(request, medium, caller))
-
-
-@route("GET", CURRENT + "/preview_url")
-@route("GET", LEGACY + "/preview_url")
-async def get_preview(request: Request) -> Reply:
-    who = await authenticate(request)
-    if not request.front.settings.of(MediaSettings).previews:
-        raise MatrixError(404, "M_UNRECOGNIZED", "The setting media.previews is off")
-    return await request.front.service(Previews).of(request.required("url"), who.user_id)
-
-
-async def _caller(request: Request) -> str | None:
+async def _for_downloaders(request: Request) -> str | None:
     """Whom to charge for a fetch from another server. None if they asked for none."""
     if request.path.startswith(CURRENT):
         return (await authenticate(request)).user_id
     if not request.front.settings.of(MediaSettings).unauthenticated:
         raise not_found(f"Media is served only to signed-in users, under {CURRENT}")
     return request.peer_address() if request.flag("allow_remote", True) else None
+
+
+@route("GET", CURRENT + "/config", for_members())
+@route("GET", LEGACY + "/config", for_members())
+async def get_config(request: Request) -> Reply:
+    return {"m.upload.size": int(request.front.settings.of(MediaSettings).max_size)}
+
+
+@route("POST", LEGACY + "/upload", for_members(UPLOAD))
+async def post_upload(request: Request, who: Requester) -> Reply:
+    medium = new_medium(request.front, who.user_id)
+    await _receive(request, medium, who.user_id)
+    return {"content_uri": medium.uri}
+
+
+@route("POST", "/_matrix/media/v1/create", for_members(UPLOAD))
+async def post_create(request: Request, who: Requester) -> Reply:
+    medium = new_medium(request.front, who.user_id)
+    until_ms = await request.front.cluster.call(reserve, who.user_id, medium.key)
+    return {"content_uri": medium.uri, "unused_expires_at": until_ms}
+
+
+@route("PUT", LEGACY + "/upload/{server}/{media_id}", for_members(UPLOAD))
+async def put_upload(request: Request, who: Requester, server: str, media_id: str) -> Reply:
+    medium = medium_named(request.front, server, media_id)
+    await request.front.cluster.call(check_reservation, medium.shard, medium.key, who.user_id)
+    await _receive(request, medium, who.user_id)
+    return {}
+
+
+@route("GET", CURRENT + "/download/{server}/{media_id}", _for_downloaders)
+@route("GET", CURRENT + "/download/{server}/{media_id}/{name}", _for_downloaders)
+@route("GET", LEGACY + "/download/{server}/{media_id}", _for_downloaders)
+@route("GET", LEGACY + "/download/{server}/{media_id}/{name}", _for_downloaders)
+async def get_download(
+    request: Request, who: str | None, server: str, media_id: str, name: str = ""
+) -> Reply:
+    file = await requested_file(request, medium_named(request.front, server, media_id), who)
+    return await _response(request, file, name)
+
+
+@route("GET", CURRENT + "/thumbnail/{server}/{media_id}", _for_downloaders)
+@route("GET", LEGACY + "/thumbnail/{server}/{media_id}", _for_downloaders)
+async def get_thumbnail(request: Request, who: str | None, server: str, media_id: str) -> Reply:
+    medium = medium_named(request.front, server, media_id)
+    return await _response(request, await requested_thumbnail(request, medium, who))
+
+
+@route("GET", CURRENT + "/preview_url", for_members())
+@route("GET", LEGACY + "/preview_url", for_members())
+async def get_preview(request: Request, who: Requester) -> Reply:
+    if not request.front.settings.of(MediaSettings).previews:
+        raise MatrixError(404, "M_UNRECOGNIZED", "The setting media.previews is off")
+    return await request.front.service(Previews).of(request.required("url"), who.user_id)
 
 
 async def _receive(request: Request, medium: Medium, user_id: str) -> None:

@@ -4,11 +4,14 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from cairn.api.client.auth import authenticate_writer
+from cairn.api.client.auth import (
+    Requester,
+    for_writers,
+)
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.identifiers import is_server_name
-from cairn.services.accounts.limits import INVITE, JOIN, SEND, Rate
+from cairn.services.accounts.limits import INVITE, JOIN, SEND
 from cairn.services.rooms.aliases import resolve_alias
 from cairn.services.rooms.membership import change_membership
 
@@ -36,10 +39,10 @@ async def locate_room(request: Request, room_or_alias: str) -> tuple[str, list[s
     return found.room_id, found.servers + via
 
 
-@route("POST", _ROOM + "/join")
-@route("POST", "/_matrix/client/v3/join/{room_id}")
-async def join(request: Request, room_id: str) -> Reply:
-    user_id = (await authenticate_writer(request, JOIN)).user_id
+@route("POST", _ROOM + "/join", for_writers(JOIN))
+@route("POST", "/_matrix/client/v3/join/{room_id}", for_writers(JOIN))
+async def join(request: Request, who: Requester, room_id: str) -> Reply:
+    user_id = who.user_id
     content = decode_object(await request.body() or b"{}")
     content.pop("third_party_signed", None)
     room_id, via = await locate_room(request, room_id)
@@ -47,47 +50,46 @@ async def join(request: Request, room_id: str) -> Reply:
     return {"room_id": room_id}
 
 
-@route("POST", "/_matrix/client/v3/knock/{room_id}")
-async def knock(request: Request, room_id: str) -> Reply:
-    user_id = (await authenticate_writer(request, JOIN)).user_id
+@route("POST", "/_matrix/client/v3/knock/{room_id}", for_writers(JOIN))
+async def knock(request: Request, who: Requester, room_id: str) -> Reply:
+    user_id = who.user_id
     content = (await request.json(_Reason, empty=b"{}")).content()
     room_id, via = await locate_room(request, room_id)
     await change_membership(request.front, user_id, room_id, user_id, "knock", content, via)
     return {"room_id": room_id}
 
 
-@route("POST", _ROOM + "/leave")
-async def leave(request: Request, room_id: str) -> Reply:
-    user_id = (await authenticate_writer(request, SEND, is_remedy=True)).user_id
+@route("POST", _ROOM + "/leave", for_writers(SEND, is_remedy=True))
+async def leave(request: Request, who: Requester, room_id: str) -> Reply:
+    user_id = who.user_id
     content = (await request.json(_Reason, empty=b"{}")).content()
     await change_membership(request.front, user_id, room_id, user_id, "leave", content)
     return {}
 
 
-@route("POST", _ROOM + "/invite")
-async def invite(request: Request, room_id: str) -> Reply:
-    return await _change_other(request, room_id, "invite", INVITE)
+@route("POST", _ROOM + "/invite", for_writers(INVITE))
+async def invite(request: Request, who: Requester, room_id: str) -> Reply:
+    return await _change_other(request, who.user_id, room_id, "invite")
 
 
-@route("POST", _ROOM + "/kick")
-async def kick(request: Request, room_id: str) -> Reply:
-    return await _change_other(request, room_id, "leave", SEND, ("join", "invite", "knock"))
+@route("POST", _ROOM + "/kick", for_writers(SEND, is_remedy=True))
+async def kick(request: Request, who: Requester, room_id: str) -> Reply:
+    return await _change_other(request, who.user_id, room_id, "leave", ("join", "invite", "knock"))
 
 
-@route("POST", _ROOM + "/ban")
-async def ban(request: Request, room_id: str) -> Reply:
-    return await _change_other(request, room_id, "ban", SEND)
+@route("POST", _ROOM + "/ban", for_writers(SEND, is_remedy=True))
+async def ban(request: Request, who: Requester, room_id: str) -> Reply:
+    return await _change_other(request, who.user_id, room_id, "ban")
 
 
-@route("POST", _ROOM + "/unban")
-async def unban(request: Request, room_id: str) -> Reply:
-    return await _change_other(request, room_id, "leave", SEND, ("ban",))
+@route("POST", _ROOM + "/unban", for_writers(SEND, is_remedy=True))
+async def unban(request: Request, who: Requester, room_id: str) -> Reply:
+    return await _change_other(request, who.user_id, room_id, "leave", ("ban",))
 
 
 async def _change_other(
-    request: Request, room_id: str, membership: str, rate: Rate, only_from: Sequence[str] = ()
+    request: Request, sender: str, room_id: str, membership: str, only_from: Sequence[str] = ()
 ) -> Reply:
-    sender = (await authenticate_writer(request, rate, is_remedy=membership != "invite")).user_id
     target = await request.json(_Target)
     await change_membership(
         request.front, sender, room_id, target.user_id, membership, target.content(), (), only_from

@@ -5,7 +5,11 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from cairn.api.client.auth import authenticate, authenticate_as
+from cairn.api.client.auth import (
+    Requester,
+    for_members,
+    for_owner,
+)
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.errors import invalid_param
 from cairn.rooms.ephemeral.companions import shared_rooms
@@ -37,9 +41,9 @@ def checked_presence(asked: str | None) -> str:
     return asked or ONLINE
 
 
-@route("GET", STATUS)
-async def get_status(request: Request, user_id: str) -> Reply:
-    who, call = await authenticate(request), request.front.cluster.call
+@route("GET", STATUS, for_members())
+async def get_status(request: Request, who: Requester, user_id: str) -> Reply:
+    call = request.front.cluster.call
     presence, theirs, ours = await asyncio.gather(
         call(read_presence, user_id), call(shared_rooms, user_id), call(shared_rooms, who.user_id)
     )
@@ -48,9 +52,8 @@ async def get_status(request: Request, user_id: str) -> Reply:
     return presence_content(presence)
 
 
-@route("PUT", STATUS)
-async def put_status(request: Request, user_id: str) -> Reply:
-    who = await authenticate_as(request, user_id, CHANGES)
+@route("PUT", STATUS, for_owner(CHANGES))
+async def put_status(request: Request, who: Requester, user_id: str) -> Reply:
     body = await request.json(_Status)
     if request.front.settings.of(PresenceSettings).enabled:
         await request.front.cluster.call(

@@ -6,7 +6,10 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec import Meta
 
-from cairn.api.client.auth import authenticate
+from cairn.api.client.auth import (
+    Requester,
+    for_members,
+)
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject, encode_checked
 from cairn.protocol.errors import invalid_param, missing_param
@@ -43,47 +46,44 @@ class _Pusher(msgspec.Struct, omit_defaults=True):
     append: bool = False
 
 
-@route("GET", RULES + "/")
-async def all_rules(request: Request) -> Reply:
-    return {"global": await _rules(request)}
+@route("GET", RULES + "/", for_members())
+async def all_rules(request: Request, who: Requester) -> Reply:
+    return {"global": await _rules(request, who)}
 
 
-@route("GET", RULES + "/global/")
-async def global_rules(request: Request) -> Reply:
-    return await _rules(request)
+@route("GET", RULES + "/global/", for_members())
+async def global_rules(request: Request, who: Requester) -> Reply:
+    return await _rules(request, who)
 
 
-@route("GET", RULE)
-async def get_rule(request: Request, kind: str, rule_id: str) -> Reply:
-    found = await _rules(request)
+@route("GET", RULE, for_members())
+async def get_rule(request: Request, who: Requester, kind: str, rule_id: str) -> Reply:
+    found = await _rules(request, who)
     return rules.find_rule(found, kind, rule_id) if rule_id else found[rules.checked_kind(kind)]
 
 
-@route("PUT", RULE)
-async def put_rule(request: Request, kind: str, rule_id: str) -> Reply:
-    who = await authenticate(request)
+@route("PUT", RULE, for_members())
+async def put_rule(request: Request, who: Requester, kind: str, rule_id: str) -> Reply:
     encoded = rules.encode_rule(kind, rule_id, await request.json(rules.NewRule))
     before, after = request.param("before") or None, request.param("after") or None
     await request.front.cluster.call(rules.put_rule, who.user_id, kind, encoded, before, after)
     return {}
 
 
-@route("DELETE", RULE)
-async def delete_rule(request: Request, kind: str, rule_id: str) -> Reply:
-    who = await authenticate(request)
+@route("DELETE", RULE, for_members())
+async def delete_rule(request: Request, who: Requester, kind: str, rule_id: str) -> Reply:
     await request.front.cluster.call(rules.delete_rule, who.user_id, kind, rule_id)
     return {}
 
 
-@route("GET", RULE + "/{field}")
-async def get_field(request: Request, kind: str, rule_id: str, field: str) -> Reply:
-    rule = rules.find_rule(await _rules(request), kind, rule_id)
+@route("GET", RULE + "/{field}", for_members())
+async def get_field(request: Request, who: Requester, kind: str, rule_id: str, field: str) -> Reply:
+    rule = rules.find_rule(await _rules(request, who), kind, rule_id)
     return {field: rule[_checked_field(field)]}
 
 
-@route("PUT", RULE + "/{field}")
-async def put_field(request: Request, kind: str, rule_id: str, field: str) -> Reply:
-    who = await authenticate(request)
+@route("PUT", RULE + "/{field}", for_members())
+async def put_field(request: Request, who: Requester, kind: str, rule_id: str, field: str) -> Reply:
     fields: JsonObject
     if _checked_field(field) == "enabled":
         fields = {field: (await request.json(_Enabled)).enabled}
@@ -94,16 +94,15 @@ async def put_field(request: Request, kind: str, rule_id: str, field: str) -> Re
     return {}
 
 
-@route("GET", "/_matrix/client/v3/pushers")
-async def list_pushers(request: Request) -> Reply:
-    who = await authenticate(request)
+@route("GET", "/_matrix/client/v3/pushers", for_members())
+async def list_pushers(request: Request, who: Requester) -> Reply:
     found = await request.front.cluster.call(pushers.read_pushers, who.user_id)
     return {"pushers": [msgspec.Raw(pusher.shown) for pusher in found]}
 
 
-@route("POST", "/_matrix/client/v3/pushers/set")
-async def set_pusher(request: Request) -> Reply:
-    who, call = await authenticate(request), request.front.cluster.call
+@route("POST", "/_matrix/client/v3/pushers/set", for_members())
+async def set_pusher(request: Request, who: Requester) -> Reply:
+    call = request.front.cluster.call
     body = await request.json(_Pusher, limit=MAX_PUSHER_BYTES)
     if body.kind is None:
         await call(pushers.remove_pusher, who.user_id, body.app_id, body.pushkey)
@@ -118,16 +117,14 @@ async def set_pusher(request: Request) -> Reply:
     return {}
 
 
-@route("GET", "/_matrix/client/v3/notifications")
-async def notifications(request: Request) -> Reply:
-    who = await authenticate(request)
+@route("GET", "/_matrix/client/v3/notifications", for_members())
+async def notifications(request: Request, who: Requester) -> Reply:
     start, limit = request.param("from"), request.count("limit", 50)
     only_highlights = request.param("only") == "highlight"
     return await inbox.notifications(request.front, who.user_id, start, limit, only_highlights)
 
 
-async def _rules(request: Request) -> RuleSet:
-    who = await authenticate(request)
+async def _rules(request: Request, who: Requester) -> RuleSet:
     return rule_set(who.user_id, await request.front.cluster.call(rules.read_rules, who.user_id))
 
 

@@ -4,7 +4,7 @@ import msgspec
 
 from cairn.accounts.registration_tokens import HOME, has_valid_token
 from cairn.api.client.interactive import Credentials, Guarded, challenge
-from cairn.api.http import Reply, Request, route
+from cairn.api.http import Reply, Request, for_anyone, route
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError, forbidden, invalid_param, missing_param
 from cairn.services.accounts.limits import LOGIN, LOOKUP, REGISTER, limit_everywhere, limit_rate
@@ -34,7 +34,7 @@ class Application(Guarded):
     refresh_token: bool = False
 
 
-@route("POST", "/_matrix/client/v3/register")
+@route("POST", "/_matrix/client/v3/register", for_anyone)
 async def post_register(request: Request) -> Reply:
     front = request.front
     _check_kind(request.param("kind"))
@@ -63,7 +63,7 @@ async def post_register(request: Request) -> Reply:
         raise challenge(stage, _session(front, application), "Invalid registration token") from None
 
 
-@route("GET", "/_matrix/client/v3/register/available")
+@route("GET", "/_matrix/client/v3/register/available", for_anyone)
 async def get_available(request: Request) -> Reply:
     limit_rate(request.front, LOOKUP, request.peer_address())
     await _stage(request.front)
@@ -71,7 +71,7 @@ async def get_available(request: Request) -> Reply:
     return {"available": True}
 
 
-@route("GET", "/_matrix/client/v1/register/m.login.registration_token/validity")
+@route("GET", "/_matrix/client/v1/register/m.login.registration_token/validity", for_anyone)
 async def get_token_validity(request: Request) -> Reply:
     await limit_everywhere(request.front, LOGIN, request.peer_address())
     token = request.required("token")

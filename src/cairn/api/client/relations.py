@@ -2,6 +2,7 @@
 
 from msgspec import Raw
 
+from cairn.api.client.auth import Requester, for_members
 from cairn.api.client.history import viewer_in
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
@@ -22,17 +23,18 @@ DEFAULT_LIMIT, MAX_LIMIT = 20, 500
 _ROOM = "/_matrix/client/v1/rooms/{room_id}"
 
 
-@route("GET", _ROOM + "/relations/{event_id}")
-@route("GET", _ROOM + "/relations/{event_id}/{rel_type}")
-@route("GET", _ROOM + "/relations/{event_id}/{rel_type}/{type}")
+@route("GET", _ROOM + "/relations/{event_id}", for_members())
+@route("GET", _ROOM + "/relations/{event_id}/{rel_type}", for_members())
+@route("GET", _ROOM + "/relations/{event_id}/{rel_type}/{type}", for_members())
 async def relations(
     request: Request,
+    who: Requester,
     room_id: str,
     event_id: str,
     rel_type: str | None = None,
     type: str | None = None,
 ) -> Reply:
-    front, viewer = request.front, await viewer_in(request, room_id)
+    front, viewer = request.front, await viewer_in(request, who, room_id)
     backwards = request.is_backwards(default="b")
     start, stop = (room_token(front, room_id, request.param(name)) for name in ("from", "to"))
     recurse = request.flag("recurse")
@@ -48,9 +50,9 @@ async def relations(
     return reply
 
 
-@route("GET", _ROOM + "/threads")
-async def threads(request: Request, room_id: str) -> Reply:
-    viewer = await viewer_in(request, room_id)
+@route("GET", _ROOM + "/threads", for_members())
+async def threads(request: Request, who: Requester, room_id: str) -> Reply:
+    viewer = await viewer_in(request, who, room_id)
     if (include := request.param("include") or "all") not in ("all", "participated"):
         raise invalid_param("include must be all or participated")
     listed = await request.front.cluster.call(

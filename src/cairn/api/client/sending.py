@@ -2,7 +2,11 @@
 
 from msgspec import Struct
 
-from cairn.api.client.auth import authenticate_writer
+from cairn.api.client.auth import (
+    Requester,
+    authenticate_writer,
+    for_writers,
+)
 from cairn.api.http import Reply, Request, route
 from cairn.protocol import names
 from cairn.protocol.canonical import decode_object, encode_checked
@@ -29,28 +33,30 @@ class _Upgrade(Struct):
     additional_creators: list[str] = []
 
 
-@route("POST", "/_matrix/client/v3/createRoom")
-async def create(request: Request) -> Reply:
-    requester = await authenticate_writer(request, CREATE_ROOM, FOUNDING_EVENTS)
+@route("POST", "/_matrix/client/v3/createRoom", for_writers(CREATE_ROOM, FOUNDING_EVENTS))
+async def create(request: Request, who: Requester) -> Reply:
     wish = await request.json(NewRoom, empty=b"{}")
-    return {"room_id": await create_room(request.front, requester.user_id, wish)}
+    return {"room_id": await create_room(request.front, who.user_id, wish)}
 
 
-@route("POST", _ROOM + "/upgrade")
-async def upgrade(request: Request, room_id: str) -> Reply:
-    requester = await authenticate_writer(request, CREATE_ROOM, FOUNDING_EVENTS)
+@route("POST", _ROOM + "/upgrade", for_writers(CREATE_ROOM, FOUNDING_EVENTS))
+async def upgrade(request: Request, who: Requester, room_id: str) -> Reply:
     wish = await request.json(_Upgrade)
     version = room_version(wish.new_version)
     new_id = await upgrade_room(
-        request.front, requester.user_id, room_id, version, wish.additional_creators
+        request.front, who.user_id, room_id, version, wish.additional_creators
     )
     return {"replacement_room": new_id}
 
 
-@route("PUT", _ROOM + "/send/{type}/{txn_id}")
-async def send(request: Request, room_id: str, type: str, txn_id: str) -> Reply:
+async def _for_senders(request: Request) -> Requester:
+    is_remedy = request.arguments["type"] == names.REDACTION
+    return await authenticate_writer(request, SEND, is_remedy=is_remedy)
+
+
+@route("PUT", _ROOM + "/send/{type}/{txn_id}", _for_senders)
+async def send(request: Request, who: Requester, room_id: str, type: str, txn_id: str) -> Reply:
     _refuse_delay(request)
-    who = await authenticate_writer(request, SEND, is_remedy=type == names.REDACTION)
     content = await request.body(MAX_CONTENT_BYTES)
     sending = room_id, who.user_id, who.device_id, f"send/{type}", txn_id
     if type == names.REDACTION:
@@ -58,20 +64,23 @@ async def send(request: Request, room_id: str, type: str, txn_id: str) -> Reply:
     return {"event_id": await request.front.cluster.call(send_message, *sending, type, content)}
 
 
-@route("PUT", _ROOM + "/redact/{event_id}/{txn_id}")
-async def redact(request: Request, room_id: str, event_id: str, txn_id: str) -> Reply:
-    who = await authenticate_writer(request, SEND, is_remedy=True)
+@route("PUT", _ROOM + "/redact/{event_id}/{txn_id}", for_writers(SEND, is_remedy=True))
+async def redact(
+    request: Request, who: Requester, room_id: str, event_id: str, txn_id: str
+) -> Reply:
     fields = decode_object(await request.body(MAX_CONTENT_BYTES) or b"{}")
     content = encode_checked(fields | {"redacts": event_id}, strict=False)
     sending = room_id, who.user_id, who.device_id, f"redact/{event_id}", txn_id
     return {"event_id": await send_redaction(request.front, *sending, content)}
 
 
-@route("PUT", _ROOM + "/state/{type}")
-@route("PUT", _ROOM + "/state/{type}/{state_key}")
-async def put_state(request: Request, room_id: str, type: str, state_key: str = "") -> Reply:
+@route("PUT", _ROOM + "/state/{type}", for_writers(SEND))
+@route("PUT", _ROOM + "/state/{type}/{state_key}", for_writers(SEND))
+async def put_state(
+    request: Request, who: Requester, room_id: str, type: str, state_key: str = ""
+) -> Reply:
     _refuse_delay(request)
-    front, sender = request.front, (await authenticate_writer(request, SEND)).user_id
+    front, sender = request.front, who.user_id
     body = await request.body(MAX_CONTENT_BYTES)
     if type == names.MEMBER:
         content = decode_object(body)

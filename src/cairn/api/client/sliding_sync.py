@@ -1,6 +1,6 @@
 """Simplified sliding sync, which Element X uses in place of `/sync`."""
 
-from cairn.api.client.auth import authenticate
+from cairn.api.client.auth import Requester, for_members
 from cairn.api.client.discovery import UNSTABLE_FEATURES
 from cairn.api.client.presence import checked_presence
 from cairn.api.http import Reply, Request, route
@@ -11,9 +11,8 @@ FEATURE = "org.matrix.simplified_msc3575"
 UNSTABLE_FEATURES[FEATURE] = True
 
 
-@route("POST", f"/_matrix/client/unstable/{FEATURE}/sync")
-async def sliding_sync(request: Request) -> Reply:
-    who = await authenticate(request)
+@route("POST", f"/_matrix/client/unstable/{FEATURE}/sync", for_members())
+async def sliding_sync(request: Request, who: Requester) -> Reply:
     body = await request.json(Body, empty=b"{}")
     pos, timeout_s = request.param("pos") or None, request.count("timeout", 0) / 1000
     presence = checked_presence(body.set_presence or request.param("set_presence"))

@@ -1,6 +1,6 @@
 """`/sync`, and `/keys/changes`, which reads between the same tokens."""
 
-from cairn.api.client.auth import authenticate
+from cairn.api.client.auth import Requester, for_members
 from cairn.api.client.presence import checked_presence
 from cairn.api.http import Reply, Request, route
 from cairn.services.sync.device_lists import changes_between
@@ -9,9 +9,9 @@ from cairn.services.sync.sessions import SyncRequest
 from cairn.services.sync_tokens import parse_token
 
 
-@route("GET", "/_matrix/client/v3/sync")
-async def sync(request: Request) -> Reply:
-    who, presence = await authenticate(request), checked_presence(request.param("set_presence"))
+@route("GET", "/_matrix/client/v3/sync", for_members())
+async def sync(request: Request, who: Requester) -> Reply:
+    presence = checked_presence(request.param("set_presence"))
     reply = await request.front.service(Homes).sync(
         SyncRequest(
             who.user_id,
@@ -28,9 +28,8 @@ async def sync(request: Request) -> Reply:
     return reply
 
 
-@route("GET", "/_matrix/client/v3/keys/changes")
-async def key_changes(request: Request) -> Reply:
-    who = await authenticate(request)
+@route("GET", "/_matrix/client/v3/keys/changes", for_members())
+async def key_changes(request: Request, who: Requester) -> Reply:
     since = parse_token(request.required("from"), request.front.cluster.shard_count)
     until = parse_token(request.required("to"), request.front.cluster.shard_count)
     return await changes_between(request.front, who.user_id, who.device_id, since, until)

@@ -2,7 +2,10 @@
 
 import msgspec
 
-from cairn.api.client.auth import authenticate
+from cairn.api.client.auth import (
+    Requester,
+    for_members,
+)
 from cairn.api.http import Reply, Request, route
 from cairn.services.accounts.limits import TO_DEVICE
 from cairn.services.accounts.to_device import Messages, send_to_devices
@@ -14,9 +17,8 @@ class Sending(msgspec.Struct):
     messages: Messages
 
 
-@route("PUT", "/_matrix/client/v3/sendToDevice/{kind}/{transaction_id}")
-async def put_to_device(request: Request, kind: str, transaction_id: str) -> Reply:
-    who = await authenticate(request, TO_DEVICE)
+@route("PUT", "/_matrix/client/v3/sendToDevice/{kind}/{transaction_id}", for_members(TO_DEVICE))
+async def put_to_device(request: Request, who: Requester, kind: str, transaction_id: str) -> Reply:
     sending = await request.json(Sending, MAX_BODY_BYTES)
     await send_to_devices(request.front, who, kind, transaction_id, sending.messages)
     return {}

@@ -31,7 +31,7 @@ class Signed:
             raise bad_json(str(error)) from None
 
 
-async def authenticate(request: Request, limit: int = MAX_JSON_BYTES) -> Signed:
+async def for_servers(request: Request, limit: int = MAX_JSON_BYTES) -> Signed:
     """Check the request's signature. This reads the body, so take that from the result."""
     claim, key = await identify(request)
     body = b"" if request.method == "GET" else await request.body(limit)

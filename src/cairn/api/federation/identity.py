@@ -5,7 +5,7 @@ from importlib.metadata import version
 import msgspec
 
 from cairn.api.federation.auth import Signed, check_signature, identify
-from cairn.api.http import Reply, Request, route
+from cairn.api.http import Reply, Request, for_anyone, route
 from cairn.federation.keyring import KeyAnswer, Keyring
 from cairn.federation.settings import FederationSettings
 from cairn.federation.verify.front.witnesses import ROOM_FIELD, Witnesses
@@ -18,21 +18,21 @@ class _KeyQuery(msgspec.Struct):
     room_id: str | None = msgspec.field(default=None, name=ROOM_FIELD)
 
 
-@route("GET", "/_matrix/key/v2/server")
-@route("GET", "/_matrix/key/v2/server/")
+@route("GET", "/_matrix/key/v2/server", for_anyone)
+@route("GET", "/_matrix/key/v2/server/", for_anyone)
 async def server_keys(request: Request) -> Reply:
     """In canonical order, for verifiers that check the bytes as they came."""
     return encode_canonical(request.front.service(Keyring).published())
 
 
-@route("GET", "/_matrix/key/v2/query/{server_name}")
+@route("GET", "/_matrix/key/v2/query/{server_name}", for_anyone)
 async def query_keys(request: Request, server_name: str) -> Reply:
     """We are a notary for no server but this one."""
     is_ours = server_name == request.front.server_name
     return {"server_keys": [request.front.service(Keyring).published()] if is_ours else []}
 
 
-@route("POST", "/_matrix/key/v2/query")
+@route("POST", "/_matrix/key/v2/query", for_anyone)
 async def query_many_keys(request: Request) -> Reply:
     """A server that shares a room with us, and names it, also gets the keys that we use there."""
     front, body = request.front, await request.body()
@@ -45,12 +45,12 @@ async def query_many_keys(request: Request) -> Reply:
     return msgspec.json.encode(KeyAnswer(own, known))
 
 
-@route("GET", "/_matrix/federation/v1/version")
+@route("GET", "/_matrix/federation/v1/version", for_anyone)
 async def software(request: Request) -> Reply:
     return _SOFTWARE
 
 
-@route("GET", "/.well-known/matrix/server")
+@route("GET", "/.well-known/matrix/server", for_anyone)
 async def delegation(request: Request) -> Reply:
     if not (delegate := request.front.settings.of(FederationSettings).delegate_to):
         raise not_found("This server delegates to no other name")

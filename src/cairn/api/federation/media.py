@@ -4,7 +4,7 @@ import secrets
 from collections.abc import AsyncIterator
 
 from cairn.accounts.media.files import File
-from cairn.api.federation.auth import authenticate
+from cairn.api.federation.auth import for_servers
 from cairn.api.http import Reply, Request, Response, route
 from cairn.api.media import disposition, requested_file, requested_thumbnail
 from cairn.cluster.front import Front
@@ -12,16 +12,14 @@ from cairn.services.media.names import medium_named
 from cairn.services.media.transfer import read
 
 
-@route("GET", "/_matrix/federation/v1/media/download/{media_id}")
+@route("GET", "/_matrix/federation/v1/media/download/{media_id}", for_servers)
 async def get_download(request: Request, media_id: str) -> Reply:
-    await authenticate(request)
     medium = medium_named(request.front, request.front.server_name, media_id)
     return await _multipart(request.front, await requested_file(request, medium, None))
 
 
-@route("GET", "/_matrix/federation/v1/media/thumbnail/{media_id}")
+@route("GET", "/_matrix/federation/v1/media/thumbnail/{media_id}", for_servers)
 async def get_thumbnail(request: Request, media_id: str) -> Reply:
-    await authenticate(request)
     medium = medium_named(request.front, request.front.server_name, media_id)
     return await _multipart(request.front, await requested_thumbnail(request, medium, None))
 

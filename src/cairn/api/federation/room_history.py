@@ -7,7 +7,7 @@ from typing import Annotated, TypeVar
 import msgspec
 import orjson
 
-from cairn.api.federation.auth import Signed, authenticate
+from cairn.api.federation.auth import Signed, for_servers
 from cairn.api.http import Reply, Request, Response, route
 from cairn.federation.serve.front.history import History
 from cairn.net.http.connection import busy
@@ -27,38 +27,43 @@ class _Gap(msgspec.Struct):
     min_depth: Annotated[int, msgspec.Meta(ge=-MAX_INTEGER, le=MAX_INTEGER)] = 0
 
 
-@route("GET", _V1 + "/event/{event_id}")
-@route("GET", _V1 + "/event/{event_id}/")
-async def event(request: Request, event_id: str) -> Reply:
-    origin = (await _asker(request)).origin
+async def _for_readers(request: Request) -> Signed:
+    """A read leaves its queue when its asker gives up. Else each retry would wait behind it."""
+    request.is_dispensable = True
+    return await for_servers(request)
+
+
+@route("GET", _V1 + "/event/{event_id}", _for_readers)
+@route("GET", _V1 + "/event/{event_id}/", _for_readers)
+async def event(request: Request, who: Signed, event_id: str) -> Reply:
+    origin = who.origin
     read = request.front.service(History).event(origin, event_id)
     return orjson.dumps(await _in_time(request, read))
 
 
-@route("GET", _V1 + "/backfill/{room_id}")
-@route("GET", _V1 + "/backfill/{room_id}/")
-async def backfill(request: Request, room_id: str) -> Reply:
-    origin, history = (await _asker(request)).origin, request.front.service(History)
+@route("GET", _V1 + "/backfill/{room_id}", _for_readers)
+@route("GET", _V1 + "/backfill/{room_id}/", _for_readers)
+async def backfill(request: Request, who: Signed, room_id: str) -> Reply:
+    origin, history = who.origin, request.front.service(History)
     request.required("v")
     limit = min(max(request.count("limit", MAX_BACKFILL), 1), MAX_BACKFILL)
     read = history.backfill(origin, room_id, request.query["v"], limit)
     return orjson.dumps(await _in_time(request, read))
 
 
-@route("POST", _V1 + "/get_missing_events/{room_id}")
-async def get_missing_events(request: Request, room_id: str) -> Reply:
-    signed = await _asker(request)
-    gap = signed.parse(_Gap)
+@route("POST", _V1 + "/get_missing_events/{room_id}", _for_readers)
+async def get_missing_events(request: Request, who: Signed, room_id: str) -> Reply:
+    gap = who.parse(_Gap)
     limit = min(max(gap.limit, 1), MAX_MISSING_EVENTS)
     read = request.front.service(History).missing_events(
-        signed.origin, room_id, gap.earliest_events, gap.latest_events, limit, gap.min_depth
+        who.origin, room_id, gap.earliest_events, gap.latest_events, limit, gap.min_depth
     )
     return orjson.dumps(await _in_time(request, read))
 
 
-@route("GET", _V1 + "/timestamp_to_event/{room_id}")
-async def timestamp_to_event(request: Request, room_id: str) -> Reply:
-    origin, history = (await _asker(request)).origin, request.front.service(History)
+@route("GET", _V1 + "/timestamp_to_event/{room_id}", _for_readers)
+async def timestamp_to_event(request: Request, who: Signed, room_id: str) -> Reply:
+    origin, history = who.origin, request.front.service(History)
     request.required("ts")
     request.required("dir")
     backwards = request.is_backwards(default="")
@@ -66,36 +71,30 @@ async def timestamp_to_event(request: Request, room_id: str) -> Reply:
     return await _in_time(request, read)
 
 
-@route("GET", _V1 + "/event_auth/{room_id}/{event_id}")
-async def event_auth(request: Request, room_id: str, event_id: str) -> Reply:
-    origin = (await _asker(request)).origin
+@route("GET", _V1 + "/event_auth/{room_id}/{event_id}", _for_readers)
+async def event_auth(request: Request, who: Signed, room_id: str, event_id: str) -> Reply:
+    origin = who.origin
     read = request.front.service(History).event_auth(origin, room_id, event_id)
     return Response(await _in_time(request, read))
 
 
-@route("GET", _V1 + "/state/{room_id}")
-@route("GET", _V1 + "/state/{room_id}/")
-async def state(request: Request, room_id: str) -> Reply:
-    return await _state(request, room_id, ids_only=False)
+@route("GET", _V1 + "/state/{room_id}", _for_readers)
+@route("GET", _V1 + "/state/{room_id}/", _for_readers)
+async def state(request: Request, who: Signed, room_id: str) -> Reply:
+    return await _state(request, who, room_id, ids_only=False)
 
 
-@route("GET", _V1 + "/state_ids/{room_id}")
-@route("GET", _V1 + "/state_ids/{room_id}/")
-async def state_ids(request: Request, room_id: str) -> Reply:
-    return await _state(request, room_id, ids_only=True)
+@route("GET", _V1 + "/state_ids/{room_id}", _for_readers)
+@route("GET", _V1 + "/state_ids/{room_id}/", _for_readers)
+async def state_ids(request: Request, who: Signed, room_id: str) -> Reply:
+    return await _state(request, who, room_id, ids_only=True)
 
 
-async def _state(request: Request, room_id: str, *, ids_only: bool) -> Reply:
-    origin, history = (await _asker(request)).origin, request.front.service(History)
+async def _state(request: Request, who: Signed, room_id: str, *, ids_only: bool) -> Reply:
+    origin, history = who.origin, request.front.service(History)
     event_id = request.required("event_id")
     read = history.state(origin, room_id, event_id, ids_only=ids_only)
     return Response(await _in_time(request, read))
-
-
-async def _asker(request: Request) -> Signed:
-    """A read leaves its queue when its asker gives up. Else each retry would wait behind it."""
-    request.is_dispensable = True
-    return await authenticate(request)
 
 
 async def _in_time(request: Request, read: Awaitable[T]) -> T:

@@ -2,7 +2,7 @@
 
 import orjson
 
-from cairn.api.federation.auth import check_signature, identify
+from cairn.api.federation.auth import Signed, check_signature, identify
 from cairn.api.http import MAX_JSON_BYTES, Reply, Request, route
 from cairn.federation.receive.front.receiver import Receiver
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS
@@ -11,12 +11,16 @@ from cairn.protocol.parsing import MAX_EVENT_BYTES
 MAX_TRANSACTION_BYTES = (MAX_PDUS + MAX_EDUS + 50) * MAX_EVENT_BYTES
 
 
-@route("PUT", "/_matrix/federation/v1/send/{transaction_id}")
-@route("PUT", "/_matrix/federation/v1/send/{transaction_id}/")
-async def send(request: Request, transaction_id: str) -> Reply:
+async def _for_servers_with_body(request: Request) -> tuple[Signed, bytes]:
     claim, key = await identify(request)
     body = await request.body(MAX_TRANSACTION_BYTES)
-    signed = await check_signature(request, claim, key, body)
+    return await check_signature(request, claim, key, body), body
+
+
+@route("PUT", "/_matrix/federation/v1/send/{transaction_id}", _for_servers_with_body)
+@route("PUT", "/_matrix/federation/v1/send/{transaction_id}/", _for_servers_with_body)
+async def send(request: Request, who: tuple[Signed, bytes], transaction_id: str) -> Reply:
+    signed, body = who
     receiver = request.front.service(Receiver)
     if len(body) > MAX_JSON_BYTES:
         results = await receiver.receive_in_parts(signed.origin, body)

@@ -2,8 +2,8 @@
 
 import msgspec
 
-from cairn.api.federation.auth import authenticate
-from cairn.api.http import Reply, Request, route
+from cairn.api.federation.auth import Signed, for_servers
+from cairn.api.http import Reply, Request, for_anyone, route
 from cairn.protocol.errors import MatrixError, invalid_param
 from cairn.protocol.identifiers import is_user_id
 from cairn.services.accounts import openid
@@ -21,25 +21,24 @@ class Claim(msgspec.Struct):
     one_time_keys: Claims
 
 
-@route("GET", "/_matrix/federation/v1/query/profile")
+@route("GET", "/_matrix/federation/v1/query/profile", for_servers)
 async def get_profile(request: Request) -> Reply:
-    await authenticate(request)
     user_id = _ours(request, request.required("user_id"))
     return await profile_of(request.front, user_id, request.param("field"))
 
 
-@route("GET", "/_matrix/federation/v1/user/devices/{user_id}")
-async def get_devices(request: Request, user_id: str) -> Reply:
-    origin = (await authenticate(request)).origin
+@route("GET", "/_matrix/federation/v1/user/devices/{user_id}", for_servers)
+async def get_devices(request: Request, who: Signed, user_id: str) -> Reply:
+    origin = who.origin
     found = await device_list(request.front, _ours(request, user_id))
     if not found["devices"]:
         await follow_up_empty_list(request.front, user_id, origin)
     return found
 
 
-@route("POST", "/_matrix/federation/v1/user/keys/query")
-async def post_query(request: Request) -> Reply:
-    query = (await authenticate(request)).parse(Query)
+@route("POST", "/_matrix/federation/v1/user/keys/query", for_servers)
+async def post_query(request: Request, who: Signed) -> Reply:
+    query = who.parse(Query)
     found = await local_keys(request.front, query.device_keys)
     return {
         "device_keys": found.device_keys,
@@ -48,13 +47,13 @@ async def post_query(request: Request) -> Reply:
     }
 
 
-@route("POST", "/_matrix/federation/v1/user/keys/claim")
-async def post_claim(request: Request) -> Reply:
-    claim = (await authenticate(request)).parse(Claim)
+@route("POST", "/_matrix/federation/v1/user/keys/claim", for_servers)
+async def post_claim(request: Request, who: Signed) -> Reply:
+    claim = who.parse(Claim)
     return {"one_time_keys": await claim_local(request.front, claim.one_time_keys)}
 
 
-@route("GET", "/_matrix/federation/v1/openid/userinfo")
+@route("GET", "/_matrix/federation/v1/openid/userinfo", for_anyone)
 async def get_user_info(request: Request) -> Reply:
     token = request.param("access_token")
     if token is None:
