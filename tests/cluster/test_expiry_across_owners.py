@@ -1,7 +1,9 @@
 """What expires must do so even if its shard never stays open for long."""
 
-from cairn.cluster.shard import ages, receipts
+from cairn.accounts.nonces import spend_nonce
+from cairn.cluster.shard import ages, lifetimes, receipts
 from cairn.rooms.actions import transactions
+from cairn.rooms.sync import windows
 from tests.cluster import ledger
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import pass_time
@@ -40,3 +42,23 @@ async def test_client_transactions_are_swept_across_owners(tmp_path, monkeypatch
             pass_time(monkeypatch, (hour + 5) * 3600)
             await local.on_shard(0, ages.save_clock)
     assert (kept[20], kept[35]) == ("$a", None)
+
+
+async def test_rows_go_when_their_own_lifetime_has_passed(tmp_path, monkeypatch):
+    numbers, kept = {}, []
+
+    def sweep(shard):
+        ages.save_clock(shard)
+        lifetimes.expire_rows(shard)
+        names = [name for name, n in numbers.items() if windows.load_window(shard, "@a", name, n)]
+        kept.append((names, spend_nonce(shard, "nonce")))
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        for name, day in zip("abcd", (0, 0, 5, 8), strict=True):
+            pass_time(monkeypatch, day * 86_400)
+            numbers[name], _ = await local.call(
+                windows.store_window, "@a", name, 0, windows.Window()
+            )
+            await local.on_shard(0, sweep)
+            await local.reopen(0)
+    assert kept == [(["a"], True), (["a", "b"], False), (["a", "b", "c"], True), (["c", "d"], True)]

@@ -66,6 +66,7 @@ FEATURES = {
     "budget and compaction": (
         "api.admin.budget",
         "api.checkpoints",
+        "cluster.shard.lifetimes",
         "node.eviction",
     ),
     "administration": (

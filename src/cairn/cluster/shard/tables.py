@@ -1,7 +1,7 @@
 """Tables: named key ranges of a shard. Declaring one is all it takes to replicate and move it."""
 
 import enum
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -35,12 +35,24 @@ _LASTING = {Keep.FLOOR: (FLOOR,), Keep.COMPACTED: (HISTORY,)}
 
 
 @dataclass(frozen=True, slots=True)
+class Lifetime:
+    """`lifetimes` deletes a row once it is this old."""
+
+    ms: int
+    stamp_of: Callable[[Any], int]
+    """The `stamp_ms` in a decoded row."""
+    is_oldest_first: bool = False
+    """The keys are in order of age, so a sweep ends at the first young row."""
+
+
+@dataclass(frozen=True, slots=True)
 class Retention:
     keep: Keep
     rule: str
     """What bounds the table, in a sentence for operators."""
     reserved_in: tuple[BudgetClass, ...] = ()
     """The classes that its rows are reserved against. Needed if rows expire or are queued."""
+    lifetime: Lifetime | None = None
 
     def classes(self) -> tuple[BudgetClass, ...]:
         return self.reserved_in or _LASTING.get(self.keep, ())
@@ -97,6 +109,7 @@ class Table:
         TABLES[number] = self
         self.name = name
         self.retention = retention
+        self.decode: Callable[[bytes], Any] = bytes
 
     def get(self, shard: Shard, key: bytes) -> bytes | None:
         return shard.store.get(self.prefix + key)
@@ -136,7 +149,7 @@ class Records(Generic[T]):
     def __init__(self, number: int, name: str, kind: type[T], retention: Retention) -> None:
         self.table = Table(number, name, retention)
         self.table.row_type = kind
-        self.decode = msgspec.msgpack.Decoder(kind).decode
+        self.decode = self.table.decode = msgspec.msgpack.Decoder(kind).decode
 
     def get(self, shard: Shard, *key: Part) -> T | None:
         value = self.table.get(shard, key_of(*key))

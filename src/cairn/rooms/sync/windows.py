@@ -6,14 +6,14 @@ connection, since a reply may be lost, and a request that was given up may still
 
 import msgspec
 
+from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.budget_classes import FLOOR
 from cairn.cluster.shard.eras import era_of
-from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, key_of
+from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, key_of
 from cairn.rooms.sync.missed_redactions import Owed
 from cairn.rooms.views.news import View
-from cairn.runtime.clock import now_ms
 
 LIFETIME_MS = 7 * 86_400_000
 MAX_PER_USER = 64
@@ -37,7 +37,12 @@ WINDOWS = Records(
     78,
     "sliding sync windows",
     _Row,
-    Retention(Keep.EXPIRES, f"Seven days, for a user's last {MAX_PER_USER} connections.", (FLOOR,)),
+    Retention(
+        Keep.EXPIRES,
+        f"Seven days, for a user's last {MAX_PER_USER} connections.",
+        (FLOOR,),
+        Lifetime(LIFETIME_MS, lambda row: row.stored_ms),
+    ),
 )
 _decode = msgspec.msgpack.Decoder(Window).decode
 
@@ -59,19 +64,9 @@ def store_window(
     windows = {number: stored for number, stored in windows.items() if number in kept}
     number = shard.next_position()
     windows[number] = msgspec.Raw(msgspec.msgpack.encode(window))
-    WINDOWS.put(shard, user_id, connection, value=_Row(now_ms(), windows))
+    WINDOWS.put(shard, user_id, connection, value=_Row(stamp_ms(shard), windows))
     if row is None:
         ages = [(other.stored_ms, key) for key, other in WINDOWS.under(shard, user_id)]
         if len(ages) > MAX_PER_USER:
             WINDOWS.table.delete(shard, key_of(user_id) + min(ages)[1])
     return number, era_of(shard)
-
-
-@job(3600.0)
-def expire_windows(shard: Shard) -> None:
-    for key, _ in WINDOWS.table.under(shard):
-        # Read again, since it may have been stored anew during a pause.
-        row = WINDOWS.table.get(shard, key)
-        if row and WINDOWS.decode(row).stored_ms < now_ms() - LIFETIME_MS:
-            WINDOWS.table.delete(shard, key)
-        shard.pause()

@@ -4,9 +4,8 @@ from operator import itemgetter
 
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import WORKING
-from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Entry
@@ -22,7 +21,12 @@ SENT = Records(
     72,
     "local echoes",
     tuple[int, int, Transaction],
-    Retention(Keep.EXPIRES, "Ten minutes.", (WORKING,)),
+    Retention(
+        Keep.EXPIRES,
+        "Ten minutes.",
+        (WORKING,),
+        Lifetime(LIFETIME_MS, itemgetter(0), is_oldest_first=True),
+    ),
 )
 """By shard position, which is the order of expiry: the time, the event's number, and who."""
 
@@ -94,12 +98,3 @@ def transaction_id_of(room: Room, entry: Entry, device_id: str) -> str | None:
 def is_device_forgotten(room: Room, entry: Entry) -> bool:
     """For an event of a local member's."""
     return entry.event.origin_server_ts <= aged_ms(room.shard) - LIFETIME_MS
-
-
-@job(60.0)
-def expire_echoes(shard: Shard) -> None:
-    for key, (sent_ms, _, _) in SENT.under(shard):
-        if sent_ms > aged_ms(shard) - LIFETIME_MS:
-            return
-        SENT.table.delete(shard, key)
-        shard.pause()

@@ -4,10 +4,11 @@ import heapq
 
 import msgspec
 
+from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
-from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, parts_of
 from cairn.federation.verify.shard.left_out_store import (
     TALLIES,
     forget_left_out,
@@ -15,7 +16,6 @@ from cairn.federation.verify.shard.left_out_store import (
 )
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.unverified.precautions import subjects_of
-from cairn.runtime import clock
 
 MAX_LISTED_ROOMS, MAX_NAMED_SERVERS = 10, 3
 MAX_ROOM_IDS = 10_000
@@ -25,7 +25,12 @@ REFUSED_JOINS = Records(
     65,
     "joins that lacked keys",
     tuple[int, list[str]],
-    Retention(Keep.EXPIRES, "A row a room, for a day or until a join succeeds.", (WORKING,)),
+    Retention(
+        Keep.EXPIRES,
+        "A row a room, for a day or until a join succeeds.",
+        (WORKING,),
+        Lifetime(DAY_MS, lambda row: row[0]),
+    ),
 )
 
 
@@ -101,15 +106,8 @@ def give_up_unverified(shard: Shard, room_id: str) -> int:
 @operation("federation.note_refused_join")
 def note_refused_join(shard: Shard, room_id: str, servers: list[str]) -> str:
     """Gives the error for the member."""
-    REFUSED_JOINS.put(shard, room_id, value=(clock.now_ms(), servers[:MAX_NAMED_SERVERS]))
+    REFUSED_JOINS.put(shard, room_id, value=(stamp_ms(shard), servers[:MAX_NAMED_SERVERS]))
     return _refusal(room_id, servers[:MAX_NAMED_SERVERS])
-
-
-@job(3600.0)
-def expire_refused_joins(shard: Shard) -> None:
-    for key, (at_ms, _) in REFUSED_JOINS.under(shard):
-        if at_ms + DAY_MS < clock.now_ms():
-            REFUSED_JOINS.delete(shard, *parts_of(key, str))
 
 
 def _refusal(room_id: str, servers: list[str]) -> str:
