@@ -7,10 +7,11 @@ import pytest
 
 from cairn.accounts import lifecycle
 from cairn.accounts.devices import NewDevice, sign_in
-from cairn.accounts.errands import finish_errand, pending_errands
 from cairn.accounts.memberships import rooms_of
 from cairn.accounts.profiles import set_profile_field
 from cairn.accounts.users import Account
+from cairn.cluster.tasks.queue import finish_task, pending_tasks
+from cairn.cluster.tasks.runner import _RUNNERS
 from cairn.protocol.canonical import decode_object
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.protocol.versions import room_version
@@ -18,7 +19,6 @@ from cairn.rooms.actions.members import change_own_membership, servers_of, show_
 from cairn.rooms.actions.sending import state_content
 from cairn.rooms.ephemeral import companions
 from cairn.rooms.registry import require_room
-from cairn.services.accounts.errands import _RUNNERS
 from cairn.services.keys.device_lists import note_remote_change, queue_introduction, servers_in
 from cairn.services.rooms import account_changes as rooms
 from cairn.services.rooms.creation import start_room
@@ -52,9 +52,9 @@ class Front:
         return await self.local.call(operation, *arguments)
 
     async def run_errands(self):
-        while pending := await self.local.call(pending_errands, 0, 0):
+        while pending := await self.local.call(pending_tasks, 0, 0):
             await _RUNNERS[pending[0].kind](self, pending[0])
-            await self.local.call(finish_errand, pending[0].user_id, pending[0].number)
+            await self.local.call(finish_task, pending[0].subject, pending[0].number)
 
     async def room(self):
         return await start_room(self, ADA, room_version("11"), {}, PUBLIC)
@@ -142,8 +142,8 @@ async def test_a_front_that_wakes_leaves_the_newest_name(front, newer, calls_mad
     await front.join(room_id := await front.room())
     await front.run_errands()
     await front.local.call(set_profile_field, BOB, "displayname", b'"second"')
-    [pending], front.calls = await front.local.call(pending_errands, 0, 0), []
-    await front.local.call(finish_errand, BOB, pending.number)
+    [pending], front.calls = await front.local.call(pending_tasks, 0, 0), []
+    await front.local.call(finish_task, BOB, pending.number)
     front.before[show_profile] = pause
     await rooms.spread_profile(front, pending)
     assert await front.name_in(room_id) == newer

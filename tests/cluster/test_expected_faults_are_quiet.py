@@ -8,7 +8,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from cairn.accounts.errands import Errand
 from cairn.cluster.budget.reservations import no_room
 from cairn.cluster.client import Cluster
 from cairn.cluster.directory import Seat, View
@@ -16,11 +15,12 @@ from cairn.cluster.sealed import settle
 from cairn.cluster.sealed.cache import BLOCKS, NEW_BLOBS
 from cairn.cluster.shard.blobs import listed_blobs
 from cairn.cluster.shard.budget_classes import WORKING
+from cairn.cluster.tasks.queue import Task
+from cairn.cluster.tasks.runner import TaskRunner
 from cairn.move import source
 from cairn.net.rpc.peers import Dialer
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
-from cairn.services.accounts.errands import Errands
 from tests.rigs.local import LocalCluster
 from tests.storage.test_sealed_tables import PLAIN
 
@@ -52,14 +52,14 @@ async def test_a_deposed_owner_does_not_call_a_blob_missing(tmp_path, monkeypatc
         await local.on_shard(0, read_on_waking)
 
 
-async def test_errands_of_one_user_may_be_cancelled_in_any_order(caplog):
-    errands, tasks = object.__new__(Errands), Tasks()
-    errands._front, errands._last = SimpleNamespace(tasks=tasks), {}
-    errands._slots, errands._run = asyncio.Semaphore(), lambda *_: asyncio.Event().wait()
+async def test_tasks_of_one_user_may_be_cancelled_in_any_order(caplog):
+    runner, tasks = object.__new__(TaskRunner), Tasks()
+    runner._front, runner._last = SimpleNamespace(tasks=tasks), {}
+    runner._slots, runner._run = asyncio.Semaphore(), lambda *_: asyncio.Event().wait()
     started = []
     for _ in range(2):
-        errands._start(Errand("kind", "@ada:cairn.test"))
-        started += errands._last.values()
+        runner._start(Task("kind", "@ada:cairn.test"))
+        started += runner._last.values()
     await asyncio.sleep(0)
     for task in reversed(started):
         task.cancel()

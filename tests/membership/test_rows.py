@@ -6,15 +6,15 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from cairn.accounts.errands import (
-    MAX_OPTIONAL,
-    RETRY_HANDSHAKE,
-    Errand,
-    finish_errand,
-    pending_errands,
-)
 from cairn.accounts.memberships import reject_remote
 from cairn.cluster.shard.tables import key_of
+from cairn.cluster.tasks.queue import (
+    MAX_OPTIONAL,
+    RETRY_HANDSHAKE,
+    Task,
+    finish_task,
+    pending_tasks,
+)
 from cairn.federation.receive.shard.removals import is_withdrawal
 from cairn.migrations import m40_handshakes as old
 from cairn.protocol.errors import MatrixError
@@ -172,10 +172,10 @@ async def test_a_new_owner_retries_every_row_until_it_expires(local, monkeypatch
             invite(room, invitee)
 
     def run_errands(shard):
-        for errand in pending_errands(shard, 0, 0):
-            finish_errand(shard, errand.user_id, errand.number)
-            if errand.kind == RETRY_HANDSHAKE:
-                retried.add(errand.details.decode())
+        for task in pending_tasks(shard, 0, 0):
+            finish_task(shard, task.subject, task.number)
+            if task.kind == RETRY_HANDSHAKE:
+                retried.add(task.details.decode())
         return retried == invitees
 
     await local.on_shard(0, invite_all)
@@ -250,7 +250,7 @@ async def test_the_joins_and_invites_of_0_5_are_taken_over(local):
 
     room, kept = await local.on_shard(0, write)
     details = msgspec.msgpack.encode([room.room_id, "$" + "e" * 43, "@eve:far.test", 9, 1])
-    await old.hand_over_withdrawal(SimpleNamespace(cluster=local.cluster), Errand("", ADA, details))
+    await old.hand_over_withdrawal(SimpleNamespace(cluster=local.cluster), Task("", ADA, details))
     await local.on_shard(0, check)
 
 
@@ -263,11 +263,11 @@ async def test_a_decline_of_0_5_is_taken_over(local, order):
         reject_remote(shard, BEN, ROOM, invited(shard, pending).event_id, 1)
         put_old(shard, old.DECLINES, (ROOM, BEN), leave, "11", pending.event_id, 1)
         migrate_again(40)(shard)
-        return pending_errands(shard, 0, 0)[0]
+        return pending_tasks(shard, 0, 0)[0]
 
-    owed = Errand("", BEN, msgspec.msgpack.encode([ROOM, pending.event_id, ["far.test"], 1]))
-    errands = [(old.hand_over_sent_decline, await local.on_shard(0, write))]
-    for run, errand in [*errands, (old.hand_over_owed_decline, owed)][::order]:
-        await run(SimpleNamespace(cluster=local.cluster), errand)
+    owed = Task("", BEN, msgspec.msgpack.encode([ROOM, pending.event_id, ["far.test"], 1]))
+    tasks = [(old.hand_over_sent_decline, await local.on_shard(0, write))]
+    for run, task in [*tasks, (old.hand_over_owed_decline, owed)][::order]:
+        await run(SimpleNamespace(cluster=local.cluster), task)
     signed = await local.on_shard(0, lambda shard: rows.read(shard, ROOM, BEN).signed)
     assert (signed.event, signed.server) == (leave, "far.test")

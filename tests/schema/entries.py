@@ -9,8 +9,8 @@ from cairn.cluster.shard.migrating import MIGRATIONS
 from cairn.cluster.shard.tables import TABLES
 from cairn.cluster.subscriptions.hints import _KINDS as HINTS
 from cairn.cluster.subscriptions.topics import TOPICS
+from cairn.cluster.tasks.runner import _RUNNERS as TASKS
 from cairn.net.rpc.signature import CALLS
-from cairn.services.accounts.errands import _RUNNERS as ERRANDS
 from tests.schema.shapes import shape_of
 
 FOLDER = Path(__file__).parents[2] / "schema"
@@ -60,7 +60,7 @@ def entries():
         for name, each in declared.items():
             found[f"{kind} {name}"] = shape_of(each.decode.__self__.type)
     found |= {f"budget-class {name}": "none" for name in CLASSES}
-    found |= {f"errand {name}": "raw" for name in ERRANDS}
+    found |= {f"errand {name}": "raw" for name in TASKS}
     return found | {f"migration {number:03}": "none" for number in MIGRATIONS}
 
 

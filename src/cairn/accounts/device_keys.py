@@ -3,7 +3,6 @@
 from typing import ClassVar
 
 from cairn.accounts.device_lists import device_changed
-from cairn.accounts.errands import Errand, add_errand
 from cairn.accounts.one_time_keys import STOCKS, Keys, add_keys
 from cairn.accounts.sessions import DEVICES, require_device
 from cairn.cluster.restores import last_restore
@@ -11,6 +10,7 @@ from cairn.cluster.settings import Section
 from cairn.cluster.shard.operations import command
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.cluster.tasks.queue import Task, add_task
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.signing import signatures_by, signed_bytes
 
@@ -43,7 +43,7 @@ def upload_keys(
     is_keyless = identity is None and _has_lost_its_keys(shard, user_id, device_id)
     stock = add_keys(shard, user_id, device_id, once, fallback)
     if is_keyless and (once or fallback):
-        add_errand(shard, Errand(TELL_KEYLESS, user_id, device_id.encode()))
+        add_task(shard, Task(TELL_KEYLESS, user_id, device_id.encode()))
     if identity is not None:
         old = device_keys_of(shard, user_id, device_id)
         keys = keep_signatures(decode_object(identity), old, user_id)

@@ -7,7 +7,6 @@ recorded here, with whatever it has missed since it began.
 import msgspec
 
 from cairn.accounts.device_lists import OWN_CHANGES
-from cairn.accounts.errands import FOLLOW_JOIN, Errand, add_errand
 from cairn.accounts.profiles import MEMBER_FIELDS
 from cairn.accounts.users import refuse_if_deactivated
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
@@ -15,6 +14,7 @@ from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.tasks.queue import FOLLOW_JOIN, Task, add_task
 
 LONGEST_JOIN_MS = 3_600_000
 
@@ -27,7 +27,7 @@ class _Begun(msgspec.Struct, array_like=True):
 
 
 class Joined(msgspec.Struct, array_like=True):
-    """The details of a `FOLLOW_JOIN` errand."""
+    """The details of a `FOLLOW_JOIN` task."""
 
     room_id: str
     event_id: str
@@ -56,7 +56,7 @@ def prolong_join(shard: Shard, user_id: str, room_id: str) -> None:
 def follow_join(shard: Shard, user_id: str, room_id: str, event_id: str) -> None:
     begun = BEGUN.get(shard, user_id, room_id)
     joined = Joined(room_id, event_id, begun.copied if begun else [])
-    add_errand(shard, Errand(FOLLOW_JOIN, user_id, msgspec.msgpack.encode(joined)))
+    add_task(shard, Task(FOLLOW_JOIN, user_id, msgspec.msgpack.encode(joined)))
 
 
 def devices_may_have_changed(shard: Shard, user_id: str, room_id: str) -> bool:

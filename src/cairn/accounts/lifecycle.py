@@ -6,7 +6,6 @@ from cairn.accounts.cross_signing import TRUST_QUOTA, TRUSTED, forget_signing_ke
 from cairn.accounts.device_lists import OWN_CHANGES
 from cairn.accounts.devices import NewDevice, clear_signed_out, remove_other_devices, sign_in
 from cairn.accounts.erasures import announce_erasure
-from cairn.accounts.errands import LEAVE_ROOMS, SPREAD_PROFILE, Errand, add_errand
 from cairn.accounts.filters import FILTERS
 from cairn.accounts.lost_names import refuse_if_lost
 from cairn.accounts.profiles import PROFILES, put_profile, unlist
@@ -24,6 +23,7 @@ from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.tasks.queue import LEAVE_ROOMS, SPREAD_PROFILE, Task, add_task
 from cairn.protocol.canonical import decode_object
 from cairn.protocol.errors import MatrixError, invalid_param
 from cairn.protocol.identifiers import localpart_of
@@ -108,7 +108,7 @@ def deactivate(shard: Shard, user_id: str, erase: bool) -> None:
         announce_erasure(shard, user_id)
     account.is_deactivated, account.password_hash = True, ""
     ACCOUNTS.put(shard, user_id, value=account)
-    add_errand(shard, Errand(LEAVE_ROOMS, user_id))
+    add_task(shard, Task(LEAVE_ROOMS, user_id))
     unlist(shard, user_id)
     if erase:
         put_profile(shard, user_id, {})
@@ -147,7 +147,7 @@ def _clear_for_owner(shard: Shard, user_id: str, keep_data: bool | None) -> None
     if not keep_data:
         remove_other_devices(shard, user_id, None)
         put_profile(shard, user_id, {"displayname": localpart_of(user_id)})
-        add_errand(shard, Errand(SPREAD_PROFILE, user_id))
+        add_task(shard, Task(SPREAD_PROFILE, user_id))
         CLOSING.put(shard, user_id, value=True)
     _empty(shard, user_id)
 

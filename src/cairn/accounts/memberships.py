@@ -10,13 +10,6 @@ from functools import partial
 
 import msgspec
 
-from cairn.accounts.errands import (
-    CHECK_INVITE,
-    LEAVE_ROOMS,
-    Errand,
-    add_errand,
-    offer_errand,
-)
 from cairn.accounts.joins import follow_join
 from cairn.accounts.previews import bare_preview, preview_of
 from cairn.accounts.users import is_deactivated
@@ -29,6 +22,13 @@ from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import PagedTopic
+from cairn.cluster.tasks.queue import (
+    CHECK_INVITE,
+    LEAVE_ROOMS,
+    Task,
+    add_task,
+    offer_task,
+)
 from cairn.protocol.canonical import JsonObject, decode_json
 from cairn.protocol.client_format import client_json, stripped_event
 from cairn.protocol.errors import MatrixError
@@ -170,7 +170,7 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
     membership.position, membership.recorded_ms = shard.next_position(), now_ms()
     _store(shard, user_id, room_id, membership)
     if membership.membership in ("join", *PENDING) and is_deactivated(shard, user_id):
-        add_errand(shard, Errand(LEAVE_ROOMS, user_id))
+        add_task(shard, Task(LEAVE_ROOMS, user_id))
     elif membership.membership == "join":
         follow_join(shard, user_id, room_id, membership.event_id)
 
@@ -253,7 +253,7 @@ def end_pending(shard: Shard, user_id: str, event: Event) -> None:
         record(shard, user_id, event.room_id, ended)
     elif server_of(known.sender) != shard.server_name:
         doubt = Doubt(event.room_id, known.event_id, event.event_id, now_ms())
-        offer_errand(shard, user_id, CHECK_INVITE, msgspec.msgpack.encode(doubt))
+        offer_task(shard, user_id, CHECK_INVITE, msgspec.msgpack.encode(doubt))
 
 
 @operation("accounts.memberships.end_early_knock", is_postable=True)

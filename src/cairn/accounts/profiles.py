@@ -2,13 +2,13 @@
 
 from collections.abc import Iterator
 
-from cairn.accounts.errands import SPREAD_PROFILE, Errand, add_errand
 from cairn.accounts.media.avatars import SURVEYS, show_avatar
 from cairn.accounts.users import is_deactivated, refuse_if_deactivated
 from cairn.accounts.words import searchable, words_in
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
+from cairn.cluster.tasks.queue import SPREAD_PROFILE, Task, add_task
 from cairn.protocol.canonical import JsonObject, decode_json, decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError, not_found
 from cairn.protocol.identifiers import localpart_of
@@ -48,7 +48,7 @@ def set_profile_field(
         profile[field] = decode_json(value)
     put_profile(shard, user_id, profile)
     if field in MEMBER_FIELDS and profile != decode_object(stored):
-        add_errand(shard, Errand(SPREAD_PROFILE, user_id))
+        add_task(shard, Task(SPREAD_PROFILE, user_id))
 
 
 def put_profile(shard: Shard, user_id: str, profile: JsonObject) -> None:

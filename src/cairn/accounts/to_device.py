@@ -13,7 +13,6 @@ from functools import partial
 
 import msgspec
 
-from cairn.accounts.errands import Errand, add_errand
 from cairn.accounts.sessions import DEVICES, list_devices
 from cairn.accounts.stream import announce
 from cairn.cluster.budget import reservations
@@ -23,6 +22,7 @@ from cairn.cluster.shard.budget_classes import DAY_MS, STRANGERS, TO_DEVICE, Bud
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, Table, key_of, parts_of
+from cairn.cluster.tasks.queue import Task, add_task
 from cairn.protocol.errors import too_large
 from cairn.protocol.identifiers import is_user_id
 from cairn.runtime.cache import Cache
@@ -144,7 +144,7 @@ def read_messages(
     """
     if UNTOLD.get(shard, device := key_of(user_id, device_id)) is not None:
         UNTOLD.delete(shard, device)
-        add_errand(shard, Errand(TELL_OF_LOSS, user_id, device_id.encode()))
+        add_task(shard, Task(TELL_OF_LOSS, user_id, device_id.encode()))
     if INBOX_SIZES.get(shard, user_id, device_id) is None:
         return [], None
     shard.local(_offered_ms)[user_id, device_id] = stamp_ms(shard)

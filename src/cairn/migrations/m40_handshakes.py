@@ -1,4 +1,4 @@
-"""Before format 6, unfinished handshakes were kept in four tables and three kinds of errand."""
+"""Before format 6, unfinished handshakes were kept in four tables and three kinds of task."""
 
 from collections.abc import Iterator
 from typing import TypeVar
@@ -6,7 +6,6 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from cairn.accounts.errands import Errand, add_errand
 from cairn.accounts.memberships import declined_id, membership_in
 from cairn.cluster.front import Front
 from cairn.cluster.shard.budget_classes import WORKING
@@ -14,12 +13,13 @@ from cairn.cluster.shard.migrating import Progress, migration
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.tasks.queue import Task, add_task
+from cairn.cluster.tasks.runner import runs
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.membership import rows
 from cairn.rooms.membership.machine import Remedy, Row, Signed
 from cairn.rooms.registry import open_room
-from cairn.services.accounts.errands import errand
 from cairn.services.membership.shard.admission import withdrawal_of
 from cairn.services.membership.shard.store import holding
 
@@ -78,7 +78,7 @@ def adopt_handshakes(shard: Shard, progress: Progress) -> None:
         _adopt_invite(shard, invite)
     for _, sent in _drain(shard, DECLINES):
         # Only the user's shard knows whether it was confirmed, and which servers to ask.
-        add_errand(shard, Errand(SENT_DECLINE, sent.leave.room_id, msgspec.msgpack.encode(sent)))
+        add_task(shard, Task(SENT_DECLINE, sent.leave.room_id, msgspec.msgpack.encode(sent)))
 
 
 def _drain(shard: Shard, records: Records[T]) -> Iterator[tuple[bytes, T]]:
@@ -111,7 +111,7 @@ def adopt_withdrawal(shard: Shard, room_id: str, old: SentInvite) -> None:
 def adopt_decline(
     shard: Shard, room_id: str, user_id: str, owed: OwedDecline, sent: SentDecline | None
 ) -> None:
-    """A decline may come as an errand, as a signed leave, or as both in either order.
+    """A decline may come as a task, as a signed leave, or as both in either order.
 
     A signed leave that comes first has no server yet. If it was refused, none follows.
     """
@@ -144,26 +144,26 @@ async def _hand_over(
         await front.cluster.call(adopt_decline, owed.room_id, user_id, owed, sent)
 
 
-@errand(SENT_DECLINE, in_order=False)
-async def hand_over_sent_decline(front: Front, pending: Errand) -> None:
+@runs(SENT_DECLINE, in_order=False)
+async def hand_over_sent_decline(front: Front, pending: Task) -> None:
     sent = msgspec.msgpack.decode(pending.details, type=SentDecline)
     owed = OwedDecline(sent.leave.room_id, sent.pending_id, [])
     await _hand_over(front, sent.leave.sender, owed, sent)
 
 
-@errand(OWED_DECLINE, in_order=False)
-async def hand_over_owed_decline(front: Front, pending: Errand) -> None:
+@runs(OWED_DECLINE, in_order=False)
+async def hand_over_owed_decline(front: Front, pending: Task) -> None:
     owed = msgspec.msgpack.decode(pending.details, type=OwedDecline)
-    await _hand_over(front, pending.user_id, owed, None)
+    await _hand_over(front, pending.subject, owed, None)
 
 
-@errand("withdraw an invite", in_order=False)
-async def hand_over_withdrawal(front: Front, pending: Errand) -> None:
+@runs("withdraw an invite", in_order=False)
+async def hand_over_withdrawal(front: Front, pending: Task) -> None:
     old = msgspec.msgpack.decode(pending.details, type=SentInvite)
-    old.sender = old.sender or pending.user_id
+    old.sender = old.sender or pending.subject
     await front.cluster.call(adopt_withdrawal, old.room_id, old)
 
 
-@errand("take back a join", in_order=False)
-async def end_take_back(front: Front, pending: Errand) -> None:
-    """The errand held nothing that its row in `UNFINISHED` did not."""
+@runs("take back a join", in_order=False)
+async def end_take_back(front: Front, pending: Task) -> None:
+    """The task held nothing that its row in `UNFINISHED` did not."""

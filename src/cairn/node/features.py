@@ -74,6 +74,7 @@ FEATURES = {
         "api.admin.registration",
         "api.admin.reports",
         "api.admin.rooms",
+        "api.admin.tasks",
         "api.admin.users",
         "api.client.reports",
     ),

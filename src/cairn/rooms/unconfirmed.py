@@ -4,10 +4,10 @@ All of ours may have left since the backup. A refusal does not prove that, so no
 the members and the operator are told, until another server's event arrives or our members leave.
 """
 
-from cairn.accounts.errands import Errand, add_errand
 from cairn.cluster.restores import last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.tasks.queue import Task, add_task
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Entry
 from cairn.rooms.stored_room import StoredRoom
@@ -24,7 +24,7 @@ def note_unconfirmed(room: StoredRoom) -> None:
     if room.is_joined and len(room.joined_servers) > 1:
         UNCONFIRMED.put(shard, room.room_id, value=True)
         for user_id, _ in room.members("join", server=shard.server_name):
-            add_errand(shard, Errand(TELL_UNCONFIRMED, user_id, room.room_id.encode()))
+            add_task(shard, Task(TELL_UNCONFIRMED, user_id, room.room_id.encode()))
             shard.pause()
 
 

@@ -3,12 +3,12 @@
 import logging
 from collections import Counter, deque
 
-from cairn.accounts.errands import RETRY_HANDSHAKE, offer_errand
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.tasks.queue import RETRY_HANDSHAKE, offer_task
 from cairn.protocol.errors import retry_later
 from cairn.rooms.membership.intents import LIFE_MS
 from cairn.rooms.membership.machine import Aged, Effect, Observation, Row, Signed, next_move, step
@@ -113,7 +113,7 @@ def offer_retries(shard: Shard) -> None:
         elif since_ms < ago_ms(shard, DAY_MS):
             advance(shard, room_id, member, Aged())
         has_move = next_move(read(shard, room_id, member), None) is not None
-        if has_move and not offer_errand(shard, room_id, RETRY_HANDSHAKE, member.encode()):
+        if has_move and not offer_task(shard, room_id, RETRY_HANDSHAKE, member.encode()):
             return
         if key in due:
             tries = due[key][1] + 1

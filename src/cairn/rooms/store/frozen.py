@@ -1,12 +1,12 @@
 """Rooms that the budget governor has frozen, as their growth would stop all the others."""
 
-from cairn.accounts.errands import Errand, add_errand
 from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
+from cairn.cluster.tasks.queue import Task, add_task
 
 AFTER_THAW = "catch up after a thaw"
-"""An errand. Its details are the time of the thaw."""
+"""A task. Its details are the time of the thaw."""
 
 FROZEN = Table(169, "frozen rooms", Retention(Keep.FLOOR, "Until the room thaws."))
 
@@ -25,6 +25,6 @@ def save_frozen(shard: Shard, room_id: str, frozen: bool) -> None:
         FROZEN.put(shard, room_id.encode(), b"\1")
         shard.local(FrozenRooms).add(room_id)
     elif is_frozen(shard, room_id):
-        add_errand(shard, Errand(AFTER_THAW, room_id, b"%d" % aged_ms(shard)))
+        add_task(shard, Task(AFTER_THAW, room_id, b"%d" % aged_ms(shard)))
         FROZEN.delete(shard, room_id.encode())
         shard.local(FrozenRooms).discard(room_id)

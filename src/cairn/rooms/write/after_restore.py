@@ -7,7 +7,6 @@ would fork from our own lost events, and be judged by a state that has since cha
 
 from itertools import islice
 
-from cairn.accounts.errands import Errand, add_errand
 from cairn.accounts.lost_names import note_acted
 from cairn.cluster.outbox import post
 from cairn.cluster.restores import Restore, keys_since_restore, last_restore
@@ -15,6 +14,7 @@ from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.cluster.tasks.queue import Task, add_task
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
@@ -53,7 +53,7 @@ def mark(room: StoredRoom) -> None:
             room.order.mark_loss(room.order.boundary_after(last))
         if is_shared:
             BEHIND.put(shard, room_id, value=aged_ms(shard))
-            add_errand(shard, Errand(CATCH_UP, room_id))
+            add_task(shard, Task(CATCH_UP, room_id))
     MARKED.put(shard, room_id, value=restore.restored_ms)
 
 

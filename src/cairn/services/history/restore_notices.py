@@ -1,17 +1,17 @@
 """What members are told after a restore, where only they can put something right."""
 
 from cairn.accounts.device_keys import TELL_KEYLESS
-from cairn.accounts.errands import Errand
 from cairn.accounts.users import read_account
 from cairn.cluster.front import Front
+from cairn.cluster.tasks.queue import Task
+from cairn.cluster.tasks.runner import runs
 from cairn.rooms.actions.summaries import name_of
 from cairn.rooms.unconfirmed import TELL_UNCONFIRMED
-from cairn.services.accounts.errands import errand
 from cairn.services.rooms.notices import send_notice
 
 
-@errand(TELL_KEYLESS)
-async def tell_keyless(front: Front, pending: Errand) -> None:
+@runs(TELL_KEYLESS)
+async def tell_keyless(front: Front, pending: Task) -> None:
     await _tell(
         front,
         pending,
@@ -21,8 +21,8 @@ async def tell_keyless(front: Front, pending: Errand) -> None:
     )
 
 
-@errand(TELL_UNCONFIRMED)
-async def tell_unconfirmed(front: Front, pending: Errand) -> None:
+@runs(TELL_UNCONFIRMED)
+async def tell_unconfirmed(front: Front, pending: Task) -> None:
     room_id = pending.details.decode()
     name = await front.cluster.call(name_of, room_id)
     room = f'"{name}" ({room_id})' if name else room_id
@@ -34,9 +34,9 @@ async def tell_unconfirmed(front: Front, pending: Errand) -> None:
     )
 
 
-async def _tell(front: Front, pending: Errand, text: str) -> None:
-    account = await front.cluster.call(read_account, pending.user_id)
+async def _tell(front: Front, pending: Task, text: str) -> None:
+    account = await front.cluster.call(read_account, pending.subject)
     if account and not account.is_deactivated:
         content = {"msgtype": "m.text", "body": f"This server was restored from a backup. {text}"}
         transaction_id = f"{pending.number} {pending.details.decode()}"
-        await send_notice(front, "restore", transaction_id, pending.user_id, content)
+        await send_notice(front, "restore", transaction_id, pending.subject, content)

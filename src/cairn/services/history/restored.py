@@ -17,7 +17,6 @@ import msgspec
 from cairn.accounts.device_keys import device_details
 from cairn.accounts.device_lists import device_changed
 from cairn.accounts.devices import ON_SIGN_OUT
-from cairn.accounts.errands import Errand
 from cairn.accounts.sessions import list_devices
 from cairn.accounts.users import ACCOUNTS, is_deactivated
 from cairn.cluster.front import Front
@@ -25,6 +24,8 @@ from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
+from cairn.cluster.tasks.queue import Task
+from cairn.cluster.tasks.runner import runs
 from cairn.federation.client import endpoint
 from cairn.federation.errors import Refused, RemoteError
 from cairn.federation.fetch.shard.gaps import survey_of
@@ -50,7 +51,6 @@ from cairn.rooms.write.after_restore import (
 )
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
-from cairn.services.accounts.errands import errand
 
 logger = logging.getLogger(__name__)
 
@@ -110,16 +110,16 @@ def _announce_devices(shard: Shard, user_id: str) -> None:
         device_changed(shard, user_id, NO_DEVICE, {"deleted": True})
 
 
-@errand(CATCH_UP, is_slow=True)
-async def catch_up(front: Front, pending: Errand) -> None:
-    is_confirmed = await _ask_peers(front, pending.user_id, None)
-    await front.cluster.call(end_catch_up, pending.user_id, is_confirmed)
+@runs(CATCH_UP, is_slow=True)
+async def catch_up(front: Front, pending: Task) -> None:
+    is_confirmed = await _ask_peers(front, pending.subject, None)
+    await front.cluster.call(end_catch_up, pending.subject, is_confirmed)
 
 
-@errand(AFTER_THAW, is_slow=True)
-async def catch_up_after_thaw(front: Front, pending: Errand) -> None:
+@runs(AFTER_THAW, is_slow=True)
+async def catch_up_after_thaw(front: Front, pending: Task) -> None:
     """No server sends an event again that it has had an error for."""
-    await _ask_peers(front, pending.user_id, int(pending.details))
+    await _ask_peers(front, pending.subject, int(pending.details))
 
 
 async def _ask_peers(front: Front, room_id: str, thawed_ms: int | None) -> bool:

@@ -13,13 +13,14 @@ from cairn.accounts.device_lists import (
     publish_change,
     version_of,
 )
-from cairn.accounts.errands import Errand, add_errand, finish_errand
 from cairn.accounts.memberships import memberships_of, rooms_of
 from cairn.accounts.sessions import list_devices
 from cairn.cluster.front import Front
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.tasks.queue import Task, add_task, finish_task
+from cairn.cluster.tasks.runner import runs
 from cairn.federation.receive.front.edus import edu_handler
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import is_user_id, server_of
@@ -30,7 +31,6 @@ from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import joined_servers
 from cairn.runtime.clock import now_ms
-from cairn.services.accounts.errands import errand
 from cairn.services.accounts.scatter import scatter
 
 ANNOUNCE_KEYS = "announce keys"
@@ -45,17 +45,17 @@ _decode_edu = msgspec.json.Decoder(tuple[str, JsonObject]).decode
 def _leave_errand(shard: Shard, change: Change) -> None:
     if change.edu_type and any(memberships_of(shard, change.user_id)):
         edu = msgspec.json.encode((change.edu_type, change.edu_content))
-        add_errand(shard, Errand(ANNOUNCE_KEYS, change.user_id, edu))
+        add_task(shard, Task(ANNOUNCE_KEYS, change.user_id, edu))
 
 
 LISTENERS.append(_leave_errand)
 
 
-@errand(ANNOUNCE_KEYS)
-async def announce_keys(front: Front, pending: Errand) -> None:
+@runs(ANNOUNCE_KEYS)
+async def announce_keys(front: Front, pending: Task) -> None:
     """Each server hears once, however many rooms it shares with the user."""
-    if servers := await servers_with(front, pending.user_id):
-        await front.cluster.call(queue_update, pending.user_id, sorted(servers), pending)
+    if servers := await servers_with(front, pending.subject):
+        await front.cluster.call(queue_update, pending.subject, sorted(servers), pending)
 
 
 async def servers_with(front: Front, user_id: str) -> set[str]:
@@ -74,9 +74,9 @@ def servers_in(shard: Shard, index: int, room_ids: list[str]) -> set[str]:
 
 
 @operation("keys.queue_update")
-def queue_update(shard: Shard, user_id: str, servers: list[str], pending: Errand) -> None:
+def queue_update(shard: Shard, user_id: str, servers: list[str], pending: Task) -> None:
     """Finishing in the same step stops a slow front from sending old keys after newer ones."""
-    if not finish_errand(shard, user_id, pending.number):
+    if not finish_task(shard, user_id, pending.number):
         return
     edu_type, content = _decode_edu(pending.details)
     subject = f"{edu_type} {user_id}"

@@ -8,10 +8,12 @@ stored token, and so sends only what is still unread, as it is by then.
 
 import asyncio
 import logging
+from contextlib import suppress
 from dataclasses import dataclass, field
 from math import inf
 
 from cairn.accounts.memberships import Membership, event_of, read_memberships
+from cairn.cluster.duties import Duties
 from cairn.cluster.front import Front, standing
 from cairn.cluster.subscriptions.topics import key_on_shard
 from cairn.protocol.canonical import decode_json
@@ -42,7 +44,7 @@ from cairn.services.sync_tokens import Token, parse_token
 
 logger = logging.getLogger(__name__)
 
-ADOPT_INTERVAL_S = 0.5
+FOLLOW_INTERVAL_S = 0.5
 REST_S = 1.0
 """Between one pusher's rounds."""
 RETRY = Backoff(1.0, 16.0, factor=4.0)
@@ -73,17 +75,19 @@ class Notifier:
         """By shard, user and pusher."""
         self._starting = asyncio.Semaphore(MAX_STARTING)
         self._feed = front.feeds.open(PUSHED_USERS, self._on_users, lambda _: None)
-        front.tasks.repeat(self._adopt, ADOPT_INTERVAL_S)
+        front.service(Duties).add(self._follow)
 
-    async def _adopt(self) -> None:
-        for index, key in enumerate(self._keys):
-            if self._front.is_in_charge(index):
-                self._running.setdefault(key, {})
-            elif key in self._running:
-                self._on_users(key, {}, is_first=True)
-                del self._running[key]
-                self._feed.drop(key)
-        await self._feed.follow(list(self._running))
+    async def _follow(self, index: int) -> None:
+        self._running[key := self._keys[index]] = {}
+        try:
+            while True:
+                with suppress(Unavailable, MatrixError):  # Pushers outlast a failover.
+                    await self._feed.follow([key])
+                await asyncio.sleep(FOLLOW_INTERVAL_S)
+        finally:
+            self._on_users(key, {}, is_first=True)
+            del self._running[key]
+            self._feed.drop(key)
 
     def _on_users(self, key: str, users: dict[str, list[PusherId]], is_first: bool) -> None:
         if (running := self._running.get(key)) is None:

@@ -7,7 +7,6 @@ from http import HTTPStatus
 
 import msgspec
 
-from cairn.accounts.errands import FOLLOW_JOIN, LEAVE_ROOMS, SPREAD_PROFILE, Errand
 from cairn.accounts.joins import Joined
 from cairn.accounts.memberships import PENDING, membership_in, memberships_of, rooms_of
 from cairn.accounts.profiles import MEMBER_FIELDS
@@ -15,9 +14,10 @@ from cairn.accounts.users import is_deactivated
 from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.tasks.queue import FOLLOW_JOIN, LEAVE_ROOMS, SPREAD_PROFILE, Task
+from cairn.cluster.tasks.runner import runs
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.members import servers_of, show_profile
-from cairn.services.accounts.errands import errand
 from cairn.services.accounts.profiles import member_profile
 from cairn.services.accounts.scatter import scatter
 from cairn.services.keys.device_lists import queue_introduction, servers_in
@@ -28,15 +28,15 @@ logger = logging.getLogger(__name__)
 ROOMS_AT_ONCE = 32
 
 
-@errand(SPREAD_PROFILE, in_order=False)
-async def spread_profile(front: Front, pending: Errand) -> None:
-    rooms = await front.cluster.call(rooms_of, pending.user_id)
-    await _in_each(rooms, lambda room_id: _show_profile(front, pending.user_id, room_id))
+@runs(SPREAD_PROFILE, in_order=False)
+async def spread_profile(front: Front, pending: Task) -> None:
+    rooms = await front.cluster.call(rooms_of, pending.subject)
+    await _in_each(rooms, lambda room_id: _show_profile(front, pending.subject, room_id))
 
 
-@errand(LEAVE_ROOMS, in_order=False)
-async def leave_rooms(front: Front, pending: Errand) -> None:
-    user_id = pending.user_id
+@runs(LEAVE_ROOMS, in_order=False)
+async def leave_rooms(front: Front, pending: Task) -> None:
+    user_id = pending.subject
 
     async def leave(room_id: str) -> None:
         if await front.cluster.call(must_leave, user_id, room_id, pending.number):
@@ -52,9 +52,9 @@ def must_leave(shard: Shard, user_id: str, room_id: str, closed_at: int) -> bool
     return held is not None and (held.position < closed_at or is_deactivated(shard, user_id))
 
 
-@errand(FOLLOW_JOIN, in_order=False)
-async def catch_up_with_account(front: Front, pending: Errand) -> None:
-    user_id, joined = pending.user_id, msgspec.msgpack.decode(pending.details, type=Joined)
+@runs(FOLLOW_JOIN, in_order=False)
+async def catch_up_with_account(front: Front, pending: Task) -> None:
+    user_id, joined = pending.subject, msgspec.msgpack.decode(pending.details, type=Joined)
     await _introduce_devices(front, user_id, joined.room_id, pending.number)
     if joined.copied:
         kept = [field for field in MEMBER_FIELDS if field not in joined.copied]

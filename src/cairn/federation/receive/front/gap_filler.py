@@ -14,6 +14,7 @@ from contextlib import suppress
 import msgspec
 from msgspec import Raw
 
+from cairn.cluster.duties import Duties
 from cairn.cluster.front import Front, standing
 from cairn.federation.errors import RemoteError
 from cairn.federation.fetch.front.forgotten_senders import recover_targets
@@ -75,18 +76,12 @@ class GapFiller:
         self._front = front
         self._running = 0
         front.cluster.dialer.handlers[ERRAND] = self._on_errand
-        for index in range(front.cluster.shard_count):
-            self._watch(index)
-
-    def _watch(self, index: int) -> None:
-        self._front.tasks.repeat(lambda: self._attend(index), 0.01)
+        front.service(Duties).add(self._attend)
 
     async def _attend(self, index: int) -> None:
-        if self._front.is_in_charge(index):
+        while True:
             for escort in await self._front.cluster.call(attend, index):
                 self._front.tasks.spawn(self._front.service(Receiver).finish(index, escort))
-        else:
-            await asyncio.sleep(1)
 
     def _on_errand(self, connection: Connection, number: int, body: Raw) -> None:
         if self._running >= MAX_ERRANDS_AT_ONCE:

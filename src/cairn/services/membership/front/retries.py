@@ -6,16 +6,16 @@ from contextlib import suppress
 
 import msgspec
 
-from cairn.accounts.errands import CHECK_INVITE, RETRY_HANDSHAKE, Errand
 from cairn.accounts.memberships import Doubt, membership_in, reject_remote
 from cairn.cluster.front import Front
 from cairn.cluster.shard.budget_classes import DAY_MS
+from cairn.cluster.tasks.queue import CHECK_INVITE, RETRY_HANDSHAKE, Task
+from cairn.cluster.tasks.runner import runs
 from cairn.federation.errors import Refused
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.membership.machine import Doubted
 from cairn.runtime.clock import now_ms
-from cairn.services.accounts.errands import errand
 from cairn.services.membership.front import requests
 from cairn.services.membership.front.driver import Driver
 from cairn.services.membership.front.invites import finish_invite
@@ -28,10 +28,10 @@ def _under_way(front: Front) -> set[tuple[str, str]]:
     return set()
 
 
-@errand(RETRY_HANDSHAKE, in_order=False, is_slow=True)
-async def retry_handshake(front: Front, pending: Errand) -> None:
+@runs(RETRY_HANDSHAKE, in_order=False, is_slow=True)
+async def retry_handshake(front: Front, pending: Task) -> None:
     """One try. The room's shard offers the next."""
-    room_id, member = key = pending.user_id, pending.details.decode()
+    room_id, member = key = pending.subject, pending.details.decode()
     if key in (under_way := front.service(_under_way)):
         return
     under_way.add(key)
@@ -55,10 +55,10 @@ async def hasten_invite(front: Front, room_id: str, invitee: str) -> None:
             await finish_invite(front, room_id, invitee)
 
 
-@errand(CHECK_INVITE, in_order=False)
-async def note_doubt(front: Front, pending: Errand) -> None:
+@runs(CHECK_INVITE, in_order=False)
+async def note_doubt(front: Front, pending: Task) -> None:
     doubt = msgspec.msgpack.decode(pending.details, type=Doubt)
-    await front.cluster.call(store.observe, doubt.room_id, pending.user_id, Doubted(doubt))
+    await front.cluster.call(store.observe, doubt.room_id, pending.subject, Doubted(doubt))
 
 
 async def _is_resolved(front: Front, user_id: str, doubt: Doubt) -> bool:

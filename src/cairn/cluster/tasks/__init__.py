@@ -1,0 +1,1 @@
+"""Durable work that a shard leaves for a front."""
