@@ -4,10 +4,15 @@ import os
 import shutil
 import signal
 import subprocess
+from collections.abc import Mapping
+from contextlib import closing
 from pathlib import Path
+from typing import Any
+
+import psycopg
 
 from sim.servers.ports import free_port
-from sim.servers.processes import Programs, find_program, wait_until
+from sim.servers.processes import LaunchError, Programs, find_program, wait_until
 
 _SETTINGS = {
     "listen_addresses": "127.0.0.1",
@@ -20,54 +25,85 @@ _SETTINGS = {
     "max_wal_size": "4GB",
     "jit": "off",
 }
+_PRIVATE_COPY = Path(__file__).resolve().parents[2] / ".tools" / "postgres"
+"""Where `scripts/install-postgres` puts one."""
 
 
 class Postgres:
-    """PostgreSQL refuses to run as root. For root it runs as `postgres`, who must be able to
-    reach `directory`."""
+    """PostgreSQL refuses to run as root. For root it runs as `nobody`, who must be able to
+    reach `directory`. Its superuser is `synapse`."""
 
-    def __init__(self, directory: Path, log: Path) -> None:
+    def __init__(self, directory: Path, log: Path, settings: Mapping[str, str] = {}) -> None:
         self.directory = directory
         self.port = free_port()
+        self.url = f"postgresql://synapse@127.0.0.1:{self.port}/postgres"
         self.programs = Programs()
         self._log = log
-        self._user = "postgres" if os.geteuid() == 0 else None
+        self._settings = {**_SETTINGS, **settings}
+        self._user = "nobody" if os.geteuid() == 0 else None
 
     def start(self, timeout_seconds: float) -> None:
         if not self.directory.exists():
             self._create()
-        options = [f"--{name}={value}" for name, value in _SETTINGS.items()]
-        command = [_program("postgres"), "-D", str(self.directory), "-p", str(self.port), *options]
-        child = self.programs.start(command, self._log, user=self._user)
-        probe = [
-            _program("pg_isready"),
-            "-qUsynapse",
-            "-dpostgres",
-            "-h127.0.0.1",
-            "-p",
-            str(self.port),
-        ]
-        wait_until(lambda: subprocess.call(probe) == 0, child, self._log, timeout_seconds)
+        options = [f"--{name}={value}" for name, value in self._settings.items()]
+        command = [*self._program("postgres"), "-D", str(self.directory), "-p", str(self.port)]
+        child = self.programs.start([*command, *options], self._log, user=self._user)
+        wait_until(self._answers, child, self._log, timeout_seconds)
 
     def stop(self) -> None:
         self.programs.stop(stop_signal=signal.SIGINT)
 
+    def sql(self, statement: str, *values: object) -> list[tuple[Any, ...]]:
+        with closing(psycopg.connect(self.url, autocommit=True)) as connection:
+            cursor = connection.execute(statement, values or None)
+            return cursor.fetchall() if cursor.description else []
+
     def packed_bytes(self) -> int:
         """The size of the tables and indexes, once rewritten without dead rows."""
-        command = [_program("psql"), "-qAt", "-Usynapse", "-h127.0.0.1", "-p", str(self.port)]
-        command += ["-c", "VACUUM FULL", "-c", "SELECT pg_database_size('postgres')", "postgres"]
-        return int(subprocess.check_output(command))
+        self.sql("VACUUM FULL")
+        return int(self.sql("SELECT pg_database_size('postgres')")[0][0])
+
+    def _answers(self) -> bool:
+        try:
+            return bool(self.sql("SELECT 1"))
+        except psycopg.OperationalError:
+            return False
 
     def _create(self) -> None:
         self.directory.mkdir()
         if self._user:
             shutil.chown(self.directory, self._user)
-        options = ["--username=synapse", "--auth=trust", "--encoding=UTF8", "--locale=C"]
-        command = [_program("initdb"), *options, str(self.directory)]
+        options = [
+            "--username=synapse",
+            "--auth=trust",
+            "--encoding=UTF8",
+            "--locale=C",
+            "--no-sync",
+        ]
+        command = [*self._program("initdb"), *options, str(self.directory)]
         subprocess.run(command, user=self._user, cwd="/", check=True, stdout=subprocess.DEVNULL)
 
+    def _program(self, name: str) -> list[str]:
+        program = _find_initdb().with_name(name)
+        if not program.is_relative_to(root := _PRIVATE_COPY):
+            return [str(program)]
+        if self._user and not all(folder.stat().st_mode & 1 for folder in program.parents):
+            root = self.directory.with_name("postgres-programs")  # The checkout is root's alone.
+            if not root.exists():
+                shutil.copytree(_PRIVATE_COPY, root, symlinks=True)
+        libraries = os.pathsep.join(map(str, root.glob("usr/lib/*-linux-*")))
+        return [
+            "env",
+            f"LD_LIBRARY_PATH={libraries}",
+            str(root / program.relative_to(_PRIVATE_COPY)),
+        ]
 
-def _program(name: str) -> str:
-    """Debian keeps these off the PATH."""
-    installed = sorted(Path("/usr/lib/postgresql").glob(f"*/bin/{name}"))
-    return str(installed[-1]) if installed else find_program(name)
+
+def _find_initdb() -> Path:
+    """Debian keeps it off the PATH."""
+    try:
+        return Path(find_program("initdb")).resolve()
+    except LaunchError:
+        if installed := sorted(Path("/usr/lib/postgresql").glob("*/bin/initdb")):
+            return installed[-1]
+        raise
