@@ -23,6 +23,7 @@ VALUES = {
     "ledger entry": "storage.ledger:Entry",
     "log ensemble": "cluster.commit.ensembles:Ensemble",
     "log head": "cluster.directory:Head",
+    "log import": "importing.progress:ImportProgress",
     "log key rotation": "federation.own_keys:Rotation",
     "log manifest": "cluster.directory:Manifest",
     "log move arrival": "move.state:Arrival",

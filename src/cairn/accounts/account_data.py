@@ -39,9 +39,13 @@ def write_account_data(shard: Shard, user_id: str, room_id: str, kind: str, cont
     refuse_if_deactivated(shard, user_id)
     if len(content) > MAX_CONTENT_BYTES:
         raise too_large(f"Account data may be at most {MAX_CONTENT_BYTES} bytes")
+    store_account_data(shard, user_id, (room_id, kind, content))
+
+
+def store_account_data(shard: Shard, user_id: str, entry: Entry) -> None:
+    room_id, kind, _ = entry
     replaced = POSITIONS.get(shard, user_id, room_id, kind)
     old = None if replaced is None else ENTRIES.get(shard, user_id, replaced)
-    entry = (room_id, kind, content)
     QUOTA.charge(shard, user_id, _size_of(entry) - (_size_of(old) if old else 0))
     if replaced is not None:
         ENTRIES.delete(shard, user_id, replaced)

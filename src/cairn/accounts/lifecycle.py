@@ -12,6 +12,7 @@ from cairn.accounts.profiles import PROFILES, put_profile, unlist
 from cairn.accounts.purging import purge
 from cairn.accounts.quotas import USED
 from cairn.accounts.sessions import SESSIONS, Sessions, require_device
+from cairn.accounts.spellings import SPELLINGS
 from cairn.accounts.users import (
     ACCOUNTS,
     Account,
@@ -42,7 +43,7 @@ def check_name(shard: Shard, user_id: str) -> Restore | None:
     """Refuses a name that is known to be taken. Gives the last restore, which may hide more."""
     if (restore := last_restore(shard)) and ACCOUNTS.get(shard, user_id) is None:
         refuse_if_lost(shard, user_id)
-    if ACCOUNTS.get(shard, user_id) is not None:
+    if ACCOUNTS.get(shard, user_id) is not None or SPELLINGS.get(shard, user_id):
         raise user_in_use()
     return restore
 

@@ -18,6 +18,7 @@ from cairn.cluster.budget.reservations import deletes
 from cairn.cluster.client import Cluster
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, INVITES, STRANGERS, WORKING, BudgetClass
+from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -169,6 +170,8 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
         membership.past_invites = (known.past_invites + replaced)[-MAX_PAST_INVITES:]
     membership.position, membership.recorded_ms = shard.next_position(), now_ms()
     _store(shard, user_id, room_id, membership)
+    if is_importing(shard):
+        return
     if membership.membership in ("join", *PENDING) and is_deactivated(shard, user_id):
         add_task(shard, Task(LEAVE_ROOMS, user_id))
     elif membership.membership == "join":

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from cairn.cluster.shard.budget_classes import ROW_COST
+from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError
@@ -45,7 +46,7 @@ class Quota:
     def check(self, shard: Shard, user_id: str, size: int) -> int:
         """What the user would have with `size` more bytes, unless that is refused."""
         used = self.used(shard, user_id) + size
-        if size > 0 and used > (limit := self.limit(shard)):
+        if size > 0 and used > (limit := self.limit(shard)) and not is_importing(shard):
             message = f"This account is at its limit of {limit} bytes of {self.name}"
             raise MatrixError(403, "M_FORBIDDEN", message)
         return used

@@ -61,7 +61,7 @@ class Message(msgspec.Struct, array_like=True, gc=False):
     event: bytes
     """As clients get it."""
     payer: Payer | None = None
-    """None if it was stored before format 4."""
+    """None if it was imported, or stored before format 4."""
 
 
 class Dropped(msgspec.Struct, array_like=True):
@@ -123,6 +123,13 @@ def deliver_messages(
             shard.pause()
     elif known:
         _deliver(shard, user_id, transaction, known, payer, deadline_s)
+
+
+def adopt_message(shard: Shard, user_id: str, device_id: str, position: int, event: bytes) -> None:
+    """For an import. Nobody pays, as years of stale messages would leave new ones no space."""
+    if MESSAGES.get(shard, user_id, device_id, position) is None:
+        MESSAGES.put(shard, user_id, device_id, position, value=Message(stamp_ms(shard), event))
+        _resize(shard, user_id, device_id, len(event))
 
 
 def is_repeat(shard: Shard, transaction: bytes) -> bool:

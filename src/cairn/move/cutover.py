@@ -68,10 +68,12 @@ class Arrival(msgspec.Struct, frozen=True):
     """The latest attempt that the old cluster has told of."""
     locked_key: bytes = b""
     handover: Handover | None = None
+    is_import: bool | msgspec.UnsetType = msgspec.UNSET
+    """The server comes from Synapse, so its shards are open to be filled. Unset unless true."""
 
     @property
     def is_sealed(self) -> bool:
-        return self.handover is None
+        return self.handover is None and not self.is_import
 
 
 class Prepare(msgspec.Struct, frozen=True, tag=True):

@@ -145,7 +145,9 @@ def needed_bytes(size: Size, charter: Charter) -> int:
     return data_bytes(size, charter) + len(charter.roster.staying()) * least // 2
 
 
-async def accept(access: Access, terms: Terms, size: Size, new_budget: int | None = None) -> None:
+async def accept(
+    access: Access, terms: Terms, size: Size, new_budget: int | None = None, is_import: bool = False
+) -> None:
     """Bind this standby cluster to one old cluster for good. That one may offer again.
 
     A cluster that refuses keeps the budget that it had.
@@ -174,8 +176,9 @@ async def accept(access: Access, terms: Terms, size: Size, new_budget: int | Non
     free = directory.encode(Tenure(terms.first_epoch))
     rows += [(directory.tenure_key(index), free) for index in range(terms.shard_count)]
     rows += [(TERMS_KEY, directory.encode(terms)), (COMPARES_KEY, b"1")]
-    if not await carry_out(log, Swap(None, Arrival(charter.cluster_id)), rows):
-        await accept(access, terms, size, new_budget)
+    arrival = Arrival(charter.cluster_id, is_import=is_import or msgspec.UNSET)
+    if not await carry_out(log, Swap(None, arrival), rows):
+        await accept(access, terms, size, new_budget, is_import)
 
 
 async def adopt_terms(access: Access) -> bool:

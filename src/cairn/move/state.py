@@ -47,7 +47,7 @@ class Standing:
 
     @property
     def is_arriving(self) -> bool:
-        return self.arrival is not None and self.arrival.is_sealed
+        return self.arrival is not None and self.arrival.handover is None
 
     @property
     def phase(self) -> Phase | None:

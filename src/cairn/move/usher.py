@@ -21,7 +21,8 @@ from cairn.move.waking import wake_peers
 from cairn.net.rpc.peers import remote
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
-from cairn.services.budget.governor import Throttle
+from cairn.services.budget.declaring import Declarer
+from cairn.services.budget.governor import Governor, Throttle
 from cairn.storage.log import read_key
 
 logger = logging.getLogger(__name__)
@@ -119,6 +120,9 @@ class Usher:
             if self.stage is Stage.STARTING:
                 await target.record_profile(access)
             self._front.service(Throttle)
+            if standing.arrival and standing.arrival.is_import:  # It compacts on the way in.
+                self._front.service(Declarer)
+                self._front.service(Governor)
             self._enter(Stage.STANDING_BY)
         elif standing.departure and standing.departure.handover:
             invitation = await pairing.stored_invitation(access.log)

@@ -241,7 +241,7 @@ async def _seal_obstacles(access: Access, health: Health) -> list[str]:
     standing = Standing.parse(health.view.departure, health.view.arrival) if health.view else None
     if standing and standing.phase is Phase.SEALED:
         return ["Waiting for the cutover to end."]
-    if standing and standing.is_arriving:
+    if standing and standing.arrival and standing.arrival.is_sealed:
         terms = await persist(lambda: stored_terms(access.log), POLL_S, LOG_PATIENCE_S)
         if not (terms and terms.addresses):
             return ["Waiting for the restore to end. If it was interrupted, run it again."]

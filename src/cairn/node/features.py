@@ -90,6 +90,11 @@ FEATURES = {
         "api.holding",
         "api.serving",
     ),
+    "moving in from Synapse": (
+        "importing.shard.accounts",
+        "importing.shard.media",
+        "importing.shard.rooms",
+    ),
     "migrations": (
         "migrations.m01_unsaved_heads",
         "migrations.m02_media_reservations",

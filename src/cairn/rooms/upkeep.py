@@ -3,6 +3,7 @@
 from contextlib import suppress
 from itertools import islice
 
+from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
@@ -36,6 +37,8 @@ ORIGINALS_KEPT_MS = 5 * 86_400_000
 @job(1.0)
 def merge_extremities(shard: Shard) -> None:
     """Otherwise a room where none of our users speak would keep every extremity it ever had."""
+    if is_importing(shard):
+        return
     rooms = shard.local(OpenRooms).recent.values()
     for room in [r for r in rooms if r.head.tips[1:] or r.head.parked or r.head.closing]:
         if room.head.closing:

@@ -5,6 +5,7 @@ failover, compaction or move. It names only the shards of its user's rooms. With
 era (see `cluster.shard.eras`), by which a token from a future that was rolled back is noticed.
 """
 
+import re
 from binascii import a2b_base64, b2a_base64
 from typing import Annotated, Any
 
@@ -29,6 +30,9 @@ COUNTED_BY = "c"
 
 Position = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 
+_SYNAPSE_TOKEN = re.compile(
+    r"[sm][0-9~.]+(?:_m?[0-9~.]+){5}_(?P<to_device>[0-9]{1,18})(?:_m?[0-9~.]+)+"
+)
 _TO_URL = bytes.maketrans(b"+/", b"-_")
 _FROM_URL = bytes.maketrans(b"-_", b"+/")
 _encode = msgspec.msgpack.Encoder().encode
@@ -76,6 +80,9 @@ _decoder = msgspec.msgpack.Decoder(Token)
 
 
 def parse_token(text: str, shard_count: int) -> Token:
+    """Synapse's token knows no room, but imported to-device messages have kept their positions."""
+    if imported := _SYNAPSE_TOKEN.fullmatch(text):
+        return Token(streams={ACCOUNT_STREAM: int(imported["to_device"])})
     token: Token = from_text(text, PREFIX, _decoder)
     shards = (*token.shards, *token.behind, *token.redactions)
     if not all(0 <= shard < shard_count for shard in shards):

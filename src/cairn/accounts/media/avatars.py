@@ -8,12 +8,13 @@ import re
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from cairn.accounts.media.files import shard_of_medium
 from cairn.cluster.outbox import OutboxSender, post
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of
 
-_UPLOAD = re.compile(r"mxc://(?P<medium>(?P<server>[^/]+)/(?P<shard>[0-9a-f]{2})[\w-]{0,253})")
+_UPLOAD = re.compile(r"mxc://(?P<medium>(?P<server>[^/]+)/[\w-]{1,255})")
 _SURVEYED = ""
 """In `SHOWN`, where no holder has this name: those from before format 5 are all marked."""
 
@@ -36,7 +37,7 @@ def show_avatar(shard: Shard, holder: str, url: object) -> None:
         SHOWN.delete(shard, holder)
     for upload, is_held in ((_upload_at(shard, old), False), (new, True)):
         if upload:
-            index = int(upload["shard"], 16) % shard.host.shard_count
+            index = shard_of_medium(upload["medium"], shard.server_name, shard.host.shard_count)
             post(shard, mark_avatar, index, upload["medium"], holder, is_held)
 
 

@@ -4,6 +4,7 @@ A medium is named `server/media_id`. All that concerns one is on one shard.
 """
 
 import enum
+import re
 
 import msgspec
 
@@ -14,7 +15,7 @@ from cairn.cluster.shard import budget_classes as budget
 from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.blobs import condemn_blob
 from cairn.cluster.shard.budget_classes import BudgetClass
-from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.operations import operation, shard_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.runtime.clock import now_ms
@@ -22,6 +23,7 @@ from cairn.storage.vault.placement import DISK_BLOCK_BYTES
 
 ORIGINAL = ""
 """The variant that is the file itself. The others are its thumbnails."""
+_SHARD_PREFIX = re.compile(r"[0-9a-f]{2}")
 USE_RESOLUTION_MS = 3_600_000
 LEAST_CHARGE_BYTES = 4096
 """No file takes less disk than a block."""
@@ -51,6 +53,8 @@ class File(msgspec.Struct, array_like=True):
     """What its class is charged beside its bytes: part-filled blocks, and rows. Before parity."""
     digest: bytes = b""
     """The SHA-256 of its bytes, or of a thumbnail's original. Empty before format 6."""
+    is_public: bool = False
+    """It was imported from a Synapse that served it to anyone, so links to it need no token."""
 
     @property
     def size(self) -> int:
@@ -124,6 +128,14 @@ def find_file(shard: Shard, index: int, medium: str, variant: str) -> tuple[File
 @operation("media.media_usage")
 def media_usage(shard: Shard, index: int) -> Usage:
     return USAGE.get(shard) or Usage()
+
+
+def shard_of_medium(medium: str, server_name: str, shard_count: int) -> int:
+    """One of our own IDs begins with its uploader's shard. An imported one may not."""
+    server, _, media_id = medium.partition("/")
+    if server == server_name and (prefix := _SHARD_PREFIX.match(media_id)):
+        return int(prefix[0], 16) % shard_count
+    return shard_of(medium, shard_count)
 
 
 def is_quarantined(shard: Shard, medium: str, file: File | None) -> bool:

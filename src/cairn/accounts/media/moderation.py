@@ -38,7 +38,7 @@ def quarantine_content(shard: Shard, index: int, digests: list[bytes], is_on: bo
 
 
 @command("media.quarantine_uploads")
-def quarantine_uploads(shard: Shard, user_id: str) -> int:
+def quarantine_uploads(shard: Shard, index: int, user_id: str) -> int:
     count = 0
     for medium in _uploaded_by(shard, user_id):
         count += not QUARANTINED.get(shard, medium)
@@ -56,7 +56,7 @@ def delete_medium(shard: Shard, index: int, medium: str) -> None:
 
 @operation("media.list_uploads")
 def list_uploads(
-    shard: Shard, user_id: str, start: int, limit: int
+    shard: Shard, index: int, user_id: str, start: int, limit: int
 ) -> tuple[list[tuple[str, File, bool]], int]:
     """A page of a user's media, each with whether it is quarantined, and how many there are."""
     media = _uploaded_by(shard, user_id)

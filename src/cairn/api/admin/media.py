@@ -8,7 +8,7 @@ from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param
 from cairn.services.media.names import medium_named
-from cairn.services.media.quarantine import quarantine_medium, quarantine_uploads
+from cairn.services.media.quarantine import quarantine_medium, quarantine_uploads, uploads_of
 
 V1 = "/_synapse/admin/v1"
 MAX_PAGE = 1000
@@ -34,7 +34,7 @@ async def post_quarantine_user(request: Request, user_id: str) -> Reply:
 @route("GET", V1 + "/users/{user_id}/media", for_admins)
 async def get_uploads(request: Request, user_id: str) -> Reply:
     start, limit = request.count("from", 0), min(request.count("limit", 100), MAX_PAGE)
-    page, total = await request.front.cluster.call(moderation.list_uploads, user_id, start, limit)
+    page, total = await uploads_of(request.front, user_id, start, limit)
     following = {"next_token": start + limit} if start + limit < total else {}
     return {"media": [_shown(*upload) for upload in page], "total": total, **following}
 

@@ -30,13 +30,13 @@ class Credentials(msgspec.Struct):
     password: str | None = None
     token: str | None = None
 
-    def user_id(self, front: Front) -> str:
+    async def user_id(self, front: Front) -> str:
         if self.identifier is not None and self.identifier.type != "m.id.user":
             raise forbidden("This server knows users only by their usernames")
         name = self.identifier.user if self.identifier else self.user
         if name is None:
             raise invalid_param("No user is named")
-        return user_id_for(front, name)
+        return await user_id_for(front, name)
 
     def required_password(self) -> str:
         if self.password is None:
@@ -64,7 +64,7 @@ async def confirm_password(front: Front, requester: Requester, auth: Credentials
     """Return only if the request carries the requester's own password."""
     if auth is None or auth.type != PASSWORD:
         raise challenge(PASSWORD, auth.session if auth else None)
-    if auth.user_id(front) != requester.user_id:
+    if await auth.user_id(front) != requester.user_id:
         raise forbidden("Those are another user's credentials")
     if not await check_password(front, requester.user_id, auth.required_password()):
         raise challenge(PASSWORD, auth.session, "Invalid password")

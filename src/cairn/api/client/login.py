@@ -38,7 +38,7 @@ async def post_login(request: Request) -> Reply:
     attempt = await request.json(Attempt, MAX_BODY_BYTES)
     if attempt.type != PASSWORD:
         raise MatrixError(400, "M_UNKNOWN", f"The only login type is {PASSWORD}")
-    user_id = attempt.user_id(request.front)
+    user_id = await attempt.user_id(request.front)
     login = Login(user_id, address, attempt.device_id, attempt.initial_device_display_name)
     if attempt.refresh_token:
         login.make_refreshable(request.front)

@@ -3,7 +3,7 @@
 import re
 from collections.abc import AsyncIterator
 
-from cairn.accounts.media.files import ORIGINAL, File
+from cairn.accounts.media.files import ORIGINAL, File, find_file
 from cairn.accounts.media.settings import MediaSettings
 from cairn.accounts.media.writing import check_reservation, reserve
 from cairn.api.client.auth import (
@@ -36,9 +36,17 @@ async def _for_downloaders(request: Request) -> str | None:
     """Whom to charge for a fetch from another server. None if they asked for none."""
     if request.path.startswith(CURRENT):
         return (await authenticate(request)).user_id
-    if not request.front.settings.of(MediaSettings).unauthenticated:
-        raise not_found(f"Media is served only to signed-in users, under {CURRENT}")
     return request.peer_address() if request.flag("allow_remote", True) else None
+
+
+async def _downloadable(request: Request, server: str, media_id: str) -> Medium:
+    """The legacy paths take no token, so they serve only what the operator has made public."""
+    front, medium = request.front, medium_named(request.front, server, media_id)
+    if not (request.path.startswith(CURRENT) or front.settings.of(MediaSettings).unauthenticated):
+        file, _ = await front.cluster.call(find_file, medium.shard, medium.key, ORIGINAL)
+        if not (file and file.is_public):
+            raise not_found(f"Media is served only to signed-in users, under {CURRENT}")
+    return medium
 
 
 @route("GET", CURRENT + "/config", for_members())
@@ -76,14 +84,14 @@ async def put_upload(request: Request, who: Requester, server: str, media_id: st
 async def get_download(
     request: Request, who: str | None, server: str, media_id: str, name: str = ""
 ) -> Reply:
-    file = await requested_file(request, medium_named(request.front, server, media_id), who)
+    file = await requested_file(request, await _downloadable(request, server, media_id), who)
     return await _response(request, file, name)
 
 
 @route("GET", CURRENT + "/thumbnail/{server}/{media_id}", _for_downloaders)
 @route("GET", LEGACY + "/thumbnail/{server}/{media_id}", _for_downloaders)
 async def get_thumbnail(request: Request, who: str | None, server: str, media_id: str) -> Reply:
-    medium = medium_named(request.front, server, media_id)
+    medium = await _downloadable(request, server, media_id)
     return await _response(request, await requested_thumbnail(request, medium, who))
 
 

@@ -112,7 +112,10 @@ async def set_pusher(request: Request, who: Requester) -> Reply:
     pusher = pushers.Pusher(body.app_id, body.pushkey, who.device_id, int(wall_s()), url, shown)
     await call(pushers.claim_pushkey, body.pushkey, body.app_id, who.user_id, is_shared)
     await call(
-        pushers.add_pusher, who.user_id, pusher, await token_for_now(request.front, who.user_id)
+        pushers.add_pusher,
+        who.user_id,
+        pusher,
+        await token_for_now(request.front.cluster, who.user_id),
     )
     return {}
 

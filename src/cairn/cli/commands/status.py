@@ -62,8 +62,9 @@ async def _status(access: Access) -> dict[str, Any]:
             await adopt_terms(access)
     charter = access.charter
     nodes = [_node(access.home, health, node) for node in health.roster.nodes]
-    # A sealed cluster holds or forwards requests.
-    is_open = health.view is not None and health.view.is_served() and not health.view.seal
+    # A sealed cluster, or one that is being moved into, holds or forwards requests.
+    view = health.view or View()
+    is_open = view.is_served() and not (view.seal or Standing.parse(None, view.arrival).is_arriving)
     outlook = await asyncio.to_thread(_outlook, access.home) if is_open else {}
     findings = outlook
     if is_open and outlook.get("is_sound") is None:

@@ -103,6 +103,7 @@ class Home:
         self.admin_secret_file = self.secrets / "admin.secret"
         self.pairing_file = self.secrets / "pairing.secret"
         self.farewell_file = self.secrets / "moved.json"
+        self.synapse_file = self.secrets / "synapse.json"
         self.nodes = self.path / "nodes"
 
     @classmethod

@@ -57,6 +57,12 @@ class Eras:
         self.lineage = Lineage(self.current, dict(list(self._ends.items())[-LINEAGE_ERAS:]))
         ERAS.put(shard, value=_Row(self.current, self._ends))
 
+    def start_after(self, position: int) -> None:
+        """For an empty shard that takes over the positions of another server, as its era 0."""
+        self._shard.position = self._ends[0] = max(self._shard.position, position)
+        self._shard.next_position()
+        ERAS.put(self._shard, value=_Row(self.current, self._ends))
+
     def surviving(self, era: int, position: int) -> int:
         """How much of the history up to this position is also this shard's."""
         end = self._shard.position if era in (self.current, ANY_ERA) else self._ends.get(era, 0)

@@ -4,6 +4,7 @@ They move once the two rooms name each other and we are in the new one, whicheve
 """
 
 from cairn.cluster.outbox import post
+from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.identifiers import is_room_id, server_of
@@ -19,7 +20,8 @@ TOMBSTONE_KEY = ("m.room.tombstone", "")
 
 
 def follow_upgrade(room: Room, changes: list[StateChange]) -> None:
-    shard = room.shard
+    if is_importing(shard := room.shard):
+        return
     for change in changes:
         if change.key == TOMBSTONE_KEY and (new := _replacement(room)):
             post(shard, claim, new, room.room_id)

@@ -51,6 +51,14 @@ def file_report(shard: Shard, index: int, report: Report) -> None:
         REPORTS.delete(shard, number - MAX_REPORTS)
 
 
+@operation("rooms.adopt_reports")
+def adopt_reports(shard: Shard, index: int, reports: list[Report]) -> None:
+    """For an import, which numbers them from 1."""
+    for report in reports:
+        REPORTS.put(shard, report.id, value=report)
+        _LAST.put(shard, value=max(report.id, _LAST.get(shard) or 0))
+
+
 @operation("rooms.all_reports")
 def all_reports(shard: Shard, index: int) -> list[Report]:
     """Oldest first."""

@@ -20,6 +20,7 @@ from cairn.rooms.model import END, START, Checkpoint, Cursor
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints, horizon, schema
 from cairn.rooms.store.head import save_head
+from cairn.rooms.store.imported_places import drop_places
 from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import KEPT, KIND, MARK, UNSETTLED
 from cairn.rooms.store.schema import NUMBER_BYTES, unpack_numbers
@@ -122,6 +123,7 @@ def sweep(room: Room) -> None:
     schema.PAST_TIPS.drop(shard, key(0), key(cut + 1))
     schema.TIMELINE.drop(shard, prefix, prefix + _past(cut))
     room.order.slots.drop_through(cut)
+    drop_places(shard, prefix, cut)
     while gaps := room.order.gaps(START, _past(cut)):
         for gap in gaps:
             schema.GAPS.delete(shard, prefix + gap.cursor)

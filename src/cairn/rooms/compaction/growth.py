@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.budget_classes import DAY_MS
+from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -57,7 +58,8 @@ def floor_growth(room: Room) -> int:
     shard, head, now_ms = room.shard, room.head, aged_ms(room.shard)
     if floor_size(head) < SMALL_FLOOR_BYTES:
         return 0
-    if (old := BASELINES.get(shard, room.room_id)) is None or head.importing:
+    old = BASELINES.get(shard, room.room_id)
+    if old is None or head.importing or is_importing(shard):
         old = _accept_floor(room)
     elif (days := (now_ms - old.at_ms) // DAY_MS) > 0:
         aged = 0 if is_frozen(shard, room.room_id) else 1 - 0.5 ** (days / HALF_LIFE_DAYS)

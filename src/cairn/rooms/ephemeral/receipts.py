@@ -151,6 +151,13 @@ def add_receipt(
         broadcast_edu(shard, room_id, "m.receipt", {room_id: {kind: read}})
 
 
+def adopt_receipt(room: Room, receipt: Receipt) -> None:
+    """For an import. Other servers have had it already."""
+    if server_of(receipt.user_id) == room.shard.server_name:
+        receipt.read_position = _position_of(room, receipt.event_id) or 0
+    _store(room, receipt)
+
+
 def _position_of(room: Room, event_id: str) -> int | None:
     """How far its reader has read. None if the event says nothing of that, and 0 if it is old."""
     found = room.lookup(event_id)

@@ -12,10 +12,15 @@ from cairn.cluster.shard.eras import Eras
 from cairn.protocol.errors import invalid_param
 from cairn.rooms.model import Cursor
 from cairn.rooms.room import Room
+from cairn.rooms.store.imported_places import slots_at
 
 _CURSOR = "(?:[0-9a-f]{2}){0,1024}"
 _POSITIONS = "p[0-9]{1,19}(?:[_.][0-9]{1,19})?"
 _TOKEN = re.compile(f"c{_CURSOR}(?:_[0-9]{{1,19}}-{_CURSOR}){{0,8}}|{_POSITIONS}")
+SYNAPSE_TOKEN = re.compile(
+    r"(?:[sm]|t(?P<depth>[0-9]{1,19})-)(?P<stream>-?[0-9]{1,19})(?:[_~][0-9_~.m]*)?"
+)
+"""A page token or a sync token from before a move from Synapse."""
 
 
 def cursor_token(cursor: Cursor) -> str:
@@ -40,6 +45,12 @@ def position_from(room: Room, token: str, *, is_older_end: bool = False) -> int:
 
 
 def cursor_from(room: Room, token: str, *, is_older_end: bool = False) -> Cursor:
+    if imported := SYNAPSE_TOKEN.fullmatch(token):
+        place = int(imported["depth"] or 0), int(imported["stream"])
+        if slots := slots_at(room.shard, room.prefix, *place):
+            return room.order.boundary_after(slots[0] if is_older_end else slots[1])
+        if room.head.cut:
+            return room.order.boundary_after(0)
     if not _TOKEN.fullmatch(token):
         raise invalid_param("This server did not issue that token")
     if token[0] == "c":

@@ -85,7 +85,7 @@ def _reach(room: StoredRoom, target: StateVersion) -> None:
         raise MatrixError(500, "M_UNKNOWN", failures.REASON)
     try:
         if target == IMPORTED:
-            _apply_in_slices(room, towards_import(room))
+            apply_in_slices(room, towards_import(room))
             parking.clear(room)
             room.shard.atomically(_place_join, room)
         else:
@@ -99,7 +99,7 @@ def _move_to(room: StoredRoom, target: StateVersion) -> None:
     head = room.head
     difference = room.history.difference(head.current, target)
     by_number = sorted(difference.items(), key=lambda item: item[1][1])
-    _apply_in_slices(
+    apply_in_slices(
         room, ((key, new, (new and room.event_id(new)) or "") for key, (_, new) in by_number)
     )
     room.shard.atomically(_arrive, room, target)
@@ -114,7 +114,7 @@ def _arrive(room: StoredRoom, target: StateVersion) -> None:
     INDEXERS.state_changed.run(room, [])
 
 
-def _apply_in_slices(room: StoredRoom, remaining: Iterator[_Change]) -> None:
+def apply_in_slices(room: StoredRoom, remaining: Iterator[_Change]) -> None:
     while batch := list(islice(remaining, current.MAX_STEP_CHANGES)):
         room.shard.atomically(_apply_slice, room, batch)
         room.shard.pause()

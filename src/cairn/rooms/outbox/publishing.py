@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from cairn.cluster.shard.ages import stamp_ms
+from cairn.cluster.shard.import_phase import is_importing
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_server_name, server_of
 from cairn.rooms import pins
@@ -34,9 +35,8 @@ def publish(room: Room, entry: Entry, skip: str = "") -> None:
 
 
 def publish_own_event(room: Room, entry: Entry) -> None:
-    if server_of(entry.event.sender) == room.shard.server_name and not _is_relayed(
-        room, entry.event
-    ):
+    is_own = server_of(entry.event.sender) == room.shard.server_name
+    if is_own and not (_is_relayed(room, entry.event) or is_importing(room.shard)):
         publish(room, entry)
 
 

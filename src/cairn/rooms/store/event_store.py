@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from hashlib import blake2b
 
 from cairn.cluster.shard.ages import stamp_ms
+from cairn.cluster.shard.import_phase import ImportPhase
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS
 from cairn.protocol.events import Event, compute_event_id, load_event
@@ -107,6 +108,7 @@ class EventStore:
         self._shard = shard
         self._prefix = prefix
         self._head = head
+        self._import = shard.local(ImportPhase)
         self._owner = new_owner()
         self._put_anchor = schema.ANCHORS.tree(shard).put
         self._put_record = schema.RECORDS.tree(shard).put
@@ -315,7 +317,8 @@ class EventStore:
     def new_record(self, flags: int) -> Record:
         head = self._head
         head.last += 1
-        head.received_s = max(head.received_s, stamp_ms(self._shard) // 1000)
+        if not self._import.is_on:  # An import sets the time at which its source had the event.
+            head.received_s = max(head.received_s, stamp_ms(self._shard) // 1000)
         return Record(head.last, flags, 0, 0, head.current, head.position, head.received_s)
 
     def save(self, record: Record) -> None:

@@ -4,6 +4,7 @@ import msgspec
 
 from cairn.accounts.memberships import PENDING, Membership, record
 from cairn.cluster.outbox import post
+from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol import names
 from cairn.protocol.client_format import gist_of
@@ -76,6 +77,7 @@ def _move(room: Room, user_id: str, change: StateChange) -> None:
         room.version.identifier,
         sent_ms=event.origin_server_ts,
     )
-    if standing.membership == "join" and not standing.left_position and (old := predecessor(room)):
+    is_first_join = standing.membership == "join" and not standing.left_position
+    if is_first_join and not is_importing(room.shard) and (old := predecessor(room)):
         post(room.shard, carry_over, user_id, old, room.room_id)
     post(room.shard, record, user_id, room.room_id, membership)

@@ -9,6 +9,7 @@ import msgspec
 from cairn.accounts.devices import NewDevice, sign_in
 from cairn.accounts.refreshing import refresh_session
 from cairn.accounts.sessions import Renewal
+from cairn.accounts.spellings import account_meant
 from cairn.cluster.front import Front
 from cairn.cluster.restores import lost_times
 from cairn.cluster.settings import Seconds, Section
@@ -60,13 +61,13 @@ class Login:
         }
 
 
-def user_id_for(front: Front, name: str) -> str:
+async def user_id_for(front: Front, name: str) -> str:
     """The user whom someone means by a username or a user ID, typed in any case."""
     localpart, _, server = name.removeprefix("@").partition(":")
     user_id = f"@{localpart.lower()}:{front.server_name}"
     if server.lower() not in ("", front.server_name.lower()) or not is_user_id(user_id):
         raise forbidden("Invalid username or password")
-    return user_id
+    return await front.cluster.call(account_meant, user_id, f"@{localpart}:{front.server_name}")
 
 
 async def log_in(front: Front, login: Login, password: str) -> None:

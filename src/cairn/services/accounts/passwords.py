@@ -8,6 +8,8 @@ from argon2.exceptions import VerificationError
 from cairn.accounts.users import read_account
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError, forbidden, invalid_param
+from cairn.protocol.signing import SigningKey
+from cairn.services.accounts.imported_passwords import is_imported, matches_imported
 from cairn.services.accounts.limits import WRONG_PASSWORD, limit_everywhere, refund_everywhere
 from cairn.services.accounts.threads import Threads
 
@@ -39,12 +41,22 @@ async def check_password(front: Front, user_id: str, password: str) -> str | Non
         )
     if account is None or not account.password_hash or len(password) > MAX_PASSWORD_LENGTH:
         return None
-    try:
-        await _THREADS.run(lambda: _HASHER.verify(account.password_hash, _normalised(password)))
-    except VerificationError:
+    if not await _THREADS.run(
+        lambda: _matches(front, account.password_hash, _normalised(password))
+    ):
         return None
     await refund_everywhere(front, WRONG_PASSWORD, user_id)
     return account.password_hash
+
+
+def _matches(front: Front, password_hash: str, password: str) -> bool:
+    if is_imported(password_hash):
+        key = SigningKey.from_text(front.server_name, front.key_file.read_text("utf-8-sig"))
+        return matches_imported(password_hash, password, key)
+    try:
+        return _HASHER.verify(password_hash, password)
+    except VerificationError:
+        return False
 
 
 def _normalised(password: str) -> str:

@@ -180,6 +180,11 @@ async def _deliver(front: Front, deliveries: list[Delivery], *, tells_refusal: b
     )
 
 
+def delivery_name(origin: str, message_id: str, user_id: str) -> bytes:
+    """By which a user's shard knows another server's message for a repeat."""
+    return _digest(_digest(origin, message_id).hex(), user_id)
+
+
 def _deliveries(
     front: Front, name: bytes, events: dict[str, dict[str, bytes]], payer: Payer
 ) -> list[Delivery]:

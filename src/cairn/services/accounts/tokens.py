@@ -1,5 +1,6 @@
 """Secrets that name their user, so that any front knows which shard can vouch for one."""
 
+import re
 import secrets
 from hashlib import sha256
 
@@ -9,6 +10,9 @@ from cairn.runtime.clock import now_ms
 
 PREFIX = "cairn1"
 MAX_TOKEN_LENGTH = 400
+SYNAPSE_PREFIXES = "syt_", "syr_"
+MACAROON_PREFIX, MAX_MACAROON_LENGTH = "MD", 1024
+_USER_CAVEAT = re.compile(rb"cid user_id = @([!-9;-~]{1,255}):")
 
 
 def new_token(user_id: str) -> str:
@@ -28,9 +32,19 @@ def hash_token(token: str) -> bytes:
 
 
 def user_named_in(token: str, server_name: str) -> str | None:
-    """Whose token this claims to be."""
-    parts = token.split(".") if len(token) <= MAX_TOKEN_LENGTH else []
-    if len(parts) not in (3, 4) or parts[0] != PREFIX:
-        return None
-    localpart = decode_base64(parts[1])
+    """Whose token this claims to be. Only a hash that the user's shard holds makes it true."""
+    localpart = _localpart_in(token)
     return f"@{localpart.decode()}:{server_name}" if localpart and localpart.isascii() else None
+
+
+def _localpart_in(token: str) -> bytes | None:
+    """An imported token has one of Synapse's forms, of which the oldest is a macaroon."""
+    if token.startswith(MACAROON_PREFIX):
+        caveat = _USER_CAVEAT.search(decode_base64(token[:MAX_MACAROON_LENGTH]) or b"")
+        return caveat[1] if caveat else None
+    if len(token) > MAX_TOKEN_LENGTH:
+        return None
+    if token.startswith(SYNAPSE_PREFIXES):
+        return decode_base64(token.split("_")[1])
+    parts = token.split(".")
+    return decode_base64(parts[1]) if len(parts) in (3, 4) and parts[0] == PREFIX else None

@@ -11,7 +11,7 @@ from cairn.cluster.front import Front
 from cairn.federation.fetch.front.backfill import backfill
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, not_found
-from cairn.rooms.history.cursors import cursor_token, dated_token, position_token
+from cairn.rooms.history.cursors import SYNAPSE_TOKEN, cursor_token, dated_token, position_token
 from cairn.rooms.history.dates import find_by_date
 from cairn.rooms.history.pages import Chunk, Walk, read_context, read_event, read_messages
 from cairn.rooms.model import Gap, Unknown
@@ -31,6 +31,8 @@ MAX_BACKFILLS = 10
 
 def room_token(front: Front, room_id: str, token: str | None) -> str | None:
     """A pagination token as it is, or the part of a sync token that concerns one room."""
+    if token and (imported := SYNAPSE_TOKEN.fullmatch(token)):
+        return f"t{imported['depth'] or 0}-{imported['stream']}"
     if not token or not token.startswith(PREFIX):
         return token or None
     parsed, shard = parse_token(token, front.cluster.shard_count), front.cluster.shard_of(room_id)

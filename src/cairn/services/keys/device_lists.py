@@ -17,6 +17,7 @@ from cairn.accounts.memberships import memberships_of, rooms_of
 from cairn.accounts.sessions import list_devices
 from cairn.cluster.front import Front
 from cairn.cluster.outbox import post
+from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.tasks.queue import Task, add_task, finish_task
@@ -85,7 +86,8 @@ def queue_update(shard: Shard, user_id: str, servers: list[str], pending: Task) 
 
 @on_new_server
 def _catch_server_up(room: Room, server: str, join: int) -> None:
-    post(room.shard, introduce_changed, room.room_id, server, join)
+    if not is_importing(room.shard):
+        post(room.shard, introduce_changed, room.room_id, server, join)
 
 
 @operation("services.keys.device_lists.introduce_changed", is_postable=True)

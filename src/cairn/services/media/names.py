@@ -8,12 +8,12 @@ import re
 import secrets
 from dataclasses import dataclass
 
+from cairn.accounts.media.files import shard_of_medium
 from cairn.cluster.front import Front
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.identifiers import is_server_name
 
 _MEDIA_ID = re.compile(r"[A-Za-z0-9_-]{1,255}")
-_SHARD_PREFIX = re.compile(r"[0-9a-f]{2}")
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,6 +39,5 @@ def new_medium(front: Front, uploader: str) -> Medium:
 def medium_named(front: Front, server: str, media_id: str) -> Medium:
     if not is_server_name(server) or not _MEDIA_ID.fullmatch(media_id):
         raise invalid_param("That is not a server name and a media ID")
-    if server == front.server_name and (prefix := _SHARD_PREFIX.match(media_id)):
-        return Medium(server, media_id, int(prefix[0], 16) % front.cluster.shard_count)
-    return Medium(server, media_id, front.cluster.shard_of(f"{server}/{media_id}"))
+    shard = shard_of_medium(f"{server}/{media_id}", front.server_name, front.cluster.shard_count)
+    return Medium(server, media_id, shard)

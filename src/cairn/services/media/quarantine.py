@@ -19,12 +19,23 @@ async def quarantine_medium(front: Front, medium: Medium, is_on: bool) -> None:
 
 async def quarantine_uploads(front: Front, user_id: str) -> int:
     """Returns how many were not in quarantine before."""
-    call, start = front.cluster.call, 0
-    count = await call(moderation.quarantine_uploads, user_id)
-    while page := (await call(moderation.list_uploads, user_id, start, PAGE_FILES))[0]:
+    count, start = sum(await front.cluster.call_all(moderation.quarantine_uploads, user_id)), 0
+    while page := (await uploads_of(front, user_id, start, PAGE_FILES))[0]:
         await _quarantine_copies(front, [file for _, file, _ in page], is_on=True)
         start += PAGE_FILES
     return count
+
+
+async def uploads_of(
+    front: Front, user_id: str, start: int, limit: int
+) -> tuple[list[tuple[str, File, bool]], int]:
+    """A page, and how many there are. Imported uploads may be on any shard."""
+    page, total = list[tuple[str, File, bool]](), 0
+    for index in range(front.cluster.shard_count):
+        wanted = max(0, start - total), limit - len(page)
+        some, count = await front.cluster.call(moderation.list_uploads, index, user_id, *wanted)
+        page, total = page + some, total + count
+    return page, total
 
 
 async def _quarantine_copies(front: Front, files: list[File], is_on: bool) -> None:

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from cairn.accounts.memberships import Membership, event_of, read_memberships
+from cairn.cluster.client import Cluster
 from cairn.cluster.duties import Duties
 from cairn.cluster.front import Front, standing
 from cairn.cluster.subscriptions.topics import key_on_shard
@@ -54,10 +55,10 @@ MAX_PER_ROOM = 5
 MAX_STARTING = 16
 
 
-async def token_for_now(front: Front, user_id: str) -> str:
-    held = await read_memberships(front.cluster, user_id)
-    shards = list({front.cluster.shard_of(r) for r, m in held.items() if m.membership == "join"})
-    positions = await asyncio.gather(*[front.cluster.call(current_position, s) for s in shards])
+async def token_for_now(cluster: Cluster, user_id: str) -> str:
+    held = await read_memberships(cluster, user_id)
+    shards = list({cluster.shard_of(r) for r, m in held.items() if m.membership == "join"})
+    positions = await asyncio.gather(*[cluster.call(current_position, s) for s in shards])
     known = max((membership.position for membership in held.values()), default=0)
     token = Token(known)
     for shard, (position, era) in zip(shards, positions, strict=True):

@@ -1,0 +1,38 @@
+"""How far a move from Synapse has come, as the cluster's log keeps it."""
+
+from msgspec import Struct
+
+from cairn.cluster import directory
+from cairn.importing.synapse.losses import Loss
+from cairn.storage.log import Change, Log, read_key
+
+IMPORT_KEY = b"v/import"
+
+
+class ImportProgress(Struct):
+    attempt: str
+    """Of the seal under which the copy is made."""
+    public_key: bytes
+    events: int
+    losses: list[Loss]
+    accepted: set[str] = set()
+    copied_events: int = 0
+    stream: int = 0
+    """All events up to this position are copied."""
+    cursors: dict[str, str] = {}
+    """For each other part of the copy, the last subject that is done."""
+    stage: str = "accounts"
+    is_copied: bool = False
+
+    def unaccepted(self) -> list[Loss]:
+        return [loss for loss in self.losses if loss.name not in self.accepted]
+
+
+async def read_import(log: Log) -> ImportProgress | None:
+    stored = await read_key(log, IMPORT_KEY)
+    return directory.decode(stored, type=ImportProgress) if stored else None
+
+
+async def save_import(log: Log, progress: ImportProgress) -> None:
+    """One that lands late only makes a later run repeat some work."""
+    await log.commit([Change(put=[(IMPORT_KEY, directory.encode(progress))])])

@@ -1,0 +1,1 @@
+"""The operations that store imported data. Each is harmless to repeat."""

@@ -1,0 +1,186 @@
+"""Storing an imported account, past the limits that bind its later writes. Nobody is told."""
+
+from collections import Counter
+
+from msgspec import Struct
+
+from cairn.accounts import account_data, backups, one_time_keys, to_device
+from cairn.accounts.cross_signing import SIGNING_KEYS, TRUST_QUOTA, TRUSTED
+from cairn.accounts.device_keys import DEVICE_KEYS, device_details
+from cairn.accounts.device_lists import DEVICE_UPDATE, VERSIONS, tell_own_devices, version_of
+from cairn.accounts.erasures import announce_erasure
+from cairn.accounts.filters import FILTERS
+from cairn.accounts.memberships import MEMBERSHIPS, Membership, forget, record
+from cairn.accounts.profiles import put_profile
+from cairn.accounts.registration_tokens import TOKENS, RegistrationToken
+from cairn.accounts.sessions import DEVICES, Device
+from cairn.accounts.users import ACCOUNTS, Account
+from cairn.cluster.budget.payers import Payer
+from cairn.cluster.shard.budget_classes import TO_DEVICE
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.cluster.tasks.queue import LEAVE_ROOMS, Task, add_task
+from cairn.importing.shard.phase import require_importing
+from cairn.protocol.canonical import decode_object
+from cairn.rooms.outbox.outbound import queue_edu
+from cairn.runtime.clock import now_ms
+
+HELD_DATA = Records(
+    596, "imported data held unused", bytes, Retention(Keep.FLOOR, "What the account came with.")
+)
+"""By user, the source's table and a count: a row as JSON, for a feature that Cairn lacks."""
+
+
+class AccountCopy(Struct):
+    account: Account
+    profile: bytes
+    signing_keys: dict[str, bytes]
+    list_version: int
+    """The last `stream_id` that other servers may have had in an update of its devices."""
+    must_leave_rooms: bool
+
+
+class DeviceCopy(Struct):
+    device_id: str
+    device: Device
+    keys: bytes | None
+    one_time: list[tuple[str, bytes]]
+    """Oldest first."""
+    fallbacks: list[one_time_keys.Fallback]
+
+
+@operation("importing.copy_account")
+def copy_account(shard: Shard, user_id: str, copy: AccountCopy) -> None:
+    require_importing(shard)
+    if ACCOUNTS.get(shard, user_id) is None:
+        if copy.account.is_erased:
+            announce_erasure(shard, user_id)
+        if copy.must_leave_rooms:
+            add_task(shard, Task(LEAVE_ROOMS, user_id))
+    ACCOUNTS.put(shard, user_id, value=copy.account)
+    put_profile(shard, user_id, decode_object(copy.profile))
+    for usage, key in copy.signing_keys.items():
+        SIGNING_KEYS.put(shard, user_id, usage, value=key)
+    VERSIONS.put(shard, user_id, value=copy.list_version)
+    tell_own_devices(shard, user_id, about=user_id)
+    shard.await_effects()
+
+
+@operation("importing.copy_devices")
+def copy_devices(shard: Shard, user_id: str, copies: list[DeviceCopy]) -> None:
+    require_importing(shard)
+    for copy in copies:
+        device = user_id, copy.device_id
+        DEVICES.put(shard, *device, value=copy.device)
+        if copy.keys is not None:
+            DEVICE_KEYS.put(shard, *device, value=copy.keys)
+        counts = Counter[str]()
+        for index, row in enumerate(copy.one_time):
+            counts[algorithm := row[0].partition(":")[0]] += 1
+            one_time_keys.KEYS.put(shard, *device, algorithm, 0, index, value=row)
+            shard.pause()
+        fallbacks = {each.key_id.partition(":")[0]: each for each in copy.fallbacks}
+        if counts or fallbacks:
+            stock = one_time_keys.Stock(dict(counts), fallbacks)
+            one_time_keys.STOCKS.put(shard, *device, value=stock)
+        shard.pause()
+
+
+@operation("importing.copy_inbox")
+def copy_inbox(shard: Shard, user_id: str, messages: list[tuple[str, int, bytes]]) -> None:
+    """Each with its device and its position, which old sync tokens acknowledge."""
+    require_importing(shard)
+    for message in messages:
+        to_device.adopt_message(shard, user_id, *message)
+        shard.pause()
+
+
+@operation("importing.copy_deliveries")
+def copy_deliveries(shard: Shard, user_id: str, origin: str, deliveries: list[bytes]) -> None:
+    """So that to-device messages which their server sends again are known for repeats."""
+    require_importing(shard)
+    for delivery in deliveries:
+        if not to_device.is_repeat(shard, delivery):
+            to_device.remember(shard, delivery, Payer(TO_DEVICE.name, origin))
+
+
+@operation("importing.copy_account_data")
+def copy_account_data(shard: Shard, user_id: str, entries: list[account_data.Entry]) -> None:
+    require_importing(shard)
+    for entry in entries:
+        account_data.store_account_data(shard, user_id, entry)
+        shard.pause()
+
+
+@operation("importing.copy_filters")
+def copy_filters(shard: Shard, user_id: str, filters: list[tuple[str, bytes]]) -> None:
+    require_importing(shard)
+    for filter_id, definition in filters:
+        FILTERS.put(shard, user_id, filter_id, value=(now_ms(), definition))
+
+
+@operation("importing.copy_trusted_keys")
+def copy_trusted_keys(shard: Shard, user_id: str, keys: list[tuple[str, bytes]]) -> None:
+    require_importing(shard)
+    for other, key in keys:
+        old = TRUSTED.get(shard, user_id, other) or b""
+        TRUST_QUOTA.charge(shard, user_id, len(key) - len(old))
+        TRUSTED.put(shard, user_id, other, value=key)
+        tell_own_devices(shard, user_id, about=other)
+
+
+@operation("importing.copy_backup")
+def copy_backup(shard: Shard, user_id: str, backup: backups.Backup, is_deleted: bool) -> None:
+    """After its keys. A deleted one only keeps its number from being used again."""
+    require_importing(shard)
+    last = backups.LAST_VERSIONS.get(shard, user_id) or 0
+    backups.LAST_VERSIONS.put(shard, user_id, value=max(last, backup.version))
+    if not is_deleted:
+        old = backups.BACKUPS.get(shard, user_id, backup.version)
+        backups.QUOTA.charge(shard, user_id, backup.size - (old.size if old else 0))
+        backups.BACKUPS.put(shard, user_id, backup.version, value=backup)
+
+
+@operation("importing.copy_room_keys")
+def copy_room_keys(shard: Shard, user_id: str, version: int, keys: list[backups.RoomKey]) -> None:
+    require_importing(shard)
+    for key in keys:
+        backups.ROOM_KEYS.put(shard, user_id, version, key.room_id, key.session_id, value=key)
+
+
+@operation("importing.hold_rows")
+def hold_rows(shard: Shard, user_id: str, rows: list[tuple[str, int, bytes]]) -> None:
+    require_importing(shard)
+    for table, number, row in rows:
+        HELD_DATA.put(shard, user_id, table, number, value=row)
+
+
+@operation("importing.copy_membership")
+def copy_membership(shard: Shard, user_id: str, room_id: str, membership: Membership) -> None:
+    """For any but a join. It adds what no room has told the user's shard."""
+    require_importing(shard)
+    is_forgotten, known = membership.is_forgotten, MEMBERSHIPS.get(shard, user_id, room_id)
+    if known is None or known.event_id != membership.event_id:
+        record(shard, user_id, room_id, membership)
+    if is_forgotten:
+        forget(shard, user_id, room_id)
+
+
+@operation("importing.owe_device_update")
+def owe_device_update(shard: Shard, user_id: str, device_id: str, servers: list[str]) -> None:
+    """An update that follows no other makes its receiver fetch all of the user's keys."""
+    require_importing(shard)
+    details = device_details(shard, user_id, device_id)
+    if DEVICES.get(shard, user_id, device_id) is None:
+        details = {"deleted": True}
+    stream_id = version_of(shard, user_id)
+    update = {"user_id": user_id, "device_id": device_id, "stream_id": stream_id, "prev_id": []}
+    subject = f"{DEVICE_UPDATE} {user_id}"
+    queue_edu(shard, user_id, servers, DEVICE_UPDATE, update | details, subject)
+
+
+@operation("importing.copy_registration_token")
+def copy_registration_token(shard: Shard, index: int, token: RegistrationToken) -> None:
+    require_importing(shard)
+    TOKENS.put(shard, token.token, value=token)

@@ -1,0 +1,32 @@
+"""Storing imported uploads under their old IDs."""
+
+from cairn.accounts.media.files import FILES, ORIGINAL, RESERVED
+from cairn.accounts.media.writing import Draft, abandon_draft, write_chunk
+from cairn.cluster.shard.operations import command, operation
+from cairn.cluster.shard.shard import Shard
+from cairn.importing.shard.phase import require_importing
+
+
+@operation("importing.begin_file", is_ordered=True)
+def begin_file(shard: Shard, index: int, draft: Draft) -> bool:
+    """False if the file is stored already. Any part that an earlier attempt left is dropped."""
+    require_importing(shard)
+    abandon_draft(shard, index, draft.draft_id)
+    return FILES.get(shard, draft.medium, ORIGINAL) is None
+
+
+@command("importing.copy_chunk")
+def copy_chunk(
+    shard: Shard, index: int, draft: Draft, number: int, data: bytes, is_last: bool
+) -> None:
+    """The file keeps the date of its upload."""
+    require_importing(shard)
+    if file := write_chunk(shard, index, draft, number, data, is_last):
+        file.used_ms = draft.file.used_ms
+        FILES.put(shard, draft.medium, ORIGINAL, value=file)
+
+
+@operation("importing.copy_reservation")
+def copy_reservation(shard: Shard, index: int, medium: str, user_id: str, until_ms: int) -> None:
+    require_importing(shard)
+    RESERVED.put(shard, medium, value=(user_id, until_ms))

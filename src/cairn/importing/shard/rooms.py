@@ -1,0 +1,232 @@
+"""Copying a room step by step, and then bringing it to the source's present.
+
+The caller need remember nothing. Steps that are done are passed over, and a step that needs a
+state or an event which the room lacks says so.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from itertools import islice
+
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import parts_of
+from cairn.importing.shard.events import place_event, store_outlier
+from cairn.importing.shard.model import (
+    CurrentChange,
+    Debt,
+    Delta,
+    EventCopy,
+    Lack,
+    Lacking,
+    Leaving,
+    Placement,
+    StateChanges,
+    Step,
+)
+from cairn.importing.shard.phase import ROOM_CURSORS, RoomCursor, Trunk, require_importing
+from cairn.importing.shard.states import (
+    change_current,
+    name_from_trunk,
+    numbers_of,
+    remember_group,
+    require_events,
+)
+from cairn.protocol.names import StateKey
+from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.rooms.actions import transactions
+from cairn.rooms.compaction.growth import thaw
+from cairn.rooms.ephemeral.receipts import adopt_receipt
+from cairn.rooms.inbox.inbox import Inbox
+from cairn.rooms.model import StateVersion
+from cairn.rooms.outbox.debts import DEBTS, owe
+from cairn.rooms.registry import open_room, room_for_import
+from cairn.rooms.room import Room
+from cairn.rooms.store.head import Tip
+from cairn.rooms.store.record import PLACED
+from cairn.rooms.views.updates import Receipt
+from cairn.rooms.write import extremities, parking
+
+
+@contextmanager
+def _copying(shard: Shard, room_id: str, version: str, arrived_ms: int = 0) -> Iterator[Room]:
+    require_importing(shard)
+    room = room_for_import(shard, room_id, ROOM_VERSIONS[version])
+    with room.writing():
+        _advance_clock(room, arrived_ms)
+        yield room
+
+
+def _advance_clock(room: Room, arrived_ms: int) -> None:
+    """Events keep the times at which the source received them, as cuts go by those."""
+    room.head.received_s = max(room.head.received_s, arrived_ms // 1000)
+
+
+@operation("importing.room_cursor")
+def room_cursor(shard: Shard, room_id: str) -> RoomCursor:
+    return ROOM_CURSORS.get(shard, room_id) or RoomCursor()
+
+
+@operation("importing.copy_steps")
+def copy_steps(
+    shard: Shard, room_id: str, version: str, steps: list[Step], deltas: dict[int, Delta]
+) -> Lack | None:
+    with _copying(shard, room_id, version) as room:
+        cursor = room_cursor(shard, room_id)
+        for done, step in enumerate(steps):
+            try:
+                if not _is_done(cursor, step):
+                    _take(room, cursor, step, deltas)
+            except Lacking as lacking:
+                lacking.lack.steps_done = done
+                return lacking.lack
+            shard.pause()
+    return None
+
+
+def _is_done(cursor: RoomCursor, step: Step) -> bool:
+    if isinstance(step, Placement) and step.copy.stream < 0:
+        return (step.copy.event.depth, step.copy.stream) <= cursor.backfilled
+    return step.stream < cursor.stream or step.stream <= cursor.live
+
+
+def _take(room: Room, cursor: RoomCursor, step: Step, deltas: dict[int, Delta]) -> None:
+    """The cursor moves first, so that no earlier step is repeated over half of this one."""
+    shard, cursor.stream = room.shard, max(cursor.stream, step.stream)
+    ROOM_CURSORS.put(shard, room.room_id, value=cursor)
+    match step:
+        case Placement():
+            _advance_clock(room, step.copy.received_ms)
+            place_event(room, cursor, step, deltas)
+            return
+        case CurrentChange():
+            change_current(room, numbers_of(room, step.changes))
+            cursor.trunk = Trunk.IS_TOLD
+        case Leaving():
+            cursor.trunk = Trunk.IS_LEAVING
+        case Debt():
+            for server in step.servers:
+                owe(shard, shard.index, server, {room.room_id: room.last_number + 1})
+    ROOM_CURSORS.put(shard, room.room_id, value=cursor)
+
+
+@operation("importing.lacking_events")
+def lacking_events(shard: Shard, room_id: str, version: str, event_ids: list[str]) -> list[str]:
+    with _copying(shard, room_id, version) as room:
+        try:
+            require_events(room, event_ids)
+        except Lacking as lacking:
+            return lacking.lack.event_ids
+    return []
+
+
+@operation("importing.copy_outliers")
+def copy_outliers(
+    shard: Shard, room_id: str, version: str, arrived_ms: int, copies: list[EventCopy]
+) -> list[str]:
+    """Gives the auth events for lack of which some were not stored."""
+    wanted: set[str] = set()
+    with _copying(shard, room_id, version, arrived_ms) as room:
+        for copy in copies:
+            try:
+                store_outlier(room, copy)
+            except Lacking as lacking:
+                wanted.update(lacking.lack.event_ids)
+            shard.pause()
+    return sorted(wanted)
+
+
+@operation("importing.copy_state")
+def copy_state(
+    shard: Shard, room_id: str, version: str, base: StateVersion, changes: StateChanges, group: int
+) -> StateVersion:
+    """A large state comes in parts, of which only the last names its group."""
+    with _copying(shard, room_id, version) as room:
+        numbers = numbers_of(room, changes)
+        if not group:
+            return room.history.derive(base, numbers)
+        remember_group(room, group, state := name_from_trunk(room, base, numbers))
+        return state
+
+
+@operation("importing.set_current_state")
+def set_current_state(shard: Shard, room_id: str, version: str, changes: StateChanges) -> list[str]:
+    """Or else gives the events that the room lacks for that."""
+    with _copying(shard, room_id, version) as room:
+        name_of = room.history.newest_name
+        differing = [(key, new) for key, new in changes if name_of(key)[1] != (new or "")]
+        try:
+            change_current(room, numbers_of(room, differing))
+        except Lacking as lacking:
+            return lacking.lack.event_ids
+    return []
+
+
+@operation("importing.current_state_page")
+def current_state_page(
+    shard: Shard, room_id: str, version: str, after: StateKey | None, limit: int
+) -> list[tuple[StateKey, str]]:
+    with _copying(shard, room_id, version) as room:
+        keys = [key for key, _ in islice(room.state_items(after=after), limit)]
+        return [(key, room.history.newest_name(key)[1]) for key in keys]
+
+
+@operation("importing.set_extremities")
+def set_extremities(shard: Shard, room_id: str, version: str, depths: dict[str, int]) -> None:
+    """The last step of a room's history. Its floor so far does not count as growth."""
+    with _copying(shard, room_id, version) as room:
+        tips = []
+        for event_id, depth in depths.items():
+            if (record := room.events.find(event_id)) and record.flags & PLACED:
+                state = name_from_trunk(room, record.after, {})
+                tips.append(Tip(record.number, event_id, depth, state))
+        parking.clear(room)
+        shard.atomically(_replace_tips, room, tips or room.head.tips)
+        thaw(shard, room_id)
+
+
+def _replace_tips(room: Room, tips: list[Tip]) -> None:
+    head, own = room.head, room.head.own_tip
+    head.tips, room.lagging = sorted(tips, key=lambda tip: tip.number), None
+    head.own_tip = next((tip for tip in tips if own and tip.number == own.number), None)
+    if len(tips) > parking.MAX_TIPS:
+        parking.park_oldest(room)
+    room.resolvers.forget()  # They took the current state for the resolution of the stand-ins.
+    extremities.mark(room)
+    room.save_head()
+
+
+@operation("importing.copy_receipts")
+def copy_receipts(shard: Shard, room_id: str, version: str, receipts: list[Receipt]) -> None:
+    with _copying(shard, room_id, version) as room:
+        for receipt in receipts:
+            adopt_receipt(room, receipt)
+            shard.pause()
+
+
+@operation("importing.copy_transactions")
+def copy_transactions(shard: Shard, room_id: str, made: dict[str, list[str]]) -> None:
+    """By event ID: the user, device, endpoint and transaction ID of the request that made it."""
+    require_importing(shard)
+    for event_id, scope in made.items():
+        transactions.remember(shard, transactions.fingerprint(room_id, *scope), event_id)
+
+
+@operation("importing.copy_staged_events")
+def copy_staged_events(shard: Shard, room_id: str, events: list[tuple[str, str, bytes]]) -> None:
+    """Each with its origin and ID. They were acknowledged, so no quota may refuse them."""
+    require_importing(shard)
+    if (room := open_room(shard, room_id)) and room.is_joined:
+        for event in events:
+            shard.local(Inbox).add_unverified(room_id, *event)
+
+
+@operation("importing.owed_rooms")
+def owed_rooms(shard: Shard, index: int) -> dict[str, list[str]]:
+    """The shard's rooms that have a debt, by server."""
+    owed: dict[str, list[str]] = {}
+    for key, _ in DEBTS.under(shard):
+        room_id, server = parts_of(key, str, str)
+        owed.setdefault(server, []).append(room_id)
+        shard.pause()
+    return owed

@@ -1,0 +1,1 @@
+"""Reading Synapse's settings, database and files."""

@@ -1,0 +1,183 @@
+"""Copying an account with all that it keeps on the server."""
+
+from typing import NamedTuple
+
+from cairn.accounts.account_data import GLOBAL, TAGS
+from cairn.accounts.memberships import PENDING, remote_membership
+from cairn.accounts.registration_tokens import HOME, RegistrationToken
+from cairn.accounts.spellings import add_spelling
+from cairn.accounts.users import Account
+from cairn.importing.shard.accounts import (
+    AccountCopy,
+    copy_account,
+    copy_account_data,
+    copy_filters,
+    copy_membership,
+    copy_registration_token,
+    hold_rows,
+)
+from cairn.importing.shard.phase import leave_out
+from cairn.importing.synapse.config import SynapseConfig
+from cairn.importing.synapse.copier import Copier, CopyPart
+from cairn.importing.synapse.events import SourceEvent, read_events
+from cairn.importing.synapse.keys import KeyCopy
+from cairn.importing.synapse.push import read_push_rules
+from cairn.importing.synapse.stored_json import clean_json
+from cairn.importing.synapse.tables import HELD_TABLES
+from cairn.importing.writer import in_batches
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.identifiers import localpart_of
+from cairn.rooms.views.default_rules import PUSH_RULES
+from cairn.services.accounts.imported_passwords import imported_hash, is_imported
+
+MAX_ENTRY_BYTES = 3 << 20
+"""Of account data. It must fit in one step of a shard."""
+
+IS_BARRED = """(locked OR suspended OR shadow_banned OR NOT approved OR name IN (
+    SELECT user_id FROM account_validity
+    WHERE %(expires)s AND expiration_ts_ms < extract(epoch FROM now()) * 1000)) IS TRUE"""
+"""Of a row of `users`: it is under a sanction that Cairn lacks."""
+
+_ACCOUNT = f"""
+SELECT coalesce(creation_ts, 0), coalesce(password_hash, ''), admin <> 0, deactivated <> 0,
+    is_guest <> 0 OR name IN (SELECT user_id FROM users_pending_deactivation),
+    EXISTS (SELECT FROM erased_users WHERE user_id = name), {IS_BARRED},
+    (SELECT last_value FROM device_lists_sequence)
+FROM users WHERE name = %(user)s"""
+
+_ACCOUNT_DATA = f"""
+SELECT * FROM (
+    SELECT '{GLOBAL}', account_data_type AS type, content FROM account_data
+    WHERE user_id = %(user)s AND account_data_type <> '{PUSH_RULES}'
+    UNION ALL SELECT room_id, account_data_type, content FROM room_account_data
+    WHERE user_id = %(user)s AND account_data_type <> '{TAGS}'
+    UNION ALL SELECT room_id, '{TAGS}',
+        json_build_object('tags', json_object_agg(tag, content::json))::text
+    FROM room_tags WHERE user_id = %(user)s GROUP BY 1
+    UNION ALL SELECT room_id, '{TAGS}', '{{"tags":{{}}}}' FROM room_tags_revisions r
+    WHERE user_id = %(user)s
+    AND NOT EXISTS (SELECT FROM room_tags WHERE (user_id, room_id) = (r.user_id, r.room_id))
+) entries WHERE octet_length(content) <= {MAX_ENTRY_BYTES}"""
+
+_HELD = " UNION ALL ".join(
+    f"SELECT '{table}', row_number() OVER (), row_to_json(t)::text FROM {table} t WHERE {owned}"
+    for table, owned in {**HELD_TABLES, "users": "name = %(user)s AND %(is_unusual)s"}.items()
+)
+
+
+class _User(NamedTuple):
+    created_s: int
+    password_hash: str
+    is_admin: bool
+    is_deactivated: bool
+    must_close: bool
+    """It is a guest, or Synapse had not finished closing it."""
+    is_erased: bool
+    is_barred: bool
+    list_version: int
+
+
+def accounts_expire(config: SynapseConfig) -> bool:
+    return bool(config.setting("account_validity", "enabled"))
+
+
+async def _copy_user(copier: Copier, user_id: str) -> None:
+    database, writer, config = copier.database, copier.writer, copier.config
+    [row] = await database.rows(_ACCOUNT, user=user_id, expires=accounts_expire(config))
+    user = _User(*row)
+    is_closed = user.is_deactivated or user.must_close
+    account = Account(user.created_s * 1000, "", user.is_admin, is_closed, is_erased=user.is_erased)
+    may_sign_in = config.allows_passwords and not (is_closed or user.is_barred)
+    if may_sign_in and is_imported(user.password_hash):
+        account.password_hash = imported_hash(user.password_hash, config.pepper, config.key)
+    keys = KeyCopy(copier, user_id)
+    signing_keys = {} if is_closed else await keys.signing_keys()
+    profile = await _read_profile(copier, user_id)
+    copy = AccountCopy(account, profile, signing_keys, user.list_version, user.must_close)
+    await writer.write(copy_account, user_id, copy)
+    localpart = localpart_of(user_id)
+    if localpart != localpart.lower():
+        await writer.write(add_spelling, f"@{localpart.lower()}:{config.server_name}", user_id)
+    if not is_closed:
+        await keys.copy_all(user.is_barred)
+        await _copy_settings(copier, user_id)
+    held = await database.rows(
+        _HELD,
+        user=user_id,
+        localpart=localpart,
+        is_unusual=not account.password_hash and not is_closed,
+    )
+    for batch in in_batches((table, number, text.encode()) for table, number, text in held):
+        await writer.write(hold_rows, user_id, batch)
+
+
+async def _read_profile(copier: Copier, user_id: str) -> bytes:
+    text = await copier.database.value(
+        """SELECT (coalesce(fields, '{}') || jsonb_strip_nulls(
+            jsonb_build_object('displayname', displayname, 'avatar_url', avatar_url)))::text
+        FROM profiles WHERE full_user_id = %(user)s""",
+        user=user_id,
+    )
+    return clean_json(text or "{}")
+
+
+async def _copy_settings(copier: Copier, user_id: str) -> None:
+    database, writer = copier.database, copier.writer
+    async for rows in database.pages(_ACCOUNT_DATA, user=user_id):
+        for entries in in_batches((room, kind, clean_json(text)) for room, kind, text in rows):
+            await writer.write(copy_account_data, user_id, entries)
+    if rules := await read_push_rules(database, user_id):
+        await writer.write(copy_account_data, user_id, [(GLOBAL, PUSH_RULES, rules)])
+    query = "SELECT filter_id::text, filter_json FROM user_filters WHERE full_user_id = %(user)s"
+    async for rows in database.pages(query, user=user_id):
+        for filters in in_batches((filter_id, clean_json(text)) for filter_id, text in rows):
+            await writer.write(copy_filters, user_id, filters)
+
+
+async def _copy_memberships(copier: Copier, user_id: str) -> None:
+    """Invites and knocks in rooms that we are not in, their ends, and what the user forgot."""
+    query = """SELECT event_id, forgotten = 1 FROM local_current_membership c
+    JOIN room_memberships USING (event_id) WHERE c.user_id = %(user)s AND c.membership <> 'join'"""
+    database, name = copier.database, copier.config.server_name
+    async for rows in database.pages(query, user=user_id):
+        forgotten = {event_id for event_id, is_forgotten in rows if is_forgotten}
+        ids = [event_id for event_id, _ in rows]
+        for each in await read_events(database, name, "e.event_id = ANY(%(ids)s)", ids=ids):
+            if each.copy is None:
+                await copier.writer.write(leave_out, each.room_id, [each.event_id])
+                continue
+            held = remote_membership(each.copy.event, each.version, _stripped_state(each))
+            held.is_forgotten = each.event_id in forgotten and held.membership not in PENDING
+            await copier.writer.write(copy_membership, user_id, each.room_id, held)
+
+
+def _stripped_state(member: SourceEvent) -> list[JsonObject]:
+    """Synapse keeps it as the other server sent it, which may be as whole events."""
+    given = member.unsigned.get("invite_room_state") or member.unsigned.get("knock_room_state")
+    fields = {"type": str, "state_key": str, "sender": str, "content": dict}
+    return [
+        {name: event[name] for name in fields}
+        for event in (given if isinstance(given, list) else ())
+        if isinstance(event, dict)
+        and all(isinstance(event.get(name), kind) for name, kind in fields.items())
+    ]
+
+
+async def _copy_token(copier: Copier, token: str) -> None:
+    [row] = await copier.database.rows(
+        """SELECT token, uses_allowed, expiry_time, completed FROM registration_tokens
+        WHERE token = %(token)s""",
+        token=token,
+    )
+    await copier.writer.write(copy_registration_token, HOME, RegistrationToken(*row))
+
+
+ACCOUNT_PARTS = (
+    CopyPart("accounts", "SELECT name FROM users", _copy_user),
+    CopyPart("registration tokens", "SELECT token FROM registration_tokens", _copy_token),
+)
+MEMBERSHIP_PART = CopyPart(
+    "invites and past rooms",
+    "SELECT user_id FROM local_current_membership WHERE membership <> 'join'",
+    _copy_memberships,
+)

@@ -1,0 +1,155 @@
+"""What a move needs from Synapse's `homeserver.yaml`."""
+
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import yaml
+from msgspec import Struct
+
+from cairn.cluster.deployment.home import SetupError
+from cairn.protocol.identifiers import is_server_name
+from cairn.protocol.signing import SigningKey, decode_base64
+from cairn.runtime.clock import now_ms
+
+_OVERRIDE = "If it is elsewhere on this machine, set {} in a second --from-synapse file."
+
+
+class _DatabaseSection(Struct):
+    name: str = "sqlite3"
+    args: dict[str, Any] = {}
+
+
+class _Passwords(Struct):
+    enabled: bool | str = True
+    localdb_enabled: bool = True
+    pepper: str | None = None
+
+
+class _OldKey(Struct):
+    key: str
+    expired_ts: int
+
+
+class _Provider(Struct):
+    config: dict[str, Any] | None = None
+
+
+class _File(Struct):
+    server_name: str
+    database: _DatabaseSection | None = None
+    signing_key: str | None = None
+    signing_key_path: str | None = None
+    old_signing_keys: dict[str, _OldKey] | None = None
+    password_config: _Passwords | None = None
+    media_store_path: str = "media_store"
+    media_storage_providers: list[_Provider] | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class SynapseConfig:
+    server_name: str
+    connection: dict[str, Any]
+    """libpq's parameters, for Synapse's own role."""
+    key: SigningKey
+    old_keys: dict[str, tuple[bytes, int]]
+    """By key ID: the public half, and the end of its validity."""
+    pepper: str
+    allows_passwords: bool
+    media_folders: list[Path]
+    settings: dict[str, Any]
+    """All of them, as written."""
+
+    def setting(self, *path: str) -> Any:
+        """None if it is not set."""
+        value: Any = self.settings
+        for name in path:
+            value = value.get(name) if isinstance(value, dict) else None
+        return value
+
+
+def read_config(paths: list[Path]) -> SynapseConfig:
+    """As in Synapse, a folder stands for its `*.yaml`, and a later file replaces whole sections.
+
+    Relative paths start from the first file's folder.
+    """
+    files = [
+        f for path in paths for f in (sorted(path.glob("*.yaml")) if path.is_dir() else [path])
+    ]
+    settings = {name: value for file in files for name, value in _load(file).items()}
+    try:
+        parsed = msgspec.convert(settings, _File)
+    except msgspec.ValidationError as error:
+        raise SetupError(
+            f"{paths[0]} is not Synapse's configuration ({error}). "
+            "Give --from-synapse for each file or folder that Synapse is started with."
+        ) from error
+    if not is_server_name(parsed.server_name):
+        raise SetupError(f"Synapse's server_name, {parsed.server_name!r}, is not a server name.")
+    folder, passwords = files[0].resolve().parent, parsed.password_config or _Passwords()
+    connection = _connection(parsed, settings)
+    key, *others = _signing_keys(parsed, folder)
+    old_keys = {each.key_id: (each.public_key, now_ms()) for each in others}
+    for key_id, old in (parsed.old_signing_keys or {}).items():
+        old_keys[key_id] = decode_base64(old.key) or b"", old.expired_ts
+    providers = (each.config or {} for each in parsed.media_storage_providers or ())
+    stores = [parsed.media_store_path, *(each.get("directory") for each in providers)]
+    return SynapseConfig(
+        server_name=parsed.server_name,
+        connection=connection,
+        key=key,
+        old_keys=old_keys,
+        pepper=passwords.pepper or "",
+        allows_passwords=passwords.enabled is True and passwords.localdb_enabled,
+        media_folders=[folder / store for store in stores if isinstance(store, str)],
+        settings=settings,
+    )
+
+
+def missing_media_folder(config: SynapseConfig) -> str | None:
+    if os.access(folder := config.media_folders[0], os.R_OK | os.X_OK):
+        return None
+    return f"Synapse's media folder {folder} cannot be read. {_OVERRIDE.format('media_store_path')}"
+
+
+def _load(file: Path) -> dict[str, Any]:
+    try:
+        with file.open("rb") as stream:
+            settings = yaml.safe_load(stream)
+    except OSError as error:
+        raise SetupError(f"{file} cannot be read: {error.strerror}.") from error
+    except (yaml.YAMLError, ValueError, RecursionError) as error:
+        raise SetupError(f"{file} is not valid YAML: {error}") from error
+    if not isinstance(settings, dict | None):
+        raise SetupError(f"{file} is not Synapse's configuration: it holds no settings.")
+    return settings or {}
+
+
+def _connection(parsed: _File, settings: dict[str, Any]) -> dict[str, Any]:
+    if settings.get("databases"):
+        raise SetupError("Synapse's data is split over several databases. Merge them first.")
+    if parsed.database is None or not parsed.database.name.startswith("psycopg"):
+        raise SetupError(
+            "This Synapse uses SQLite. Move it to PostgreSQL first, with its own synapse_port_db."
+        )
+    return {
+        "dbname" if name == "database" else name: value
+        for name, value in parsed.database.args.items()
+        if not name.startswith("cp_")
+    }
+
+
+def _signing_keys(parsed: _File, folder: Path) -> list[SigningKey]:
+    path = folder / (parsed.signing_key_path or f"{parsed.server_name}.signing.key")
+    try:
+        lines = (parsed.signing_key or path.read_text("utf-8-sig")).strip().split("\n")
+        return [SigningKey.from_text(parsed.server_name, line) for line in lines]
+    except OSError as error:
+        raise SetupError(
+            f"Synapse's signing key {path} cannot be read: {error.strerror}. "
+            + _OVERRIDE.format("signing_key_path")
+        ) from error
+    except ValueError as error:
+        raise SetupError(f"Synapse's signing key is damaged. {error}.") from error

@@ -1,0 +1,79 @@
+"""The connection to Synapse's PostgreSQL. No transaction outlasts a statement, and only the fence
+may write."""
+
+import itertools
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from typing import Any
+
+import psycopg
+
+from cairn.cluster.deployment.home import SetupError
+from cairn.importing.synapse.config import SynapseConfig
+
+APPLICATION = "cairn move"
+ROWS_PER_PAGE = 1000
+CONNECT_TIMEOUT_S = 10
+
+SqlRow = tuple[Any, ...]
+
+
+def server_in(column: str) -> str:
+    """SQL for the server name in a user ID."""
+    return f"substr({column}, strpos({column}, ':') + 1)"
+
+
+class Database:
+    def __init__(self, connection: psycopg.AsyncConnection[SqlRow]) -> None:
+        self._connection = connection
+        self._cursors = itertools.count()
+
+    async def rows(self, query: str, /, **values: object) -> list[SqlRow]:
+        cursor = await self._connection.execute(query, values or None)
+        return await cursor.fetchall() if cursor.description else []
+
+    async def column(self, query: str, /, **values: object) -> list[Any]:
+        return [row[0] for row in await self.rows(query, **values)]
+
+    async def value(self, query: str, /, **values: object) -> Any:
+        """None if there is no row."""
+        return next(iter(await self.column(query, **values)), None)
+
+    async def pages(self, query: str, /, **values: object) -> AsyncIterator[list[SqlRow]]:
+        """For a result of any size, which PostgreSQL holds meanwhile."""
+        async with self._connection.cursor(f"c{next(self._cursors)}", withhold=True) as cursor:
+            await cursor.execute(query, values or None)
+            while page := await cursor.fetchmany(ROWS_PER_PAGE):
+                yield page
+                if len(page) < ROWS_PER_PAGE:
+                    return
+
+    @asynccontextmanager
+    async def writing(self) -> AsyncIterator[None]:
+        async with self._connection.transaction():
+            await self.rows("SET TRANSACTION READ WRITE")
+            await self.rows("SET LOCAL synchronous_commit = on")
+            yield
+
+
+@asynccontextmanager
+async def connect_database(config: SynapseConfig, url: str | None) -> AsyncIterator[Database]:
+    """By `url` if there is one, and otherwise as Synapse does."""
+    given = {} if url else config.connection
+    options = {"connect_timeout": CONNECT_TIMEOUT_S, **given, "application_name": APPLICATION}
+    try:
+        # A prepared plan would be chosen without knowing the size of the room or the range.
+        connection = await psycopg.AsyncConnection.connect(
+            url or "", autocommit=True, prepare_threshold=None, **options
+        )
+        async with connection:
+            await connection.execute(
+                "SET default_transaction_read_only = on; SET client_encoding = 'UTF8';"
+                "SET jit = off; SET statement_timeout = 0; SET cursor_tuple_fraction = 1"
+            )
+            yield Database(connection)
+    except psycopg.Error as error:
+        raise SetupError(
+            f"Synapse's database failed: {str(error).strip()}\n"
+            "Put that right, or give --database, and run this command again."
+        ) from error

@@ -1,0 +1,135 @@
+"""Copying all rooms' events together, in the order of Synapse's stream.
+
+Its tables are then read in the order in which they were written, and the budget governor sees
+history arrive as it once did, so it compacts the oldest.
+"""
+
+import asyncio
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import AsyncIterator
+from dataclasses import dataclass, field
+from functools import partial
+
+from cairn.importing.shard.model import Debt, Delta, Placement, Step
+from cairn.importing.synapse.copier import Copier
+from cairn.importing.synapse.events import SourceEvent, read_events
+from cairn.importing.synapse.peers import read_debts
+from cairn.importing.synapse.room_feed import RoomFeed
+from cairn.importing.synapse.states import read_current_changes, read_deltas
+from cairn.importing.writer import several_at_once
+from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.runtime.clock import now_ms
+
+WINDOW_EVENTS = 2000
+END_OF_STREAM = 2**62
+
+
+@dataclass(slots=True)
+class _RoomPart:
+    events: list[SourceEvent] = field(default_factory=list)
+    steps: list[Step] = field(default_factory=list)
+    """All but those that place the events."""
+
+
+@dataclass(frozen=True, slots=True)
+class _Window:
+    through: int
+    rooms: dict[str, _RoomPart]
+    becoming_current: set[str]
+    deltas: dict[int, Delta]
+    arrived_ms: int
+    """The time of its first event."""
+
+
+class HistoryCopy:
+    def __init__(self, copier: Copier) -> None:
+        self._copier = copier
+        self._database = copier.database
+        self._versions: dict[str, str] = {}
+        self._backfilled_to: dict[str, int] = {}
+        """For rooms with backfilled events that may be still to copy: the greatest depth."""
+        self._debts: list[tuple[str, Debt]] = []
+
+    async def run(self, after: int) -> AsyncIterator[tuple[int, int]]:
+        """Yields each position up to which all is copied, and how many events that added."""
+        await self._prepare()
+        window = await self._read(after)
+        while window is not None:
+            reading = asyncio.create_task(self._read(window.through))
+            try:
+                await several_at_once(window.rooms, partial(self._write, window))
+            except BaseException:
+                await asyncio.gather(reading, return_exceptions=True)
+                raise
+            done, window = window, await reading
+            yield done.through, sum(len(room.events) for room in done.rooms.values())
+
+    async def _prepare(self) -> None:
+        rows = self._database.rows
+        versions = await rows("SELECT room_id, coalesce(room_version, '1') FROM rooms")
+        self._versions = {room: version for room, version in versions if version in ROOM_VERSIONS}
+        depths = await rows(
+            """SELECT room_id, max(topological_ordering) FROM events
+            WHERE stream_ordering < 0 AND NOT outlier GROUP BY 1"""
+        )
+        self._backfilled_to = {row[0]: row[1] for row in depths}
+        self._debts = await read_debts(self._copier)
+
+    async def _read(self, after: int) -> _Window | None:
+        if after == END_OF_STREAM:
+            return None
+        database, rooms = self._database, defaultdict[str, _RoomPart](_RoomPart)
+        [(count, last, arrived_ms)] = await database.rows(
+            """SELECT count(*), max(stream_ordering), min(received_ts) FROM (
+                SELECT * FROM events WHERE stream_ordering > %(after)s
+                ORDER BY stream_ordering LIMIT %(limit)s) next""",
+            after=after,
+            limit=WINDOW_EVENTS,
+        )
+        through = last if count == WINDOW_EVENTS else END_OF_STREAM
+        events = await read_events(
+            database,
+            self._copier.config.server_name,
+            """e.stream_ordering > %(after)s AND e.stream_ordering <= %(through)s
+            AND NOT e.outlier ORDER BY e.stream_ordering""",
+            after=after,
+            through=through,
+        )
+        for event in events:
+            rooms[event.room_id].events.append(event)
+        changes, becoming_current = await read_current_changes(database, after, through)
+        for room_id, steps in changes.items():
+            rooms[room_id].steps += steps
+        low, high = (bisect_right(self._debts, at, key=_stream_of) for at in (after, through))
+        for room_id, debt in self._debts[low:high]:
+            rooms[room_id].steps.append(debt)
+        groups = {each.copy.group for each in events if each.copy and each.copy.group}
+        busiest_first = sorted(rooms.items(), key=lambda item: -len(item[1].events))
+        return _Window(
+            through,
+            {room_id: part for room_id, part in busiest_first if room_id in self._versions},
+            becoming_current,
+            await read_deltas(database, groups),
+            min(arrived_ms or 0, now_ms()),
+        )
+
+    async def _write(self, window: _Window, room_id: str) -> None:
+        part, feed = window.rooms[room_id], RoomFeed(self._copier, room_id, self._versions[room_id])
+        copies = await feed.placeable(part.events)
+        placements = (
+            Placement(copy.stream, copy, copy.event.event_id in window.becoming_current)
+            for copy in copies
+        )
+        steps = sorted([*part.steps, *placements], key=lambda step: step.stream)
+        if not copies or room_id not in self._backfilled_to:
+            await feed.send(steps, window.deltas, window.arrived_ms)
+            return
+        deepest = max(copy.event.depth for copy in copies) - 1
+        if deepest >= self._backfilled_to[room_id]:
+            deepest = self._backfilled_to.pop(room_id)
+        await feed.send_with_history(steps, window.deltas, window.arrived_ms, deepest)
+
+
+def _stream_of(debt: tuple[str, Debt]) -> int:
+    return debt[1].stream

@@ -1,0 +1,156 @@
+"""Copying an account's devices with their tokens, encryption keys and inboxes, and its backups."""
+
+import secrets
+
+from cairn.accounts.backups import Backup, RoomKey
+from cairn.accounts.one_time_keys import Fallback
+from cairn.accounts.sessions import Device, Renewal
+from cairn.importing.shard.accounts import (
+    DeviceCopy,
+    copy_backup,
+    copy_devices,
+    copy_inbox,
+    copy_room_keys,
+    copy_trusted_keys,
+)
+from cairn.importing.synapse.copier import Copier
+from cairn.importing.synapse.database import SqlRow
+from cairn.importing.synapse.stored_json import clean_json, read_json
+from cairn.importing.writer import in_batches
+from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
+from cairn.protocol.signing import signed_bytes, with_signature
+from cairn.runtime.clock import now_ms
+from cairn.services.accounts.tokens import hash_token
+
+_DEVICES = """
+SELECT device_id, display_name, coalesce(last_seen, 0), coalesce(ip, ''), key_json,
+    ARRAY(SELECT ARRAY[algorithm || ':' || key_id, k.key_json] FROM e2e_one_time_keys_json k
+        WHERE (k.user_id, k.device_id) = (d.user_id, d.device_id) ORDER BY ts_added_ms, key_id),
+    ARRAY(SELECT json_build_array(algorithm || ':' || key_id, k.key_json, used)
+        FROM e2e_fallback_keys_json k WHERE (k.user_id, k.device_id) = (d.user_id, d.device_id)),
+    ARRAY(SELECT json_build_array(a.token, a.valid_until_ms, fresh.token, earlier.token)
+        FROM access_tokens a
+        LEFT JOIN refresh_tokens fresh ON fresh.id = a.refresh_token_id
+            AND coalesce(least(fresh.expiry_ts, fresh.ultimate_session_expiry_ts) > %(now)s, true)
+        LEFT JOIN refresh_tokens earlier ON earlier.next_token_id = fresh.id
+            AND a.used IS NOT TRUE
+        WHERE (a.user_id, a.device_id) = (d.user_id, d.device_id) AND a.puppets_user_id IS NULL
+        ORDER BY a.id DESC)
+FROM devices d LEFT JOIN e2e_device_keys_json USING (user_id, device_id)
+WHERE user_id = %(user)s AND hidden IS NOT TRUE"""
+
+_NEWEST_KEYS = """SELECT DISTINCT ON (keytype) keytype, keydata FROM e2e_cross_signing_keys
+WHERE user_id = %(user)s ORDER BY keytype, stream_id DESC"""
+
+_TRUSTED = """
+SELECT target_user_id, target_device_id, key_id, signature, keydata
+FROM e2e_cross_signing_signatures s, LATERAL (
+    SELECT keydata FROM e2e_cross_signing_keys WHERE user_id = target_user_id
+    AND keytype = 'master' ORDER BY stream_id DESC LIMIT 1) newest
+WHERE s.user_id = %(user)s AND target_user_id <> s.user_id"""
+
+
+class KeyCopy:
+    def __init__(self, copier: Copier, user_id: str) -> None:
+        self._database = copier.database
+        self._writer = copier.writer
+        self._user_id = user_id
+        self._signatures: dict[str, dict[str, str]] = {}
+        """The user's on their own keys, which Synapse keeps apart: by device ID or public key."""
+
+    async def signing_keys(self) -> dict[str, bytes]:
+        """Call this first."""
+        signatures = await self._database.rows(
+            """SELECT target_device_id, key_id, signature FROM e2e_cross_signing_signatures
+            WHERE user_id = %(user)s AND target_user_id = user_id""",
+            user=self._user_id,
+        )
+        for target, key_id, signature in signatures:
+            self._signatures.setdefault(target, {})[key_id] = signature
+        rows = await self._database.rows(_NEWEST_KEYS, user=self._user_id)
+        keys = {usage: read_json(text) for usage, text in rows}
+        return {usage: self._signed(key, _public_half(key)) for usage, key in keys.items()}
+
+    async def copy_all(self, is_barred: bool) -> None:
+        user_id, pages, write = self._user_id, self._database.pages, self._writer.write
+        async for rows in pages(_DEVICES, user=user_id, now=now_ms()):
+            for devices in in_batches(self._device(row, is_barred) for row in rows):
+                await write(copy_devices, user_id, devices)
+        inbox = """SELECT device_id, stream_id, message_json FROM device_inbox
+        JOIN devices USING (user_id, device_id) WHERE user_id = %(user)s AND hidden IS NOT TRUE"""
+        async for rows in pages(inbox, user=user_id):
+            for messages in in_batches((name, at, clean_json(text)) for name, at, text in rows):
+                await write(copy_inbox, user_id, messages)
+        async for rows in pages(_TRUSTED, user=user_id):
+            for keys in in_batches(filter(None, map(self._trusted_key, rows))):
+                await write(copy_trusted_keys, user_id, keys)
+        versions = """SELECT version, algorithm, auth_data, coalesce(etag, 0), deleted <> 0
+        FROM e2e_room_keys_versions WHERE user_id = %(user)s"""
+        for version, algorithm, auth, etag, is_deleted in await self._database.rows(
+            versions, user=user_id
+        ):
+            backup = Backup(version, algorithm, clean_json(auth), etag=etag)
+            if not is_deleted:
+                await self._copy_room_keys(backup)
+            await write(copy_backup, user_id, backup, is_deleted)
+
+    async def _copy_room_keys(self, backup: Backup) -> None:
+        query = """SELECT room_id, session_id, coalesce(first_message_index, 0),
+            coalesce(forwarded_count, 0), is_verified IS TRUE, session_data
+        FROM e2e_room_keys WHERE user_id = %(user)s AND version = %(version)s"""
+        async for rows in self._database.pages(query, user=self._user_id, version=backup.version):
+            for keys in in_batches(map(_room_key, rows)):
+                backup.count += len(keys)
+                backup.size += sum(key.size for key in keys)
+                await self._writer.write(copy_room_keys, self._user_id, backup.version, keys)
+
+    def _device(self, row: SqlRow, is_barred: bool) -> DeviceCopy:
+        device_id, name, seen_ms, address, keys, one_time, fallbacks, tokens = row
+        token_hash, renewal = _session(tokens, is_barred)
+        return DeviceCopy(
+            device_id,
+            Device(token_hash, name, seen_ms, address, renewal),
+            self._signed(read_json(keys), device_id) if keys else None,
+            [(key_id, clean_json(text)) for key_id, text in one_time],
+            [Fallback(key_id, clean_json(text), is_used) for key_id, text, is_used in fallbacks],
+        )
+
+    def _signed(self, key: JsonObject, name: str) -> bytes:
+        for key_id, signature in self._signatures.get(name, {}).items():
+            key = with_signature(key, self._user_id, key_id, signature)
+        return encode_canonical(key)
+
+    def _trusted_key(self, row: SqlRow) -> tuple[str, bytes] | None:
+        """None if the other user has replaced the key that was signed."""
+        other, signed_name, key_id, signature, text = row
+        master = decode_object(signed_bytes(read_json(text)))
+        if _public_half(master) != signed_name:
+            return None
+        return other, encode_canonical(with_signature(master, self._user_id, key_id, signature))
+
+
+def _session(tokens: list[SqlRow], is_barred: bool) -> tuple[bytes, Renewal | None]:
+    """A device keeps its newest token. The others get a soft logout, which erases no keys."""
+    hashes = [hash_token(token) for token, *_ in tokens]
+    if is_barred or not tokens:
+        return secrets.token_bytes(32), Renewal(b"", 0, b"", hashes)
+    _, expires_ms, refresh, earlier = tokens[0]
+    if not (expires_ms or refresh or hashes[1:]):
+        return hashes[0], None
+    refresh_hash, earlier_hash = (hash_token(each) if each else b"" for each in (refresh, earlier))
+    return hashes[0], Renewal(refresh_hash, expires_ms or 0, earlier_hash, hashes[1:])
+
+
+def _public_half(key: JsonObject) -> str:
+    return str(next(iter(key["keys"].values())))
+
+
+def _room_key(row: SqlRow) -> RoomKey:
+    room_id, session_id, first, forwarded, is_verified, text = row
+    key = {
+        "first_message_index": first,
+        "forwarded_count": forwarded,
+        "is_verified": is_verified,
+        "session_data": read_json(text),
+    }
+    return RoomKey(room_id, session_id, (not is_verified, first, forwarded), encode_canonical(key))

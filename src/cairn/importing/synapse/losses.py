@@ -1,0 +1,134 @@
+"""What a move would lose, since Cairn lacks the feature. The operator accepts each by its name."""
+
+from collections.abc import Callable
+
+from msgspec import Struct
+
+from cairn.importing.synapse.accounts import IS_BARRED, accounts_expire
+from cairn.importing.synapse.config import SynapseConfig
+from cairn.importing.synapse.database import Database
+from cairn.importing.synapse.push import USABLE_PUSHERS
+from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.runtime.clock import now_ms
+
+
+class Loss(Struct, frozen=True):
+    name: str
+    count: int
+    text: str
+    """Says what was counted, and what becomes of it."""
+
+    def __str__(self) -> str:
+        return f"{self.name}: {self.count:,} {self.text}."
+
+
+_LIVING = "users WHERE deactivated = 0"
+_OF_LIVING = f"user_id IN (SELECT name FROM {_LIVING})"
+
+_IN_DATABASE = {
+    "sso": (
+        f"user_external_ids WHERE {_OF_LIVING}",
+        "links to single sign-on. Those members stay signed in, and need a password next time",
+    ),
+    "email": (
+        "user_threepids",
+        "email addresses and phone numbers, which no longer sign in or reset a password",
+    ),
+    "guests": (f"{_LIVING} AND is_guest <> 0", "guest accounts, which are deactivated"),
+    "sanctions": (
+        f"{_LIVING} AND {IS_BARRED}",
+        "locked, suspended, shadow-banned, unapproved or expired accounts. "
+        "They are signed out, and cannot sign in until an admin sets a password",
+    ),
+    "tokens": (
+        """access_tokens WHERE (device_id IS NULL OR puppets_user_id IS NOT NULL)
+        AND coalesce(valid_until_ms > %(now)s, true)""",
+        "access tokens with no device, such as an admin makes to act as a member. They end",
+    ),
+    "session-limits": (
+        "refresh_tokens WHERE least(expiry_ts, ultimate_session_expiry_ts) > %(now)s",
+        "refresh tokens with an end date, which last until their devices sign out",
+    ),
+    "pushers": (
+        f"pushers WHERE id NOT IN (SELECT id FROM {USABLE_PUSHERS})",
+        "pushers that send email, are turned off or have no device. They are dropped",
+    ),
+    "dehydrated-devices": ("dehydrated_devices", "dehydrated devices, which cannot be restored"),
+    "delayed-events": ("delayed_events", "delayed events, which are never sent"),
+    "expiring-events": ("event_expiry", "self-destructing messages, which stay"),
+    "sticky-events": (
+        "sticky_events WHERE expires_at > %(now)s",
+        "sticky events, which become ordinary ones",
+    ),
+    "thread-subscriptions": (
+        "thread_subscriptions WHERE subscribed",
+        "subscriptions to threads, which are dropped",
+    ),
+    "rate-limits": (
+        "ratelimit_override",
+        "accounts with their own rate limit, who get the usual one",
+    ),
+    "tasks": (
+        """scheduled_tasks WHERE status IN ('scheduled', 'active') AND action IN
+        ('purge_history', 'purge_room', 'shutdown_and_purge_room', 'redact_all_events')""",
+        "purges and mass redactions that Synapse has not finished. They stay as they are",
+    ),
+    "partial-joins": (
+        "partial_state_rooms",
+        "rooms whose members Synapse was still fetching. Cairn asks a peer for their state again",
+    ),
+    "room-versions": (
+        "rooms WHERE room_version <> ALL(%(versions)s)",
+        "rooms of experimental versions, which are dropped",
+    ),
+}
+
+_IN_SETTINGS: dict[str, tuple[Callable[[SynapseConfig], int], str]] = {
+    "bridges": (
+        lambda config: len(config.setting("app_service_config_files") or ()),
+        "bridges and other application services, which stop. Their users and rooms are copied",
+    ),
+    "modules": (
+        lambda config: len(config.setting("modules") or ()),
+        "modules, such as spam checkers, which stop",
+    ),
+    "password-providers": (
+        lambda config: len(config.setting("password_providers") or ()),
+        "password providers, such as LDAP. Their members need a password next time",
+    ),
+    "federation-allow-list": (
+        lambda config: int(config.setting("federation_domain_whitelist") is not None),
+        "list of servers to which federation is limited. Cairn federates with every server",
+    ),
+    "retention": (
+        lambda config: int(bool(config.setting("retention", "enabled"))),
+        "retention policy. Messages that Synapse hides but has not purged show again",
+    ),
+    "passwords": (
+        lambda config: int(not config.allows_passwords),
+        "setting that turns passwords off. None is copied, and Cairn has no other way to sign in",
+    ),
+}
+
+MISSING_FILES, UNKNOWN_TABLES, DAMAGED_ROOMS = "missing-files", "unknown-tables", "damaged-rooms"
+LOSS_NAMES = sorted((*_IN_DATABASE, *_IN_SETTINGS, MISSING_FILES, UNKNOWN_TABLES, DAMAGED_ROOMS))
+
+
+async def count_losses(database: Database, config: SynapseConfig) -> list[Loss]:
+    losses = []
+    for name, (rows, text) in _IN_DATABASE.items():
+        values = {"now": now_ms(), "expires": accounts_expire(config), "versions": [*ROOM_VERSIONS]}
+        losses.append(
+            Loss(name, await database.value(f"SELECT count(*) FROM {rows}", **values), text)
+        )
+    losses += (Loss(name, count(config), text) for name, (count, text) in _IN_SETTINGS.items())
+    return [loss for loss in losses if loss.count]
+
+
+def damaged_rooms(left_out: dict[str, int]) -> list[Loss]:
+    """From the number of events that a copy has left out of each room."""
+    text = (
+        f"rooms that name {sum(left_out.values())} events which Synapse has lost or damaged, "
+        f"such as {', '.join(sorted(left_out)[:5])}. They are copied without those"
+    )
+    return [Loss(DAMAGED_ROOMS, len(left_out), text)] if left_out else []

@@ -1,0 +1,111 @@
+"""Estimating what Synapse's data would take in Cairn, and how long it would take to copy."""
+
+import asyncio
+
+from msgspec import Struct
+
+from cairn.cluster.deployment.allowances import least_log_reserve
+from cairn.cluster.deployment.home import Charter
+from cairn.cluster.shard.budget_classes import DAY_MS, ROW_COST
+from cairn.importing.synapse.config import SynapseConfig
+from cairn.importing.synapse.database import Database
+from cairn.importing.synapse.events import read_events
+from cairn.importing.synapse.media import UPLOADED_FILES, find_upload
+from cairn.rooms.compaction.growth import ANCHOR_BYTES, MEMBER_BYTES, packed_size
+from cairn.runtime.clock import monotonic_s
+from cairn.services.budget.policy import ALL_FULL, ANCHOR_SHARE, OUTAGE_WRITES
+from cairn.storage.vault.placement import DISK_BLOCK_BYTES, spares
+
+SAMPLES, SAMPLE_EVENTS = 20, 500
+EVENTS_PER_S, ACCOUNTS_PER_S, FILES_PER_S, FILE_BYTES_PER_S = 2500, 100, 200, 50_000_000
+"""What one command copies, if Synapse's disk keeps up."""
+
+_ACCOUNT_BYTES = """
+SELECT (SELECT count(*) * 2000 FROM users) + (SELECT count(*) * 1000 FROM devices)
+    + (SELECT count(*) * 300 FROM e2e_one_time_keys_json)
+    + (SELECT coalesce(sum(octet_length(session_data) + 200), 0) FROM e2e_room_keys)
+    + (SELECT coalesce(sum(octet_length(message_json)), 0) FROM device_inbox)
+    + (SELECT coalesce(sum(pg_column_size(content)), 0) FROM account_data)"""
+
+
+class SourceSize(Struct):
+    """Bytes are as Cairn packs them, before copies and parity."""
+
+    events: int = 0
+    accounts: int = 0
+    files: int = 0
+    missing_files: int = 0
+    file_bytes: int = 0
+    state_bytes: int = 0
+    account_bytes: int = 0
+    message_bytes_by_day: dict[int, int] = {}
+    reading_s: float = 0.0
+
+    def hours(self) -> float:
+        seconds = max(self.reading_s, self.events / EVENTS_PER_S) + self.accounts / ACCOUNTS_PER_S
+        return (seconds + self.files / FILES_PER_S + self.file_bytes / FILE_BYTES_PER_S) / 3600
+
+
+class Fit(Struct):
+    least_budget_bytes: int
+    """For what compaction cannot drop."""
+    least_uploads_share: float
+    days: int | None
+    """Of messages. None if all of them fit."""
+
+
+async def measure_source(database: Database, config: SynapseConfig) -> SourceSize:
+    size = SourceSize(accounts=await database.value("SELECT count(*) FROM users"))
+    size.account_bytes = int(await database.value(_ACCOUNT_BYTES))
+    await _measure_events(database, config, size)
+    query = f"SELECT media_id, media_length FROM {UPLOADED_FILES} AND media_length IS NOT NULL"
+    async for rows in database.pages(query):
+        lengths = await asyncio.to_thread(
+            list, (n for name, n in rows if find_upload(config, name))
+        )
+        size.files += len(lengths)
+        size.missing_files += len(rows) - len(lengths)
+        size.file_bytes += sum(lengths)
+    return size
+
+
+async def _measure_events(database: Database, config: SynapseConfig, size: SourceSize) -> None:
+    """Stretches from all along the stream give the sizes of events, and the speed of reading."""
+    [(first, last)] = await database.rows(
+        "SELECT coalesce(min(stream_ordering), 0), coalesce(max(stream_ordering), 0) FROM events"
+    )
+    began_s, sizes = monotonic_s(), {True: list[int](), False: list[int]()}
+    for start in range(first, last + 1, max(SAMPLE_EVENTS, (last - first) // SAMPLES)):
+        stretch = f"e.stream_ordering >= %(start)s ORDER BY e.stream_ordering LIMIT {SAMPLE_EVENTS}"
+        for each in await read_events(database, config.server_name, stretch, start=start):
+            if event := each.copy and each.copy.event:
+                sizes[event.state_key is None].append(packed_size(len(event.json), 1))
+    each_s = (monotonic_s() - began_s) / max(1, sum(map(len, sizes.values())))
+    message, state = (sum(sizes[kind]) // max(1, len(sizes[kind])) for kind in (True, False))
+    days = await database.rows(
+        f"""SELECT coalesce(received_ts, 0) / {DAY_MS}, count(*), count(state_key)
+        FROM events GROUP BY 1"""
+    )
+    for day, events, state_events in days:
+        size.events += events
+        size.state_bytes += state_events * state
+        size.message_bytes_by_day[day] = (events - state_events) * message
+    members = await database.value("SELECT count(*) FROM current_state_events")
+    size.state_bytes += MEMBER_BYTES * members
+    size.reading_s = each_s * size.events
+
+
+def fit_in_budget(size: SourceSize, charter: Charter, shares: dict[str, float]) -> Fit:
+    nodes = len(charter.roster.storage())
+    parity, reserve = nodes / (nodes - spares(nodes)), least_log_reserve(charter)
+    space = charter.budget_bytes - reserve
+    lasting_share = ALL_FULL - sum(shares.values()) - (OUTAGE_WRITES if spares(nodes) else 0)
+    anchors = min(ANCHOR_BYTES * size.events * parity, ANCHOR_SHARE * charter.budget_bytes)
+    floor = size.state_bytes * parity + size.account_bytes * ROW_COST + anchors
+    left, days = lasting_share * space - floor, None
+    for day in sorted(size.message_bytes_by_day, reverse=True):
+        if (left := left - size.message_bytes_by_day[day] * parity) < 0:
+            days = max(size.message_bytes_by_day) - day
+            break
+    uploads = size.file_bytes * parity + size.files * (nodes + 1) * DISK_BLOCK_BYTES
+    return Fit(int(floor / lasting_share) + reserve, uploads / space, days)

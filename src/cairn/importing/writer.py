@@ -1,0 +1,113 @@
+"""Calls from the importing command to the shards, no faster than the budget has room for."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from typing import ParamSpec, TypeVar
+
+import msgspec
+
+from cairn.cluster.budget.pacing import Lane
+from cairn.cluster.client import Cluster
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import SetupError
+from cairn.cluster.ownership.viewing import POLL_INTERVAL_S, ViewFollower
+from cairn.cluster.shard.operations import Operation
+from cairn.importing.shard.phase import count_posts
+from cairn.runtime.clock import monotonic_s
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.retrying import persist
+from cairn.runtime.tasks import Tasks
+
+P = ParamSpec("P")
+R = TypeVar("R")
+T = TypeVar("T")
+
+BATCH_BYTES = 256 << 10
+AT_ONCE = 32
+PATIENCE_S = 120.0
+FULL_PATIENCE_S = 600.0
+"""Several of the governor's longest rounds."""
+BURST_S = 0.1
+
+
+class Writer:
+    def __init__(self, access: Access, bytes_per_s: float) -> None:
+        self.cluster = Cluster("", access.charter.shard_count, access.dialer)
+        self.is_waiting_for_room = False
+        self._bytes_per_s = bytes_per_s
+        self._free_at = 0.0
+        self._turn = asyncio.Lock()
+        self._tasks = Tasks()
+        seeds = [node.worker_address(0) for node in access.charter.roster.storage()]
+        self._views = ViewFollower(self.cluster, "", seeds)
+
+    async def __aenter__(self) -> "Writer":
+        await persist(self._views.refresh, POLL_INTERVAL_S, PATIENCE_S)
+        self._tasks.repeat(self._views.keep_up, POLL_INTERVAL_S)
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self._tasks.cancel()
+
+    async def write(self, operation: Operation[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
+        await self.make_room(len(msgspec.msgpack.encode(args)), Lane.WRITES)
+        return await self.cluster.call(operation, *args, **kwargs)
+
+    async def make_room(self, size: int, lane: Lane) -> None:
+        """The governor compacts, and publishes the rate that the disks have room for."""
+        async with self._turn:
+            rate = min(self._bytes_per_s, await self._open_rate(lane))
+            self._free_at = max(self._free_at, monotonic_s() - BURST_S) + size / rate
+            await asyncio.sleep(max(0.0, self._free_at - monotonic_s()))
+
+    async def await_posts(self) -> None:
+        """Until the shards have applied all that they have posted to each other."""
+        before = None
+        while None in (counts := await self.cluster.call_all(count_posts)) or counts != before:
+            before = counts
+            await asyncio.sleep(BURST_S)
+
+    async def _open_rate(self, lane: Lane) -> int:
+        began_s = monotonic_s()
+        while True:
+            view = self.cluster.view
+            if view.is_divided and view.pace and view.pace[lane]:
+                self.is_waiting_for_room = False
+                return view.pace[lane]
+            if monotonic_s() > self.cluster.heard_at + PATIENCE_S:
+                raise Unavailable("No shard worker answers")
+            if monotonic_s() > began_s + FULL_PATIENCE_S:
+                raise SetupError(
+                    "The budget is full, and compaction frees nothing more. "
+                    "Raise it with cairn budget set, and run this command again."
+                )
+            self.is_waiting_for_room = view.is_divided
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+
+def in_batches(items: Iterable[T]) -> Iterator[list[T]]:
+    """Each small enough for one call."""
+    batch, size = list[T](), 0
+    for item in items:
+        batch.append(item)
+        if (size := size + len(msgspec.msgpack.encode(item))) > BATCH_BYTES:
+            yield batch
+            batch, size = [], 0
+    if batch:
+        yield batch
+
+
+async def several_at_once(items: Iterable[T], work: Callable[[T], Awaitable[None]]) -> None:
+    """The first failure ends them all."""
+    waiting = iter(items)
+
+    async def take_turns() -> None:
+        for item in waiting:
+            await work(item)
+
+    try:
+        async with asyncio.TaskGroup() as group:
+            for _ in range(AT_ONCE):
+                group.create_task(take_turns())
+    except ExceptionGroup as failures:
+        raise failures.exceptions[0] from None

@@ -1,0 +1,59 @@
+"""Where each imported event stood in Synapse's order, for the page tokens that clients hold."""
+
+import struct
+from bisect import bisect_left, bisect_right
+
+from cairn.cluster.sealed import SealedTable
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Retention
+from cairn.rooms.store.schema import PREFIX_BYTES
+from cairn.storage.engine import prefix_end
+
+Backfilled = tuple[int, int]
+"""The depth and the negative stream position of an event that was fetched as history."""
+
+IMPORTED_PLACES = SealedTable(
+    591,
+    "places of imported events",
+    Retention(Keep.COMPACTED, "Until the cut passes the event."),
+    group_bytes=PREFIX_BYTES,
+    is_expiring=True,
+)
+"""By room and slot: the last stream position, and the last `Backfilled`. Neither ever falls."""
+
+_PLACE = struct.Struct(">qqq")
+
+
+def note_place(shard: Shard, prefix: bytes, slot: int, stream: int, backfilled: Backfilled) -> None:
+    IMPORTED_PLACES.put(shard, prefix + slot.to_bytes(8), _PLACE.pack(stream, *backfilled))
+
+
+def slots_at(shard: Shard, prefix: bytes, depth: int, stream: int) -> tuple[int, int] | None:
+    """The first and the last slot after which a token may lie. None if no event has a place.
+
+    They differ where events of the other kind, live or backfilled, follow the token's own.
+    """
+    end = prefix_end(prefix)
+    if not (newest := IMPORTED_PLACES.scan(shard, prefix, end, 1, reverse=True)):
+        return None
+
+    def place_from(slot: int) -> tuple[int, ...]:
+        rows = IMPORTED_PLACES.scan(shard, prefix + slot.to_bytes(8), end, 1) or newest
+        place = _PLACE.unpack(rows[0][1])
+        return place[1:] if stream < 0 else place[:1]
+
+    slots = range(int.from_bytes(newest[0][0][PREFIX_BYTES:]) + 1)
+    wanted: tuple[int, ...] = (depth, stream) if stream < 0 else (stream,)
+    last = bisect_right(slots, wanted, key=place_from) - 1
+    if last < 0:
+        return 0, 0
+    first = bisect_left(slots, place_from(last), key=place_from)
+    rows = IMPORTED_PLACES.scan(shard, prefix + first.to_bytes(8), end, 1) or newest
+    return int.from_bytes(rows[0][0][PREFIX_BYTES:]), last
+
+
+def drop_places(shard: Shard, prefix: bytes, cut: int) -> None:
+    """It may pause."""
+    end = prefix + (cut + 1).to_bytes(8)
+    if IMPORTED_PLACES.scan(shard, prefix, end, 1):
+        IMPORTED_PLACES.drop(shard, prefix, end)
