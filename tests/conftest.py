@@ -10,6 +10,7 @@ pytest_plugins = [
     "tests.rigs.known_bugs",
     "tests.rigs.cairn",
     "tests.rigs.synapse",
+    "tests.runner.failures",
     "tests.runner.plugin",
 ]
 
