@@ -5,6 +5,7 @@ from functools import partial
 from itertools import chain
 
 import pytest
+from msgspec.structs import replace
 
 from cairn.cluster.sealed import settle
 from cairn.rooms.compaction.digest import StateDigest
@@ -41,7 +42,9 @@ class Expected:
     def __init__(self, graph, events):
         self.oracle, self.events = graph.oracle, events
         self.verdicts, self.tips, self.pardonable = {}, set(), set()
-        self.state_at_arrival, self.owed = {}, set()
+        self.state_at_arrival, self.heirs, self.owed = {}, {}, set()
+        self.pardoned_at = {PLAIN: {}, COMPACTING: {}}
+        """For each twin and each event that it has pardoned, its last number just afterwards."""
 
     def has_parents_of(self, event):
         return self.verdicts.keys() >= set(event.prev_events)
@@ -62,7 +65,7 @@ class Expected:
 
     def _note_pardons(self, accepted):
         oracle, ranks = self.oracle, {each: rank for rank, each in enumerate(self.verdicts)}
-        heirs = {each: set() for each in ranks}
+        heirs = self.heirs = {each: set() for each in ranks}
         for each in filter(ranks.__contains__, reversed(self.events)):
             for parent in ranks.keys() & self.events[each].prev_events:
                 heirs[parent] |= heirs[each] | {each}
@@ -124,11 +127,30 @@ def deliver(graph, expected, event, crosses, shard):
         return outcome
     expected.add(event)
     expected.check(room, name, room.events.find(name).verdict)
-    assert outcome.is_duplicate or outcome.verdict is expected.verdicts[name]
+    was_pardoned = name in expected.pardoned_at[shard.index]
+    assert outcome.verdict is (Verdict.ACCEPTED if was_pardoned else expected.verdicts[name])
     assert set(room.extremities) == expected.tips
     assert state_ids(room) == graph.oracle.resolve(expected.tips)
-    # A pardon takes an event number, and nothing behind a cut is pardoned.
-    return (outcome.reason, outcome.is_duplicate) if expected.pardonable else outcome
+    return without_pardons(room, expected, replace(outcome, verdict=expected.verdicts[name]))
+
+
+def without_pardons(room, expected, outcome):
+    """The outcome and the last event number, as if no pardon had taken a number."""
+    pardoned = expected.pardoned_at[room.shard.index]
+    for name in expected.pardonable - pardoned.keys():
+        if room.events.find(name).verdict is Verdict.ACCEPTED:
+            pardoned[name] = room.head.last
+    number = outcome.number - sum(last < outcome.number for last in pardoned.values())
+    return replace(outcome, number=number), room.head.last - len(pardoned)
+
+
+def check_pardons(graph, expected, shard):
+    """A twin pardons what the other does, unless a cut has taken the event or the way to it."""
+    room, (plain, own) = room_of(shard, graph), expected.pardoned_at.values()
+    assert own.keys() <= plain.keys()
+    for name in plain.keys() - own.keys():
+        line = (room.events.find(each).number for each in (name, *expected.heirs[name]))
+        assert any(room.order.is_behind_cut(room.order.cursor_of(number)) for number in line)
 
 
 def compact(graph, keep_newest, shard):
@@ -158,6 +180,7 @@ async def run_twins(local, graph):
         crosses = chance.random() < 0.4 and can_cross_gap(graph, event)
         work = partial(deliver, graph, expected, event, crosses)
         assert await local.on_shard(PLAIN, work) == await local.on_shard(COMPACTING, work)
+        await local.on_shard(COMPACTING, partial(check_pardons, graph, expected))
         if chance.random() < 0.1:
             await local.on_shard(COMPACTING, partial(compact, graph, chance.choice([0, 0, 3, 10])))
         if chance.random() < 0.004:
