@@ -33,11 +33,29 @@ def is_governors_cut(record: Record, graph: Graph, cut: Iterable[str], checkpoin
     if not any(room["cut"] for room in record["ballast"]):
         return False
     events = (graph.entries[event_id] for event_id in cut)
-    arrived = max(min(event["at"], event["pdu"]["origin_server_ts"] / 1000) for event in events)
+    arrived = max(map(_made_at, events))
     of_age = checkpoint["created_ts"] / 1000 - record["load_began"][0]["min_age_seconds"]
-    size = sum(len(orjson.dumps(event["pdu"])) for event in graph.entries.values())
+    size = _size_before(record, graph, checkpoint)
     # The server keeps times of arrival to the second.
     return arrived <= of_age + 1 and size >= _weight(record, graph.room) * _ballast_left(record)
+
+
+def _made_at(event: Json) -> float:
+    return float(min(event["at"], event["pdu"]["origin_server_ts"] / 1000))
+
+
+def _size_before(record: Record, graph: Graph, checkpoint: Json) -> int:
+    """What the room held as that cut was made: its state events, and the messages not yet cut."""
+    chain = [each for e in record["chain"] if e["room"] == graph.room for each in e["checkpoints"]]
+    earlier = (each for each in chain if each["number"] < checkpoint["number"])
+    tips, seen = {tip for each in earlier for tip in each["extremities"]}, set[str]()
+    gone = tips.union(*(graph.new_ancestors(tip, seen) for tip in tips))
+    return sum(
+        len(orjson.dumps(event["pdu"]))
+        for event_id, event in graph.entries.items()
+        if _made_at(event) <= checkpoint["created_ts"] / 1000
+        and (event_id not in gone or "state_key" in event["pdu"])
+    )
 
 
 def _ballast_left(record: Record) -> int:
