@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import re
 import ssl
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
@@ -22,6 +23,7 @@ _HASTY_SECONDS = 2.0
 _LONGEST_WAIT_SECONDS = 70.0
 _LATER_WAIT_SECONDS = 30.0
 _NOTABLE_SECONDS = 1.0
+_TIMEOUT = re.compile(r"(?<=[?&]timeout=)[1-9]\d*")
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,6 +52,12 @@ class WrongAnswerError(Exception):
 def path_of(*segments: str, **query: str | int | list[str] | None) -> str:
     given = urlencode({name: value for name, value in query.items() if value is not None}, True)
     return "".join(f"/{quote(part, safe='')}" for part in segments) + (f"?{given}" if given else "")
+
+
+def with_time_left(path: str, began: float) -> str:
+    """A long poll that is repeated keeps its first deadline, from which its wait is counted."""
+    spent_ms = int((now() - began) * 1000)
+    return _TIMEOUT.sub(lambda found: str(max(1, int(found[0]) - spent_ms)), path)
 
 
 def notable_wait(method: str, path: str, began: float) -> Json | None:
@@ -147,7 +155,8 @@ class Doors:
             pool = self._pool(next(urls))
             try:
                 async with asyncio.timeout(min(wait, self.patience_seconds)):
-                    response = await pool.request(method, path, content, header, wait + 1)
+                    asked = with_time_left(path, began)
+                    response = await pool.request(method, asked, content, header, wait + 1)
                 if response.status != 429 and response.status < 500:
                     status, body = response.status, response.body
                     break

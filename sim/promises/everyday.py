@@ -101,7 +101,8 @@ class _RoamingClient(HttpClient):
             nonlocal wait
             node, began = self._url.netloc, time.time()
             try:
-                response = await once(method, path, body, authorization, wait)
+                left = doors.with_time_left(path, asked)
+                response = await once(method, left, body, authorization, wait)
             except OSError as error:
                 note_attempt(node, began, type(error).__name__)
                 wait = next(waits) if isinstance(error, TimeoutError) else wait
