@@ -71,7 +71,7 @@ Messages that were freed after their verdict, or that never come again, still br
 A message that cites another room's event gets no verdict, and is never shown. On a cluster its valid child was shown after 5 s, behind a marked gap.
 
 `test_room_twin.py` permitted any pardon of an ancestor and required none. Its model now says which are allowed and which are owed, and the twins' event numbers are compared at every step, less one for each pardon. The twins must pardon the same events, unless a cut has passed the event or a descendant.
-In 4 of 60 random rooms, the twin with cuts left an event after its cut soft-failed that the other pardoned: its walk from the descendant ended early, behind the cut. Keeping the parents of every compacted message would mend that, at several times the size of its anchor.
+In 4 of 60 random rooms, the twin with cuts left an event after its cut soft-failed that the other pardoned: its walk from the descendant ended early, behind the cut. That bug has the name `link-behind-cut`.
 
 With the narrower excuse, the seeded comparison passed 249 of 250 new rooms. In the other (version 12, seed 2106, no forks) a stale extremity soft-failed a message that was itself taken across a gap.
 It is not tried again when its own parents come. That is the last case under Cost, in a form that the check does not excuse. Such a soft failure is the specification's, but nothing proves that no server could lift it.

@@ -29,7 +29,9 @@ A device that has missed only its own messages needs none of this.
 **A missed case,** found by a second reader, a model: with ten more events behind it, the device's message lay in the gap, and paging raised the same error. Such a gap is now sent whole too.
 
 **State that ran ahead of its token.** In a run of the promises, a reader kept an old topic after a reply that stopped early. Such a reply had the state of its uncut timeline, while the next one sent the difference from where it stopped.
-So a value that a resolution took away and gave back was never sent. That cause is inferred from the record and the code. A reply now stops early only if no state changes after the message.
+So a value that a resolution took away and gave back was never sent. A reply now stops early only if no state changes after the message.
+A second reader, a model, confirmed the cause by resolving that room with Synapse's code after each event of the reader's stream. The old topic was current again only between two events made 4.5 s apart.
+The reply that came just then stopped before both, and the next one stopped after both, so the topic was the same at its two ends.
 
 **A wrong guess.** We first took the front's tail to have the device's message. It can be a few milliseconds behind the send's reply, and the SDK then failed as in the second row.
 So a front asks the shard for its newest pushes before it gives a `limited` timeline that could grow. That costs a round trip for each such reply, which has not been measured under load.
