@@ -128,6 +128,8 @@ CASES = [
     root("GET .well-known/matrix/client"),
     root("GET _matrix/client/versions"),
     v3("GET capabilities"),
+    v3("GET voip/turnServer"),
+    root("GET _matrix/client/v1/rtc/transports"),
     v3("GET login"),
     v3("GET account/whoami"),
     v3("GET account/3pid"),

@@ -9,7 +9,7 @@ from tests.real_clients.people import PASSWORD, register
 
 NOTICE = "Earlier messages were removed"
 # Hydrogen probes for these, and carries on without them.
-OPTIONAL = ("dehydrated_device", "/.well-known/", "voip/turnServer")
+OPTIONAL = ("dehydrated_device", "/.well-known/")
 
 
 async def test_hydrogen_chats_and_scrolls_back_to_the_notice(cairn, sign_in, tmp_path):

@@ -43,6 +43,7 @@ FEATURES = {
         "services.sync.edus",
     ),
     "notifications": ("api.client.push",),
+    "calls": ("api.client.calls",),
     "media": (
         "accounts.media.expiry",
         "api.admin.media",

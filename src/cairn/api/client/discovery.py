@@ -5,6 +5,7 @@ from typing import ClassVar
 from cairn.api.client.auth import (
     for_members,
 )
+from cairn.api.client.calls import transports
 from cairn.api.http import Reply, Request, for_anyone, route
 from cairn.cluster.settings import Section
 from cairn.protocol.errors import not_found
@@ -26,7 +27,8 @@ class ClientSettings(Section, frozen=True):
 
 @route("GET", "/_matrix/client/versions", for_anyone)
 async def get_versions(request: Request) -> Reply:
-    return {"versions": VERSIONS, "unstable_features": UNSTABLE_FEATURES}
+    calls = {"org.matrix.msc4143.stable": True} if transports(request.front.settings) else {}
+    return {"versions": VERSIONS, "unstable_features": UNSTABLE_FEATURES | calls}
 
 
 @route("GET", "/_matrix/client/v3/capabilities", for_members())
@@ -51,4 +53,6 @@ async def get_well_known(request: Request) -> Reply:
     base_url = request.front.settings.of(ClientSettings).base_url
     if not base_url:
         raise not_found("The setting client.base_url is empty")
-    return {"m.homeserver": {"base_url": base_url}}
+    foci = transports(request.front.settings)
+    calls = {"org.matrix.msc4143.rtc_foci": foci} if foci else {}
+    return {"m.homeserver": {"base_url": base_url}, **calls}
