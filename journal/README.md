@@ -54,6 +54,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [engines-without-a-journal](engines-without-a-journal.md) | Why neither engine has a write-ahead log |
 | [sealed-tables](sealed-tables.md) | One merge tree in the vault for everything that grows |
 | [one-schema](one-schema.md) | Explicit names for calls, longer table numbers, one home for migrations, and counts of durations, jobs and lines |
+| [code-by-subject](code-by-subject.md) | The layout of packages, guards on routes, lifetimes of rows, and tasks |
 | [hot-rows](hot-rows.md) | What unsealed rows cost, and why keeping them in memory lost to RocksDB |
 | [rewriting-what-was-about-to-die](rewriting-what-was-about-to-die.md) | Why repeated compaction packed each row three times over |
 | [budget-governor](budget-governor.md) | Measuring the disks, and not cutting too much |
@@ -127,6 +128,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [tokens-name-their-user](tokens-name-their-user.md) | Token checks, logouts and registration with no shared state |
 | [device-lists](device-lists.md) | Telling of a changed device, and why remote keys are not stored |
 | [media-on-the-uploaders-shard](media-on-the-uploaders-shard.md) | Charging a quota in the commit that stores the file |
+| [calls](calls.md) | Credentials for a TURN relay, and the address for group calls |
 
 ## Moving
 

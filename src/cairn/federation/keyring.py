@@ -1,7 +1,7 @@
 """Finding public keys: in this front's memory, on a shard, from their server, from a notary.
 
 These keys prove requests and events alike. For keys that count in one room only, see
-`inbound.witnesses`.
+`front.witnesses`.
 """
 
 import asyncio

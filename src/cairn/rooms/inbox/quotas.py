@@ -1,7 +1,7 @@
 """What an origin's events may take of the disk budget while they are of no use to the room.
 
 A server with a member in the room draws on `INBOX`, and any other on `STRANGERS`. For what is
-stored for good, see `rooms.remote.outsiders`.
+stored for good, see `membership.outsiders`.
 """
 
 from contextlib import suppress

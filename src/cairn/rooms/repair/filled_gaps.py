@@ -1,4 +1,4 @@
-"""Checking the gaps that were filled before format 5, as `write.closing` now does at the time.
+"""Checking the gaps that were filled before format 5, as `gaps.closing` now does at the time.
 
 That removes the stale extremities which they left, and corrects the states that a peer made up.
 It reaches as far back as the cut. An extremity behind that is merged, before it can reset later

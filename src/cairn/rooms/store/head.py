@@ -32,7 +32,7 @@ class Parked(Struct, array_like=True, gc=False):
     state: StateVersion
     count: int
     is_folded: bool = False
-    """Only format 5 set it. See `repair.folds`."""
+    """Only format 5 set it. See `compaction.folds`."""
 
 
 class SlotBlock(Struct, array_like=True, gc=False):
@@ -111,13 +111,13 @@ class Head(Struct, array_like=True):
     moves: int = 0
     """How often an event has changed its place in the timeline."""
     card: Card | None = None
-    """Kept by `client.cards`. None in a row from before this field."""
+    """Kept by `views.cards`. None in a row from before this field."""
     gap_depth: int = 0
     """The greatest depth of an event that was placed without a parent."""
     has_left_out: bool = False
     """Some events of a peer's state await their keys."""
     precautions: int = 0
-    """How many of those restrict the room. See `write.precautions`."""
+    """How many of those restrict the room. See `unverified.precautions`."""
     veils: list[Veil] = []
     parked: list[Parked] = []
     """By rising ID."""
@@ -129,11 +129,11 @@ class Head(Struct, array_like=True):
     restored_through: int = 0
     """Events up to this one may have been stored with states that need amending."""
     restorations: int = 0
-    """How often events have been restored. See `write.amended_states`."""
+    """How often events have been restored. See `past.amended_states`."""
     gap_opened_ms: int = 0
     """When an event last joined the end without a parent. All that it lacks was made by then."""
     closing: list[int] = []
-    """Events of which a missing parent has just arrived. See `write.closing`."""
+    """Events of which a missing parent has just arrived. See `gaps.closing`."""
     is_restating: bool = False
     """The first of them and its descendants are being judged again."""
     revived: list[int] = []

@@ -59,7 +59,7 @@ class Record(Struct, gc=False):
 
     @property
     def is_stranded(self) -> bool:
-        """It is shown, with states that serve only its readers. See `write.stranded`."""
+        """It is shown, with states that serve only its readers. See `intake.stranded`."""
         return self.before != 0 and not self.flags & PLACED
 
     @property

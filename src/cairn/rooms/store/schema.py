@@ -72,7 +72,7 @@ KNOWN_SERVERS = Table(235, "known servers", Retention(Keep.FLOOR, "A row a serve
 """By name alone: those that have had a member in one of the shard's rooms, from format 4 on."""
 REDACTED_BY = Table(46, "redactions", _HORIZON)
 REDACTION_TARGETS = Table(246, "targets of redactions", _HORIZON)
-"""By the redaction's position and number. See `client.missed_redactions`."""
+"""By the redaction's position and number. See `sync.missed_redactions`."""
 WAITING_REDACTIONS = Table(47, "redactions of unseen events", _HORIZON)
 CHECKPOINTS = Table(48, "checkpoints", Retention(Keep.FLOOR, "A row for each cut."))
 PINS = Table(
@@ -85,7 +85,7 @@ MOVES = Table(53, "moves in the timeline", _HORIZON)
 PARKED = Table(57, "parked extremities", Retention(Keep.FLOOR, "Until an event descends from it."))
 """By event number: the ID of its group in the room's head."""
 FETCHED_AGAIN = Table(58, "old messages that were fetched", _HORIZON)
-"""By fingerprint: the room's last event number at the time. See `write.expired`."""
+"""By fingerprint: the room's last event number at the time. See `gaps.expired`."""
 
 
 def pack_numbers(numbers: Iterable[int]) -> bytes:

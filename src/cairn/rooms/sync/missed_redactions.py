@@ -54,7 +54,7 @@ UNPROVEN = Records(
     Unproven,
     Retention(Keep.EXPIRES, "Until the sender's server answers, or for 30 days.", (HISTORY,)),
 )
-"""By the time of the next try, room and number. `federation.inbound.forgotten_senders` asks."""
+"""By the time of the next try, room and number. `front.forgotten_senders` asks."""
 
 _decode = msgspec.msgpack.Decoder(tuple[int, str]).decode
 

@@ -1,6 +1,6 @@
 """Letting members read the messages that have waited too long behind a missing event.
 
-`rooms.write.stranded` says which may be shown. This module tells it how the waiting events are
+`intake.stranded` says which may be shown. This module tells it how the waiting events are
 related, and sees that each shown message gets its verdict, even if it has left the inbox.
 """
 
