@@ -297,3 +297,49 @@ At 50/s with one front, the median to `/sync` was 33 ms in one earlier run, and 
 Three overloaded stages of `bulk` ended with 94 to 217 deliveries outstanding after the drain: one of 2afe131, and two of bcea580.
 
 A run of ten minutes after ten at 2,500/s on twelve machines, at b51b5f1, lost a machine to its host and gave no figures.
+
+## 0.3.1 and 0.4.0 on twelve machines
+
+The two releases took turns on the same machines, with `everyday`, a short warm-up and stages of 40 s. Ranges are over three runs each, on seeds 301 to 303.
+
+| | 0.3.1 | 0.4.0 |
+|---|---|---|
+| At 2,000/s: runs within the limits | Two | Three |
+| Reply p50, ms | 66–75 | 33–38 |
+| Reply p99 | 208–259 | 92–114 |
+| `/sync` p99 | 612–684 | 625–670 |
+| Median to a remote server | 878–923 | 432–491 |
+| Busy cores | 29.0–30.1 | 24.6–25.8 |
+| Of those: shard workers, supervisors and etcd | 12.6–12.8 | 9.6–10.3 |
+| Of those: fronts | 8.3–8.7 | 6.8–7.2 |
+| Memory, GB | 19.5–20.2 | 12.1–12.6 |
+| At 5,000/s, which neither holds: readable/s | 4,188–4,801 | 4,841–4,880 |
+| Reply p50, ms | 244–346 | 68–80 |
+| Reply p99, s | 4.3–14.6 | 2.0–4.7 |
+
+## 0.3.1 and 0.4.0 on one machine
+
+One node on 8 cores of a 32-core AMD EPYC virtual machine that ran nothing else. The releases took turns, three times each, with new seeds. Each used its own simulator and the Python that its
+installer chose, which for 0.3.1 is about a tenth slower.
+
+```
+python -m sim run WORKLOAD --scale 0.001 --cores 8 --processes 6 --compact 10s --seconds 12 --warmup 2 --drain 3 --rate RATE ...
+```
+
+| | 0.3.1 | 0.4.0 |
+|---|---|---|
+| `everyday`: highest rate that held, of 1,000 to 3,500/s | 2,000, 3,500, 3,500 | 3,500, 3,500, 3,500 |
+| At 1,000/s: reply p50, ms | 11–14 | 6 |
+| `/sync` p50 | 44–47 | 34–39 |
+| `/sync` p99 | 99–120 | 76–92 |
+| Remote p99 | 904–1,040 | 162–310 |
+| CPU for each event, ms | 2.9–3.4 | 3.0–3.3 |
+| Memory, GB | 1.2 | 1.1 |
+| At 2,000/s: **`/sync` p50**, ms | **47–53** | **60–68** |
+| `/sync` p99 | 106–131 | 122–139 |
+| `bulk`: highest rate that held, of 4,000 to 10,000/s | 6,000, 6,000, 8,000 | 10,000, 10,000, 8,000 |
+| At 4,000/s: reply p99, ms | 70–89 | 67–76 |
+| `/sync` p50 | 45–49 | 47–57 |
+| `/sync` p99 | 102–113 | 101–111 |
+
+No higher rates were offered. As the machine fills, fronts [answer in rounds](../docs/sync.md#holding-replies-under-load): from 2,000/s of `everyday` and in `bulk`, the median to `/sync` is up to about 20 ms later than in 0.3.1.
