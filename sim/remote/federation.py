@@ -51,12 +51,7 @@ class Federation:
         if name is None:
             self._ports.append(free_port())
             name = f"{self.host}:{self._ports[-1]}"
-
-        def link_to(origin: str) -> Link | None:
-            target = next((each for each in self._targets if each.server_name == origin), None)
-            return self.link(server, target) if target else None
-
-        server = RemoteServer(Signer(name, self._seed), self.commons, link_to)
+        server = RemoteServer(Signer(name, self._seed), self.commons)
         self.commons.keyring.add_signer(server.signer)
         port = port or int(name.rpartition(":")[2])
         self._listeners[name] = HttpServer(server.answer, self._bind, port, self._tls)

@@ -17,16 +17,13 @@ from sim.matrix.signing import Json, Signer, encode_base64, parse_authorization,
 from sim.remote import hosting
 from sim.remote.history import ROOM_READS, Read
 from sim.remote.keyring import Keyring
-from sim.remote.link import Link
 from sim.remote.room import Room, UnknownHistoryError
-from sim.remote.taken import Taken
 from sim.wire.client import Response
 from sim.wire.server import Request
 
 _KEY_LIFETIME_MS = 24 * 3600 * 1000
 _REMEMBERED_TRANSACTIONS = 256
 _REMEMBERED_ITEMS = 100_000
-_PULL_SECONDS = 30
 _NOT_FOUND = Response(404, b'{"errcode":"M_NOT_FOUND","error":"Not found"}')
 _UNRECOGNIZED = Response(404, b'{"errcode":"M_UNRECOGNIZED","error":"Not scripted"}')
 _UNAUTHORIZED = Response(401, b'{"errcode":"M_UNAUTHORIZED","error":"Bad signature"}')
@@ -41,7 +38,6 @@ class Commons:
     """Signatures are checked on one request in this many."""
     keyring: Keyring = field(default_factory=Keyring)
     rooms: dict[str, Room] = field(default_factory=dict)
-    taken: Taken = field(default_factory=Taken)
     faults: deque[str] = field(default_factory=lambda: deque(maxlen=1000))
     """What other servers did wrong: bad signatures and hashes, reused transaction IDs."""
     requests: Counter[str] = field(default_factory=Counter)
@@ -53,9 +49,7 @@ class Commons:
 class RemoteServer:
     """A script may change the public attributes at any time."""
 
-    def __init__(
-        self, signer: Signer, commons: Commons, link_to: Callable[[str], Link | None]
-    ) -> None:
+    def __init__(self, signer: Signer, commons: Commons) -> None:
         self.signer = signer
         self.name = signer.server_name
         self.delay_seconds = 0.0
@@ -68,16 +62,11 @@ class RemoteServer:
         """Other servers' keys, which it gives to whoever asks it as a notary."""
         self.old_keys: list[Signer] = []
         """Keys of its own that it lists as retired."""
-        self.pulls = True
-        """Like Synapse, it asks for ten ancestors of an event whose parent it lacks."""
         self.pdus: deque[Json] = deque(maxlen=_REMEMBERED_ITEMS)
         self.edus: deque[Json] = deque(maxlen=_REMEMBERED_ITEMS)
         self.on_pdu: Callable[[Json], None] = self.pdus.append
         self.on_edu: Callable[[Json], None] = self.edus.append
         self._commons = commons
-        self._link_to = link_to
-        self._newest: dict[str, Event] = {}
-        """By room, the last event that it took."""
         self._transactions: LRU[tuple[str, str], int] = LRU(_REMEMBERED_TRANSACTIONS)
 
     def user(self, localpart: str) -> str:
@@ -162,37 +151,14 @@ class RemoteServer:
         if self._is_repeat(transaction["origin"], transaction_id, transaction):
             return _RECEIVED
         for pdu in pdus:
-            if (room := self._commons.rooms.get(pdu.get("room_id"))) is None:
-                self._commons.taken.add(pdu)
-                self.on_pdu(pdu)
-                continue
-            event = Event.parse(pdu, room.version)
-            if self.pulls and not all(parent in room.events for parent in event.parents):
-                await self._pull(transaction["origin"], room, event)
-            self._take(room, event, pdu)
+            if (room := self._commons.rooms.get(pdu.get("room_id"))) is not None:
+                event = Event.parse(pdu, room.version)
+                if event.id not in room.events:
+                    room.publish(event)
+            self.on_pdu(pdu)
         for edu in edus:
             self.on_edu(edu)
         return _RECEIVED
-
-    def _take(self, room: Room, event: Event, pdu: Json) -> None:
-        if event.id not in room.events:
-            room.publish(event)
-        self._newest[room.id] = event
-        self.on_pdu(pdu)
-
-    async def _pull(self, origin: str, room: Room, child: Event) -> None:
-        if (link := self._link_to(origin)) is None:
-            return
-        known = [self._newest[room.id].id] if room.id in self._newest else list(room.tips)
-        try:
-            async with asyncio.timeout(_PULL_SECONDS):
-                answer = await link.get_missing_events(room.id, known, [child.id])
-        except TimeoutError:
-            return
-        for pdu in answer.ok()["events"] if answer.status == 200 else ():
-            if server_of(pdu["sender"]) == origin:
-                await self._verify(pdu)
-                self._take(room, Event.parse(pdu, room.version), pdu)
 
     def _is_repeat(self, origin: str, transaction_id: str, transaction: Json) -> bool:
         """A real server would answer a known ID from memory, and so lose whatever was new in it."""
@@ -227,8 +193,6 @@ class RemoteServer:
         for room in self._commons.rooms.values():
             if event_id in room.events:
                 return room.events[event_id]
-        if event := self._commons.taken.find(event_id):
-            return event
         raise UnknownHistoryError(event_id)
 
     def _envelope(self) -> Json:

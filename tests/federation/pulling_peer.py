@@ -8,7 +8,7 @@ import pytest
 
 from cairn.federation.client import FederationClient
 from cairn.federation.errors import Refused
-from cairn.federation.send.front import replay
+from cairn.federation.send.front import window
 from cairn.federation.send.front.transmitter import Transmitter
 from cairn.federation.send.shard import absences
 from cairn.federation.serve.front.history import History
@@ -17,6 +17,8 @@ from cairn.runtime.errors import Unavailable
 from sim.matrix.events import Event
 
 PEER = "b.test"
+QUESTIONS = ["timestamp_to_event", "state_ids", "state", "event_auth", "event", "backfill"]
+QUESTIONS += ["get_missing_events"]
 
 
 class Peer:
@@ -29,10 +31,13 @@ class Peer:
         self.can_pull = self.needs_parents = True
         self.lost_answers = set()
         """The numbers of the pulls whose answers never reach it."""
-        self.event_status = None
-        """If set, every `/event` gets this."""
-        self.knows_dates, self.outliers = False, set()
-        """Outliers are shown at `/event`, but are in no timeline."""
+        self.software = "Synapse"
+        self.hidden, self.hidden_status = set(), 404
+        """The endpoints that its proxy blocks, and with what."""
+        self.outliers = set()
+        """They are shown at `/event`, but are in no timeline."""
+        self.ignored = ()
+        """The bodies of messages that it acknowledges and does not queue."""
         self.rejected = ()
         """The bodies of messages that it stores as rejected, and so never gives by date."""
         self._rig, self._has_work = rig, asyncio.Event()
@@ -56,26 +61,37 @@ class Peer:
             return status
         for pdu in orjson.loads(transaction.body)["pdus"]:
             self.pushed += 1
-            self.queue.setdefault(Event.parse(pdu, 12).id, pdu)
+            if pdu["content"].get("body") not in self.ignored:
+                self.queue.setdefault(Event.parse(pdu, 12).id, pdu)
         self._has_work.set()
         return 200
 
-    def show(self, event_id):
-        self.asked += 1
-        if self.event_status or event_id not in self.stored.keys() | self.outliers:
-            raise Refused(PEER, self.event_status or 404, {})
-        return b"{}"
-
-    def newest_at(self, ts):
-        if not self.knows_dates:
-            raise Refused(PEER, self.event_status or 404, {})
-        dated = (
-            (pdu.get("origin_server_ts", 0), name)
+    def answer(self, uri, body):
+        path, _, query = uri.partition("?")
+        endpoint, *segments = map(unquote, path.split("/")[4:])
+        if endpoint in self.hidden:
+            raise Refused(PEER, self.hidden_status, {"errcode": "M_NOT_FOUND", "error": "Proxy"})
+        if endpoint == "version":
+            return {"server": {"name": self.software}}
+        self.asked, query = self.asked + 1, parse_qs(query)
+        accepted = {
+            name: pdu
             for name, pdu in self.stored.items()
             if pdu["content"].get("body") not in self.rejected
-        )
-        date, name = max(each for each in dated if each[0] <= ts)
-        return orjson.dumps({"event_id": name, "origin_server_ts": date})
+        }
+        if endpoint == "timestamp_to_event":
+            dated = ((pdu.get("origin_server_ts", 0), name) for name, pdu in accepted.items())
+            date, name = max((d for d in dated if d[0] <= int(query["ts"][0])), default=(0, "$0"))
+            return {"event_id": name, "origin_server_ts": date}
+        if endpoint == "backfill":
+            return {"pdus": [accepted[name] for name in query["v"] if name in accepted]}
+        if endpoint == "get_missing_events":
+            return {"events": [{} for name in body["latest_events"] if name in accepted]}
+        name = query.get("event_id", segments)[-1]
+        known = self.stored if endpoint == "event" else accepted
+        if name in known or (name in self.outliers and endpoint.startswith("event")):
+            return {}
+        raise Refused(PEER, 404, {} if endpoint == "event" else {"error": f"No event {name}"})
 
     async def work(self):
         while await self._has_work.wait() and await self.is_working.wait():
@@ -122,16 +138,15 @@ class Peer:
 
 @pytest.fixture
 async def peer(rig, monkeypatch):
-    async def event(self, server, method, uri, *_, **__):
-        if "/timestamp_to_event/" in uri:
-            return peer.newest_at(int(parse_qs(uri.partition("?")[2])["ts"][0]))
-        return peer.show(unquote(uri.rpartition("/")[2]))
+    async def answer(self, server, method, uri, body=None, **_):
+        await asyncio.sleep(0)
+        return orjson.dumps(peer.answer(uri, body))
 
     peer = Peer(rig)
     monkeypatch.setattr(Transmitter, "_attempt", lambda _, transaction: peer.take(transaction))
-    monkeypatch.setattr(FederationClient, "call_raw", event)
+    monkeypatch.setattr(FederationClient, "call_raw", answer)
     monkeypatch.setattr(absences, "FIRST_REST_MS", 1)
-    monkeypatch.setattr(replay, "POLL", Backoff(0.005, 0.02))
+    monkeypatch.setattr(window, "POLL", Backoff(0.005, 0.02))
     working = asyncio.create_task(peer.work())
     yield peer
     assert working.cancel(), working.exception()

@@ -1,7 +1,9 @@
 """A real Synapse stores every event of a backlog, and other rooms do not wait for that."""
 
+import pytest
+
 from tests.federation.test_replay_to_a_real_peer import has_written_off
-from tests.rigs.basics import need, until
+from tests.rigs.basics import need, parallel, until
 from tests.rigs.members import Member
 
 
@@ -21,9 +23,15 @@ def never_seen(member, room, event_ids):
     return [each for each in unseen if not member.sees(room, each)]
 
 
-def lost_by_three_servers(world, rule):
-    """They catch Synapse up at once, through a proxy that then follows `rule`."""
-    homes = [world.cairn({"federation.patience": "1s"}) for _ in range(3)]
+def blocking(*endpoints):
+    return lambda request: (
+        404 if any(f"/v1/{each}/" in request.path for each in endpoints) else None
+    )
+
+
+@pytest.mark.parametrize("blocked", ["nothing", "its events", "its pulls"])
+def test_three_servers_catch_it_up_at_once_with_live_events_behind(world, blocked):
+    homes = [world.gated(world.cairn({"federation.patience": "1s"})) for _ in range(3)]
     away = world.gated(world.synapse())
     world.start()
     people, sam = [Member(home, "ada") for home in homes], Member(away, "sam")
@@ -36,15 +44,23 @@ def lost_by_three_servers(world, rule):
     for who in people * 4:
         said += [who.say(room) for _ in range(30)]
     need(until(lambda: all(map(has_written_off, homes)), 60), "the write-offs")
-    away.gate.rule = rule
+    for home in homes if blocked == "its pulls" else ():
+        home.gate.rule = blocking("get_missing_events")
+    away.gate.rule = blocking(*["event", "timestamp_to_event"] if blocked == "its events" else [])
     sam.say(room)
     need(until(lambda: sam.sees(room, said[0]), 60), "its return")
     said += [who.say(room) for who in people * 15]
-    return never_seen(sam, room, said)
+    assert never_seen(sam, room, said) == []
 
 
-def test_three_servers_catch_it_up_at_once_with_live_events_behind(world):
-    assert lost_by_three_servers(world, lambda request: None) == []
+def test_it_stores_all_of_a_live_burst_though_it_cannot_ask_for_any(world):
+    home, away = world.gated(world.cairn()), world.synapse()
+    world.start()
+    ada, sam = Member(home, "ada"), Member(away, "sam")
+    ada.join(room := sam.room(), away)
+    need(not never_seen(sam, room, [ada.say(room)]), "the first message")
+    home.gate.rule = blocking("get_missing_events", "backfill", "event")
+    assert never_seen(sam, room, parallel(ada.say, [room] * 300, 8)) == []
 
 
 def test_a_long_queue_reaches_one_that_shows_nothing_and_holds_no_other_room(world):

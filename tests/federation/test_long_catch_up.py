@@ -2,27 +2,30 @@
 # ruff: noqa: F811
 
 import asyncio
-from functools import partial
+from contextlib import contextmanager
+from functools import partial, wraps
 from itertools import count
 
 import orjson
 import pytest
 
 from cairn.federation.client import REQUESTS_AT_ONCE, FederationClient
-from cairn.federation.send.front import blame, destination, replay
+from cairn.federation.send.front import replay, window
+from cairn.federation.send.front.questions import Questions
 from cairn.federation.send.front.sender import Sender
-from cairn.federation.send.shard import catch_up, refusals
+from cairn.federation.send.shard import absences, catch_up, refusals
 from cairn.federation.send.shard.catch_up import PAGE_EVENTS
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.outbox import debts
 from cairn.rooms.outbox.debts import DEBTS
 from cairn.rooms.outbox.outbound_log import OutboundLog
+from cairn.rooms.outbox.outbound_rows import Pdu
 from cairn.rooms.registry import require_room
 from cairn.runtime import clock
 from cairn.runtime.clock import now_ms
-from tests.federation.pulling_peer import PEER, peer  # noqa: F401
-from tests.federation.test_own_outages import rig, skip  # noqa: F401
+from tests.federation.pulling_peer import PEER, QUESTIONS, peer  # noqa: F401
+from tests.federation.test_own_outages import is_trimmed, rig  # noqa: F401
 from tests.federation.test_undelivered import is_caught_up, uncut, write_off
-from tests.rigs.time_passing import pass_time
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
 
@@ -56,26 +59,49 @@ async def has_stored(rig, peer, bodies):
     return peer.bodies()
 
 
+@contextmanager
+def distinct_dates():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(clock, "wall_s", count(clock.wall_s() - 60, 0.002).__next__)
+        yield
+
+
 def queue_of(front):
     return front.service(Sender)._assignment._destinations[PEER]
 
 
 @pytest.fixture
 def short_silence(monkeypatch):
-    monkeypatch.setattr(replay, "SILENCE_S", 0.1)
-    monkeypatch.setattr(replay, "PROMPT_S", 0.1)
+    monkeypatch.setattr(window, "RESEND_S", 0.05)
 
 
-@pytest.mark.parametrize("event_status", [None, 502])
+@pytest.fixture
+def try_again(rig, monkeypatch):
+    """Has the shard hand back what was set aside, until the peer holds these messages."""
+
+    async def until_stored(peer, bodies):
+        async def has_all():
+            await rig.local.on_shard(0, refusals.try_again)
+            return len(peer.bodies()) >= len(bodies)
+
+        await eventually(has_all)
+        return await has_stored(rig, peer, bodies)
+
+    monkeypatch.setattr(refusals, "LONGEST_REST_MS", 0)
+    return until_stored
+
+
 @pytest.mark.parametrize("is_cut", [False, True])
-async def test_it_pulls_most_of_a_debt_and_stores_all_in_order(rig, peer, is_cut, event_status):
-    """Other senders keep its queue full, so it would drop any event that another cites."""
-    room_id, peer.most_queued, peer.event_status = await miss(rig.local, peer), 0, event_status
+@pytest.mark.parametrize("software", ["Synapse", "Other"])
+async def test_a_debt_is_pushed_once_and_in_order(rig, peer, is_cut, software):
+    """This server would take a child before its parent, and fetches nothing."""
+    room_id, peer.software = await miss(rig.local, peer, BODIES[:90]), software
+    peer.can_pull = peer.needs_parents = False
     if is_cut:
         await rig.local.call(compact_room, room_id)
     peer.start_sender()
-    assert await has_stored(rig, peer, BODIES) == BODIES
-    assert peer.pushed < len(BODIES) / 4
+    assert await has_stored(rig, peer, BODIES[:90]) == BODIES[:90]
+    assert peer.pushed == 90
 
 
 @pytest.mark.parametrize("others", [1, 3, 12])
@@ -105,7 +131,7 @@ async def test_a_short_debt_does_not_wait_for_a_turn_among_long_ones(rig, peer, 
         return say(room, "elsewhere")
 
     monkeypatch.setattr(replay, "ROOMS_AT_ONCE", 1)
-    monkeypatch.setattr(replay, "SILENCE_S", 3600)
+    monkeypatch.setattr(window, "RESEND_S", 3600)
     monkeypatch.setattr(OutboundLog, "add_pdu", lambda *_: True)
     await miss(rig.local, peer)
     peer.is_working.clear()
@@ -115,7 +141,10 @@ async def test_a_short_debt_does_not_wait_for_a_turn_among_long_ones(rig, peer, 
     await eventually(lambda: quiet.event.event_id in peer.queue)
 
 
-async def test_of_what_other_senders_gave_it_only_the_outliers_are_pushed(rig, peer, short_silence):
+@pytest.mark.parametrize("hidden", [set(), {"event", "timestamp_to_event"}])
+async def test_of_what_other_senders_gave_it_only_the_outliers_are_pushed(
+    rig, peer, short_silence, hidden
+):
     """Even one that it drops the first time."""
 
     async def drop_once(transaction):
@@ -132,12 +161,13 @@ async def test_of_what_other_senders_gave_it_only_the_outliers_are_pushed(rig, p
             entries.append(await rig.local.on_shard(0, talk))
     peer.has_joined(entries[0].event)
     peer.stored |= {each.event.event_id: orjson.loads(each.event.json) for each in entries}
-    peer.knows_dates, peer.outliers, peer.when_sent = True, {entries[5].event.event_id}, drop_once
+    peer.outliers, peer.when_sent = {entries[5].event.event_id}, drop_once
     del peer.stored[entries[5].event.event_id]
+    peer.hidden = hidden
     await write_off(rig.local, entries[0])
     peer.start_sender()
     assert sorted(await has_stored(rig, peer, BODIES[:50])) == sorted(BODIES[:50])
-    assert peer.pushed == 2  # With the room's tip.
+    assert peer.pushed == 1
 
 
 async def test_no_event_falls_between_the_last_page_and_the_live_queue(rig, peer):
@@ -154,26 +184,48 @@ async def test_no_event_falls_between_the_last_page_and_the_live_queue(rig, peer
 
 @pytest.mark.parametrize("lost", [1, 4])
 async def test_a_pull_whose_answer_is_lost_pays_for_nothing(rig, peer, short_silence, lost):
-    await miss(rig.local, peer)
+    await miss(rig.local, peer, others=1)
     peer.lost_answers = {lost}
     peer.start_sender()
     assert sorted(await has_stored(rig, peer, BODIES)) == sorted(BODIES)
 
 
-async def test_a_server_that_cannot_reach_us_is_pushed_everything(rig, peer, short_silence):
-    await miss(rig.local, peer)
+@pytest.mark.parametrize("others", [0, 1, 3])
+async def test_a_server_that_cannot_reach_us_is_pushed_everything(rig, peer, short_silence, others):
+    """That includes the parents from other servers, without which it drops our events."""
+    await miss(rig.local, peer, BODIES[:40], others)
     peer.can_pull = False
     peer.start_sender()
-    assert await has_stored(rig, peer, BODIES) == BODIES
+    assert await has_stored(rig, peer, BODIES[:40]) == BODIES[:40]
 
 
-@pytest.mark.parametrize("event_status", [None, 404, 502])
-async def test_so_is_one_that_never_pulls(rig, peer, short_silence, event_status):
+async def test_so_it_is_for_one_live_event(rig, peer, short_silence):
+    [first] = await uncut(rig.local, ["first"], others=50)
+    peer.stored[first.event.event_id], peer.can_pull = {"content": {}}, False
+    peer.start_sender()
+    await say_live(rig.local, peer, ["live"], first.event.room_id)
+    assert await has_stored(rig, peer, ["live"]) == ["live"]
+
+
+@pytest.mark.parametrize("status", [403, 404, 502])
+async def test_a_synapse_that_refuses_all_questions_gets_each_page_twice(
+    rig, peer, short_silence, status
+):
     await miss(rig.local, peer)
     peer.can_pull = peer.needs_parents = False
-    peer.event_status = event_status
+    peer.hidden, peer.hidden_status = set(QUESTIONS), status
     peer.start_sender()
-    assert sorted(await has_stored(rig, peer, BODIES)) == sorted(BODIES)
+    assert await has_stored(rig, peer, BODIES) == BODIES
+    assert peer.pushed == 2 * len(BODIES)
+
+
+async def test_a_server_that_hides_even_its_name_gets_each_event_once(rig, peer):
+    await miss(rig.local, peer)
+    peer.can_pull = peer.needs_parents = False
+    peer.hidden = {"version", *QUESTIONS}
+    peer.start_sender()
+    assert await has_stored(rig, peer, BODIES) == BODIES
+    assert peer.pushed == len(BODIES)
 
 
 async def test_a_queue_that_keeps_filling_does_not_start_the_waits_again(rig, peer, short_silence):
@@ -183,7 +235,7 @@ async def test_a_queue_that_keeps_filling_does_not_start_the_waits_again(rig, pe
 
     await miss(rig.local, peer)
     peer.is_working.clear()
-    peer.event_status, front = 502, peer.start_sender()
+    peer.hidden, front = set(QUESTIONS), peer.start_sender()
     await eventually(lambda: peer.queue)
     queue_of(front)._transmitter.conduct.is_excused = lambda waiting: False
     await eventually(fill_the_queue)
@@ -200,7 +252,7 @@ async def test_a_server_that_is_stuck_loses_nothing(
         for body in LIVE[:40]:
             say(room, body)
 
-    monkeypatch.setattr(replay, "TRIES", 1000)
+    monkeypatch.setattr(window, "TRIES", 1000)
     monkeypatch.setattr(OutboundLog, "add_pdu", lambda *_: True)
     room_id = await miss(rig.local, peer)
     await rig.local.on_shard(0, talk)
@@ -218,107 +270,156 @@ async def test_a_server_that_is_stuck_loses_nothing(
     assert {"redacts": "$secret"} in peer.contents()
 
 
-@pytest.mark.parametrize("cause", ["a refusal", "a hang", "a dead sender"])
-async def test_a_long_queue_becomes_a_debt(rig, peer, monkeypatch, skip, cause):
-    async def hold_until_all_is_queued(transaction):
-        del peer.when_sent
-        await eventually(lambda: len(queue_of(front).pdus) == len(LIVE))
-        if cause == "a hang":
-            skip(3, is_running=True)
-        if cause == "a dead sender":
-            monkeypatch.setattr(destination, "now_ms", lambda: now_ms() + 11_000)
-        return 503 if cause == "a refusal" else None
-
-    peer.when_sent, front = hold_until_all_is_queued, peer.start_sender()
+@pytest.mark.parametrize("only", [None, *QUESTIONS])
+async def test_a_burst_goes_no_faster_than_it_is_stored(rig, peer, only):
+    """Whichever one question its proxy lets through. It fetches nothing, so gives no other sign."""
+    peer.can_pull = peer.needs_parents = False
+    peer.hidden = {"version", *QUESTIONS} - {only} if only else set()
     peer.is_working.clear()
-    await say_live(rig.local, peer, LIVE)
-    await eventually(lambda: peer.asked or peer.pushed == len(LIVE))
+    with distinct_dates():
+        await say_live(rig.local, peer, BODIES)
+    peer.start_sender()
+    await eventually(lambda: peer.asked > 8 or peer.pushed == len(BODIES))
     peer.is_working.set()
-    assert await has_stored(rig, peer, LIVE) == LIVE
+    await eventually(lambda: is_trimmed(rig))
+    assert (peer.bodies(), peer.pushed) == (BODIES, len(BODIES))
 
 
-@pytest.fixture
-def nothing_is_late(monkeypatch):
-    """However slow the machine."""
-    monkeypatch.setattr(blame, "PROMPT_S", 3600)
-    monkeypatch.setattr(destination, "SILENCE_S", 3600)
-
-
-async def test_a_burst_goes_to_a_prompt_server_with_no_question(rig, peer, nothing_is_late):
-    peer.most_queued, peer.event_status = 10_000, 404
+async def test_a_burst_goes_to_other_software_with_no_question(rig, peer):
+    peer.most_queued, peer.software = 10_000, "Other"
     peer.start_sender()
     await say_live(rig.local, peer, LIVE)
     assert await has_stored(rig, peer, LIVE) == LIVE
     assert (peer.asked, peer.pulls, peer.pushed) == (0, 0, len(LIVE))
 
 
-async def test_what_it_drops_of_a_burst_is_sent_again(rig, peer, monkeypatch, nothing_is_late):
+@pytest.mark.parametrize("fault", [None, "a dead sender", "a cut", "a write-off"])
+async def test_what_others_bursts_make_it_drop_is_sent_again(rig, peer, short_silence, fault):
+    """It stores the newest, so that one's presence proves nothing about the others."""
+    peer.most_queued, peer.can_pull, peer.needs_parents = 0, False, False
     peer.is_working.clear()
-    peer.start_sender()
-    await say_live(rig.local, peer, LIVE)
-    await eventually(lambda: peer.pushed == len(LIVE))
+    front = peer.start_sender()
+    await say_live(rig.local, peer, bodies := LIVE[:10])
+    await eventually(lambda: peer.asked and len(peer.queue) == len(bodies))
+    if fault == "a dead sender":
+        front.stop()
+        await rig.local.reopen(0)
+        peer.start_sender()
+    elif fault == "a cut":
+        await rig.local.call(compact_room, next(iter(peer.queue.values()))["room_id"])
+    elif fault:
+        await eventually(lambda: peer.asked > 2)
+        queue_of(front).write_off_soon("the outbound log is full")
+        await eventually(lambda: is_trimmed(rig))
     peer.is_working.set()
-    await eventually(lambda: LIVE[-1] in peer.bodies())
-    assert peer.bodies() == LIVE[-11:]
-    pass_time(monkeypatch, refusals.FIRST_REST_MS / 1000)
-    await rig.local.on_shard(0, refusals.try_again)
-    assert await has_stored(rig, peer, LIVE) == LIVE[-11:] + LIVE[:-11]
+    assert sorted(await has_stored(rig, peer, bodies)) == bodies
 
 
-async def test_so_is_what_it_drops_just_before_a_replay(rig, peer, nothing_is_late):
-    async def fail_halfway(transaction):
-        if peer.pushed >= len(LIVE) / 2:
-            del peer.when_sent
-            await eventually(lambda: peer.pushed + len(queue_of(front).pdus) == len(LIVE))
-            return 503
-        return None
-
-    peer.when_sent, front = fail_halfway, peer.start_sender()
-    peer.is_working.clear()
-    await say_live(rig.local, peer, LIVE)
-    await eventually(lambda: peer.asked)
-    peer.is_working.set()
-    assert sorted(await has_stored(rig, peer, LIVE)) == sorted(LIVE)
-
-
-@pytest.mark.parametrize("gap", ["short", "long", "compacted"])
+@pytest.mark.parametrize("is_cut", [False, True])
+@pytest.mark.parametrize("is_live", [False, True])
 async def test_so_is_what_it_drops_after_being_stuck_for_all_our_tries(
-    rig, peer, monkeypatch, short_silence, gap
+    rig, peer, monkeypatch, try_again, is_live, is_cut
 ):
-    room_id = await miss(rig.local, peer)
+    peer.can_pull = peer.needs_parents = False
     peer.is_working.clear()
-    peer.start_sender()
-    await eventually(lambda: is_caught_up(rig.local))
-    if gap == "long":
-        monkeypatch.setattr(catch_up, "MAX_SCANNED", 50)
-    if gap == "compacted":
-        await rig.local.call(compact_room, room_id)
+    with monkeypatch.context() as patch:
+        patch.setattr(window, "RESEND_S", 0)
+        await (say_live if is_live else miss)(rig.local, peer, BODIES)
+        first = peer.start_sender()
+        await eventually(lambda: is_trimmed(rig))
+        await eventually(lambda: is_caught_up(rig.local))
+    first.stop()
+    await rig.local.reopen(0)
+    if is_cut:
+        await rig.local.call(compact_room, next(iter(peer.queue.values()))["room_id"])
     peer.is_working.set()
     await eventually(lambda: not peer.queue)
-    pass_time(monkeypatch, refusals.FIRST_REST_MS / 1000)
-    await rig.local.on_shard(0, refusals.try_again)
-    assert sorted(await has_stored(rig, peer, BODIES)) == sorted(BODIES)
+    assert peer.bodies() == BODIES[-1:]
+    peer.start_sender()
+    assert await try_again(peer, BODIES) == BODIES[-1:] + BODIES[:-1]
+
+
+async def test_an_event_that_it_will_not_store_holds_up_no_other(
+    rig, peer, short_silence, try_again
+):
+    """Its next try falls due while the replay still runs."""
+
+    async def hand_back(transaction):
+        await rig.local.on_shard(0, refusals.try_again)
+
+    await miss(rig.local, peer)
+    peer.can_pull = peer.needs_parents = False
+    peer.ignored, peer.when_sent = BODIES[:1], hand_back
+    peer.start_sender()
+    await eventually(lambda: peer.bodies() == BODIES[1:])
+    del peer.when_sent
+    await eventually(lambda: is_caught_up(rig.local))
+    peer.ignored = ()
+    assert await try_again(peer, BODIES) == BODIES[1:] + BODIES[:1]
+
+
+@pytest.mark.parametrize("just_before", [debts.settle, absences.caught_up])
+async def test_the_end_of_a_replay_erases_no_newer_debt(rig, peer, monkeypatch, just_before):
+    """While lanes change hands, a second sender can write the server off."""
+
+    def cross(shard, *arguments, real=just_before.function):
+        monkeypatch.setattr(just_before, "function", real)
+        debts.owe(shard, 0, PEER, {room_id: say(require_room(shard, room_id), "b").number})
+        absences.write_off(shard, PEER, {room_id: None}, [])
+        return real(shard, *arguments)
+
+    monkeypatch.setattr(OutboundLog, "add_pdu", lambda *_: True)
+    room_id = await miss(rig.local, peer, ["a"])
+    monkeypatch.setattr(just_before, "function", wraps(just_before.function)(cross))
+    peer.start_sender()
+    await eventually(lambda: is_caught_up(rig.local))
+    await eventually(lambda: not peer.queue)
+    assert peer.bodies() == ["a", "b"]
+
+
+async def test_a_rooms_tip_does_not_overtake_the_log(rig, peer, monkeypatch):
+    room_id = (await uncut(rig.local, ["first"]))[0].event.room_id
+    await say_live(rig.local, peer, ["a", "b"], room_id)
+    assert (await rig.local.call(catch_up.missed_events, room_id, PEER, 0, 0)).tips == []
 
 
 async def test_another_event_of_the_same_date_is_no_proof(rig, peer, monkeypatch, short_silence):
     with monkeypatch.context() as patch:
         patch.setattr(clock, "wall_s", partial(float, clock.wall_s()))
-        await miss(rig.local, peer)
-    peer.knows_dates, peer.lost_answers = True, {4}
+        await miss(rig.local, peer, BODIES[:10])
+    peer.most_queued, peer.can_pull, peer.needs_parents = 5, False, False
     peer.start_sender()
-    assert await has_stored(rig, peer, BODIES) == BODIES
+    assert sorted(await has_stored(rig, peer, BODIES[:10])) == BODIES[:10]
 
 
-async def test_events_that_it_rejects_do_not_end_the_pacing(
-    rig, peer, monkeypatch, short_silence, caplog
-):
-    with monkeypatch.context() as patch:
-        patch.setattr(clock, "wall_s", count(clock.wall_s() - 60, 0.002).__next__)
+async def test_events_that_it_rejects_are_not_sent_again(rig, peer):
+    with distinct_dates():
         await miss(rig.local, peer)
-    peer.knows_dates, peer.rejected = True, BODIES[::3]
+    peer.rejected = BODIES[::3]
     peer.start_sender()
     assert await has_stored(rig, peer, BODIES) == BODIES
-    assert "shows nothing" not in caplog.text
+    assert peer.pushed == len(BODIES)
+
+
+async def test_when_questions_queue_one_does_for_a_page(rig, peer):
+    """But not for a page of which the server lacks an event, or an event's parent."""
+
+    async def lacking_and_questions():
+        peer.asked = 0
+        return await questions.lacking(pdus), peer.asked
+
+    entries = await uncut(rig.local, BODIES[:9])
+    peer.stored |= {each.event.event_id: orjson.loads(each.event.json) for each in entries}
+    pdus = [Pdu(each.event, "12", number=each.number) for each in entries[1:]]
+    questions = Questions(peer.start_sender(), PEER)
+    questions.turns.locked = partial(next, iter([True]), False)
+    assert await lacking_and_questions() == ([], 1)
+    for gone, lacking in (entries[0], []), (entries[4], [pdus[3]]):
+        kept = peer.stored.pop(gone.event.event_id)
+        questions.turns.locked = partial(next, iter([True]), False)
+        found, asked = await lacking_and_questions()
+        assert (found, asked > len(pdus)) == (lacking, True)
+        peer.stored[gone.event.event_id] = kept
 
 
 async def test_questions_leave_room_for_members_requests(rig, peer, monkeypatch, short_silence):

@@ -31,7 +31,7 @@ async def test_a_key_that_is_queued_during_a_catch_up_goes_before_the_tips(rig, 
         is_queued.set()
 
     def missed_events(
-        shard: object, room_id: str, server: str, start: int, after: int
+        shard: object, room_id: str, server: str, start: int, after: int, known: int
     ) -> catch_up.Page:
         is_reading.set()
         shard.wait(is_queued.wait())

@@ -9,6 +9,7 @@ import orjson
 import pytest
 
 from cairn.cluster.front import Front
+from cairn.federation.client import FederationClient
 from cairn.federation.send.front import blame, destination, sender, transmitter
 from cairn.federation.send.front.transmitter import Transmitter
 from cairn.federation.send.shard import absences
@@ -46,6 +47,9 @@ async def rig(tmp_path, monkeypatch, request):
         await asyncio.sleep(0.02)
         return 200
 
+    async def software(*_, **__):
+        return b'{"server":{"name":"Cairn"}}'
+
     def start_sender():
         front = Front("f0", local.server_name, key, local.settings, local.cluster)
         front.service(sender.Sender)
@@ -53,6 +57,7 @@ async def rig(tmp_path, monkeypatch, request):
         return front
 
     monkeypatch.setattr(Transmitter, "_attempt", attempt)
+    monkeypatch.setattr(FederationClient, "call_raw", software)
     monkeypatch.setattr(transmitter, "RETRY", Backoff(0.01, 0.01))
     monkeypatch.setattr(sender, "ACKNOWLEDGE_INTERVAL_S", 0.01)
     (key := tmp_path / "key").write_text(SigningKey.generate("cairn.test").to_text())

@@ -17,7 +17,6 @@ def has_written_off(home):
 async def write_off(home, peers, alice, bodies):
     """A peer that pulls nothing, its room, and the IDs of the messages that it has missed."""
     peer = await peers.add_server()
-    peer.pulls = False
     await alice.join((room := found_room(peers, peer)).id)
     before = await alice.send(room.id, text("before"))
     await eventually(lambda: before in room.events)
@@ -42,4 +41,4 @@ async def test_every_page_is_sent_on_its_return(world, new_user):
         bodies = [f"message {number}" for number in range(70)]
         peer, room, sent = await write_off(home, peers, await new_user(home), bodies)
         await come_back(peers, peer, room, sent[-1])
-        await eventually(lambda: all(each in room.events for each in sent))
+        assert [each for each in room.events if each in sent] == sent

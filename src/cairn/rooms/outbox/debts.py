@@ -1,4 +1,4 @@
-"""What a room owes to servers that have been written off, or have fallen behind in it.
+"""What a room owes to servers that have been written off.
 
 Our events are replayed to such a server, since a cut could take them before it fetched them.
 For those that were cut meanwhile, see `undelivered`, which may have to drop some. A server must
@@ -6,7 +6,7 @@ still hear of a redaction of something that it holds, and that it was put out. S
 two kinds, and keeps them through cuts while any server may be owed them.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 from msgspec import Struct
 
@@ -15,8 +15,6 @@ from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
-from cairn.runtime.cache import Cache
-from cairn.runtime.memory import MIB, MemoryClass
 
 OWED_FOR_MS = 30 * DAY_MS
 """How long anything is kept for a server that is away."""
@@ -40,9 +38,8 @@ DEBTS = Records(
     129, "debts of rooms", int, Retention(Keep.QUEUE, "Until the server is caught up.", (WORKING,))
 )
 """By room and server: the number of the first event that the server missed."""
-REPLAYS = Records(
-    245, "replays of rooms", int, Retention(Keep.QUEUE, "As long as the debt.", (WORKING,))
-)
+_WITH_THE_DEBT = Retention(Keep.QUEUE, "As long as the debt.", (WORKING,))
+REPLAYS = Records(245, "replays of rooms", int, _WITH_THE_DEBT)
 """Beside a debt: the number from which to replay, or 0 for no replay. With no row, the debt's own.
 
 A debt for an event that the server refuses lasts for weeks, while it takes all the later ones.
@@ -52,10 +49,8 @@ RETURNS = Records(
 )
 """By room and server: where its debt began, and when it last took some. A stock server answers
 first, and only later asks for the parents of what it took."""
-
-_pages: Cache[tuple[str, str], dict[str, bool]] = Cache(MemoryClass("pages of replays", 8 * MIB))
-"""By room and server: the events being replayed, and whether it has pulled each. If this is lost,
-they are pushed."""
+VERSIONS = Records(470, "versions of debts", int, _WITH_THE_DEBT)
+"""Changes whenever more is to be replayed. Only a sender that has read the debt since may pay."""
 
 
 @operation("federation.owe")
@@ -65,6 +60,8 @@ def owe(
     for room_id, number in first_missed.items():
         starts = replay_start(shard, room_id, server), 0 if was_sent else max(number, 1)
         REPLAYS.put(shard, room_id, server, value=min(filter(None, starts), default=0))
+        if not was_sent:
+            VERSIONS.put(shard, room_id, server, value=shard.next_position())
         if (known := DEBTS.get(shard, room_id, server)) is None or number < known:
             DEBTS.put(shard, room_id, server, value=number)
 
@@ -75,9 +72,12 @@ def replay_start(shard: Shard, room_id: str, server: str) -> int:
 
 
 @operation("federation.pay")
-def pay(shard: Shard, room_id: str, server: str, start: int, through: int, is_whole: bool) -> None:
+def pay(
+    shard: Shard, room_id: str, server: str, version: int, through: int, is_whole: bool
+) -> None:
     """So that a replay which fails need not start again. `is_whole` says that none was refused."""
-    if not 0 < start <= replay_start(shard, room_id, server) <= through:
+    is_current = version == (VERSIONS.get(shard, room_id, server) or 0)
+    if not (is_current and 0 < replay_start(shard, room_id, server) <= through):
         return
     REPLAYS.put(shard, room_id, server, value=through + 1)
     first_missed = DEBTS.get(shard, room_id, server)
@@ -87,43 +87,27 @@ def pay(shard: Shard, room_id: str, server: str, start: int, through: int, is_wh
 
 
 @operation("rooms.debts.settle", is_postable=True)
-def settle(shard: Shard, room_id: str, server: str, is_whole: bool = True) -> None:
-    if not is_whole:  # The debt stays, for the event that the server refuses.
+def settle(
+    shard: Shard, room_id: str, server: str, is_whole: bool = True, version: int = 0
+) -> bool:
+    if version != (VERSIONS.get(shard, room_id, server) or 0):
+        return False
+    VERSIONS.delete(shard, room_id, server)
+    if is_whole:
+        _note_return(shard, room_id, server)
+        DEBTS.delete(shard, room_id, server)
+        REPLAYS.delete(shard, room_id, server)
+    else:  # The debt stays, for the events that were set aside.
         REPLAYS.put(shard, room_id, server, value=0)
-        return
-    _note_return(shard, room_id, server)
-    DEBTS.delete(shard, room_id, server)
-    REPLAYS.delete(shard, room_id, server)
+    return True
 
 
-def paid_from(shard: Shard, room_id: str, server: str) -> int:
-    """Where the debt began that the server has lately taken, or 0."""
-    return (RETURNS.get(shard, room_id, server) or (0, 0))[0]
-
-
-def is_being_replayed(shard: Shard, room_id: str, server: str, number: int) -> bool:
-    """Or already has been, by the replay under way. Going back for that could go on for ever."""
-    start = replay_start(shard, room_id, server)
-    return start > 0 and min(start, paid_from(shard, room_id, server) or start) <= number
-
-
-def watch_pulls(room_id: str, server: str, page: list[str]) -> None:
-    known = _pages.get((room_id, server), {})
-    _pages[room_id, server] = {event_id: known.get(event_id, False) for event_id in page}
-
-
-def note_pull(room_id: str, server: str, event_ids: Iterable[str]) -> None:
-    """The server has asked for the parents of some of these, and is being given the others."""
-    if page := _pages.get((room_id, server)):
-        pulled = page.keys() & event_ids
-        if any(page[event_id] for event_id in pulled):  # An earlier answer may have been lost.
-            page.update(dict.fromkeys(page, False))
-        page.update(dict.fromkeys(pulled, True))
-
-
-@operation("debts.pulled_by")
-def pulled_by(shard: Shard, room_id: str, server: str) -> set[str]:
-    return {each for each, is_pulled in _pages.get((room_id, server), {}).items() if is_pulled}
+@operation("debts.list_unshown")
+def list_unshown(shard: Shard, room_id: str, numbers: list[int]) -> None:
+    """So that every try of the debt sends them. Having no date, they last only until a cut."""
+    for number in numbers:
+        if number and ESSENTIALS.get(shard, room_id, number) is None:
+            ESSENTIALS.put(shard, room_id, number, value=Essential(0, ""))
 
 
 def _note_return(shard: Shard, room_id: str, server: str) -> None:

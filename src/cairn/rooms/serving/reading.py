@@ -31,7 +31,6 @@ from cairn.rooms.model import (
     StateVersion,
     Unknown,
 )
-from cairn.rooms.outbox.debts import note_pull
 from cairn.rooms.outbox.undelivered import copy_for
 from cairn.rooms.past.past_states import PastState
 from cairn.rooms.registry import find_event, require_room
@@ -279,7 +278,6 @@ def read_missing(
         tips = [found.entry.event for found in map(walk.lookup, latest) if isinstance(found, Found)]
         reading = walk.run([parent for tip in tips for parent in tip.prev_events], limit)
     reading.events.sort(key=lambda event: event.depth)
-    note_pull(room_id, origin, (event.event_id for event in tips + reading.events))
     reading.strands_own_tip = any(
         server_of(tip.sender) == shard.server_name and tip.event_id in room.extremities
         for tip in tips

@@ -89,7 +89,7 @@ class Conduct:
         self._faults = faults
         self._began_at = inf
         """Of the delivery under way."""
-        self._owed_s, self._failed_at = 0.0, -inf
+        self._owed_s = 0.0
         self._gained_at, self._waiting = -inf, 0
         """When its queue was last seen to be our fault or shorter, and its length then."""
 
@@ -99,8 +99,7 @@ class Conduct:
         if is_present:
             self._faults.note_asked(self._server)
 
-    def note_answer(self, is_retry: bool = False) -> None:
-        self._failed_at = monotonic_s() if is_retry else self._failed_at
+    def note_answer(self) -> None:
         self._faults.note_answer()
 
     def note_unreached(self) -> None:
@@ -113,10 +112,6 @@ class Conduct:
     def waited_s(self) -> float:
         """For the delivery under way, since it could have succeeded."""
         return self._since(self._faults.unable_at())
-
-    def is_slow(self) -> bool:
-        """Whether the server has lately kept us waiting, by failing, hanging or answering late."""
-        return self._owed_s > PROMPT_S or monotonic_s() - self._failed_at < MOST_OWED_S
 
     def is_excused(self, waiting: int) -> bool:
         """Whether a queue of this length is ours to answer for, even if space is short.

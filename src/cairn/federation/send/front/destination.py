@@ -3,22 +3,24 @@
 import asyncio
 import logging
 from bisect import bisect_left
-from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
-from itertools import chain
+from collections.abc import Iterator, Sequence
+from itertools import chain, compress
 
 from msgspec.structs import replace
 
-from cairn.federation.send.front.parcels import Context, Parcel
-from cairn.federation.send.front.replay import SILENCE_S, Replay, Turns
+from cairn.federation.send.front.parcels import Context, Parcel, mark_delivered
+from cairn.federation.send.front.questions import Questions
+from cairn.federation.send.front.replay import ROOMS_AT_ONCE, Replay
 from cairn.federation.send.front.transmitter import Transmitter, rest_after
+from cairn.federation.send.front.window import Window
 from cairn.federation.send.shard.absences import caught_up, owed_to, postpone, seal_updates
-from cairn.federation.send.shard.catch_up import PAGE_EVENTS, owe_rows
+from cairn.federation.send.shard.catch_up import owe_rows
 from cairn.federation.send.shard.key_updates import KeyBatch, close_batch
+from cairn.federation.send.shard.refusals import set_aside
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, how_many_fit, pack_signals
-from cairn.rooms.outbox.debts import settle
-from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu
-from cairn.runtime.clock import monotonic_s, now_ms
+from cairn.rooms.outbox.debts import list_unshown, settle
+from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu, SentRow
+from cairn.runtime.clock import monotonic_s
 
 logger = logging.getLogger(__name__)
 
@@ -48,7 +50,10 @@ class Destination:
         self._owed_rooms: set[str] = set()
         """Their debts will bring the server whatever comes before their replays begin."""
         self._replays: dict[str, tuple[Replay, asyncio.Task[None]]] = {}
-        self._turns = Turns()
+        self._windows: dict[str, tuple[Window, asyncio.Task[None]]] = {}
+        self._questions = Questions(context.front, self.server)
+        self._turns = asyncio.Semaphore(ROOMS_AT_ONCE), asyncio.Semaphore(ROOMS_AT_ONCE)
+        self._settling, self._absence_version = asyncio.Lock(), 0
         self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
         self._has_begun = self._is_stopped = self._must_catch_up = False
         self._is_present = False
@@ -56,10 +61,17 @@ class Destination:
         self._task: asyncio.Task[None] | None = None
         self._alarm: asyncio.Future[None] | None = None
 
+    @property
+    def is_busy(self) -> bool:
+        return self.is_active or bool(self._windows)
+
     def add_pdu(self, parcel: Parcel, room_id: str) -> None:
-        if room_id in self._owed_rooms:
+        replay = self._replays.get(room_id)
+        if room_id in self._owed_rooms or (replay and replay[0].takes(parcel)):
             return
-        if not (room_id in self._replays and self._is_replayed(parcel)):
+        if room_id in self._windows or not self._questions.is_trusted:
+            self._queue([parcel], room_id)
+        else:
             self.pdus.append(parcel)
             if not self.is_active or self._alarm or len(self.pdus) >= MAX_PDUS:
                 self._wake()
@@ -79,9 +91,14 @@ class Destination:
         if not self.is_active or self._alarm or len(signals) >= MAX_SIGNALS:
             self._wake()
 
+    def events(self) -> list[Parcel]:
+        unchecked = [parcel for parcel in self.pdus if parcel.room_id not in self._windows]
+        return [*chain(unchecked, *(window.parcels for window, _ in self._windows.values()))]
+
     def parcels(self) -> Iterator[Parcel]:
-        held = (parcel for replay, _ in self._replays.values() for parcel in replay.held)
-        return chain(self.pdus, held, self._edus, self._signals_sent, self._signals.values())
+        held = [replay.held for replay, _ in self._replays.values()]
+        held += [window.parcels for window, _ in self._windows.values()]
+        return chain(self.pdus, *held, self._edus, self._signals_sent, self._signals.values())
 
     def note_absence(self, retry_at: float) -> None:
         self._retry_at, self._must_catch_up = retry_at, True
@@ -93,9 +110,10 @@ class Destination:
         Nothing happens if the queue is our own fault. The shards then hold their sends instead.
         """
         waiting = len(self.pdus) + len(self._edus)
-        if self._must_write_off or not self.is_active:
+        if self._must_write_off or not self.is_busy:
             return
-        if not self._transmitter.conduct.is_excused(waiting):
+        is_late = any(window.is_late for window, _ in self._windows.values())
+        if is_late or not self._transmitter.conduct.is_excused(waiting):
             logger.warning("%s is written off: %s", self.server, reason)
             self._must_write_off = True
             if self._is_sending:
@@ -106,11 +124,28 @@ class Destination:
         """For good. Another sender takes over from the shards' cursors."""
         self._is_running = True  # So that a turn that it is waiting for starts nothing.
         self._is_stopped = True
-        self._end_replays(set(self._replays))
+        self._withdraw({*self._replays, *self._windows})
         if self._task is not None:
             self._task.cancel()
         if self._is_sending:
             self._transmitter.abandon()
+
+    def _queue(self, parcels: list[Parcel], room_id: str) -> None:
+        if room_id not in self._windows:
+            window = Window(self._context, self._questions, self._enqueue, self._owe_unshown)
+            self._windows[room_id] = window, self._context.tasks.spawn(self._watch(room_id))
+        (window := self._windows[room_id][0]).add(parcels)
+        if len(window.parcels) > MAX_QUEUED:
+            self.write_off_soon("too much is waiting for it")
+
+    async def _watch(self, room_id: str) -> None:
+        await self._windows[room_id][0].run()
+        del self._windows[room_id]
+
+    def _enqueue(self, parcels: list[Parcel]) -> None:
+        if parcels:
+            self.pdus += [replace(each, arrival=next(self._context.arrivals)) for each in parcels]
+            self._wake()
 
     def _wake(self) -> None:
         if self._alarm is not None:
@@ -169,9 +204,6 @@ class Destination:
             await self._catch_up()
         elif ended := [room_id for room_id, (_, task) in self._replays.items() if task.done()]:
             await self._settle(ended)
-        elif backlogs := self._rooms_with_backlogs():
-            logger.info("%s has fallen behind in %s", self.server, ", ".join(backlogs))
-            await self._write_off_rooms(backlogs)
         elif self._replays and not (self.pdus or self._edus or self._signals):
             await self._sleep(None)
         else:
@@ -189,16 +221,6 @@ class Destination:
             self._owed_rooms.clear()  # Another sender has caught the server up.
             self._is_present = True
         self._is_checked = self._has_begun = True
-
-    def _rooms_with_backlogs(self) -> set[str]:
-        """Queues that could overrun the server. A young one is only the room's present rate."""
-        if len(self.pdus) <= PAGE_EVENTS or not isinstance(row := self.pdus[PAGE_EVENTS].row, Pdu):
-            return set()
-        age_ms = now_ms() - row.event.origin_server_ts if self.pdus[PAGE_EVENTS].number else 0
-        if not (age_ms > SILENCE_S * 1000 or self._transmitter.conduct.is_slow()):
-            return set()
-        lengths = Counter(parcel.room_id for parcel in self.pdus if parcel.number)
-        return {room_id for room_id, length in lengths.items() if length > PAGE_EVENTS}
 
     async def _send_queued(self) -> None:
         edus = _fitting(self._edus, MAX_EDUS)
@@ -219,9 +241,7 @@ class Destination:
         if (edus or pdus or signals) and await self._deliver(edus, pdus, signals):
             del self.pdus[: len(pdus)], self._edus[: len(edus)]
             self._signals_sent = []
-            for parcel in pdus if self._replays else ():
-                if parcel.delivered:
-                    parcel.delivered.set()
+            mark_delivered(pdus)
 
     async def _send_batch(self, batch: KeyBatch) -> bool:
         if not await self._deliver(self._context.parcels(batch.updates), [], (), batch.sealed_ms):
@@ -249,10 +269,7 @@ class Destination:
             raise asyncio.CancelledError
         self._is_present = is_taken
         if is_taken and (refused := self._transmitter.refused):
-            parcels = [parcel for parcel in pdus + edus if parcel.json in refused]
-            for room_id in self._replays.keys() & {parcel.room_id for parcel in parcels}:
-                self._replays[room_id][0].is_whole = False
-            await self._owe(parcels, are_refused=True)
+            await self._set_aside([parcel.row for parcel in pdus + edus if parcel.json in refused])
         elif not (is_taken or self._must_write_off):
             if patience_s:
                 logger.info("%s is written off: it does not answer", self.server)
@@ -278,28 +295,43 @@ class Destination:
         self._signals, self._signals_sent = {}, []
         self._must_write_off = False
 
-    async def _write_off_rooms(self, room_ids: Collection[str]) -> None:
-        self._end_replays(room_ids)
-        await self._owe([parcel for parcel in self.pdus if parcel.room_id in room_ids])
-        self._owed_rooms.update(room_ids)
+    async def _write_off_rooms(self, room_ids: set[str]) -> None:
+        """A room that has had its first event meanwhile gets a debt too."""
+        owed = set[str]()
+        while new := [p for p in self._logged(room_ids) if p.room_id not in owed]:
+            await self._owe(new)
+            owed.update(parcel.room_id for parcel in new)
+        self._owed_rooms |= owed
+        self._withdraw(room_ids)
+
+    def _logged(self, room_ids: set[str]) -> list[Parcel]:
+        return [parcel for parcel in self.parcels() if parcel.number and parcel.room_id in room_ids]
+
+    def _withdraw(self, room_ids: set[str]) -> None:
+        for running in self._replays, self._windows:
+            for room_id in running.keys() & room_ids:
+                running.pop(room_id)[1].cancel()
         self.pdus = [parcel for parcel in self.pdus if parcel.room_id not in room_ids]
 
-    async def _owe(self, parcels: list[Parcel], are_refused: bool = False) -> None:
+    async def _owe(self, parcels: list[Parcel]) -> None:
         self._is_checked = False
-        await owe_rows(self._context.front, self.server, [p.row for p in parcels], are_refused)
+        await owe_rows(self._context.front, self.server, [p.row for p in parcels], False)
 
-    def _end_replays(self, room_ids: Collection[str]) -> None:
-        """Their debts stay, and the live events that they held are queued again."""
-        for room_id in self._replays.keys() & room_ids:
-            replay, task = self._replays.pop(room_id)
-            task.cancel()
-            self.pdus += [replace(p, arrival=next(self._context.arrivals)) for p in replay.held]
-        self.pdus = [each for each in self.pdus if each.number or each.room_id not in room_ids]
+    async def _set_aside(self, rows: Sequence[SentRow]) -> None:
+        async with self._settling:
+            await owe_rows(self._context.front, self.server, rows, True)
+            for row in rows:
+                if isinstance(row, Pdu) and row.event.room_id in self._replays:
+                    self._replays[row.event.room_id][0].is_whole = False
+
+    async def _owe_unshown(self, pdus: list[Pdu]) -> None:
+        await self._context.call(list_unshown, pdus[0].event.room_id, [p.number for p in pdus])
+        await self._set_aside(pdus)
 
     async def _wait_out_absence(self, retry_at: float) -> None:
         self._is_present = False
-        self._end_replays(set(self._replays))
-        if next(self.parcels(), None):
+        if self._replays or any(self.parcels()):
+            await self._write_off_rooms({*self._replays, *self._windows})
             await self._write_off()
             await asyncio.sleep(WRITE_OFF_INTERVAL_S)
         else:
@@ -327,30 +359,29 @@ class Destination:
                 await call(caught_up, self.server, [], list(owed.edus))
         elif not owed.rooms:
             self._is_checked = False
-        for room_id in (begun := owed.rooms.keys() - self._replays.keys()):
-            replay = Replay(self._context, self._turns, self.server, room_id, self._push)
+        begun, self._absence_version = owed.rooms.keys() - self._replays.keys(), owed.version
+        held: dict[str, list[Parcel]] = {room_id: [] for room_id in begun}
+        for parcel in self._logged(begun):
+            held[parcel.room_id].append(parcel)
+        self._withdraw(begun)
+        for room_id, live in held.items():
+            replay = Replay(self._context, self._questions, self._turns, room_id, self._queue, live)
             task = self._context.tasks.spawn(replay.run(owed.rooms[room_id]))
             task.add_done_callback(lambda _: self._wake())
             self._replays[room_id] = replay, task
-        self.pdus = [p for p in self.pdus if not (p.room_id in begun and self._is_replayed(p))]
-
-    def _is_replayed(self, parcel: Parcel) -> bool:
-        return self._replays[parcel.room_id][0].takes(parcel)
-
-    async def _push(self, parcels: list[Parcel]) -> None:
-        if parcels:
-            self.pdus += [replace(each, arrival=next(self._context.arrivals)) for each in parcels]
-            delivered = self.pdus[-1].delivered = asyncio.Event()
-            self._wake()
-            await delivered.wait()
 
     async def _settle(self, room_ids: list[str]) -> None:
-        """Here and not in each replay's task, so that it cannot cross a write-off."""
-        call, ended = self._context.call, {each: self._replays[each][0] for each in room_ids}
-        await asyncio.gather(*[call(settle, r, self.server, ended[r].is_whole) for r in ended])
-        await call(caught_up, self.server, room_ids, [])
-        self._end_replays(ended)
-        self._must_catch_up |= not self._replays
+        """A debt that has been added to since its last page was read stays, and is replayed."""
+        call, server = self._context.call, self.server
+        ended = {room_id: self._replays[room_id][0] for room_id in room_ids}
+        async with self._settling:
+            calls = [call(settle, r, server, ended[r].is_whole, ended[r].version) for r in ended]
+            settled = list(compress(ended, await asyncio.gather(*calls)))
+        if incomplete := [room_id for room_id in settled if not ended[room_id].is_whole]:
+            await call(set_aside, server, incomplete, [])  # Their next try may have fallen due.
+        await call(caught_up, server, settled, [], self._absence_version)
+        self._replays = {r: each for r, each in self._replays.items() if r not in ended}
+        self._must_catch_up |= not self._replays or settled != room_ids
 
 
 def _fitting(queue: list[Parcel], most: int) -> list[Parcel]:

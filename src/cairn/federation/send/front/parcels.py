@@ -1,10 +1,11 @@
 """What a sender queues for servers, and what its queues share."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from itertools import count
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cairn.cluster.front import Front
 from cairn.federation.send.front.pacing import Pacer
@@ -35,6 +36,25 @@ class Parcel(Struct, gc=False):
     @property
     def room_id(self) -> str:
         return self.row.event.room_id if isinstance(self.row, Pdu) else ""
+
+
+def tracked(parcels: list[Parcel]) -> tuple[list[Parcel], asyncio.Event]:
+    """Copies for one server, and an event that is set when the last is delivered."""
+    copies = [replace(parcel, delivered=None) for parcel in parcels]
+    delivered = copies[-1].delivered = asyncio.Event()
+    return copies, delivered
+
+
+def mark_delivered(parcels: list[Parcel]) -> None:
+    for parcel in parcels:
+        if parcel.delivered:
+            parcel.delivered.set()
+
+
+def in_order(parcels: Iterable[Parcel]) -> list[Parcel]:
+    """Of one room. Where an event comes twice, its last parcel stays."""
+    once = {(p.row.number, p.row.event.event_id): p for p in parcels if isinstance(p.row, Pdu)}
+    return [once[key] for key in sorted(once, key=lambda key: key[0])]
 
 
 class Context:

@@ -182,12 +182,15 @@ class _Assignment:
 
     def backlogs(self) -> list[Backlog]:
         now = monotonic_s()
-        waiting = (each for each in self._destinations.values() if each.pdus)
-        oldest = heapq.nsmallest(MAX_BACKLOGS, waiting, key=lambda each: each.pdus[0].arrival)
-        return [
-            Backlog(each.server, len(each.pdus), int((now - each.pdus[0].arrived_at) * 1000))
-            for each in oldest
-        ]
+        queues = (
+            (each.server, each.events()) for each in self._destinations.values() if each.is_busy
+        )
+        backlogs = (
+            Backlog(server, len(events), int((now - min(p.arrived_at for p in events)) * 1000))
+            for server, events in queues
+            if events
+        )
+        return heapq.nlargest(MAX_BACKLOGS, backlogs, key=lambda each: each.lag_ms)
 
     def _on_absence(self, server: str, retry_at: float) -> None:
         if self._mask >> lane_of(server) & 1:
@@ -288,7 +291,7 @@ class _Assignment:
         # Reporting the last round's reading leaves out servers that only await their turn.
         cursors = [Cursor(stream.read_earlier) for stream in self._streams]
         for destination in self._destinations.values():
-            if destination.is_active:
+            if destination.is_busy:
                 _note_debts(destination, cursors)
         self._has_news.clear()
         first_held = self._key_order.first_held()
@@ -301,7 +304,7 @@ class _Assignment:
                 self._has_news.set()
         self._sender.count.review()
         if len(self._destinations) > MAX_IDLE_DESTINATIONS:
-            for server in [name for name, each in self._destinations.items() if not each.is_active]:
+            for server in [name for name, each in self._destinations.items() if not each.is_busy]:
                 del self._destinations[server]
                 self._sender.forget(server)
 

@@ -99,7 +99,7 @@ class Transmitter:
         transaction = self._make(pdus, edus, sealed_ms=self._sealed_ms)
         for failures in count(1):
             if status := await self._attempt(transaction):
-                self.conduct.note_answer(is_retry=failures > 1)
+                self.conduct.note_answer()
             elif not self._is_abandoned:
                 self.conduct.note_unreached()
             if status == 200:

@@ -43,6 +43,8 @@ class Absence(msgspec.Struct, array_like=True, gc=False):
     rest_ms: int = 0
     last_parked: int = 0
     parked_bytes: int = 0  # Stored by format 5, and never read.
+    version: int = 0
+    """Changes with each write-off, so that an earlier catch-up cannot erase its marks."""
 
     def wait_ms(self) -> int:
         """Until the next try. More than a whole rest can only come of a clock that was wrong."""
@@ -58,6 +60,7 @@ class Owed(msgspec.Struct, array_like=True, gc=False):
     """Once no EDUs are left, as room keys go before the messages that they decrypt.
 
     With an event that removed one of the server's users, if a format before 4 stored one."""
+    version: int = 0
 
 
 _ABSENT = Retention(Keep.QUEUE, "Until the server is caught up.", (OUTBOUND,))
@@ -91,6 +94,7 @@ def write_off(
 ) -> None:
     """Keep these for a server that is not keeping up. They were acknowledged, so all are kept."""
     absence = ABSENCES.get(shard, server) or Absence(stamp_ms(shard))
+    absence.version = shard.next_position()
     for room_id, removal in rooms.items():
         if removal or OWED_ROOMS.get(shard, server, room_id) is None:
             OWED_ROOMS.put(shard, server, room_id, value=[removal] if removal else [])
@@ -145,7 +149,7 @@ def owed_to(shard: Shard, server: str) -> Owed:
         for number in updates:
             _unpark(shard, server, number)
         return Owed(seal(shard, server, list(updates.values())), edus)
-    owed = Owed()
+    owed = Owed(version=(ABSENCES.get(shard, server) or Absence(0)).version)
     for key, removal in OWED_ROOMS.under(shard, server):
         owed.rooms[parts_of(key, str)[0]] = removal[0] if removal else None
         shard.pause()
@@ -158,9 +162,11 @@ def owed_to(shard: Shard, server: str) -> Owed:
 
 
 @operation("federation.caught_up")
-def caught_up(shard: Shard, server: str, rooms: list[str], edus: list[int]) -> None:
+def caught_up(
+    shard: Shard, server: str, rooms: list[str], edus: list[int], version: int = 0
+) -> None:
     if absence := ABSENCES.get(shard, server):
-        for room_id in rooms:
+        for room_id in rooms if version == absence.version else ():
             OWED_ROOMS.delete(shard, server, room_id)
         for number in edus:
             _unpark(shard, server, number)

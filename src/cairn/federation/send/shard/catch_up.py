@@ -1,29 +1,31 @@
 """Writing off what a server has not taken, and reading what a room owes it."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from itertools import chain, islice, takewhile
 
 from msgspec import Struct
 
 from cairn.cluster.front import Front
-from cairn.cluster.outbox import post
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.send.shard.absences import write_off
 from cairn.federation.send.shard.refusals import set_aside
 from cairn.protocol.building import MAX_CITED_PARENTS
+from cairn.protocol.errors import MatrixError
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.model import Entry, Found, Unknown
+from cairn.rooms.model import Entry, Found
 from cairn.rooms.outbox import debts, undelivered
+from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu, SentRow
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import readable_up_to
-from cairn.rooms.serving.reading import Viewer
+from cairn.rooms.serving.reading import Viewer, read_missing
 
 PAGE_EVENTS = 32
-"""Even whole, three servers' pages fit in Synapse's queue."""
+"""Three servers' pages fit in Synapse's queue."""
 MAX_SCANNED = 5000
 """For one page. Most of a room's events may be other servers'."""
 
@@ -34,18 +36,22 @@ class Page(Struct, array_like=True):
     """The number from which all our events are owed, or 0 if only refused ones are."""
     through: int = 0
     has_more: bool = False
+    version: int = 0
     tips: list[Pdu] = []
     """With the last page, the newest extremities. From them the server pulls others' events."""
 
 
 @operation("federation.missed_events")
-def missed_events(shard: Shard, room_id: str, server: str, start: int, after: int) -> Page:
-    """`start` is that of the caller's earlier pages, as another sender may settle the debt."""
+def missed_events(
+    shard: Shard, room_id: str, server: str, start: int, after: int, known: int = 0
+) -> Page:
+    """`start` and `known`, a version, are those of the caller's earlier pages."""
     if (room := open_room(shard, room_id)) is None:
         return Page()
     viewer, version, pdus = Viewer(room, server), room.version.identifier, []
     owed_from, cut = debts.replay_start(shard, room_id, server), -1
-    if owed_from and not 0 < start <= owed_from:
+    current = debts.VERSIONS.get(shard, room_id, server) or 0
+    if owed_from and not (start and known == current):
         start, after = owed_from, 0
     while cut != room.head.cut:  # What a cut takes while this pauses is then among the copies.
         cut, newest = room.head.cut, room.last_number
@@ -57,16 +63,20 @@ def missed_events(shard: Shard, room_id: str, server: str, start: int, after: in
         if entry := room.entry(number) or entries.get(number):
             event = entry.event if essentials.get(number) else viewer.show(entry)
             pdus.append(Pdu(event, version, number=number))
-    debts.watch_pulls(room_id, server, listed := [pdu.event.event_id for pdu in pdus])
+    listed = [pdu.event.event_id for pdu in pdus]
     through = numbers[-1] if len(numbers) == PAGE_EVENTS else read_to
-    page = Page(pdus, start, through, through < newest)
+    page = Page(pdus, start, through, through < newest, current)
     if not page.has_more:
         tips = room.extremities[-MAX_CITED_PARENTS:] if server in room.joined_servers else []
         found = (room.lookup(tip) for tip in tips if tip not in listed)
         held = (each.entry for each in found if isinstance(each, Found))
-        page.tips = [
-            Pdu(viewer.show(e), version, number=e.number) for e in held if e.number <= newest
-        ]
+        # One of ours that the log has yet to bring would overtake its parents.
+        is_in_log = shard.local(OutboundLog).is_owed(room_id, server)
+        last_own = (debts.DEBTS.get(shard, room_id, server) or 0) if is_in_log else newest
+        for tip in held:
+            is_own = server_of(tip.event.sender) == shard.server_name
+            if tip.number <= (last_own if is_own else newest):
+                page.tips.append(Pdu(viewer.show(tip), version, number=tip.number))
         with room.writing():
             room.pin([*listed, *tips], debts.AFTER_RETURN_MS // 1000)
     return page
@@ -92,40 +102,16 @@ def _readable_essentials(room: Room, server: str, after: int) -> Iterator[tuple[
             yield number, bool(essential.server)
 
 
-@operation("federation.owe_dropped_events")
-def owe_dropped_events(
-    shard: Shard, room_id: str, server: str, its_tips: list[str], oldest_given: str
-) -> None:
-    """After a pull that fell short of the server's extremities. It lacks what lies between.
-
-    That is Synapse's only sign of having dropped events that it acknowledged.
-    """
-    if (room := open_room(shard, room_id)) is None:
-        return
-    with shard.in_background():
-        oldest = Viewer(room, server).or_copy(oldest_given, room.lookup(oldest_given))
-        tips = [tip for tip in map(room.lookup, its_tips) if not isinstance(tip, Unknown)]
-        held = [tip.entry.event for tip in tips if isinstance(tip, Found)]
-        # An event of its own is as deep as the first of ours that it lacked then.
-        depths = [event.depth - (server_of(event.sender) == server) for event in held]
-        if not (isinstance(oldest, Found) and tips):
-            return
-        first, last = 0, oldest.entry.number - 1
-        for number in range(last, max(room.head.cut, last - MAX_SCANNED), -1):
-            if (entry := room.entry(number)) and server_of(entry.event.sender) != server:
-                if entry.event.depth <= max(depths, default=0):
-                    break
-                first = number if server_of(entry.event.sender) == shard.server_name else first
-            shard.pause()
-        else:  # The gap goes further back, perhaps over all of a recent replay.
-            began = debts.paid_from(shard, room_id, server)
-            first = began if 0 < began <= (first or last) else first
-    if first and not debts.is_being_replayed(shard, room_id, server, first):
-        debts.owe(shard, shard.index, server, {room_id: first})
-        post(shard, set_aside, server, [room_id], [])
+@operation("federation.ancestors_of")
+def ancestors_of(shard: Shard, room_id: str, server: str, event_ids: list[str]) -> list[Pdu]:
+    """What the server would be given if it asked for their parents, the newest first."""
+    with suppress(MatrixError):
+        found = read_missing(shard, room_id, server, [], event_ids, PAGE_EVENTS, 0)
+        return [Pdu(event, found.version) for event in reversed(found.events)]
+    return []
 
 
-async def owe_rows(front: Front, server: str, rows: list[SentRow], are_refused: bool) -> None:
+async def owe_rows(front: Front, server: str, rows: Sequence[SentRow], are_refused: bool) -> None:
     """Have the shards keep these for the server: written off, or set aside if it refuses them."""
     cluster, edus = front.cluster, [row for row in rows if isinstance(row, DurableEdu)]
     pdus = sorted((row for row in rows if isinstance(row, Pdu)), key=lambda pdu: pdu.number)

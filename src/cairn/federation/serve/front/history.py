@@ -7,7 +7,6 @@ from functools import partial
 import orjson
 
 from cairn.cluster.front import Front
-from cairn.federation.send.shard.catch_up import owe_dropped_events
 from cairn.federation.send.shard.refusals import set_aside
 from cairn.federation.serve.front.shared_reads import SharedReads
 from cairn.federation.serve.front.whole_states import WholeStates
@@ -110,13 +109,6 @@ class History:
         )
         if found.strands_own_tip:  # It is sent again, until its parent has come by another way.
             await self._call(set_aside, origin, [room_id], [])
-        if earliest and found.events and len(found.events) >= limit:
-            tips, oldest = earliest[:MAX_STARTS], found.events[0].event_id
-            await self._reads.in_turn(
-                origin,
-                room_id,
-                lambda: self._call(owe_dropped_events, room_id, origin, tips, oldest),
-            )
         return await self._listed("events", found)
 
     async def nearest(self, origin: str, room_id: str, ts: int, backwards: bool) -> JsonObject:

@@ -1,0 +1,116 @@
+"""Asking one server which events it has stored."""
+
+from asyncio import Lock, Semaphore, gather
+from contextlib import suppress
+
+from cairn.cluster.front import Front
+from cairn.federation.client import REQUESTS_AT_ONCE, Body, Query, endpoint
+from cairn.federation.errors import Refused, Unreachable, is_passing_status
+from cairn.federation.outside import remote
+from cairn.protocol.canonical import JsonObject, encode_canonical
+from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import Event, compute_event_id
+from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.rooms.outbox.outbound_rows import Pdu
+
+NO_ANSWER = 408
+
+
+class Questions:
+    def __init__(self, front: Front, server: str) -> None:
+        self.server, self._front = server, front
+        self.is_trusted = False
+        """Its 200 for a transaction counts as delivery, so it is asked nothing more."""
+        self.turns = Semaphore(REQUESTS_AT_ONCE * 3 // 4)
+        """So that members' joins and claims of keys do not queue behind the questions."""
+        self._identifying = Lock()
+        self._software: str | None = None
+        """Empty if the server will not say."""
+
+    async def are_needed(self) -> bool:
+        """In the specification a 200 comes after processing. Only Synapse is known to differ."""
+        async with self._identifying:
+            if self._software is None:
+                match await self._ask(endpoint("v1/version")):
+                    case 200, {"server": {"name": str(name)}}:
+                        self._software, self.is_trusted = name, "synapse" not in name.lower()
+                    case status, _ if not is_passing_status(status):
+                        self._software = ""
+        return not self.is_trusted
+
+    async def shows(self, event: Event) -> bool | None:
+        """Whether the event is in the server's timeline, or None if every question is refused.
+
+        Those after `/state` also count an event that it holds only as another's parent.
+        """
+        room_id, event_id, date = event.room_id, event.event_id, event.origin_server_ts
+        query: Query = {"ts": date, "dir": "b"}
+        _, dated = await self._ask(endpoint("v1/timestamp_to_event/{}", room_id, query=query))
+        if dated.get("event_id") == event_id or dated.get("origin_server_ts", date) != date:
+            return dated.get("event_id") == event_id
+        for uri in (
+            endpoint("v1/state_ids/{}", room_id, query={"event_id": event_id}),
+            endpoint("v1/state/{}", room_id, query={"event_id": event_id}),
+            endpoint("v1/event_auth/{}/{}", room_id, event_id),
+        ):
+            if (is_known := await self._knows(uri, event_id)) is not None:
+                return is_known
+        if await self._holds(event_id):
+            return True
+        if all([await self._holds(each) for each in event.auth_events]):
+            return False
+        walk = {"earliest_events": [], "latest_events": [event_id], "limit": 1}
+        for uri, body in (
+            (endpoint("v1/backfill/{}", room_id, query={"v": event_id, "limit": 1}), None),
+            (endpoint("v1/get_missing_events/{}", room_id), walk),
+        ):
+            status, found = await self._ask(uri, body)
+            if status in (200, NO_ANSWER, 429):
+                return bool(found.get("pdus") or found.get("events"))
+        if "event_id" not in dated and found.get("errcode") != "M_FORBIDDEN":
+            self.is_trusted |= self._software == ""  # Nothing at all suggests a Synapse.
+        return None
+
+    async def lacking(self, pdus: list[Pdu]) -> list[Pdu]:
+        """Synapse answers some 25 questions a second, so when others wait one must do for all."""
+        is_busy = self.turns.locked() and len(pdus) > 1
+        if self.is_trusted or (is_busy and await self._lists_with_parents(pdus)):
+            return []
+        shown = await gather(*(self._has_judged(pdu.event) for pdu in pdus))
+        return [pdu for pdu, is_shown in zip(pdus, shown, strict=True) if not is_shown]
+
+    async def _has_judged(self, event: Event) -> bool:
+        """An event that it has rejected is given only by `/event`."""
+        if await self.shows(event):
+            return True
+        uri = endpoint("v1/event_auth/{}/{}", event.room_id, event.event_id)
+        return await self._holds(event.event_id) and await self._knows(uri, event.event_id) is False
+
+    async def _lists_with_parents(self, pdus: list[Pdu]) -> bool:
+        wanted = {each for pdu in pdus for each in (pdu.event.event_id, *pdu.event.prev_events)}
+        first, version = pdus[0], ROOM_VERSIONS[pdus[0].version]
+        query: Query = {"v": [*wanted], "limit": len(wanted) + abs(pdus[-1].number - first.number)}
+        _, found = await self._ask(endpoint("v1/backfill/{}", first.event.room_id, query=query))
+        with suppress(MatrixError, LookupError, TypeError, ValueError):
+            wanted -= {compute_event_id(encode_canonical(pdu), version) for pdu in found["pdus"]}
+        return not wanted
+
+    async def _knows(self, uri: str, event_id: str) -> bool | None:
+        """Synapse's own 404 names the event, and a proxy's does not."""
+        status, answer = await self._ask(uri)
+        return status == 200 if status == 200 or event_id in str(answer.get("error")) else None
+
+    async def _holds(self, event_id: str) -> bool:
+        """Once we have left the room, Synapse forbids us the events that it has."""
+        status, answer = await self._ask(endpoint("v1/event/{}", event_id))
+        return status == 200 or answer.get("errcode") == "M_FORBIDDEN"
+
+    async def _ask(self, uri: str, body: Body = None) -> tuple[int, JsonObject]:
+        call, method = remote(self._front).call, "POST" if body else "GET"
+        try:
+            async with self.turns:
+                return 200, await call(self.server, method, uri, JsonObject, body)
+        except Refused as error:
+            return error.remote_status, error.body
+        except Unreachable:
+            return NO_ANSWER, {}
