@@ -1,5 +1,7 @@
 # Letting the peer pull a backlog
 
+This design was never released. It gave way to [keeping an event owed until it is shown](owed-until-shown.md). The proof for a server that stays away still holds.
+
 **The problem.** Synapse answers 200 once it has queued a transaction's events. When 100 wait in a room, from all senders together, it deletes each that another of them cites.
 0.5.0 [polled `/event` after each page](bugs/backlog-pruned-by-synapse.md), in the one loop that serves the server. So every other room waited (65 s behind 1,000 messages), a peer that showed nothing turned a pause of 1 s into 6 s,
 and events were still lost: when `/event` was hidden, when three servers sent at once (197 of 360 arrived), and after ten minutes.

@@ -42,7 +42,7 @@ In seed 605, remote servers were written off eight times because the outbound lo
 |---|---|
 | Three nodes, `--press --everyday 10`, `move+storm` | **Failed `state`:** a reader kept an old topic after a limited sync with no events. The cutover's outage was also 92.9 s. 50199067 has since changed where a sync may stop. The run was not repeated here |
 | Seed 301 at 58826b11, `--hosts --everyday 50` | **Failed `delivery` and `everyday`:** 12 events were never sent to a healthy server, and 61 came before a parent |
-| The same at 4196be08 | **Failed `everyday`:** 3 came before a parent. That is the open `order-at-a-peer` |
+| The same at 4196be08 | **Failed `everyday`:** 3 came before a parent. The cause was [thinned replays](owed-until-shown.md) |
 
 ### What changed in the checker since 0.5.0
 
@@ -50,7 +50,7 @@ In seed 605, remote servers were written off eight times because the outbound lo
 |---|---|
 | A cutover's 60 s apply to every request, and to the load's replies | Stricter |
 | Unverified rooms are excused by their IDs. Links are also cut both ways under load | Stricter. The new fault changes which faults a seed draws with `--hosts` |
-| Scripted servers ask for an event's missing parents | **Looser.** `delivery` required that a healthy server be sent every event, and now also counts those that it fetches. Seeds 602 and up ran with `pulls` off in `Peer` and `Visits`, as in 0.5.0. The checker itself still has it on |
+| Scripted servers ask for an event's missing parents | **Looser.** `delivery` required that a healthy server be sent every event, and now also counts those that it fetches. Seeds 602 and up ran with `pulls` off in `Peer` and `Visits`, as in 0.5.0. Scripted servers have since stopped pulling |
 | A governor's cut is excused by the room's bytes for its weight, and no longer by the age of other rooms' messages | It follows the new rule, and adds a check that a light room does not pay for heavy ones. It is generous in one way: a room's size counts all its events of the run, also those already cut or still to come |
 | `--expire` compacts its room by hand | Only the set-up changes |
 

@@ -22,4 +22,4 @@ The same tester showed that Synapse's limit counts all senders: when three repla
 
 **A regression,** found by a tester of the one rule, a model, who also gave the fix. A busy room's lag to a distant server grew without end, as a delivery was credited with its whole page though as much had arrived meanwhile. It now counts only what it gained on the queue (`test_nor_are_they_where_each_delivery_only_keeps_level`).
 
-**In 0.6.0** this gave way to [letting the peer pull](../letting-the-peer-pull.md), which closes what is called open here. The tests named above were rewritten with it.
+**In 0.6.0** this gave way to [keeping an event owed until it is shown](../owed-until-shown.md), which closes what is called open here. The tests named above were rewritten with it.

@@ -27,4 +27,4 @@ The bounds on copies stay too: a dead server cannot be told from an absent one, 
 **Tests.** `test_what_is_not_yet_cut_is_sent_too` in `tests/federation/test_undelivered.py`, which fails without the fix, and the three after it.
 `test_a_server_that_was_written_off_is_caught_up_when_it_speaks` asserted that only the newest message is sent, and now asserts all 30 in order.
 
-**In 0.6.0** this gave way to [letting the peer pull](../letting-the-peer-pull.md), which closes what is called open here. The tests named above were rewritten with it.
+**In 0.6.0** this gave way to [keeping an event owed until it is shown](../owed-until-shown.md), which closes what is called open here. The tests named above were rewritten with it.

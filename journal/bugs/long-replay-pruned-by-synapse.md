@@ -25,4 +25,4 @@
 
 **Tests.** `tests/federation/test_long_catch_up.py`, which fails without the fix, and `test_replay_to_a_real_peer.py`.
 
-**In 0.6.0** this gave way to [letting the peer pull](../letting-the-peer-pull.md), which closes what is called open here. The tests named above were rewritten with it.
+**In 0.6.0** this gave way to [keeping an event owed until it is shown](../owed-until-shown.md), which closes what is called open here. The tests named above were rewritten with it.

@@ -7,7 +7,7 @@ import orjson
 import pytest
 
 from cairn.federation.client import FederationClient
-from cairn.federation.errors import Refused
+from cairn.federation.errors import Refused, Unreachable
 from cairn.federation.send.front import window
 from cairn.federation.send.front.transmitter import Transmitter
 from cairn.federation.send.shard import absences
@@ -31,7 +31,7 @@ class Peer:
         self.can_pull = self.needs_parents = True
         self.lost_answers = set()
         """The numbers of the pulls whose answers never reach it."""
-        self.software = "Synapse"
+        self.software, self.is_silent = "Synapse", False
         self.hidden, self.hidden_status = set(), 404
         """The endpoints that its proxy blocks, and with what."""
         self.outliers = set()
@@ -69,6 +69,9 @@ class Peer:
     def answer(self, uri, body):
         path, _, query = uri.partition("?")
         endpoint, *segments = map(unquote, path.split("/")[4:])
+        if self.is_silent:
+            self.asked += endpoint != "version"
+            raise Unreachable(PEER, "It is silent")
         if endpoint in self.hidden:
             raise Refused(PEER, self.hidden_status, {"errcode": "M_NOT_FOUND", "error": "Proxy"})
         if endpoint == "version":

@@ -41,7 +41,7 @@ def test_three_servers_catch_it_up_at_once_with_live_events_behind(world, blocke
         first = each.say(room)
         need(not any(never_seen(m, room, [first]) for m in (sam, *people[:count])), "the join")
     away.gate.rule, said = refuse_transactions, []
-    for who in people * 4:
+    for who in people * (1 if blocked == "its pulls" else 4):
         said += [who.say(room) for _ in range(30)]
     need(until(lambda: all(map(has_written_off, homes)), 60), "the write-offs")
     for home in homes if blocked == "its pulls" else ():

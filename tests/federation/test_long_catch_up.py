@@ -228,6 +228,18 @@ async def test_a_server_that_hides_even_its_name_gets_each_event_once(rig, peer)
     assert peer.pushed == len(BODIES)
 
 
+async def test_one_that_falls_silent_before_giving_its_name_stays_owed(
+    rig, peer, short_silence, try_again
+):
+    peer.is_silent, peer.ignored = True, ["a"]
+    peer.start_sender()
+    await say_live(rig.local, peer, ["a"])
+    await eventually(lambda: peer.pushed > window.FEW_TRIES + 1)
+    assert not peer.asked
+    peer.is_silent, peer.ignored = False, ()
+    assert await try_again(peer, ["a"]) == ["a"]
+
+
 async def test_a_queue_that_keeps_filling_does_not_start_the_waits_again(rig, peer, short_silence):
     def fill_the_queue():
         queue_of(front).write_off_soon("too much is waiting for it")

@@ -159,7 +159,9 @@ def queue_for(deliver):
         tasks=Tasks(),
     )
     sending = SimpleNamespace(server="b", is_connected=True, deliver=deliver, refused=set())
-    return Destination(context, sending)
+    queue = Destination(context, sending)
+    queue._questions.is_trusted = True
+    return queue
 
 
 PARCEL = Parcel(0, 1, 0, 0.0, Pdu(SimpleNamespace(room_id="!r"), "12"), b"{}")

@@ -139,8 +139,9 @@ class Destination:
             self.write_off_soon("too much is waiting for it")
 
     async def _watch(self, room_id: str) -> None:
-        await self._windows[room_id][0].run()
-        del self._windows[room_id]
+        await (running := self._windows[room_id])[0].run()
+        if self._windows.get(room_id) is running:
+            del self._windows[room_id]
 
     def _enqueue(self, parcels: list[Parcel]) -> None:
         if parcels:

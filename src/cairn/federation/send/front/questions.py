@@ -23,7 +23,7 @@ class Questions:
         """Its 200 for a transaction counts as delivery, so it is asked nothing more."""
         self.turns = Semaphore(REQUESTS_AT_ONCE * 3 // 4)
         """So that members' joins and claims of keys do not queue behind the questions."""
-        self._identifying = Lock()
+        self._identifying, self._is_silent = Lock(), False
         self._software: str | None = None
         """Empty if the server will not say."""
 
@@ -31,10 +31,12 @@ class Questions:
         """In the specification a 200 comes after processing. Only Synapse is known to differ."""
         async with self._identifying:
             if self._software is None:
-                match await self._ask(endpoint("v1/version")):
-                    case 200, {"server": {"name": str(name)}}:
+                status, answer = await self._ask(endpoint("v1/version"))
+                self._is_silent = status == NO_ANSWER
+                match answer:
+                    case {"server": {"name": str(name)}}:
                         self._software, self.is_trusted = name, "synapse" not in name.lower()
-                    case status, _ if not is_passing_status(status):
+                    case _ if not is_passing_status(status):
                         self._software = ""
         return not self.is_trusted
 
@@ -43,6 +45,8 @@ class Questions:
 
         Those after `/state` also count an event that it holds only as another's parent.
         """
+        if self._is_silent or self.is_trusted:
+            return self.is_trusted
         room_id, event_id, date = event.room_id, event.event_id, event.origin_server_ts
         query: Query = {"ts": date, "dir": "b"}
         _, dated = await self._ask(endpoint("v1/timestamp_to_event/{}", room_id, query=query))
@@ -81,8 +85,8 @@ class Questions:
 
     async def _has_judged(self, event: Event) -> bool:
         """An event that it has rejected is given only by `/event`."""
-        if await self.shows(event):
-            return True
+        if (is_shown := await self.shows(event)) or self._is_silent:
+            return bool(is_shown)
         uri = endpoint("v1/event_auth/{}/{}", event.room_id, event.event_id)
         return await self._holds(event.event_id) and await self._knows(uri, event.event_id) is False
 

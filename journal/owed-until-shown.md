@@ -1,0 +1,67 @@
+# An event is owed until Synapse shows it
+
+**The problem.** Synapse answers 200 once it has queued a transaction's events. It may then drop them in two ways.
+When 100 wait in a room, from all senders together, it deletes each that another of them cites. And it drops an event whose parent it lacks and cannot fetch from the sender.
+[Letting it pull](letting-the-peer-pull.md) checked only replays, and not all of those. Four bugs were left, and reading the code found a fifth.
+
+| Bug | Cause |
+|---|---|
+| A burst of live events was mostly dropped | Live events were never checked. Their repair needed a pull that came to us |
+| Behind a proxy that hid `/event` and `/timestamp_to_event`, 142 of 408 events were lost | Only those two were asked |
+| With our `/get_missing_events` blocked, 21 of 408 were lost | The last short page was not checked, and nobody sent the missing parent |
+| Scripted servers got children before parents | A failover made a long queue into a replay, whose first page was every eighth event |
+| The end of a replay could erase a debt that had just been made | Neither `settle` nor `caught_up` said which debt it meant |
+
+## The design
+
+**One window for each room and server** (`federation/send/front/window.py`), for live events and replays alike. At most 32 events are outstanding. They go whole and in order.
+The window waits until the last is shown, asks about each, and sends again what is lacking, after any ancestors that the server lacks too.
+Until then the event stays in the outbound log, or its page stays unpaid. So a crash or a cut needs no code of its own.
+
+**What is never shown steps aside,** as a refused event does, and the room goes on. A stuck server and one that will never take an event look alike, and the second must not block a ban for 30 days.
+The room's shard lists those events, so each later try reads only them, and the copies that cuts have left.
+
+**The questions** (`questions.py`) go from exact and cheap to inexact. `/timestamp_to_event`, `/state_ids` and `/state` leave out an event that is held only as another's parent. The rest do not.
+Synapse's own 404 names the event, which tells it from a proxy's. An event that `/event` gives and `/event_auth` denies was rejected, and is not sent again.
+
+**A server whose `/version` names other software is not asked.** The specification's 200 carries the result of processing each event, and Cairn stores before it answers. A server that gives no name is asked.
+
+**Debts and absences have versions.** A sender can pay or erase only the version that it has read.
+
+Deleted: thinning, the shard's record of pulls, the probe of each replay, the rule that made a queue into a debt, and the repair after a pull that fell short. Scripted servers pull nothing again, as in 0.5.0.
+
+## Options that lost, and wrong guesses
+
+- **A descendant as evidence.** It would cost one question for a page. But Synapse keeps exactly the newest event when it prunes, and crosses the gap behind it, so a descendant is what a loss leaves.
+- **Checking only bursts.** Other servers' events fill the same queue, and a missing parent needs no burst at all.
+- **Asking every server.** That adds a request for each event and server, where one transaction carries up to 50. The earlier design refused `/version` because a proxy or a fork could defeat it. A proxy now only causes checks. A fork that renames itself is not checked.
+- **`/backfill` alone.** It lists a page in one request, but also lists an event that is in no timeline. It is kept for when questions queue.
+- **Thinning, for a server that hides everything.** Its pulls would be evidence. But only a child that comes before its parent makes it pull, and a server that never pulls then has them out of order.
+- **Asking `/version` before the first transaction.** A server that hangs would delay its own write-off, and a room of 2,000 servers would open their connections outside the pacer.
+- **Asking about events while `/version` had no answer.** A scripted server that was revived in the middle of the questions got `/state_ids`.
+
+## What it costs
+
+Synapse is asked about one question for each event, and two for an event that comes alone. Other servers get one request for `/version` from each new sender.
+Scripted servers do not call themselves Synapse, so **the simulator's figures leave the questions out.**
+A row stays in the outbound log until every Synapse shows its event, so a failover can repeat more to a Synapse that is behind.
+
+**The source did not shrink.** These are lines of `federation/send/` and `debts.py`, and the constants there that are durations or back-offs.
+
+| | Lines | Without batches of key updates | Durations |
+|---|---|---|---|
+| 0.5.0 | 2,533 | 2,533 | 38 |
+| Letting the peer pull | 2,602 | 2,519 | 31 |
+| This design | 2,723 | 2,640 | 31 |
+
+## What no server can avoid
+
+**A server that answers no question about a room.** Take two that answer 200 to every transaction. One stores at once, and the other is a Synapse that is stuck for a time T behind a proxy.
+While events come in order, neither asks for a parent before something has been dropped, so a sender sees the same from both. Any pace that ever sends a hundredth event overruns the second, for some T.
+A later pull may go to any server of the room, so it need not tell us. Only sending everything for ever is safe, and that needs every event for ever.
+So a sender can only lower the odds. A server that calls itself Synapse gets each page twice, 10 s apart (`test_a_synapse_that_refuses_all_questions_gets_each_page_twice`).
+One that hides its name too gets each event once, since that pace would make any other server miss most of a busy room (`test_a_server_that_hides_even_its_name_gets_each_event_once`).
+
+**A Synapse that is sent more events than it answers questions.** By default it delays an origin's requests by half a second once there are ten a second, and refuses them once 50 wait.
+Every endpoint that tells an event in its timeline from one that is held only as a parent speaks of one event. So above some rate a sender must do without that evidence, or fall behind without bound.
+Cairn then asks `/backfill` for a page and its parents (`test_when_questions_queue_one_does_for_a_page`). Any gap of two events or more shows there. A gap of exactly one does not, since Synapse fetched that event to cross the gap. It holds the event, but outside its timeline.
