@@ -13,6 +13,11 @@ until one fell on such a shard. The horizon then stopped at event 14, and the cu
 | Kept bodies were reviewed only by the room's next cut, and a quiet room has none. A delivered redaction, or a join's six hours, stopped the horizon for good | `release_pins` makes the same review before anchors expire |
 | The governor took the oldest quarter of the time since the oldest anchor. A room's last compacted events never lose theirs, so one room that fell quiet long ago shielded the later three quarters in all rooms. This one was found by reading, and shown by a test | If a quarter frees nothing, the governor leaves those rooms out and takes the next |
 
+| Runs | Before the fix | After |
+|---|---|---|
+| The room on any shard | 0 of 9 failed | See [the runs](../runs-under-faults.md) |
+| The room on a shard that the dead server held as the probe began | 1 of 2 failed. In the other, no log was held any more at the end | 0 of 3 failed. Each cut kept the redaction, and the governor released it |
+
 **An option that lost.** Each survey could report the oldest anchor that can go, instead of the oldest. That reads every room's kept bodies every few seconds, and would hide the rooms whose bodies are due to be released.
 
 **Cost.** Expiring a room's anchors now reads the parents of its kept bodies, as a cut does, in the background. It was not measured.

@@ -93,14 +93,18 @@ def _storm(rig: Rig) -> None:
             rig.linger(1, 6)
 
 
-def _drain(rig: Rig) -> None:
-    (node,) = rig.pick(1)
+def _drain(rig: Rig, node: Node) -> None:
     with rig.fault("drain and restart one", [node]):
         supervisor = psutil.Process(node.pid)
         supervisor.terminate()
         while is_running(supervisor):
             rig.linger(0.1, 0.1)
         rig.cluster.restart(node)
+
+
+def _restart_in_turn(rig: Rig) -> None:
+    for node in rig.cluster.nodes():
+        _drain(rig, node)
 
 
 def _roll_back(rig: Rig) -> None:
@@ -194,13 +198,17 @@ def stay_down(rig: Rig) -> None:
         rig.cluster.resume(*victims)
 
 
-UNDRAWN_FAULTS: dict[str, Fault] = {"resize": resize, "stay-down": stay_down}
-"""Only by name: one needs `cairn up`, and the other is slow."""
+UNDRAWN_FAULTS: dict[str, Fault] = {
+    "resize": resize,
+    "stay-down": stay_down,
+    "rolling-restart": _restart_in_turn,
+}
+"""Only by name: the first needs `cairn up`, and the others are slow."""
 FAULTS: dict[str, Fault] = {
     "kill": lambda rig: _kill(rig, "kill one", rig.pick(1)),
     "pause": lambda rig: _pause(rig, "pause one", rig.pick(1)),
     "stutter": _stutter,
-    "drain": _drain,
+    "drain": lambda rig: _drain(rig, *rig.pick(1)),
     "processes": _strike_processes,
     "supervisor": _strike_supervisor,
     "storm": _storm,
