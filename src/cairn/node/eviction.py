@@ -1,7 +1,8 @@
 """Rebuilding on the other nodes what a node held, once it has been down for long.
 
 An eviction is a removal that nobody asked for. So it must cost no history, and the roster remembers
-the node, which takes its place again if it ever returns (`readmission`).
+the node, which takes its place again if it ever returns (`readmission`). Where it cannot be
+made, `services.budget.outage` keeps sends going.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.governor import Throttle
 from cairn.services.budget.loss import loss_at
+from cairn.services.budget.outage import counted_on, is_room_spent, with_more_room
 from cairn.services.budget.policy import Gauge
 from cairn.storage.log import Change
 
@@ -35,14 +37,15 @@ LEAST_ABSENCE_S = 60.0
 """However short of room the cluster is. A node that only restarts is back sooner."""
 RETRY_S = 10.0
 """After a refusal. Each try asks every shard what it holds."""
+LASTING_SETTLINGS = 4
+"""In so many settling times, garbage and what the last cut freed have left the disks."""
 FEWEST_NODES = 3
 """Fewer would keep no spare fragment."""
 
 
 def is_due(absences_s: Mapping[str, float], after_s: float, gauge: Gauge) -> bool:
     """Absent nodes go together, as every node that stays must take fragments."""
-    is_room_spent = gauge.is_crowded() and gauge.data > gauge.normal + gauge.outage + gauge.stranded
-    patience_s = min(after_s, LEAST_ABSENCE_S) if is_room_spent else after_s
+    patience_s = min(after_s, LEAST_ABSENCE_S) if is_room_spent(gauge) else after_s
     return bool(after_s and absences_s) and min(absences_s.values()) >= patience_s
 
 
@@ -84,6 +87,8 @@ class Evictor:
         self._meter = front.service(Throttle).meter
         self._after_s = front.settings.of(EvictionSettings).after
         self._has_absences, self._retry_at = True, 0.0
+        self._short_s = 0.0
+        """How long the room for outages has been spent, since more was last found."""
         self._finishing: tuple[int, asyncio.Task[None]] | None = None
         front.tasks.repeat(self._tend, INTERVAL_S)
 
@@ -115,16 +120,28 @@ class Evictor:
     async def _count_absences(self, roster: Roster, absent: list[str]) -> None:
         log = self._front.service(Site).access.log
         before = await read_absences(log)
-        seconds = {name: before.seconds.get(name, -INTERVAL_S) + INTERVAL_S for name in absent}
-        is_wanted = is_due(seconds, self._after_s, self._meter.gauge())
-        obstacle = before.obstacle if is_wanted else ""
-        if is_wanted and monotonic_s() > self._retry_at:
+        now = self._find_room(roster, counted_on(before, absent, INTERVAL_S))
+        is_written_off = bool(absent) and set(now.written_off) == set(absent)
+        if not (is_written_off or is_due(now.seconds, self._after_s, self._meter.gauge())):
+            now = replace(now, obstacle="")
+        elif monotonic_s() > self._retry_at:
             self._retry_at = monotonic_s() + RETRY_S
-            obstacle = await self._begin(roster, absent)
-        now = Absences(seconds, obstacle)
+            now = replace(now, obstacle=await self._begin(roster, absent))
         if now != before:
             await log.commit([Change(put=[(ABSENCES_KEY, encode(now))])])
         self._has_absences = bool(absent)
+
+    def _find_room(self, roster: Roster, absences: Absences) -> Absences:
+        if not (self._after_s and absences.seconds and is_room_spent(self._meter.gauge())):
+            self._short_s = 0.0
+            return absences
+        # A sealed cluster cuts nothing, so no higher cost would end its shortage.
+        can_cut = self._front.cluster.view.seal is None
+        has_lasted = can_cut and self._short_s >= LASTING_SETTLINGS * self._meter.settling_s()
+        patience_s = min(self._after_s, LEAST_ABSENCE_S)
+        after = with_more_room(absences, patience_s, len(roster.staying()), has_lasted)
+        self._short_s = self._short_s + INTERVAL_S if after == absences else 0.0
+        return after
 
     async def _begin(self, roster: Roster, names: list[str]) -> str:
         """Gives the reason, if it could not."""

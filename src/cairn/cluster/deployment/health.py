@@ -12,6 +12,7 @@ from cairn.cluster.commit.ensembles import read_ensembles
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.repair import Demand, find_lost_blobs, gather_verdicts, make_demand
 from cairn.cluster.deployment.reports import (
+    Absences,
     Disks,
     NodeReport,
     gather_reports,
@@ -55,12 +56,12 @@ class Health:
     recorded_disks: Disks = field(default_factory=dict)
     estranged: list[str] = field(default_factory=list)
     """Nodes that count as down, as they run with other secrets. `examine` does not look for any."""
-    eviction_obstacle: str = ""
+    absences: Absences = field(default_factory=Absences)
 
     def disk_of(self, node: str) -> dict[str, int]:
-        """By part. A node that is down still holds what it last reported, until it is evicted."""
+        """By part. A node that is down counts as it last reported, unless it is written off."""
         report = self.reports[node]
-        if not report and node in self.roster.being_evicted():
+        if not report and node in self.roster.being_evicted() + self.absences.written_off:
             return {}
         return report.disk if report else self.recorded_disks.get(node, {})
 
@@ -154,8 +155,14 @@ class Health:
             f"It rejoins if it is started. If it is gone for good: cairn node remove {node.name}"
             for node in self.roster.evicted
         ]
-        if self.eviction_obstacle and (names := ", ".join(node.name for node in self.absent())):
-            found.append(f"The data of {names} is not rebuilt elsewhere. {self.eviction_obstacle}")
+        if self.absences.obstacle and (names := ", ".join(node.name for node in self.absent())):
+            found.append(f"The data of {names} is not rebuilt elsewhere. {self.absences.obstacle}")
+        if names := ", ".join(self.absences.written_off):
+            found.append(
+                f"The disk of {names} no longer counts in the budget, so the other disks hold more."
+            )
+        if self.absences.parity_cost:
+            found.append(f"Data takes more space without {names}, so fewer messages are kept.")
         return found
 
     def down(self) -> list[str]:
@@ -236,7 +243,7 @@ async def examine(access: Access) -> Health:
     has_voter = any(report and report.is_voting for report in reports.values())
     view = ledgers = None
     disks: Disks = {}
-    obstacle = ""
+    absences = Absences()
     if has_voter:
         with contextlib.suppress(TimeoutError, Unavailable):
             view = await asyncio.wait_for(_read_view(access.log), VIEW_PATIENCE_S)
@@ -247,7 +254,7 @@ async def examine(access: Access) -> Health:
             ledgers = {index: set(ensemble.members) for index, ensemble in found.items()}
             if not all(reports.values()):
                 disks = await recorded_disks(access.log)
-                obstacle = (await read_absences(access.log)).obstacle
+                absences = await read_absences(access.log)
     if access.charter.roster != roster:
         return await examine(access)
     is_standby = access.charter.is_standby
@@ -258,7 +265,7 @@ async def examine(access: Access) -> Health:
         is_standby=is_standby,
         ledgers=ledgers,
         recorded_disks=disks,
-        eviction_obstacle=obstacle,
+        absences=absences,
     )
     if view is None:
         return health

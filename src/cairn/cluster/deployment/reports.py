@@ -36,6 +36,10 @@ class Absences(msgspec.Struct, frozen=True):
     """How long the cluster has run without each storage node that is down."""
     obstacle: str = ""
     """Why they are not evicted, though that is due."""
+    written_off: list[str] = []
+    """Those whose disks no longer count in the budget, as sends would have stopped."""
+    parity_cost: float = 0.0
+    """What a byte in the vault is charged while they are down, if the usual cost is too little."""
 
 
 class NodeReport(msgspec.Struct, frozen=True):

@@ -2,7 +2,8 @@
 
 The disks say how much is used, and that only slows writes, which can be undone. The shards say
 what they own, and only that can cost history. It leaves out narrow stripes, dead nodes' engines,
-swollen logs, scratch space and garbage.
+swollen logs, scratch space and garbage. Only an outage that would otherwise stop sends for good
+has its narrow stripes charged (`outage`).
 """
 
 import asyncio
@@ -24,8 +25,10 @@ from cairn.cluster.deployment.repair import own_disk
 from cairn.cluster.deployment.reports import (
     DISKS_KEY,
     REPORT_TIMEOUT_S,
+    Absences,
     Disks,
     gather_reports,
+    read_absences,
     recorded_disks,
 )
 from cairn.cluster.front import Front
@@ -60,6 +63,7 @@ class Meter:
         self._disks: Disks = {}
         """A node that is down still holds what it last reported."""
         self._up: set[str] = set()
+        self._absences = Absences()
         self.surveys: list[Survey] = []
         self._supposed: Charter | None = None
         self._supposed_shares: dict[str, float] | None = None
@@ -122,6 +126,8 @@ class Meter:
             self._disks = await recorded_disks(self._access.log) | self._disks
         await asyncio.gather(*[self._ask_worker(name) for name, r in reports.items() if not r])
         self._up = {name for name, report in reports.items() if report}
+        is_whole = all(reports.values())
+        self._absences = Absences() if is_whole else await read_absences(self._access.log)
         # An evicted node erases itself if it returns, and its room is needed for the rebuilding.
         self._disks |= {name: {} for name in self._access.charter.roster.being_evicted()}
         self._disks = {
@@ -183,7 +189,11 @@ class Meter:
 
     def parts(self) -> Counter[str]:
         """Allocated bytes on all nodes, as of the last reading."""
-        return sum(map(Counter, self._disks.values()), Counter[str]())
+        counted = self._disks.keys() - self._written_off()
+        return sum((Counter(self._disks[name]) for name in counted), Counter[str]())
+
+    def _written_off(self) -> set[str]:
+        return set(self._absences.written_off) - self._up
 
     def data(self) -> int:
         return sum(size for part, size in self.parts().items() if part not in OVERHEAD_PARTS)
@@ -280,8 +290,11 @@ class Meter:
 
     def parity_cost(self) -> float:
         if self._supposed is None:
-            return self._access.vault.parity_cost()
-        return self._nodes() / (self._nodes() - spares(self._nodes()))
+            cost = self._access.vault.parity_cost()
+        else:
+            cost = self._nodes() / (self._nodes() - spares(self._nodes()))
+        is_degraded = any(self.charter().roster.find(name) for name in self._written_off())
+        return max(cost, self._absences.parity_cost) if is_degraded else cost
 
     def _narrow_cost(self) -> float:
         """Of a stripe that is written while the largest minority is down."""
