@@ -82,7 +82,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} rooms grew too fast and take no events. cairn status names them."
+          summary: "{{ $value }} rooms grew too much and take no events. cairn status names them."
 
       - alert: CairnRoomsUnsound
         expr: >

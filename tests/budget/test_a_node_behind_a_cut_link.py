@@ -6,6 +6,7 @@ from cairn.cluster.deployment.repair import Inspector
 from cairn.cluster.roster import Roster
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget import meter
+from tests.budget.test_meter import Log
 
 
 async def test_its_growth_counts_and_a_dead_ones_last_size_stays(monkeypatch):
@@ -31,7 +32,7 @@ async def test_its_growth_counts_and_a_dead_ones_last_size_stays(monkeypatch):
     cluster = SimpleNamespace(view=view, address_of=str, dialer=SimpleNamespace(call=ask_worker))
     monkeypatch.setattr(meter, "gather_reports", gather_reports)
     monkeypatch.setattr(meter.Meter, "gauge", lambda *_: None)
-    access = SimpleNamespace(charter=SimpleNamespace(roster=Roster(1, [])))
+    access = SimpleNamespace(charter=SimpleNamespace(roster=Roster(1, [])), log=Log())
     measuring = meter.Meter(cluster, access, None)
     await measuring.read()
     state.size, state.is_cut = 500, True

@@ -3,7 +3,6 @@
 import pytest
 
 from cairn.accounts.memberships import MEMBERSHIPS, Membership
-from cairn.cluster.shard.budget_classes import DAY_MS
 from cairn.federation.fetch.shard import gaps
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.members import change_own_membership
@@ -32,25 +31,22 @@ async def test_a_members_weight_is_split_among_the_rooms_that_they_are_in(tmp_pa
         assert await local.on_shard(0, work) == {"!a": 1.5, "!b": 0.5}
 
 
-async def test_floor_is_new_only_for_a_while_unless_its_room_is_frozen(tmp_path, monkeypatch):
+async def test_floor_counts_as_growth_among_any_messages_until_a_thaw(tmp_path):
     def work(shard):
-        def growth_after(days):
-            monkeypatch.setattr(growth, "aged_ms", lambda _: days * DAY_MS)
-            return growth.floor_growth(room)
-
         room = new_room(shard)
         send(room, ADA, "x", {"a": "a" * 60_000}, "1")
-        assert growth_after(0) == 0
+        assert growth.floor_growth(room) == 0
         send(room, ADA, "x", {"a": "a" * 60_000}, "2")
-        assert growth_after(0) == pytest.approx(45_000, rel=0.02)
-        assert (halved := growth_after(30)) == pytest.approx(22_500, rel=0.02)
+        assert (grown := growth.floor_growth(room)) == pytest.approx(45_000, rel=0.02)
+        for _ in range(100):
+            say(room)
+        assert growth.floor_growth(room) == grown + 100 * growth.ANCHOR_BYTES
         growth.set_frozen(shard, room.room_id, True)
-        assert growth_after(300) == halved
         growth.thaw(shard, room.room_id)
-        assert (growth_after(300), growth.frozen_rooms(shard, 0)) == (0, [])
+        assert (growth.floor_growth(room), growth.frozen_rooms(shard, 0)) == (0, [])
         for membership in "join", "leave":
             send(room, EVE, "m.room.member", {"membership": membership}, EVE)
-        assert growth_after(300) > growth.MEMBER_BYTES
+        assert growth.floor_growth(room) > growth.MEMBER_BYTES
 
     async with LocalCluster(tmp_path, shards=1) as local:
         await local.on_shard(0, work)

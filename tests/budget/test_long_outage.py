@@ -9,7 +9,7 @@ import pytest
 from sim.clients import Client
 from sim.scenarios.abusers import junk
 from sim.target import Target
-from tests.budget.test_shares import MB, SMALL, is_kept, is_served, upload
+from tests.budget.test_shares import SMALL, is_kept, is_served, upload
 from tests.node.notes import says, status_when
 from tests.rigs.basics import count, q
 from tests.rigs.machines import Machines, Visitor
@@ -52,12 +52,12 @@ async def test_so_they_do_on_a_full_cluster_of_three_which_cannot_evict(start_ca
             async with asyncio.timeout(90):
                 await asyncio.gather(*map(lambda who, room: who.send(room, junk()), others, busy))
 
-    await talk(150)
+    await talk(40)
     server.kill(dead := server.nodes()[-1])
     await status_when(server, lambda status: status["ready"] and says("is down")(status))
     for each in others * 7:
-        files.append(await upload(server, each, 4 * MB))
-    await talk(250)
+        files.append(await upload(server, each, 3_800_000))
+    await talk(300)
     assert {reply.status for reply in files} == {200}
     status = await status_when(server, says(f"{dead.name} no longer counts"))
     assert status["disk_bytes"] < status["budget_bytes"]

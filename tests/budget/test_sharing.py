@@ -20,10 +20,11 @@ def room(name, old=0, young=0, floor=0, new_floor=0, **more):
     return Ages(name, more.get("exempt", False), MB, ends, None, *sizes, more.get("frozen", False))
 
 
-def share(rooms, weights=None, room_bytes=ROOM * MB, latest_ms=NOW_MS):
+def share(rooms, weights=None, room_bytes=ROOM * MB, latest_ms=NOW_MS, uploads=0):
     messages = sum(each.packed_bytes for each in rooms)
     floor = sum(each.floor_bytes for each in rooms)
-    gauge = Gauge(SPACE, 0, messages + floor, shares=SHARES, outage=ROOM * MB - room_bytes)
+    owned, outage = messages + floor + uploads * MB, ROOM * MB - room_bytes
+    gauge = Gauge(SPACE, 0, owned, uploads * MB, shares=SHARES, outage=outage)
     weights = {each.room_id: 1 for each in rooms} | (weights or {})
     return Sharing(rooms, weights, gauge, messages, floor, latest_ms)
 
@@ -74,7 +75,6 @@ def test_no_room_is_frozen_for_its_size_or_because_all_have_grown():
     assert not share([*large, room("!quiet")], {"!quiet": 1000}).frozen()
     busy = [room(f"!{number}", young=80) for number in range(10)]
     assert not share([*busy, room("!quiet")]).frozen()
-    assert not share([room("!only", new_floor=850)]).frozen()
 
 
 def test_a_room_that_can_pay_is_cut_and_not_frozen():
@@ -127,3 +127,32 @@ def test_a_cut_spares_what_is_exempt_young_or_too_small_and_always_takes_one_ste
     weights = {"!young": 10}
     assert share(rooms, weights, 0, latest_ms=10_000).cut() == {"!old": 6000}
     assert share(rooms, weights, 400_000, latest_ms=10_000).cut() == {"!old": 2000}
+
+
+@pytest.mark.parametrize("uploads", [0, 200])
+@pytest.mark.parametrize(("count", "weight"), [(1, 1), (1, 0.01), (1, 40), (8, 1 / 8)])
+def test_state_that_creeps_up_in_a_room_or_a_members_rooms_costs_no_other_room(
+    count, weight, uploads
+):
+    """The others hold nearly all of their shares. The rooms grow in turn, each until frozen."""
+    others = [room(f"!{n}", old=int(0.97 * ROOM / (10 + count * weight))) for n in range(10)]
+    sizes, frozen = dict.fromkeys((f"!slow{n}" for n in range(count)), 0), set()
+    for name in sizes:
+        while name not in frozen:
+            sizes[name] += 1
+            slow = [room(n, new_floor=size, frozen=n in frozen) for n, size in sizes.items()]
+            sharing = share(others + slow, dict.fromkeys(sizes, weight), uploads=uploads)
+            assert not sharing.cut()
+            assert frozen <= sharing.frozen() <= sizes.keys()
+            frozen = sharing.frozen()
+        assert sizes[name] > ROOM * weight / (10 + count * weight)
+
+
+def test_the_only_room_is_frozen_before_its_state_stops_every_other_write():
+    assert not share([room("!only", new_floor=740)]).frozen()
+    assert share([room("!only", new_floor=760)]).frozen()
+
+
+def test_the_large_rooms_of_many_members_may_together_grow_further_than_one():
+    large = [room(f"!{number}", new_floor=8) for number in range(40)]
+    assert not share([*large, room("!quiet")], {"!quiet": 160}, uploads=200).frozen()

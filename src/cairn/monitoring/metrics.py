@@ -98,7 +98,7 @@ def _contents(survey: Survey) -> Iterator[Metric]:
         yield _gauge("history_start_timestamp_seconds", meaning, since_ms / 1000)
     if cut_ms := budget.cut_for_space_ms:
         yield _gauge("budget_cut_timestamp_seconds", "The last cut for space", cut_ms / 1000)
-    yield _gauge("frozen_rooms", "Rooms that grew too fast", len(budget.frozen_rooms))
+    yield _gauge("frozen_rooms", "Rooms that grew too much", len(budget.frozen_rooms))
 
 
 def _move(move: Status) -> Iterator[Metric]:

@@ -48,13 +48,14 @@ async def authenticate(
 
 
 async def authenticate_writer(
-    request: Request, rate: Rate, events: int = 1, is_remedy: bool = False
+    request: Request, rate: Rate, events: int = 1, is_remedy: bool = False, is_state: bool = False
 ) -> Requester:
     """For a request that makes events. Its body, once read, counts against the user's allowance."""
     requester, reserve = await authenticate(request, rate), request.on_body
 
     async def spend(size: int) -> None:
-        await request.front.service(Allowances).spend(requester.user_id, size, events, is_remedy)
+        allowances = request.front.service(Allowances)
+        await allowances.spend(requester.user_id, size, events, is_remedy, is_state)
         if reserve is not None:
             await reserve(size)
 
@@ -66,8 +67,12 @@ def for_members(rate: Rate | None = None, even_expired: bool = False) -> Guard[R
     return partial(authenticate, rate=rate, even_expired=even_expired)
 
 
-def for_writers(rate: Rate, events: int = 1, is_remedy: bool = False) -> Guard[Requester]:
-    return partial(authenticate_writer, rate=rate, events=events, is_remedy=is_remedy)
+def for_writers(
+    rate: Rate, events: int = 1, is_remedy: bool = False, is_state: bool = False
+) -> Guard[Requester]:
+    return partial(
+        authenticate_writer, rate=rate, events=events, is_remedy=is_remedy, is_state=is_state
+    )
 
 
 def for_owner(rate: Rate | None = None) -> Guard[Requester]:

@@ -39,8 +39,8 @@ async def locate_room(request: Request, room_or_alias: str) -> tuple[str, list[s
     return found.room_id, found.servers + via
 
 
-@route("POST", _ROOM + "/join", for_writers(JOIN))
-@route("POST", "/_matrix/client/v3/join/{room_id}", for_writers(JOIN))
+@route("POST", _ROOM + "/join", for_writers(JOIN, is_state=True))
+@route("POST", "/_matrix/client/v3/join/{room_id}", for_writers(JOIN, is_state=True))
 async def join(request: Request, who: Requester, room_id: str) -> Reply:
     user_id = who.user_id
     content = decode_object(await request.body() or b"{}")
@@ -50,7 +50,7 @@ async def join(request: Request, who: Requester, room_id: str) -> Reply:
     return {"room_id": room_id}
 
 
-@route("POST", "/_matrix/client/v3/knock/{room_id}", for_writers(JOIN))
+@route("POST", "/_matrix/client/v3/knock/{room_id}", for_writers(JOIN, is_state=True))
 async def knock(request: Request, who: Requester, room_id: str) -> Reply:
     user_id = who.user_id
     content = (await request.json(_Reason, empty=b"{}")).content()
@@ -67,22 +67,22 @@ async def leave(request: Request, who: Requester, room_id: str) -> Reply:
     return {}
 
 
-@route("POST", _ROOM + "/invite", for_writers(INVITE))
+@route("POST", _ROOM + "/invite", for_writers(INVITE, is_state=True))
 async def invite(request: Request, who: Requester, room_id: str) -> Reply:
     return await _change_other(request, who.user_id, room_id, "invite")
 
 
-@route("POST", _ROOM + "/kick", for_writers(SEND, is_remedy=True))
+@route("POST", _ROOM + "/kick", for_writers(SEND, is_remedy=True, is_state=True))
 async def kick(request: Request, who: Requester, room_id: str) -> Reply:
     return await _change_other(request, who.user_id, room_id, "leave", ("join", "invite", "knock"))
 
 
-@route("POST", _ROOM + "/ban", for_writers(SEND, is_remedy=True))
+@route("POST", _ROOM + "/ban", for_writers(SEND, is_remedy=True, is_state=True))
 async def ban(request: Request, who: Requester, room_id: str) -> Reply:
     return await _change_other(request, who.user_id, room_id, "ban")
 
 
-@route("POST", _ROOM + "/unban", for_writers(SEND, is_remedy=True))
+@route("POST", _ROOM + "/unban", for_writers(SEND, is_remedy=True, is_state=True))
 async def unban(request: Request, who: Requester, room_id: str) -> Reply:
     return await _change_other(request, who.user_id, room_id, "leave", ("ban",))
 

@@ -33,13 +33,17 @@ class _Upgrade(Struct):
     additional_creators: list[str] = []
 
 
-@route("POST", "/_matrix/client/v3/createRoom", for_writers(CREATE_ROOM, FOUNDING_EVENTS))
+@route(
+    "POST",
+    "/_matrix/client/v3/createRoom",
+    for_writers(CREATE_ROOM, FOUNDING_EVENTS, is_state=True),
+)
 async def create(request: Request, who: Requester) -> Reply:
     wish = await request.json(NewRoom, empty=b"{}")
     return {"room_id": await create_room(request.front, who.user_id, wish)}
 
 
-@route("POST", _ROOM + "/upgrade", for_writers(CREATE_ROOM, FOUNDING_EVENTS))
+@route("POST", _ROOM + "/upgrade", for_writers(CREATE_ROOM, FOUNDING_EVENTS, is_state=True))
 async def upgrade(request: Request, who: Requester, room_id: str) -> Reply:
     wish = await request.json(_Upgrade)
     version = room_version(wish.new_version)
@@ -74,8 +78,8 @@ async def redact(
     return {"event_id": await send_redaction(request.front, *sending, content)}
 
 
-@route("PUT", _ROOM + "/state/{type}", for_writers(SEND))
-@route("PUT", _ROOM + "/state/{type}/{state_key}", for_writers(SEND))
+@route("PUT", _ROOM + "/state/{type}", for_writers(SEND, is_state=True))
+@route("PUT", _ROOM + "/state/{type}/{state_key}", for_writers(SEND, is_state=True))
 async def put_state(
     request: Request, who: Requester, room_id: str, type: str, state_key: str = ""
 ) -> Reply:

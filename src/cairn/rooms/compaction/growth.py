@@ -1,20 +1,16 @@
-"""How much of a room's floor is new, and freezing a room that grows too fast."""
+"""How much a room's floor has grown since we joined, and freezing a room that grows too much."""
 
 from msgspec import Struct
 
-from cairn.cluster.shard.ages import aged_ms
-from cairn.cluster.shard.budget_classes import DAY_MS
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.room import Room
-from cairn.rooms.store.frozen import FrozenRooms, is_frozen, save_frozen
+from cairn.rooms.store.frozen import FrozenRooms, save_frozen
 from cairn.rooms.store.head import Head
 
-HALF_LIFE_DAYS = 30
-"""Of new floor, after which it counts as the room's size and no longer as its growth."""
 SMALL_FLOOR_BYTES = 16_000
 ENVELOPE_BYTES = 700
 """About the JSON of an event besides its content."""
@@ -25,12 +21,12 @@ MEMBER_BYTES = 200
 
 
 class Baseline(Struct, array_like=True):
-    """The part of a room that is not new."""
+    """What a room had when it was first measured, or when the operator last thawed it."""
 
     state_bytes: int
     events: int
-    at_ms: int
-    members: int = 0
+    state_events: int
+    members: int
 
 
 BASELINES = Records(170, "old floors of rooms", Baseline, Retention(Keep.FLOOR, "A row a room."))
@@ -46,42 +42,57 @@ def member_rows(head: Head) -> int:
     return sum(head.member_counts.values())
 
 
-def floor_size(head: Head, since: Baseline | None = None) -> int:
-    old = since or Baseline(0, 0, 0)
-    events, members = head.last - old.events, max(0, member_rows(head) - old.members)
-    state = packed_size(head.state_bytes - old.state_bytes, events)
-    return state + ANCHOR_BYTES * events + MEMBER_BYTES * members
+def floor_size(room: Room) -> int:
+    """Of the events before the baseline, it may not be known how many were state."""
+    head = room.head
+    old = BASELINES.get(room.shard, room.room_id) or _baseline_of(head)
+    state = packed_size(old.state_bytes, old.events) + MEMBER_BYTES * old.members
+    return state + _state_since(head, old) + ANCHOR_BYTES * (head.last - head.horizon)
 
 
 def floor_growth(room: Room) -> int:
-    """What a room has when it is first measured, as after our join, is no growth. It may write."""
-    shard, head, now_ms = room.shard, room.head, aged_ms(room.shard)
-    if floor_size(head) < SMALL_FLOOR_BYTES:
-        return 0
-    old = BASELINES.get(shard, room.room_id)
-    if old is None or head.importing or is_importing(shard):
-        old = _accept_floor(room)
-    elif (days := (now_ms - old.at_ms) // DAY_MS) > 0:
-        aged = 0 if is_frozen(shard, room.room_id) else 1 - 0.5 ** (days / HALF_LIFE_DAYS)
-        old.state_bytes += int(aged * (head.state_bytes - old.state_bytes))
-        old.events += int(aged * (head.last - old.events))
-        old.members += int(aged * (member_rows(head) - old.members))
-        old.at_ms += days * DAY_MS
-        BASELINES.put(shard, room.room_id, value=old)
-    return floor_size(head, old)
+    """All that the room has gained since its baseline, however slowly. It may write.
 
-
-def _accept_floor(room: Room) -> Baseline:
+    What a room has when it is first measured, as after our join, is no growth.
+    """
     head = room.head
-    whole = Baseline(head.state_bytes, head.last, aged_ms(room.shard), member_rows(head))
-    BASELINES.put(room.shard, room.room_id, value=whole)
-    return whole
+    if (old := BASELINES.get(room.shard, room.room_id)) is None:
+        is_arriving = head.importing or is_importing(room.shard)
+        if not is_arriving and floor_size(room) >= SMALL_FLOOR_BYTES:
+            _accept_floor(room)
+        return 0
+    return _state_since(head, old) + ANCHOR_BYTES * (head.last - max(old.events, head.horizon))
+
+
+def begin_counting(room: Room) -> None:
+    """For one who cannot wait for the governor to measure the room."""
+    if BASELINES.get(room.shard, room.room_id) is None:
+        _accept_floor(room)
+
+
+def state_growth(room: Room) -> int:
+    """The growth without the anchors, which expire."""
+    old = BASELINES.get(room.shard, room.room_id)
+    return _state_since(room.head, old) if old else 0
+
+
+def _state_since(head: Head, old: Baseline) -> int:
+    state = packed_size(head.state_bytes - old.state_bytes, head.state_events - old.state_events)
+    return state + MEMBER_BYTES * max(0, member_rows(head) - old.members)
+
+
+def _baseline_of(head: Head) -> Baseline:
+    return Baseline(head.state_bytes, head.last, head.state_events, member_rows(head))
+
+
+def _accept_floor(room: Room) -> None:
+    BASELINES.put(room.shard, room.room_id, value=_baseline_of(room.head))
 
 
 @operation("compaction.floor_bytes")
 def floor_bytes(shard: Shard, room_id: str) -> int:
     room = open_room(shard, room_id)
-    return floor_size(room.head) if room else 0
+    return floor_size(room) if room else 0
 
 
 @command("compaction.set_frozen")

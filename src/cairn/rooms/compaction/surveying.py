@@ -111,7 +111,7 @@ def _ages(room: Room) -> Ages:
         ends_ms=[_arrival_ms(room, number) for number in ends],
         oldest_anchor_ms=_arrival_ms(room, head.horizon + 1) if cut > head.horizon else None,
         packed_bytes=packed_size(size, count),
-        floor_bytes=floor_size(head),
+        floor_bytes=floor_size(room),
         members=member_rows(head),
         is_frozen=is_frozen(room.shard, room.room_id),
         floor_growth=floor_growth(room),

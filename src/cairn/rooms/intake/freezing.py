@@ -7,7 +7,7 @@ from cairn.protocol.identifiers import server_of
 from cairn.rooms.store.frozen import is_frozen
 from cairn.rooms.stored_room import StoredRoom
 
-FROZEN = "This room has grown too fast for this server's disk budget, and is frozen here for now"
+FROZEN = "This room has grown too much for this server's disk budget, and is frozen here for now"
 SMALL_BYTES = 2048
 RETRY_AFTER_MS = 5000
 

@@ -310,6 +310,7 @@ class EventStore:
         _events.put(self._owner + number, event, size + _EVENT_BYTES)
         if is_kept:
             head.state_bytes += size
+            head.state_events += 1
         else:
             head.message_bytes += size
         return record

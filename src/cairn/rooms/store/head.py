@@ -142,6 +142,8 @@ class Head(Struct, array_like=True):
     """Where IDs are chosen: for events that lack a parent, an extremity that descends from each."""
     stranded_needs: int = 0
     """How many rows the room has in `write.unjudged.AWAITED`."""
+    state_events: int = 0
+    """How many events have added to `state_bytes`, since this field was."""
 
     def tip_states(self) -> set[StateVersion]:
         """The states whose resolution is the current one."""

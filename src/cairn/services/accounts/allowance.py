@@ -15,6 +15,7 @@ from cairn.runtime.cache import Cache
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.accounts.limits import LimitSettings
+from cairn.services.accounts.state_allowance import has_room_for_state, spend_on_join
 
 SHARE, RENEWAL_DAYS = 0.05, 30
 """A member may write this part of the budget at once, and regains it over so many days."""
@@ -23,10 +24,12 @@ LEAST_DAILY_BYTES = 1_000_000
 EVENT_BYTES = 300
 """About what an event costs beside its content, once packed."""
 LUMP_BYTES = 16_000
-JOINS, JOINS_SHARE = "joins", 0.1
-"""The state that a member's joins fetch has a count of its own, so it never stops their talk."""
+_TOO_MUCH_STATE = (
+    "With this, your rooms and state events would take more of this server's disk than one member "
+    "may. Ask the operator to raise the budget"
+)
 
-SPENT = Records(208, "members' allowances", tuple[int, int], Retention(Keep.FLOOR, "Two a user."))
+SPENT = Records(208, "members' allowances", tuple[int, int], Retention(Keep.FLOOR, "One a user."))
 """The bytes that were not yet regained, and the time then."""
 UNREPORTED = MemoryClass("unreported allowances", 8 * MIB)
 
@@ -48,14 +51,20 @@ class Allowances:
         if unreported >= LUMP_BYTES and await self._report(user_id, 0, is_remedy=False):
             self._refused[user_id, True] = True
 
-    async def spend(self, user_id: str, size: int, events: int, is_remedy: bool = False) -> None:
+    async def spend(
+        self, user_id: str, size: int, events: int, is_remedy: bool = False, is_state: bool = False
+    ) -> None:
         """Count `events` with `size` bytes of content in all, or raise `M_LIMIT_EXCEEDED`.
 
         A remedy, such as a redaction or a ban, may overdraw by as much again.
+        State must also fit in the `state_allowance`, or gets a 403.
         """
         if not self.is_on:
             return
         size, earlier = size + events * EVENT_BYTES, self._unreported.get(user_id, 0)
+        call = self._front.cluster.call
+        if is_state and not await call(has_room_for_state, user_id, size, is_remedy):
+            raise forbidden(_TOO_MUCH_STATE)
         if earlier + size < LUMP_BYTES and not self._refused.get((user_id, is_remedy)):
             self._unreported[user_id] = earlier + size
             return
@@ -65,13 +74,10 @@ class Allowances:
                 wait_ms,
             )
 
-    async def spend_on_join(self, user_id: str, size: int) -> None:
-        """Count a room's packed state, or raise a 403: a retry would join and leave again."""
-        if self.is_on and not await self._front.cluster.call(spend_on_state, user_id, size):
-            raise forbidden(
-                "With this room, your recent joins would take more of this server's disk than one "
-                "member may. Try again in some days, or ask the operator to raise the budget"
-            )
+    async def spend_on_join(self, user_id: str, room_id: str, size: int) -> None:
+        """Count a room's packed state, or raise a 403."""
+        if self.is_on and not await self._front.cluster.call(spend_on_join, user_id, room_id, size):
+            raise forbidden(_TOO_MUCH_STATE)
 
     async def _report(self, user_id: str, size: int, is_remedy: bool) -> int:
         earlier = self._unreported.pop(user_id) or 0
@@ -98,19 +104,8 @@ def spend_bytes(shard: Shard, user_id: str, earlier: int, size: int, is_remedy: 
     return 0 if excess <= 0 else int(excess / _regained_per_ms(shard)) + 1
 
 
-@operation("accounts.spend_on_state")
-def spend_on_state(shard: Shard, user_id: str, size: int) -> bool:
-    """False if it does not fit. No cut frees state, so it counts with its parity."""
-    if not (budget_bytes := shard.host.budget_bytes):
-        return True
-    spent = _not_regained(shard, user_id, JOINS) + int(size * shard.host.vault.parity_cost())
-    if fits := spent <= JOINS_SHARE * budget_bytes:
-        SPENT.put(shard, user_id, JOINS, value=(spent, aged_ms(shard)))
-    return fits
-
-
-def _not_regained(shard: Shard, *key: str) -> int:
-    spent, at_ms = SPENT.get(shard, *key) or (0, 0)
+def _not_regained(shard: Shard, user_id: str) -> int:
+    spent, at_ms = SPENT.get(shard, user_id) or (0, 0)
     return max(0, spent - int(max(0, aged_ms(shard) - at_ms) * _regained_per_ms(shard)))
 
 

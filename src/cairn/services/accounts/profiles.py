@@ -59,7 +59,7 @@ async def change_profile(
         size = len(
             encode_checked(await member_profile(front, user_id) | {field: value}, strict=False)
         )
-        await allowances.spend(user_id, events * size, events)
+        await allowances.spend(user_id, events * size, events, is_state=events > 0)
     await front.cluster.call(set_profile_field, user_id, field, encoded, by_admin)
 
 

@@ -108,7 +108,7 @@ async def budget_report(front: Front) -> BudgetReport:
     if names := report.frozen_rooms:
         more = f" and {len(names) - NAMED_ROOMS} more" if names[NAMED_ROOMS:] else ""
         report.warnings.append(
-            f"Frozen for growing too fast for the budget: {', '.join(names[:NAMED_ROOMS])}{more}. "
+            f"Frozen for growing too much for the budget: {', '.join(names[:NAMED_ROOMS])}{more}. "
             "Such a room takes only leaves, bans and redactions. Ban whoever floods it. It thaws "
             "when its messages can be compacted, or the budget is raised. To let all rooms pay "
             "for its state instead, run cairn budget room ID --thaw."

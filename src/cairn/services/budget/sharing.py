@@ -1,15 +1,16 @@
 """Which rooms pay when messages and the floor outgrow their space. Pure.
 
 Each member has the same weight, divided among their rooms. A room's *share* is its weight's part
-of the space that old floors and exempt rooms leave. Its *growth* is what it has lately gained and
-no cut can take: new floor, and messages under age. Growth beyond its share is its *overdraft*.
+of the space that old floors and exempt rooms leave. Its *growth* is what it has gained and no cut
+can take: all floor since our join, and messages under age. Growth beyond its share is its
+*overdraft*. No rule depends on how fast a floor has grown.
 """
 
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
-from math import inf
+from math import inf, isclose
 
 from cairn.rooms.compaction.surveying import Ages
 from cairn.services.budget.policy import Cut, Gauge
@@ -27,6 +28,12 @@ TOLERATED, TOLERATED_FLOOR = 0.25, 0.5
 """Of the other rooms' shares: all overdrafts once space has run out, and new floor at any time."""
 FREEZE_AT, EXCUSED_UP_TO = 0.25, 0.75
 """Of what the classes leave unused, in which overdrafts lie so that no other room pays for them."""
+THAW_AT = 0.5
+"""Of what would freeze a room."""
+LENT_TO_ONE = 2 / 3
+"""Of what can be excused: the most that the floor of one room, or of one member's rooms, takes."""
+LEAST_LENDABLE = 0.05
+"""Of the space, so that classes which are full for a moment freeze no room with a small debt."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -111,9 +118,28 @@ class Sharing:
         return {room_id: times[room_id] for room_id, _ in freed.most_common()}
 
     def frozen(self) -> set[str]:
-        """The rooms that must take no more events. One thaws at half of what would freeze it."""
+        """The rooms that must take no more events."""
+        debtors = list(filter(self._floor_overdraft, self._rooms))
+        frozen = self._frozen_together()
+        for rooms in _one_members_worth(debtors), *([room] for room in debtors):
+            frozen += self._beyond_one_loan(rooms)
+        return {room.room_id for room in frozen}
+
+    def _beyond_one_loan(self, rooms: list[_Room]) -> Iterator[_Room]:
+        """The largest go first. Each leaves less for the rest, so that the sum has a bound."""
+        gauge, left = self._gauge, sum(map(self._floor_overdraft, rooms))
+        lendable = max(EXCUSED_UP_TO * gauge.idle(), LEAST_LENDABLE * gauge.space)
+        for room in sorted(rooms, key=self._floor_overdraft, reverse=True):
+            if left <= LENT_TO_ONE * lendable * (THAW_AT if room.is_frozen else 1):
+                return
+            yield room
+            left -= self._floor_overdraft(room)
+            lendable -= min(self._floor_overdraft(room), LENT_TO_ONE * lendable)
+
+    def _frozen_together(self) -> list[_Room]:
+        """For a flood of young messages, or one in the rooms of many members."""
         overdrawn = [r for r in self._rooms if r.is_frozen and self._overdraft(r)]
-        frozen = overdrawn if self._is_last_resort(overdrawn, 0.5) else []
+        frozen = overdrawn if self._is_last_resort(overdrawn, THAW_AT) else []
         rising = sorted((r for r in self._runaways if not r.is_frozen), key=self._overdraft)
         if self._is_last_resort(suspects := overdrawn + rising, 1):
             frozen, tolerated = overdrawn, TOLERATED * self._others_part(suspects)
@@ -122,12 +148,12 @@ class Sharing:
             while rising and left * (tolerated + stopped) > tolerated**2:
                 frozen.append(room := rising.pop())
                 stopped, left = stopped + self._overdraft(room), left - self._overdraft(room)
-        return {room.room_id for room in frozen}
+        return frozen
 
     def _is_last_resort(self, rooms: list[_Room], strictness: float) -> bool:
         if not (others := self._others_part(rooms) * strictness):
             return False
-        new_floor = sum(max(0, room.floor_growth - self._share(room)) for room in rooms)
+        new_floor = sum(map(self._floor_overdraft, rooms))
         gauge, overdrafts = self._gauge, sum(map(self._overdraft, rooms))
         payable = sum(room.cuttable for room in rooms) + self._spare_of_peers(rooms)
         short = gauge.lasting() - payable - gauge.room()
@@ -163,6 +189,19 @@ class Sharing:
 
     def _overdraft(self, room: _Room) -> float:
         return max(0, room.growth - self._share(room))
+
+    def _floor_overdraft(self, room: _Room) -> float:
+        return max(0, room.floor_growth - self._share(room))
+
+
+def _one_members_worth(rooms: list[_Room]) -> list[_Room]:
+    """Those whose floors have grown most for their weight, up to the weight of one member."""
+    chosen, spare = [], 1 + DESERTED
+    for room in sorted(rooms, key=lambda each: each.floor_growth / each.weight, reverse=True):
+        if room.weight <= spare or isclose(room.weight, spare):
+            chosen.append(room)
+            spare -= room.weight
+    return chosen
 
 
 def _steps(room: Ages) -> Iterator[tuple[int, float]]:

@@ -93,7 +93,7 @@ async def _pay_for_copies(front: Front, user_id: str, legacy: Legacy) -> None:
     while bans := await front.cluster.call(founding.bans_of, legacy.create.room_id, after):
         after, events = bans[-1].state_key, events + len(bans)
         size += sum(len(ban.content) for ban in bans)
-    await allowances.spend(user_id, size, events)
+    await allowances.spend(user_id, size, events, is_state=True)
 
 
 def _create_content(legacy: Legacy, version: RoomVersion, co_creators: list[str]) -> JsonObject:

@@ -149,7 +149,8 @@ class Join:
         events = answer.state + answer.auth_chain
         size = packed_size(sum(map(len, events)), len(events)) + MEMBER_BYTES * len(answer.state)
         if (size := size - await self._call(floor_bytes, self._room_id)) > 0:
-            await self._front.service(Allowances).spend_on_join(self._event.sender, size)
+            allowances = self._front.service(Allowances)
+            await allowances.spend_on_join(self._event.sender, self._room_id, size)
 
     async def _blame_keys(self, servers: Collection[str]) -> None:
         if servers:
