@@ -9,7 +9,15 @@ from cairn.rooms.actions import heirs, listings
 from cairn.rooms.compaction import lapsing
 from cairn.rooms.ephemeral import companions, presence, receipts, typists
 from cairn.rooms.history import handed, leaves, listing, spans
-from cairn.rooms.notifications import loud, mentions, read_marks, tallies, unread, verdicts
+from cairn.rooms.notifications import (
+    earlier_marks,
+    loud,
+    mentions,
+    read_marks,
+    tallies,
+    unread,
+    verdicts,
+)
 from cairn.rooms.outbox import publishing, undelivered
 from cairn.rooms.room import Room
 from cairn.rooms.store.indexing import INDEXERS, Indexers
@@ -78,6 +86,7 @@ _indexers.cut.indexers[:0] = [
     loud.drop_blocks,
     tallies.drop_blocks,
     mentions.drop_blocks,
+    earlier_marks.drop_marks,
     live.publish_cut,
 ]
 _indexers.gap_hidden.indexers[:0] = [

@@ -55,8 +55,8 @@ FLOODS = Records(
 """By room and position: receipts as they came, a transaction's in one row. Most of a busy room's
 would go into `RECEIPTS` only to be trimmed, at several reads and writes each."""
 
-on_receipt: Hook[Callable[[Room, Receipt], None]] = Hook()
-"""A local user's receipt has moved."""
+on_pushed_out: Hook[Callable[[Room, Receipt], None]] = Hook()
+"""A local user's receipt is no longer among their newest threads, so clients are not sent it."""
 
 
 class _Flood:
@@ -144,8 +144,8 @@ def add_receipt(
         threads = sorted((r for r in own_receipts(room, user_id) if r.thread_id), key=_position)
         for stale in threads[:-MAX_PER_USER]:
             RECEIPTS.delete(room, _subject(stale))
-    for observer in on_receipt.observers:
-        observer(room, receipt)
+            for observer in on_pushed_out.observers:
+                observer(room, stale)
     if kind == PUBLIC_RECEIPT:
         read = {user_id: {"event_ids": [event_id], "data": _data(receipt)}}
         broadcast_edu(shard, room_id, "m.receipt", {room_id: {kind: read}})

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from cairn.rooms.notifications import tallies
 from cairn.rooms.notifications.alerts import has_stock_rules
 from cairn.rooms.notifications.mentions import MAX_MENTIONS_KEPT, earlier_mentions, last_mentions
-from cairn.rooms.notifications.read_marks import ALL_THREADS, forgotten_through
+from cairn.rooms.notifications.read_marks import ALL_THREADS, ReadMarks
 from cairn.rooms.notifications.verdicts import BLOCK_EVENTS, Allowance, Judge, shared_judge
 from cairn.rooms.views.news import Unread
 from cairn.rooms.views.sight import Sight
@@ -15,13 +15,11 @@ from cairn.rooms.views.updates import MAIN_THREAD
 
 class OlderUnread:
     def __init__(
-        self, sight: Sight, marks: dict[str, int], unread: Unread, counted: Iterable[int]
+        self, sight: Sight, marks: ReadMarks, unread: Unread, counted: Iterable[int]
     ) -> None:
         """`counted` has the numbers of the events that `unread` has taken account of."""
         self._room, self._viewer = sight.room, sight.viewer
         self._marks, self._unread = marks, unread
-        self._threads_floor = max(marks[ALL_THREADS], forgotten_through(sight))
-        """A thread whose mark has been forgotten must not be unread from its start."""
         self._read_to: dict[int, int] = {}
         self._counted = Counter[int]()
         """By block, a bit for each event."""
@@ -31,7 +29,7 @@ class OlderUnread:
     def add(self, allowance: Allowance) -> None:
         room, viewer = self._room, self._viewer
         mentions = last_mentions(room, viewer.user_id)
-        if sum(each.position > self._marks[ALL_THREADS] for each in mentions) >= MAX_MENTIONS_KEPT:
+        if sum(each.position > self._marks.everywhere for each in mentions) >= MAX_MENTIONS_KEPT:
             judge = Judge(room, viewer, allowance)
             for block, bits in self._unread_blocks():
                 self._add_judged(judge, block, bits & earlier_mentions(room, block, viewer.user_id))
@@ -69,9 +67,7 @@ class OlderUnread:
 
     def _last_read(self, thread: str) -> int:
         """As an event number. What is compacted counts as read."""
-        room, marks = self._room, self._marks
-        floor = marks[ALL_THREADS] if thread in (ALL_THREADS, MAIN_THREAD) else self._threads_floor
-        mark = max(floor, marks.get(thread, 0))
+        room, mark = self._room, self._marks.of(thread)
         if mark not in self._read_to:
             self._read_to[mark] = max(room.events.last_at_position(mark), room.head.cut)
         return self._read_to[mark]
@@ -84,9 +80,8 @@ class OlderUnread:
             for offset in range(0, bits.bit_length(), tallies.BLOCK_EVENTS):
                 span, place = divmod(block * BLOCK_EVENTS + offset, tallies.SPAN_EVENTS)
                 counted[span] |= (bits >> offset) % (1 << tallies.BLOCK_EVENTS) << place
-        main_floor = max(marks[ALL_THREADS], marks.get(MAIN_THREAD, 0))
-        for is_threads, floor in (False, main_floor), (True, self._threads_floor):
-            tallies.Tally(self._room, is_threads, marks, floor, ignored, counted, unread).add()
+        for is_threads, floor in (False, marks.of(MAIN_THREAD)), (True, marks.in_threads):
+            tallies.Tally(self._room, is_threads, marks.of, floor, ignored, counted, unread).add()
 
 
 def _after(block: int, number: int) -> int:

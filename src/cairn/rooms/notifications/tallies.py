@@ -7,7 +7,7 @@ are kept in memory, so a count reads rows only at the ends of a long unread stre
 
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 import msgspec
@@ -93,6 +93,12 @@ def note(room: Room, entry: Entry, alert: Alert) -> None:
     _put(room, entry.number, key, row, int.from_bytes(row.bits) | 1 << offset)
 
 
+def is_tallied(room: Room, number: int, thread: str) -> bool:
+    """Whether the thread has had a message that notifies in this event's block."""
+    key = _key(room, thread != MAIN_THREAD, number // BLOCK_EVENTS) + thread.encode()
+    return TALLIES.get(room.shard, key) is not None
+
+
 def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
     block, offset = divmod(target.number, BLOCK_EVENTS)
     for is_threads in (False, True):
@@ -114,7 +120,8 @@ class Tally:
 
     room: Room
     is_threads: bool
-    marks: dict[str, int]
+    mark_of: Callable[[str], int]
+    """Gives the position up to which a thread is read."""
     floor: int
     """All of these threads are read up to this position."""
     ignored: frozenset[int]
@@ -132,9 +139,6 @@ class Tally:
                 return
             end = _first_block(span)
 
-    def _mark(self, thread: str) -> int:
-        return max(self.floor, self.marks.get(thread, 0))
-
     def _add_sums(self, span: int) -> bool:
         """False, with nothing added, unless each thread is wholly read or wholly unread there."""
         room, start = self.room, span * SPAN_EVENTS
@@ -142,9 +146,9 @@ class Tally:
             return False
         if (first := room.events.record(start)) is None or first.position <= self.floor:
             return False
-        sums = {name: n for name, n in self._sums(span).counts.items() if n[2] > self._mark(name)}
+        sums = {name: n for name, n in self._sums(span).counts.items() if n[2] > self.mark_of(name)}
         for thread, count in sums.items():
-            if self._mark(thread) >= first.position or count[2] > self.unread.through:
+            if self.mark_of(thread) >= first.position or count[2] > self.unread.through:
                 return False
         for thread, count in sums.items():
             self.unread.add_many(thread, *count)
@@ -173,7 +177,7 @@ class Tally:
                 break
             if row.first <= self.floor:
                 read_block = block
-            bits = self._unless_ignored(row, _after(room, block, row, self._mark(thread)))
+            bits = self._unless_ignored(row, _after(room, block, row, self.mark_of(thread)))
             bits &= ~(self.counted[span] >> block * BLOCK_EVENTS % SPAN_EVENTS)
             if bits := bits and bits & ~_after(room, block, row, through):
                 self.unread.add_many(thread, bits.bit_count(), 0, min(row.last, through))

@@ -19,7 +19,7 @@ from cairn.rooms.notifications.alerts import actions_for, has_stock_rules
 from cairn.rooms.notifications.loud import is_loud
 from cairn.rooms.notifications.mentions import last_mentions
 from cairn.rooms.notifications.older_unread import OlderUnread
-from cairn.rooms.notifications.read_marks import ALL_THREADS, read_marks
+from cairn.rooms.notifications.read_marks import ReadMarks
 from cairn.rooms.notifications.recent import alerts_after, has_more_after, loud_alerts_before
 from cairn.rooms.notifications.verdicts import Allowance, known_to_notify
 from cairn.rooms.registry import open_room, peek_head
@@ -85,13 +85,14 @@ def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
 
 
 def unread_in(sight: Sight, through: int, allowance: Allowance) -> Unread:
-    marks, unread, counted = read_marks(sight), Unread(through), []
-    for alert, level, is_read in _judged(sight, marks, marks[ALL_THREADS], through):
+    marks, unread, counted = ReadMarks(sight), Unread(through), []
+    for alert, level, is_read in _judged(sight, marks, marks.everywhere, through):
         counted.append(alert.number)
         if not is_read:
             unread.add(alert, level)
-    if has_more_after(sight.room, marks[ALL_THREADS], ENOUGH_LOUD - 1):
+    if has_more_after(sight.room, marks.everywhere, ENOUGH_LOUD - 1):
         OlderUnread(sight, marks, unread, counted).add(allowance)
+    unread.unjudged += not marks.is_complete
     unread.fold_older_threads()
     return unread
 
@@ -139,7 +140,7 @@ def _shown(
 ) -> Iterator[tuple[Sight, Entry, Alert, int, bool]]:
     if (room := open_room(shard, room_id)) and (sight := Sight(room, viewer)).is_joined:
         after = max(since, sight.standing.position)
-        judged = _judged(sight, marks := read_marks(sight), after, room.position)
+        judged = _judged(sight, marks := ReadMarks(sight), after, room.position)
         notifying = [(alert, level, is_read) for alert, level, is_read in judged if level != SILENT]
         if not has_stock_rules(viewer, room_id) and has_more_after(room, after, ENOUGH_LOUD - 1):
             known = {alert.number for alert, _, _ in notifying}
@@ -163,7 +164,7 @@ def _end_of(second: int) -> int:
 
 
 def _judged(
-    sight: Sight, marks: dict[str, int], after: int, through: int
+    sight: Sight, marks: ReadMarks, after: int, through: int
 ) -> Iterator[tuple[Alert, int, bool]]:
     """Alerts with their level and whether they are read, oldest first."""
     room, viewer = sight.room, sight.viewer
@@ -177,7 +178,7 @@ def _judged(
     # What was said before format 5 has left no mark.
     for alert in recent:
         if alert.sender == viewer.user_id and alert.is_speech:
-            marks[alert.thread] = max(marks.get(alert.thread, 0), alert.position)
+            marks.advance(alert.thread, alert.position)
     numbers, mentions = {alert.number for alert in recent}, last_mentions(room, viewer.user_id)
     older = [m for m in mentions if after < m.position <= through and m.number not in numbers]
     is_stock = has_stock_rules(viewer, room.room_id)
@@ -193,8 +194,8 @@ def _judged(
         yield alert, level, _is_read(alert, marks)
 
 
-def _is_read(alert: Alert, marks: dict[str, int]) -> bool:
-    return alert.position <= max(marks[ALL_THREADS], marks.get(alert.thread, 0))
+def _is_read(alert: Alert, marks: ReadMarks) -> bool:
+    return alert.position <= marks.of(alert.thread)
 
 
 def _recent(room: Room, after: int) -> list[Alert]:
