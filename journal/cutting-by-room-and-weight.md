@@ -31,7 +31,7 @@ All of these were reasoned or tried on the model in `tests/budget/test_sharing.p
 - A busy room with few of our members keeps fewer days than before.
 - A room is weighed whenever lasting data has changed by 0.5% of the space, and not only at the line. The weights take a pass over all memberships, as a rule within a hundredth of a shard's time.
 - A flood still takes its own share, which other rooms may have been using. While the classes' shares are full it can take up to a quarter more, and uploads find less space while it lies in theirs.
-- State that grows slowly, by less than half the space in about six weeks, is never frozen. All rooms pay for it, and the floor's forecast warns.
+- State that grows slowly, by less than half the space in about six weeks, was never frozen, until [growth lost its half-life](bugs/slow-state.md).
 - Members learn of a freeze from a refused send. The timeline has no notice.
 
 **Test.** `tests/budget/test_floods.py`, `test_sharing.py` and `test_frozen_rooms.py`.

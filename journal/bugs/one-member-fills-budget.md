@@ -42,7 +42,7 @@ So following the room takes space without bound. Refusing only that member's eve
 A server with a bounded disk must therefore stop following that room at some point, or stop altogether. The same holds for messages that come faster than the space can hold for `history.min_age`.
 The best is to stop that room alone, as late as the others can bear, and to say so. `tests/budget/test_floods.py` asserts that.
 
-A second reader, a model, checked this. It holds for state. For messages it holds only because the operator has set `history.min_age`. It does not excuse state that grows too slowly for a freeze, which is the known issue `slow-state`.
+A second reader, a model, checked this. It holds for state. For messages it holds only because the operator has set `history.min_age`. It does not excuse state that grows too slowly for a freeze, which has [its own fix](slow-state.md).
 
 ## Joins
 

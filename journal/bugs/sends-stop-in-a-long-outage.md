@@ -1,6 +1,6 @@
 # Sends stop in a long outage
 
-K40, shown by an independent storage tester, a model: `storage/k40_sends_stop_in_a_long_outage`. **Fixed by eviction, except on three nodes or where that would cut history.**
+K40, shown by an independent storage tester, a model: `storage/k40_sends_stop_in_a_long_outage`. **Fixed** by eviction, and where that cannot be made, by [writing the disk off](#where-no-node-can-be-evicted).
 
 With two of five nodes down and a budget of 2 GB, sends were refused after about 4,600 messages of 62 kB. Nothing was lost, and they went on within 5 s of the nodes' return.
 
@@ -38,8 +38,28 @@ A tester, a model, gave each node its own directory, and found that a returning 
 
 **Cost.** An evicted disk is outside the budget until its node starts. If that is before the eviction ends, its old fragments count again, and sends may wait until they are swept.
 
-**Still open.** Two nodes would keep no spare, so one of three is never evicted. Nor is any if the higher parity would cut history, as from twelve to eleven at a full budget.
+**Tests.** `tests/node/test_node_eviction.py`, `test_node_readmission.py`, and `tests/budget/test_long_outage.py`, whose first test needs `--all-known-bugs`.
 
-On three nodes at the least budget, the same 7,000 messages were all taken, since the unused shares covered the narrow stripes. So no test shows that stop.
+## Where no node can be evicted
 
-**Tests.** `tests/node/test_node_eviction.py`, `test_node_readmission.py`, and `tests/budget/test_long_outage.py`, which needs `--all-known-bugs`.
+Two nodes would keep no spare, so one of three is never evicted. Nor is any if the higher parity would cut history, as from twelve to eleven at a full budget.
+
+**How it showed.** Messages alone never stopped three nodes, since the unused shares covered the narrow stripes. With the share for uploads nearly full, @@OLD@@
+
+**Fix.** `services/budget/outage.py` takes two steps, each only once the room before it is spent. First the dead disk ceases to count. Then the cost at which the vault's bytes are charged rises by 6% at a time, and the governor cuts to fit.
+Both are stored beside the count of the absence, and end with it. The second step needs a shortage that has lasted for four settling times, and cannot pass the true cost of a narrow stripe, so garbage cannot drive it far.
+An eviction that would have cut history then cuts none, and begins by its usual rule.
+
+| Option that lost (reasoned) | Why |
+|---|---|
+| Only writing the disk off | On two of three, a full space grows by a third, to 115% |
+| Counting the dead disk for ever, and cutting | The budget would hold even at a return, but a full cluster of three would lose about 70% of its history |
+| Evicting down to two nodes | They keep no spare, so one more bad disk would lose saved data |
+| Charging the narrow cost at once | Old blobs keep their stripes. With five of twelve down it would halve history, for a shortage that an eviction soon ends |
+| Writing off after a fixed time | The budget would be passed at a return when there was no need |
+
+## What no server can avoid
+
+Nothing on a silent node can be deleted, and it may return at any time or never. Each new byte on the others must have a spare, or one more loss would lose it, and with fewer nodes a spare costs more: on two, a whole copy.
+So a server that goes on taking sends must at some point hold more on the living disks than the budget leaves beside the dead one, unless it gives up history for a disk that may be scrap, and it must in the end hold fewer messages in the same bytes.
+With a floor and uploads of over half the space, even giving up all history is not enough. The best is to do each as late as possible, to say so, and to be back inside the budget soon after a return. `tests/budget/test_long_outage.py` asserts that.

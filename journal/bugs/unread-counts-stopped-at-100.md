@@ -44,7 +44,26 @@ So that one long count cannot keep others unknown, each call may judge 256 event
 
 **What remains.** Mentions that 0.5.0 had already dropped from the last 20 count as plain messages.
 A sender whose hash equals an ignored one's is left out with them.
-A member with marks in 100 threads may have lost older marks, so their threads are counted only from the oldest mark that is kept (`many-threads`). Messages from before the upgrade have none.
 
 **Test.** `tests/rooms/test_counts_by_own_rules.py` compares thirteen sets of rules with judging every event. Before it came `tests/rooms/test_large_unread_counts.py`, and the last two in `tests/client/test_unread_counts.py`. They were seen to fail without the fix, but for the cases of silencing rules, which guard its limit.
 `test_a_mention_outlasts_the_newest_events` asserted the cap, and now asserts the true count.
+
+## Marks in many threads
+
+A room kept where a member last spoke in 100 threads, and their receipts for 200. Older marks were deleted, and all replies before the oldest kept mark then counted as read. With marks in 400 threads, counts were 337 for 551, 267 for 358 and 18 for 82.
+
+**Fix.** A mark that leaves either list goes to a table, until a cut passes it (`rooms/notifications/earlier_marks.py`). A count looks up only the threads that it meets, and only for a member whose list is full.
+A receipt for a thread that does not exist is still dropped, as receipts have no rate limit.
+
+| Option that lost (reasoned) | Why |
+|---|---|
+| Lists with no bound | Each reply would rewrite, and each count read, all of a member's marks |
+| A row for every mark, and no lists | Every member would pay a read for each unread thread, and counts would wait for a migration of all marks |
+
+**The upgrade.** Where a member spoke is found again by reading the room's events once. Until that is done, such a member's room has no count, as for own rules.
+A deleted receipt cannot be found again: it was in no event, and a private one was sent to nobody. Two pasts, with and without it, leave the same disk, so any count is wrong for one of them.
+Those replies stay read, as the member last saw them, and that line no longer moves.
+
+**Cost.** Two small rows for each such mark, and one read for each thread with replies past the member's last unthreaded receipt. Not timed.
+
+**Test.** `tests/rooms/test_counts_in_many_threads.py`. Its first three cases were seen to fail.

@@ -8,9 +8,11 @@ import pytest
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import Health
 from cairn.cluster.deployment.home import Home
+from cairn.cluster.deployment.reports import Absences
 from cairn.cluster.roster import NodeEntry, Roster
 from cairn.node.changes import edit_roster
 from cairn.node.eviction import is_due, obstacle_to, with_evictions
+from cairn.services.budget.outage import counted_on, with_more_room
 from cairn.services.budget.policy import Gauge
 from tests.node.notes import Notes, healthy, says, status_when
 
@@ -95,3 +97,13 @@ def test_it_does_not_begin_where_it_could_do_harm(free_bytes, findings, reason):
     health = Health(roster, reports, recorded_disks={"d": {"vault": 10**10}}, **usual | findings)
     found = obstacle_to(["d"], health)
     assert reason in found if reason else not found
+
+
+def test_a_disk_is_written_off_before_history_pays_and_both_end_with_the_absence():
+    absences = with_more_room(Absences({"a": 60, "b": 20}), 60, 5, has_lasted=True)
+    assert (absences.written_off, absences.parity_cost) == (["a"], 0)
+    assert with_more_room(absences, 60, 5, has_lasted=False) == absences
+    costs = [(absences := with_more_room(absences, 60, 5, True)).parity_cost for _ in range(5)]
+    assert costs == pytest.approx([1.77, 1.87, 1.99, 2, 2], abs=0.01)
+    assert counted_on(absences, ["a"], 2) == Absences({"a": 62}, "", ["a"], 2)
+    assert counted_on(absences, ["b"], 2) == Absences({"b": 22})
