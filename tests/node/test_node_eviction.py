@@ -100,10 +100,9 @@ def test_it_does_not_begin_where_it_could_do_harm(free_bytes, findings, reason):
 
 
 def test_a_disk_is_written_off_before_history_pays_and_both_end_with_the_absence():
-    absences = with_more_room(Absences({"a": 60, "b": 20}), 60, 5, has_lasted=True)
+    absences = with_more_room(Absences({"a": 60, "b": 20}), 60, 5)
     assert (absences.written_off, absences.parity_cost) == (["a"], 0)
-    assert with_more_room(absences, 60, 5, has_lasted=False) == absences
-    costs = [(absences := with_more_room(absences, 60, 5, True)).parity_cost for _ in range(5)]
+    costs = [(absences := with_more_room(absences, DAY_S, 5)).parity_cost for _ in range(5)]
     assert costs == pytest.approx([1.77, 1.87, 1.99, 2, 2], abs=0.01)
     assert counted_on(absences, ["a"], 2) == Absences({"a": 62}, "", ["a"], 2)
     assert counted_on(absences, ["b"], 2) == Absences({"b": 22})

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from cairn.cluster.deployment.health import LOW_FREE_BYTES, Health, examine
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.deployment.reports import ABSENCES_KEY, Absences, gather_reports, read_absences
-from cairn.cluster.directory import encode
+from cairn.cluster.directory import Pressure, encode
 from cairn.cluster.front import Front, standing
 from cairn.cluster.roster import Roster
 from cairn.cluster.site import Site
@@ -132,15 +132,17 @@ class Evictor:
         self._has_absences = bool(absent)
 
     def _find_room(self, roster: Roster, absences: Absences) -> Absences:
-        if not (self._after_s and absences.seconds and is_room_spent(self._meter.gauge())):
-            self._short_s = 0.0
+        gauge, view = self._meter.gauge(), self._front.cluster.view
+        # A sealed cluster takes no sends, and cuts nothing.
+        is_short = self._after_s and absences.seconds and not view.seal and is_room_spent(gauge)
+        self._short_s = self._short_s + INTERVAL_S if is_short else 0.0
+        if self._short_s < LASTING_SETTLINGS * self._meter.settling_s():
             return absences
-        # A sealed cluster cuts nothing, so no higher cost would end its shortage.
-        can_cut = self._front.cluster.view.seal is None
-        has_lasted = can_cut and self._short_s >= LASTING_SETTLINGS * self._meter.settling_s()
-        patience_s = min(self._after_s, LEAST_ABSENCE_S)
-        after = with_more_room(absences, patience_s, len(roster.staying()), has_lasted)
-        self._short_s = self._short_s + INTERVAL_S if after == absences else 0.0
+        # A node that returns after a write-off passes the budget, so only a stop hastens one.
+        least_s = LEAST_ABSENCE_S if view.pressure is Pressure.NO_WRITES else self._after_s
+        after = with_more_room(absences, min(self._after_s, least_s), len(roster.staying()))
+        if after != absences:
+            self._short_s = 0.0
         return after
 
     async def _begin(self, roster: Roster, names: list[str]) -> str:

@@ -28,13 +28,17 @@ def counted_on(before: Absences, absent: list[str], passed_s: float) -> Absences
     return Absences(seconds, before.obstacle, written_off, parity_cost)
 
 
-def with_more_room(absences: Absences, patience_s: float, nodes: int, has_lasted: bool) -> Absences:
-    """The next step, given that the room is spent. Only a shortage that lasts costs history."""
-    overdue = [name for name, seconds in absences.seconds.items() if seconds >= patience_s]
+def with_more_room(absences: Absences, patience_s: float, nodes: int) -> Absences:
+    """The next step, once the room has stayed spent for longer than garbage lasts."""
+    overdue = [
+        name
+        for name, seconds in absences.seconds.items()
+        if seconds >= patience_s or name in absences.written_off
+    ]
     if set(overdue) - set(absences.written_off):
         return replace(absences, written_off=overdue)
     spare, living = spares(nodes), nodes - len(overdue)
-    if not (overdue and has_lasted and living > spare):
+    if not (overdue and living > spare):
         return absences
     cost = COST_STEP * max(absences.parity_cost, nodes / (nodes - spare))
     return replace(absences, parity_cost=min(cost, living / (living - spare)))
