@@ -73,7 +73,7 @@ def run_worker(serve: Callable[[Assignment], Coroutine[Any, Any, None]]) -> None
 
     async def run() -> None:
         tasks = Tasks()
-        tasks.repeat(spare_memory.fit_classes, spare_memory.INTERVAL_S)
+        tasks.repeat(spare_memory.Fitter().fit_classes, spare_memory.INTERVAL_S)
         await serve(assignment)
 
     # Native threads may still call into the interpreter, so it is not taken apart.

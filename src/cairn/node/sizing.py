@@ -3,17 +3,22 @@
 import math
 from dataclasses import dataclass
 
+from humanfriendly import format_size
+
 from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.deployment.home import Charter
 from cairn.cluster.roster import NodeEntry
 from cairn.node.settings import ProcessSettings
 from cairn.runtime.cores import usable_cores
+from cairn.runtime.spare_memory import total_bytes
 
 MAX_DEFAULT_SHARD_WORKERS, MAX_DEFAULT_FRONTS = 8, 12
 USEFUL_SHARD_WORKERS = 12
 """In a cluster. With more, the busiest shard is the limit.
 Each worker costs its own commits and links, so beyond this a node gets one for every four cores."""
 MIN_ENGINE_ALLOWANCE_BYTES = 16 << 20
+WORKER_MEMORY_BYTES, NODE_MEMORY_BYTES = 750_000_000, 400_000_000
+"""A worker with every memory class at its least, and the node's supervisor and log."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -21,9 +26,32 @@ class WorkerCounts:
     shard_workers: int
     fronts: int
 
+    def memory_bytes(self) -> int:
+        return NODE_MEMORY_BYTES + (self.shard_workers + self.fronts) * WORKER_MEMORY_BYTES
+
+
+def memory_warning(charter: Charter, counts: WorkerCounts) -> str | None:
+    """A quiet node needs far less, so this is no reason to refuse a start."""
+    if (memory := _memory_of_node(charter)) >= counts.memory_bytes():
+        return None
+    return (
+        f"This node has {format_size(memory)} of memory, and under heavy load can need "
+        f"{format_size(counts.memory_bytes())}. A worker that runs out is restarted."
+    )
+
+
+def _nodes_here(charter: Charter) -> int:
+    return len(charter.roster.nodes) if charter.is_local else 1
+
+
+def _memory_of_node(charter: Charter) -> float:
+    return (total_bytes() or math.inf) / _nodes_here(charter)
+
 
 def worker_counts(charter: Charter, node: NodeEntry, settings: ProcessSettings) -> WorkerCounts:
-    cores = max(1, usable_cores() // (len(charter.roster.nodes) if charter.is_local else 1))
+    """By default there is a worker for each core, as far as there is memory for them."""
+    affordable = (_memory_of_node(charter) - NODE_MEMORY_BYTES) / WORKER_MEMORY_BYTES
+    cores = max(1, int(min(usable_cores() // _nodes_here(charter), affordable)))
     shard_workers = 0
     if node.is_storage and not node.is_leaving:
         shard_workers = settings.shard_workers or min(

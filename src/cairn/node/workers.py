@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import logging
 import shutil
 import signal
 from collections.abc import Callable, Sequence
@@ -20,9 +21,11 @@ from cairn.node.directories import NodeDirectory
 from cairn.node.forked import fork_together
 from cairn.node.ports import Lane, share_of
 from cairn.node.settings import ProcessSettings, TlsSettings
-from cairn.node.sizing import WorkerCounts
+from cairn.node.sizing import WorkerCounts, memory_warning
 from cairn.protocol.identifiers import split_server_name
 from cairn.runtime.tasks import Tasks
+
+logger = logging.getLogger(__name__)
 
 EXIT_PATIENCE_S = 6.0
 _NATIVE_CRASHES = (signal.SIGSEGV, signal.SIGBUS, signal.SIGABRT)
@@ -51,6 +54,8 @@ class Workers:
         self._on_line = on_line
         self._ports = ports
         self._tasks = Tasks()
+        if warning := memory_warning(access.charter, counts):
+            logger.warning("%s", warning)
         _drop_unused_engines(directory, counts.shard_workers)
         sockets = [directory.run.socket_path(f"shards{n}") for n in range(counts.shard_workers)]
         self._common: dict[str, Any] = {

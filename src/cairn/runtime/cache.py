@@ -9,7 +9,7 @@ reservations, not both.
 
 import sys
 from collections.abc import Callable, Hashable
-from functools import wraps
+from functools import partial, wraps
 from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeVar, overload
 from weakref import WeakKeyDictionary, WeakSet
 
@@ -74,6 +74,8 @@ class Cache(Generic[K, V]):
         self._values: LRU[K, V] = LRU(_UNLIMITED)
         self._sizes: dict[K, int] = {}
         self._siblings = _caches_of.setdefault(memory_class, WeakSet())
+        if memory_class.refit is None:
+            memory_class.hold_caches(partial(_refit, self._siblings), is_counted=True)
         self._siblings.add(self)
         if not TYPE_CHECKING:
             self.get = self._values.get  # A look-up runs no Python.
@@ -98,7 +100,7 @@ class Cache(Generic[K, V]):
             self.used_bytes += more
             memory.used_bytes += more
         if memory.used_bytes > memory.limit_bytes:
-            self._evict()
+            self.evict()
 
     __setitem__ = put
 
@@ -140,7 +142,7 @@ class Cache(Generic[K, V]):
     def __del__(self) -> None:
         self.memory.used_bytes -= self.used_bytes
 
-    def _evict(self) -> None:
+    def evict(self) -> None:
         """From this cache while it has more than an even share, and else from the largest."""
         memory, siblings = self.memory, self._siblings
         while memory.used_bytes > memory.limit_bytes:
@@ -151,6 +153,11 @@ class Cache(Generic[K, V]):
             if (oldest := victim._values.peek_last_item()) is None:
                 return
             victim.pop(oldest[0])
+
+
+def _refit(caches: WeakSet[Cache[Any, Any]]) -> None:
+    if (cache := next(iter(caches), None)) is not None:
+        cache.evict()
 
 
 class GenerationalCache(Generic[K, V]):
@@ -168,6 +175,12 @@ class GenerationalCache(Generic[K, V]):
         self._young: dict[K, V] = {}
         self._old: dict[K, V] = {}
         self._evicted: dict[K, V] = {}
+        memory_class.hold_caches(lambda: self._resize(memory_class.limit_bytes), is_counted=False)
+
+    def _resize(self, limit_bytes: int) -> None:
+        before, self._weight = self._weight, limit_bytes // 2
+        if self._weight < before:
+            self.clear()
 
     def get(self, key: K) -> V | None:
         value = self._young.get(key)
@@ -202,7 +215,13 @@ def fixed_cache(memory_class: MemoryClass, entry_bytes: int) -> "FixedCache[Any,
 
     Neither a look-up nor a put runs any Python. It has its class to itself.
     """
-    return LRU(memory_class.limit_bytes // (ENTRY_BYTES + entry_bytes))
+
+    def places() -> int:
+        return memory_class.limit_bytes // (ENTRY_BYTES + entry_bytes)
+
+    cache: FixedCache[Any, Any] = LRU(places())
+    memory_class.hold_caches(lambda: cache.set_size(places()), is_counted=False)
+    return cache
 
 
 def cached(

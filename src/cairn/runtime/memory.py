@@ -17,6 +17,9 @@ from cairn.protocol.errors import retry_later
 
 KIB, MIB = 1 << 10, 1 << 20
 RETRY_AFTER_MS = 2000
+LEAST_BYTES = 32 * MIB
+"""No class but a cache's is held below this, so the largest request can still be served."""
+LEAST_CACHE_BYTES, LEAST_CACHE_SHARE = 2 * MIB, 1 / 16
 
 CLASSES: dict[str, "MemoryClass"] = {}
 """Every class of this process, by name."""
@@ -41,17 +44,35 @@ class MemoryClass:
     """
 
     def __init__(
-        self, name: str, limit_bytes: int, owner_bytes: int | None = None, *, is_fixed: bool = False
+        self,
+        name: str,
+        limit_bytes: int,
+        owner_bytes: int | None = None,
+        *,
+        is_fixed: bool = False,
+        is_needed: bool = False,
     ) -> None:
         self.name = name
         self.most_bytes = self.limit_bytes = limit_bytes
         """The limit is below the most while memory is short. See `spare_memory`."""
         self.is_fixed = is_fixed
-        """Its limit never falls, as its weights are far above what is usually taken."""
+        """Its weights are far above what is usually taken, so only a real shortage limits it."""
+        self._is_needed = is_needed
+        """Its caches hold work under way, which might never end in less than `LEAST_BYTES`."""
+        self.least_bytes = min(limit_bytes, LEAST_BYTES)
+        self.refit: Callable[[], None] | None = None
+        """Set for caches. It drops what is over the limit."""
+        self.is_counted = True
+        """False for a cache that keeps no `used_bytes`, and so must be taken for full."""
         self.owner_bytes = limit_bytes // 4 if owner_bytes is None else owner_bytes
         self.used_bytes = 0
         self._accounts: dict[Hashable, _Account] = {}
         CLASSES[name] = self
+
+    def hold_caches(self, refit: Callable[[], None], *, is_counted: bool) -> None:
+        least = max(LEAST_CACHE_BYTES, int(LEAST_CACHE_SHARE * self.most_bytes))
+        self.least_bytes = min(self.most_bytes, LEAST_BYTES if self._is_needed else least)
+        self.refit, self.is_counted = refit, is_counted
 
     def reserve(
         self, owner: Hashable, size: int, evict: Callable[[], None] | None = None

@@ -2,6 +2,7 @@
 
 The classes' own limits add up to more than a small machine has, and few are ever full at once.
 So they are not divided up in advance. Each may grow by a part of what is spare just now.
+When even the margin is being used up, caches give back what they hold.
 """
 
 import resource
@@ -9,26 +10,56 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from cairn.runtime.memory import CLASSES, KIB, MIB
+from cairn.runtime.memory import CLASSES, KIB, MIB, MemoryClass
 
 INTERVAL_S = 0.25
 MARGIN_BYTES = 64 * MIB
 """Left for what no class counts, such as a reply that is being put together."""
 GROWTH_SHARE = 1 / 4
 """Of what is spare, for one class until the next look. Other classes and processes grow too."""
-LEAST_BYTES = 32 * MIB
-"""No class is held below this, so the largest request can still be served."""
+SHEDDING_STEP_BYTES = 8 * MIB
+"""Caches are halved each time that so much more of the margin has gone."""
 
 PROC, CGROUPS = Path("/proc"), Path("/sys/fs/cgroup")
 
 
-async def fit_classes() -> None:
-    if (spare := min(_spare_bytes(), default=None)) is None:
-        return
-    growth = int(max(0, spare - MARGIN_BYTES) * GROWTH_SHARE)
-    for each in CLASSES.values():
-        if not each.is_fixed:
-            each.limit_bytes = min(each.most_bytes, max(LEAST_BYTES, each.used_bytes + growth))
+class Fitter:
+    def __init__(self) -> None:
+        self._shed_below = MARGIN_BYTES
+        """The allocator keeps what caches drop and uses it again, so a shortage that gets no worse
+        is no reason to drop more."""
+
+    async def fit_classes(self) -> None:
+        if (spare := min(_spare_bytes(), default=None)) is None:
+            return
+        must_shed = spare < self._shed_below
+        next_line = min(MARGIN_BYTES, spare - SHEDDING_STEP_BYTES)
+        self._shed_below = next_line if must_shed else max(self._shed_below, next_line)
+        for each in list(CLASSES.values()):
+            limit = min(each.most_bytes, max(each.least_bytes, _limit(each, spare, must_shed)))
+            before, each.limit_bytes = each.limit_bytes, limit
+            if each.refit and limit != before:
+                each.refit()
+
+
+def _limit(each: MemoryClass, spare: int, must_shed: bool) -> int:
+    held = each.used_bytes if each.is_counted else each.limit_bytes
+    if each.refit and must_shed:
+        return held // 2
+    if each.is_fixed and spare > MARGIN_BYTES // 2:
+        return each.most_bytes
+    return held + int(max(0, spare - MARGIN_BYTES) * GROWTH_SHARE)
+
+
+def total_bytes() -> int | None:
+    """All that this process and its children may have together, if that can be read."""
+    totals = []
+    with suppress(OSError, ValueError, KeyError):
+        totals.append(_numbers(PROC / "meminfo")["MemTotal"] * KIB)
+    for group in _own_groups():
+        with suppress(OSError, ValueError):
+            totals.append(int((group / "memory.max").read_text()))
+    return min(totals, default=None)
 
 
 def _spare_bytes() -> Iterator[int]:

@@ -30,7 +30,7 @@ EVENTS_PER_S, EVENTS_IN_A_BURST = 2000, 16_384
 """For all of a worker's shards. The rate is about a fifth of a core."""
 EVENTS_ASSURED = 256
 """For each call beyond that rate, so that others' long counts cannot keep a short one waiting."""
-VERDICTS = MemoryClass("verdicts of members' own rules", 64 * MIB)
+VERDICTS = MemoryClass("verdicts of members' own rules", 64 * MIB, is_needed=True)
 _VERDICTS_BYTES, _THREAD_BYTES = 500, 500
 
 

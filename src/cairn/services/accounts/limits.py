@@ -17,7 +17,7 @@ from cairn.runtime.cache import Cache
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass
 
-CALLERS = MemoryClass("rate limits", 32 * MIB)
+CALLERS = MemoryClass("rate limits", 32 * MIB, is_needed=True)
 
 
 class LimitSettings(Section, frozen=True):

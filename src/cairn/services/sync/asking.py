@@ -26,7 +26,7 @@ from cairn.services.sync.hub import Hub
 from cairn.services.sync.shelf import IDLE_S
 from cairn.services.sync.tail import Tail
 
-DRAFTS = MemoryClass("drafts of slow syncs", 128 * MIB)
+DRAFTS = MemoryClass("drafts of slow syncs", 128 * MIB, is_needed=True)
 DRAFT_BYTES = 600
 CATCH_UP_INTERVAL_S = 5.0
 """Well within the time for which a tail keeps what it hears."""

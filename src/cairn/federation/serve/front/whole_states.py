@@ -21,7 +21,7 @@ from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.runtime.shared_work import SharedWork
 
-SELECTIONS = MemoryClass("marked states", 24 * MIB)
+SELECTIONS = MemoryClass("marked states", 24 * MIB, is_needed=True)
 LARGE_PAGES = 256
 LARGE_AT_ONCE = 2
 """Working out a state of more pages than that holds its room's graph, at 20 bytes an event.
