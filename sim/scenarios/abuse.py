@@ -264,6 +264,7 @@ class OneMachine:
             settings=old.settings,
             server_name=old.server_name,
             standby=True,
+            cores=old.cores,
         )
         self._running.enter_context(new)
         self._running.enter_context(self._watching("new", new))

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import json
+import os
 import sys
 import tempfile
 from pathlib import Path
@@ -33,6 +34,7 @@ SCENARIOS = {
 @click.option("--size", type=click.Choice(["small", "full"]), default="small")
 @click.option("--with", "changes", multiple=True, metavar="FIELD=N", help="Change part of a size.")
 @click.option("--engine", default="rocksdb")
+@click.option("--cores", default=0, help="Pin the servers to this many; the load gets the rest.")
 @click.option("--set", "settings", multiple=True, metavar="KEY=VALUE", help="A server setting.")
 @click.option(
     "--dir",
@@ -45,11 +47,14 @@ def scenario(
     size: str,
     changes: tuple[str, ...],
     engine: str,
+    cores: int,
     settings: tuple[str, ...],
     directory: Path | None,
 ) -> None:
     """Try compaction at scale. Exits with 1 for a wrong answer, and 3 for a missed limit."""
     allow_many_files()
+    usable = tuple(sorted(os.sched_getaffinity(0)))
+    os.sched_setaffinity(0, usable[cores:] or usable)
     chosen = SCENARIOS[name].SIZES[size]
     for change in changes:
         path, _, value = change.partition("=")
@@ -57,7 +62,10 @@ def scenario(
     with contextlib.ExitStack() as running:
         directory = directory or Path(running.enter_context(tempfile.TemporaryDirectory()))
         setting = Setting(
-            directory.resolve(), engine, dict(s.partition("=")[::2] for s in settings)
+            directory.resolve(),
+            engine,
+            dict(s.partition("=")[::2] for s in settings),
+            usable[:cores],
         )
         try:
             outcome = uvloop.run(SCENARIOS[name].run(setting, chosen))

@@ -36,6 +36,8 @@ class Setting:
     directory: Path
     engine: str = "rocksdb"
     settings: dict[str, str] = field(default_factory=dict)
+    cores: tuple[int, ...] = ()
+    """The servers' own, if they have any."""
 
     def new_cairn(self, name: str, nodes: int, budget: str | None = None, shards: int = 0) -> Cairn:
         shutil.rmtree(self.directory / name, ignore_errors=True)
@@ -51,6 +53,7 @@ class Setting:
             shards=shards,
             budget=budget,
             settings=self.settings,
+            cores=self.cores,
         )
 
 

@@ -8,7 +8,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -60,6 +60,7 @@ class Cairn(Homeserver):
         server_name: str | None = None,
         standby: bool = False,
         program: Path | None = None,
+        cores: Sequence[int] = (),
     ) -> None:
         super().__init__(directory, authority)
         self.server_name = server_name or self.server_name
@@ -82,6 +83,9 @@ class Cairn(Homeserver):
         """For `cairn compact`. A release that lacks the option needs none."""
         self._program = program or Path(sys.executable).parent / "cairn"
         self._standby = standby
+        self.cores = cores
+        """Those that the nodes run on. With none, they share this process's."""
+        self._pinned = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
         self._options = ["--nodes", str(nodes), "--engine", engine]
         self._options += ["--shards", str(shards)] if shards else []
         self._options += ["--budget", budget] if budget else []
@@ -159,7 +163,8 @@ class Cairn(Homeserver):
     def restart(self, *nodes: Node) -> None:
         """Start stopped nodes by hand. They get new pids, so ask for `nodes()` again."""
         for node in nodes:
-            self.programs.start([self._program, "node", "run", "--dir", node.directory], self.log)
+            command = [str(self._program), "node", "run", "--dir", str(node.directory)]
+            self.programs.start(self._pinned + command, self.log)
 
     def disk_bytes(self) -> int:
         return allocated_bytes(self.data)
@@ -170,7 +175,7 @@ class Cairn(Homeserver):
         command += ["--federation-port", str(self.federation_port)]
         for key, value in self.settings.items():
             command += ["--set", f"{key}={value}"]
-        self._up = self.programs.start(command, self.log)
+        self._up = self.programs.start(self._pinned + command, self.log)
         wait_until(self._has_started, self._up, self.log, timeout_seconds)
 
     def _has_started(self) -> bool:
