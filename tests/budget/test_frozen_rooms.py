@@ -48,7 +48,7 @@ async def test_floor_counts_as_growth_among_any_messages_until_a_thaw(tmp_path):
             send(room, EVE, "m.room.member", {"membership": membership}, EVE)
         assert growth.floor_growth(room) > growth.MEMBER_BYTES
 
-    async with LocalCluster(tmp_path, shards=1) as local:
+    async with LocalCluster(tmp_path, shards=1, settings={"limits": {"rate": False}}) as local:
         await local.on_shard(0, work)
 
 
