@@ -30,6 +30,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [starting-on-starved-cores](starting-on-starved-cores.md) | Two ways in which a first start never ended |
 | [etcd-releases](etcd-releases.md) | Running on 3.4 to 3.6, without relying on what each gets wrong |
 | [when-a-disk-may-vote](when-a-disk-may-vote.md) | Stock etcd loses a write when a disk is rolled back. What a returning node does instead |
+| [shutting-out-removed-machines](shutting-out-removed-machines.md) | Why each removal renews every key, and how etcd takes that up without a stop |
 | [generations-of-the-log](generations-of-the-log.md) | Never restarting a member of etcd, and why routine renewals lost |
 | [operations-on-uncommitted-state](operations-on-uncommitted-state.md) | Synchronous state machines on greenlets, with replies held until the commit |
 | [leased-pushes](leased-pushes.md) | How fronts answer without a call and are never stale, and ownership without a coordinator |

@@ -16,7 +16,7 @@ from cairn.node.etcd.binary import Release, find_etcd, succession_obstacle
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.storage.log import Change, read_key, single
-from cairn.storage.logs.etcd import EtcdLog, EtcdTls
+from cairn.storage.logs.etcd import EtcdLog
 from tests.node.notes import Notes, healthy, says, status_when
 
 UPGRADES = list(filter(None, os.environ.get("CAIRN_TEST_ETCDS", "").split(os.pathsep)))
@@ -142,7 +142,7 @@ async def test_a_read_from_before_a_commit_is_refused():
         each = SimpleNamespace(response_txn=SimpleNamespace(succeeded=True), response_range=found)
         return SimpleNamespace(header=header, responses=[each], succeeded=True)
 
-    log = EtcdLog(lambda: ["member"], EtcdTls(b"", b"", b""), 1 << 20)
+    log = EtcdLog(lambda: ["member"], None, 1 << 20)
     log._member = lambda _: SimpleNamespace(transact=transact, status=asyncio.Event().wait)
     await log.commit([Change(put=[(b"k", b"10")])])
     with pytest.raises(Unavailable, match="older"):
@@ -162,7 +162,7 @@ async def test_a_new_generation_is_believed_at_once_and_a_glance_at_an_old_one_n
         each = SimpleNamespace(response_range=found)
         return SimpleNamespace(header=header, responses=[each], succeeded=True)
 
-    log = EtcdLog(lambda: ["member"], EtcdTls(b"", b"", b""), 1 << 20)
+    log = EtcdLog(lambda: ["member"], None, 1 << 20)
     log._member = lambda _: SimpleNamespace(transact=transact, status=asyncio.Event().wait)
     assert [await read_key(log, b"k") for _ in range(2)] == [b"500", b"7"]
     assert await log.glance([single(b"k")]) == [[(b"k", b"8")]]
@@ -179,7 +179,7 @@ async def test_one_members_leap_does_not_bar_every_later_read(monkeypatch):
         return SimpleNamespace(header=header, responses=[each], succeeded=True)
 
     monkeypatch.setattr("cairn.storage.logs.etcd.PAST_ANSWERS_S", 0.05)
-    log = EtcdLog(lambda: ["member"], EtcdTls(b"", b"", b""), 1 << 20)
+    log = EtcdLog(lambda: ["member"], None, 1 << 20)
     log._member = lambda _: SimpleNamespace(transact=transact, status=asyncio.Event().wait)
     await read_key(log, b"k")
     await persist(lambda: read_key(log, b"k"), 0.01, 10)

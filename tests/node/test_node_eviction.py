@@ -9,8 +9,8 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import Health
 from cairn.cluster.deployment.home import Home
 from cairn.cluster.deployment.reports import Absences
+from cairn.cluster.deployment.roster_edits import edit_roster
 from cairn.cluster.roster import NodeEntry, Roster
-from cairn.node.changes import edit_roster
 from cairn.node.eviction import is_due, obstacle_to, with_evictions
 from cairn.services.budget.outage import counted_on, with_more_room
 from cairn.services.budget.policy import Gauge

@@ -12,20 +12,15 @@ from pathlib import Path
 import pytest
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.certificates import Credentials
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.deployment.reports import gather_reports
-from cairn.cluster.directory import ROTATIONS_KEY
 from cairn.move.pairing import ARRIVAL_PORT, addresses_of
-from cairn.net.rpc.peers import Dialer, split_address
-from cairn.node.etcd.control import Control
+from cairn.net.rpc.peers import split_address
 from cairn.node.founding import create_access_secrets
 from cairn.node.life_signs import find_living
-from cairn.runtime.errors import Unavailable
-from cairn.runtime.retrying import persist
 from sim.clients import Client
 from sim.target import Target
 from tests.node.notes import Notes, healthy
+from tests.operations.old_secrets import assert_shut_out
 from tests.rigs.waiting import eventually
 
 CAIRN = Path(sys.executable).with_name("cairn")
@@ -48,25 +43,7 @@ async def test_old_secrets_open_nothing_and_the_data_stays(start_cairn, tmp_path
     await to_thread(server.run, "key", "rotate")
     await notes.check()
 
-    new = Access(Home(server.data))
-    # An intruder need not check the servers, so it is their check of the intruder that is tested.
-    own = old.credentials
-    old.credentials = Credentials(new.credentials.authority, own.certificate, own.key)
-    old.dialer = Dialer(old.credentials.context(is_server=False))
-    assert not any((await gather_reports(old)).values())
-    for node in new.charter.roster.nodes:
-        member, intruder = (Control(node.log_address, each.credentials) for each in (new, old))
-        assert await persist(lambda member=member: member.read(ROTATIONS_KEY), 0.1, 60)
-        with pytest.raises(Unavailable):
-            await intruder.read(ROTATIONS_KEY)
-        await member.close()
-        await intruder.close()
-    for access, status in ((new, 200), (old, 401)):
-        token = f"Bearer {access.home.admin_secret()}"
-        http = Target.of(server).connect()
-        assert (await http.request("GET", "/_synapse/admin/v2/users", b"", token)).status == status
-        http.close()
-        await access.close()
+    await assert_shut_out(old.home, Home(server.data))
 
 
 def test_a_standby_is_refused_as_its_pairing_secret_would_stay(start_cairn):

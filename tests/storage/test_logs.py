@@ -17,7 +17,7 @@ from cairn.node.etcd.binary import find_etcd
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, Change, Span, read_key
 from cairn.storage.logs.embedded import EmbeddedLog
-from cairn.storage.logs.etcd import REQUIRED_FLAGS, EtcdLog, EtcdTls
+from cairn.storage.logs.etcd import REQUIRED_FLAGS, EtcdLog
 from cairn.storage.logs.etcd_requests import OPEN_KEY
 from cairn.storage.logs.grouping import GroupCommit
 from sim.servers.ports import free_port
@@ -57,7 +57,7 @@ def etcd_members(directory, count):
         credentials = grpc.ssl_channel_credentials(issued.authority, issued.key, issued.certificate)
         with grpc.secure_channel(endpoint, credentials, [("grpc.enable_http_proxy", 0)]) as channel:
             rpc.KVStub(channel).Put(rpc.PutRequest(key=OPEN_KEY), timeout=60, wait_for_ready=True)
-        yield members, EtcdTls(issued.authority, issued.certificate, issued.key)
+        yield members, lambda: issued
     finally:
         for process in members.values():
             process.kill()

@@ -3,6 +3,7 @@
 import msgspec
 
 ROSTER_KEY = b"n/roster"
+MAX_STORAGE_NODES = 31
 
 _LOG_CLIENT, _LOG_PEER, _LOG_SPARE, _FIRST_WORKER = 1, 2, 9, 10
 
@@ -46,11 +47,32 @@ class NodeEntry(msgspec.Struct, frozen=True):
         return self.address(_FIRST_WORKER + index)
 
 
+class Trust(msgspec.Struct, frozen=True):
+    """The machines' keys that open the internal ports, from one removal to the next."""
+
+    name: str
+    """It begins with a digest of the cluster's authority, and is void under any other."""
+    certificates: list[bytes] = []
+
+
+class Revocation(msgspec.Struct, frozen=True):
+    """The ending of removed machines' access, while it is under way (`node.revocation`)."""
+
+    nodes: list[str]
+    trust: Trust
+    """The next one. So far it lists only the key of the directory that gave the command."""
+    is_shut_out: bool = False
+    """Only the signing key is still to be rotated."""
+
+
 class Roster(msgspec.Struct, frozen=True, omit_defaults=True):
     version: int
     nodes: list[NodeEntry]
     evicted: list[NodeEntry] = []
     """Nodes that were down for long, and may return. Each is among `nodes` until it has left."""
+    trust: Trust | None = None
+    """None until the first removal: the cluster's authority is trusted."""
+    revocation: Revocation | None = None
 
     def find(self, name: str) -> NodeEntry | None:
         return next((node for node in self.nodes if node.name == name), None)

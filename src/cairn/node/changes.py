@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import shutil
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -13,20 +13,22 @@ from msgspec.structs import replace
 from cairn.cluster.commit.ensembles import write_off
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
+from cairn.cluster.deployment.certificates import draw_key, new_trust
 from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.deployment.home import Home, SetupError, explaining_a_full_disk
 from cairn.cluster.deployment.repair import count_unaudited
 from cairn.cluster.deployment.reports import NodeReport, gather_reports
+from cairn.cluster.deployment.roster_edits import LOG_PATIENCE_S, POLL_S, edit_roster
 from cairn.cluster.deployment.total import present_budget
-from cairn.cluster.directory import commit_for_certain, decode, encode
-from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
+from cairn.cluster.roster import NodeEntry, Revocation, Roster
 from cairn.move.cutover import Phase
 from cairn.move.pairing import stored_terms
 from cairn.move.state import Standing
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.standing import ask_each, declare_lost
-from cairn.node.founding import check_roster, create_access_secrets
+from cairn.node.founding import create_access_secrets
 from cairn.node.life_signs import find_living
+from cairn.node.revocation import is_moving
 from cairn.node.set_aside import (
     DECLARATIONS_KEY,
     Declaration,
@@ -37,11 +39,9 @@ from cairn.node.set_aside import (
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.storage.files import sync_directory
-from cairn.storage.log import Change, read_key
+from cairn.storage.log import read_key
 from cairn.storage.vault.placement import spares
 
-LOG_PATIENCE_S = 20.0
-POLL_S = 0.3
 UNFINISHED_EXPORT = "exporting"
 """A file in an export, until the rest is on the disk."""
 
@@ -59,7 +59,13 @@ async def add_node(access: Access, node: NodeEntry) -> None:
         budget_bytes = await persist(partial(present_budget, access), POLL_S, LOG_PATIENCE_S)
         check_budget(budget_bytes, len(access.charter.roster.storage()) + 1, True)
         await _require_room_to_grow(access)
-    await _edit(access, lambda nodes: [*nodes, node])
+    revoked = [
+        old.name
+        for old in access.charter.roster.evicted
+        if old.name == node.name or old.address() == node.address()
+        if old.host != node.host or not _is_here(access.home, old.name)
+    ]
+    await _edit(access, lambda nodes: [*nodes, node], revoked)
 
 
 async def remove_nodes(access: Access, names: list[str], progress: Progress) -> None:
@@ -69,7 +75,8 @@ async def remove_nodes(access: Access, names: list[str], progress: Progress) -> 
     gone = {name: node for name in names if (node := roster.find_evicted(name))}
     nodes = [find_node(access, name) for name in names if name not in gone]
     if any(node.name in names for node in roster.evicted):
-        await edit_roster(access, partial(_without_evicted, frozenset(names)))
+        forget = partial(_without_evicted, frozenset(names))
+        await edit_roster(access, lambda old: _revoking(access.home, forget(old), list(gone)))
     for node in gone.values():
         await _erase(access, node)
     names = [node.name for node in nodes]
@@ -81,7 +88,8 @@ async def remove_nodes(access: Access, names: list[str], progress: Progress) -> 
     while left:
         reports = await gather_reports(access)
         # The dead go first, as the log may need every living voter to be rid of them.
-        name = min(left, key=lambda each: reports.get(each) is not None)
+        # This machine's node goes last, as the command then loses its access.
+        name = min(left, key=lambda n: (reports.get(n) is not None, _is_here(access.home, n)))
         if reports.get(name) and find_node(access, name).is_storage:
             await _await_quorum_without(access, name, progress)
         await _drop(access, name)
@@ -100,6 +108,7 @@ async def replace_node(access: Access, name: str, host: str | None) -> None:
         await add_node(access, heir)
         return
     node, directory = find_node(access, name), NodeDirectory(access.home, name)
+    revoked = [] if host in (None, node.host) and _is_here(access.home, name) else [name]
     if await _find_living(access, [node], await gather_reports(access)):
         raise SetupError(
             f"{name} is running, though it may be paused. Stop it, or use cairn node remove."
@@ -116,7 +125,7 @@ async def replace_node(access: Access, name: str, host: str | None) -> None:
         directory.clear_for_successor(access.charter.cluster_id)
     is_leaving = node.is_leaving and name not in access.charter.roster.being_evicted()
     changes = {"host": host or node.host, "generation": node.generation + 1}
-    await _edit_nodes(access, [name], is_leaving=is_leaving, **changes)
+    await _edit_nodes(access, [name], revoked, is_leaving=is_leaving, **changes)
 
 
 async def give_up_on(access: Access, names: list[str], progress: Progress) -> None:
@@ -179,6 +188,23 @@ async def wait_until_joined(access: Access, name: str, progress: Progress) -> No
         return health.obstacles() or health.repair_obstacles()
 
     await wait_for(access, obstacles, progress)
+
+
+async def wait_until_revoked(access: Access, progress: Progress) -> list[str]:
+    """Gives the reason, if removed machines cannot be shut out until the operator acts."""
+    while True:
+        health = await examine(access)
+        found, view = health.describe_revocation(), health.view
+        if (revocation := health.roster.revocation) is None:
+            return []
+        # Asked twice, as every connection is closed once, which can cost a node's report.
+        if health.revocation_awaits() and (await examine(access)).revocation_awaits():
+            return found
+        standing = Standing.parse(view.departure, view.arrival) if view else None
+        if revocation.is_shut_out and standing and is_moving(access.charter, standing):
+            return found
+        progress(found[0])
+        await asyncio.sleep(POLL_S)
 
 
 async def wait_for(
@@ -295,7 +321,7 @@ async def _await_quorum_without(access: Access, name: str, progress: Progress) -
 
 async def _drop(access: Access, name: str) -> None:
     dropped = find_node(access, name)
-    await _edit(access, lambda nodes: [node for node in nodes if node.name != name])
+    await _edit(access, lambda nodes: [node for node in nodes if node.name != name], [name])
     await _erase(access, dropped)
 
 
@@ -341,43 +367,44 @@ async def _require_majority_without(access: Access, names: list[str]) -> None:
         raise SetupError("That would leave no majority of storage nodes running.")
 
 
-async def _edit_nodes(access: Access, names: list[str], **changes: object) -> None:
-    await _edit(
-        access, lambda nodes: [replace(n, **changes) if n.name in names else n for n in nodes]
+async def _edit_nodes(
+    access: Access, names: list[str], revoked: Sequence[str] = (), /, **changes: object
+) -> None:
+    def edit(nodes: list[NodeEntry]) -> list[NodeEntry]:
+        return [replace(node, **changes) if node.name in names else node for node in nodes]
+
+    await _edit(access, edit, revoked)
+
+
+async def _edit(
+    access: Access, edit: Callable[[list[NodeEntry]], list[NodeEntry]], revoked: Sequence[str]
+) -> None:
+    await edit_roster(
+        access, lambda old: _revoking(access.home, replace(old, nodes=edit(old.nodes)), revoked)
     )
 
 
-async def _edit(access: Access, edit: Callable[[list[NodeEntry]], list[NodeEntry]]) -> None:
-    await edit_roster(access, lambda roster: replace(roster, nodes=edit(roster.nodes)))
+def _revoking(home: Home, roster: Roster, names: Sequence[str]) -> Roster:
+    """Begin to shut these nodes' machines out, in place of any revocation that is under way.
+
+    Nodes draw their own keys. A directory in which no node has ever run is the operator's.
+    """
+    if not names:
+        return roster
+    trust = new_trust(home)
+    if not home.nodes.exists():
+        trust = replace(trust, certificates=[draw_key(home, roster, trust)])
+    earlier = roster.revocation.nodes if roster.revocation else []
+    return replace(roster, revocation=Revocation(sorted({*earlier, *names}), trust))
+
+
+def _is_here(home: Home, name: str) -> bool:
+    return home.read_charter().is_local or (home.nodes / name).is_dir()
 
 
 def _without_evicted(names: frozenset[str], roster: Roster) -> Roster:
     return replace(roster, evicted=[node for node in roster.evicted if node.name not in names])
 
 
-async def edit_roster(access: Access, edit: Callable[[Roster], Roster]) -> None:
-    """A node ceases to be evicted once one that stays has its name or address."""
-    stored = await _stored_roster(access)
-    old = decode(stored, type=Roster)
-    new = replace(edit(old), version=old.version + 1)
-    taken = {claim for n in new.nodes if not n.is_leaving for claim in (n.name, n.address())}
-    new = replace(new, evicted=[n for n in new.evicted if taken.isdisjoint((n.name, n.address()))])
-    check_roster(new)
-    change = Change([(ROSTER_KEY, stored)], [(ROSTER_KEY, encode(new))])
-    if not await commit_for_certain(access.log, change):
-        raise SetupError("Someone else changed the nodes at the same moment. Run this again.")
-    while access.home.read_charter().roster.version < new.version:
-        await access.remember(new, access.charter.budget_bytes)
-
-
 async def _catch_up(access: Access) -> None:
     await persist(access.catch_up, POLL_S, LOG_PATIENCE_S)
-
-
-async def _stored_roster(access: Access) -> bytes:
-    async def read() -> bytes:
-        if stored := await read_key(access.log, ROSTER_KEY):
-            return stored
-        raise Unavailable("The cluster is still starting")
-
-    return await persist(read, POLL_S, LOG_PATIENCE_S)

@@ -13,16 +13,15 @@ from humanfriendly import format_size
 from msgspec.structs import replace
 
 from cairn.cluster.deployment.health import LOW_FREE_BYTES, Health, examine
-from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.deployment.reports import ABSENCES_KEY, Absences, gather_reports, read_absences
+from cairn.cluster.deployment.roster_edits import swap_roster
 from cairn.cluster.directory import Pressure, encode
 from cairn.cluster.front import Front, standing
 from cairn.cluster.roster import Roster
 from cairn.cluster.site import Site
-from cairn.node.changes import await_departure, edit_roster
+from cairn.node.changes import await_departure
 from cairn.node.settings import EvictionSettings
 from cairn.runtime.clock import monotonic_s
-from cairn.runtime.errors import Unavailable
 from cairn.services.budget.governor import Throttle
 from cairn.services.budget.loss import loss_at
 from cairn.services.budget.outage import counted_on, is_room_spent, with_more_room
@@ -165,12 +164,4 @@ class Evictor:
         await self._replace(roster, replace(roster, nodes=kept))
 
     async def _replace(self, old: Roster, new: Roster) -> None:
-        def edit(present: Roster) -> Roster:
-            if present != old:
-                raise Unavailable("The roster has changed")
-            return new
-
-        try:
-            await edit_roster(self._front.service(Site).access, edit)
-        except SetupError as conflict:
-            raise Unavailable(str(conflict)) from conflict
+        await swap_roster(self._front.service(Site).access, old, new)

@@ -12,6 +12,7 @@ from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.certificates import create_authority
 from cairn.cluster.deployment.home import Charter, Home, SetupError, write_whole
 from cairn.cluster.deployment.key_file import digest_key
+from cairn.cluster.deployment.roster_edits import check_roster
 from cairn.cluster.quantities import parse_size
 from cairn.cluster.roster import NodeEntry, Roster
 from cairn.node.etcd.binary import find_etcd
@@ -19,7 +20,6 @@ from cairn.node.ports import local_node
 from cairn.protocol.identifiers import is_server_name
 from cairn.protocol.signing import SigningKey
 
-MAX_STORAGE_NODES = 31
 _SETTINGS_HEADING = (
     "# Cairn's settings. docs/settings.md lists them. Restart a node to apply them.\n"
 )
@@ -108,18 +108,3 @@ def _charter(home: Home, founding: Founding) -> Charter:
         budget_bytes=budget_bytes,
         roster=roster,
     )
-
-
-def check_roster(roster: Roster) -> None:
-    if not 1 <= len(roster.staying()) <= len(roster.storage()) <= MAX_STORAGE_NODES:
-        raise SetupError(f"A cluster has from 1 to {MAX_STORAGE_NODES} storage nodes.")
-    seen: set[str] = set()
-    for node in roster.nodes:
-        if not (node.name.isascii() and node.name.replace("-", "").isalnum()):
-            raise SetupError(f"A node's name has letters, digits and dashes, unlike {node.name!r}.")
-        if not is_server_name(node.address()):
-            raise SetupError(f"{node.host!r} is not a host name or an IP address.")
-        for claim in (f"name {node.name}", f"address {node.address()}"):
-            if claim in seen:
-                raise SetupError(f"Two nodes have the {claim}.")
-            seen.add(claim)

@@ -103,12 +103,12 @@ async def _serve_other_fronts(
     front: Front, access: Access, usher: Usher, index: int, overflow: Overflow
 ) -> None:
     if address := host_address(access.entry(), index):
-        server, tls = Server(), access.credentials.context(is_server=True)
+        server = Server()
         server.provide(
             Host(front, lambda: usher.stage is Stage.SERVING), sync_here, page_here, abandon
         )
         overflow.serve(server)
-        await server.listen(bind_address(access.charter, address), tls)
+        await access.credentials.listen(server, bind_address(access.charter, address))
 
 
 async def _post_activity(front: Front, access: Access, usher: Usher) -> None:

@@ -6,7 +6,7 @@ import socket
 from collections.abc import Sequence
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.reports import has_other_secrets
+from cairn.cluster.deployment.strangers import trust_on
 from cairn.cluster.roster import NodeEntry
 from cairn.net.rpc.peers import remote, split_address
 from cairn.node.directories import NodeDirectory
@@ -39,17 +39,17 @@ async def seen_alive(access: Access, nodes: list[NodeEntry]) -> list[str]:
 
 async def _shows_life(access: Access, node: NodeEntry) -> bool:
     """A paused process keeps its locks, and its ports take connections until their queues fill."""
-    tls = access.credentials.context(is_server=False, checks_host=True)
 
     def is_listening(address: str) -> bool:
-        try:
-            with socket.create_connection(split_address(address), CONNECT_PATIENCE_S) as link:
-                with contextlib.suppress(TimeoutError):
-                    tls.wrap_socket(link, server_hostname=split_address(address)[0]).close()
-                return True
-        except OSError as error:
-            # Otherwise nothing is there, or something that is not this node.
-            return has_other_secrets(error)
+        host, port = split_address(address)
+        with (
+            contextlib.suppress(OSError),  # Nothing is there, or something that is not this node.
+            socket.create_connection((host, port), CONNECT_PATIENCE_S) as link,
+        ):
+            with contextlib.suppress(TimeoutError):
+                return trust_on(access, link, host) is not None
+            return True
+        return False
 
     if NodeDirectory(access.home, node.name).run.holder():
         return True

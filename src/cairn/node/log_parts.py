@@ -24,6 +24,14 @@ class LogPart(Protocol):
     @property
     def voter_count(self) -> int: ...
 
+    @property
+    def trusts_old_keys(self) -> bool:
+        """Whether a port of its own still takes keys that the roster has dropped."""
+
+    def renew_certificate(self) -> None: ...
+
+    async def join_again(self) -> None: ...
+
     def start(self, server: Server) -> None: ...
 
     async def stop(self, *, is_gentle: bool) -> None: ...
@@ -32,7 +40,20 @@ class LogPart(Protocol):
         """A node that was declared lost first sets its data aside."""
 
 
-class NoPart:
+class WithoutEtcd:
+    trusts_old_keys = False
+
+    def renew_certificate(self) -> None:
+        pass
+
+    async def join_again(self) -> None:
+        pass
+
+    async def before_erasing(self) -> None:
+        pass
+
+
+class NoPart(WithoutEtcd):
     is_voting = False
     state = "none"
     voter_count = 0
@@ -43,11 +64,8 @@ class NoPart:
     async def stop(self, *, is_gentle: bool) -> None:
         pass
 
-    async def before_erasing(self) -> None:
-        pass
 
-
-class WholeLog:
+class WholeLog(WithoutEtcd):
     voter_count = 1
 
     def __init__(self, access: Access, directory: NodeDirectory) -> None:
@@ -76,9 +94,6 @@ class WholeLog:
 
     async def stop(self, *, is_gentle: bool) -> None:
         await self._log.close()
-
-    async def before_erasing(self) -> None:
-        pass
 
 
 def log_part(

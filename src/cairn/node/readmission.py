@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.roster_edits import POLL_S
 from cairn.cluster.deployment.total import present_budget
-from cairn.node.changes import POLL_S, add_node, set_aside_if_lost
+from cairn.node.changes import add_node, set_aside_if_lost
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd.standing import survey
 from cairn.runtime.clock import monotonic_s

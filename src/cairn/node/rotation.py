@@ -31,18 +31,25 @@ async def read_own_keys(access: Access) -> list[OwnKey]:
     return own_keys(first, await _rotations(access))
 
 
-async def rotate_key(access: Access) -> list[OwnKey]:
+async def rotate_key(access: Access, *, is_limited: bool = True) -> list[OwnKey]:
     """Announce a key, then take it into use. After an interruption, this finishes that key."""
     first = (await read_own_keys(access))[0].key
     rotations = await _rotations(access)
     if not rotations or rotations[-1].began_ms is not None:
-        if sum(not each.follows_restore for each in rotations) >= MAX_ROTATIONS:
+        if is_limited and sum(not each.follows_restore for each in rotations) >= MAX_ROTATIONS:
             raise SetupError(f"The key has been rotated {MAX_ROTATIONS} times, which is the limit.")
         await _swap(access, rotations, rotations := [*rotations, new_rotation(first)])
     await _let_fronts_hear()
     await _swap(access, rotations, [*rotations[:-1], replace(rotations[-1], began_ms=now_ms())])
     await _let_fronts_hear()
     return await read_own_keys(access)
+
+
+async def rotate_to_unseen_key(access: Access) -> None:
+    """Sign with a key whose salt nobody could read before this call."""
+    if (await read_own_keys(access))[-1].began_ms is None:
+        await rotate_key(access)
+    await rotate_key(access, is_limited=False)
 
 
 async def _rotations(access: Access) -> list[Rotation]:

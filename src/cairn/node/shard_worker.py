@@ -71,8 +71,7 @@ async def serve(assignment: Assignment) -> None:
     worker.start(server)
     server.provide(repair.Inspector(access, worker.controllers), *repair.OFFERED)
     await server.listen(identity.local_address, None)
-    tls = access.credentials.context(is_server=True)
-    await server.listen(bind_address(charter, identity.address), tls)
+    await access.credentials.listen(server, bind_address(charter, identity.address))
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
     tasks.repeat(lambda: post_activity(access, identity.name, []), POST_INTERVAL_S)
     if charter.has_etcd:

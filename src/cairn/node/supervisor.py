@@ -15,6 +15,7 @@ from cairn.cluster.deployment.fragments import serve_fragments
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.profiles import Configuration, node_profile
 from cairn.cluster.deployment.reports import NodeReport, node_report
+from cairn.cluster.deployment.strangers import is_shut_out_by
 from cairn.cluster.directory import (
     BUDGET_KEY,
     DIVIDED_KEY,
@@ -30,6 +31,7 @@ from cairn.cluster.settings import Settings
 from cairn.monitoring.activity import Board, add_activity, read_activity
 from cairn.move.custody import holds_key
 from cairn.net.rpc.peers import Server
+from cairn.node import revocation
 from cairn.node.directories import NodeDirectory
 from cairn.node.disk import DiskMeter
 from cairn.node.identity import Run, require_no_twin, require_not_replaced, run_id_of
@@ -43,6 +45,7 @@ from cairn.node.set_aside import kept_copies
 from cairn.node.settings import HttpSettings, ProcessSettings, StartSettings, TlsSettings
 from cairn.node.sizing import worker_counts
 from cairn.node.workers import Workers
+from cairn.runtime.randomness import chance
 from cairn.runtime.tasks import Tasks
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.log import Change, single
@@ -99,7 +102,7 @@ class Supervisor:
         """Its result says whether to drain first."""
         self.must_start_again = False
         """It has stopped because it was evicted, or because its eviction was called off."""
-        self._has_retired = False
+        self._has_retired = self._has_heard_log = False
         self._refusal: UnknownFormat | SetupError | None = None
 
     async def run(self) -> None:
@@ -120,7 +123,12 @@ class Supervisor:
             if self._access.charter.has_etcd:
                 self._tasks.repeat(self._links.probe, ROUND_S)
         self._log_part.start(self._server)
+        revoker = revocation.Revoker(self._access, self._log_part)
+        self._server.provide(revoker, *revocation.OFFERED)
         await self._open_ports()
+        self._tasks.repeat(revoker.step, revocation.STEP_INTERVAL_S)
+        if not self._access.charter.is_local:
+            self._tasks.repeat(self._check_access, FITNESS_INTERVAL_S)
         self._tasks.repeat(self._follow_log, FOLLOW_INTERVAL_S)
         if self._loan is None or self._loan.terms.has_workers:
             self._workers.start()
@@ -184,7 +192,7 @@ class Supervisor:
         await self._server.listen(access.address_of(self._entry), None)
         address = bind_address(access.charter, self._entry.address())
         try:
-            await self._server.listen(address, access.credentials.context(is_server=True))
+            await access.credentials.listen(self._server, address)
         except OSError as error:
             raise SetupError(f"Cannot listen on {address}: {error.strerror}.") from error
 
@@ -240,6 +248,17 @@ class Supervisor:
             self._refusal = error
             self._request_stop(False)
 
+    async def _check_access(self) -> None:
+        """A machine that is shut out cannot read the roster that says so."""
+        has_heard_log, self._has_heard_log = self._has_heard_log, False
+        other = chance.choice(self._access.charter.roster.nodes)
+        if not has_heard_log and await is_shut_out_by(self._access, other):
+            logger.warning(
+                "This machine's secrets/ are from before a node was removed or replaced. Unless it "
+                "was this one, copy secrets/ and cluster.json from another node, and start again."
+            )
+            self._request_stop(False)
+
     async def _follow_log(self) -> None:
         """Give a new log its roster and budget, and keep this machine's copy of them fresh."""
         access = self._access
@@ -247,7 +266,9 @@ class Supervisor:
         keys = (ROSTER_KEY, BUDGET_KEY, FORMAT_KEY)
         spans, charter = [single(key) for key in keys], access.charter
         known = [encode(charter.roster), b"%d" % charter.budget_bytes, b"%d" % FORMAT_VERSION]
-        if [value for rows in await access.log.glance(spans) for _, value in rows] == known:
+        found = [value for rows in await access.log.glance(spans) for _, value in rows]
+        self._has_heard_log = True
+        if found == known:
             if not charter.has_run:
                 with contextlib.suppress(BlockingIOError):
                     await asyncio.to_thread(access.home.note_run)

@@ -4,6 +4,7 @@ import itertools
 import os
 import socket
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import click
@@ -25,6 +26,12 @@ from cairn.node.settings_file import apply_overrides, load_settings_apart
 from cairn.node.start import run_node
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.loss import loss_at
+
+NEW_SECRETS = (
+    "That changes the admin secret, Prometheus's token and the signing key. Afterwards, copy "
+    "secrets/ and cluster.json from a node to any other machine that runs commands or backups. "
+    "If the old disk is not erased, change your TLS key and registration.shared_secret too."
+)
 
 
 @click.group("node")
@@ -122,10 +129,7 @@ def remove(names: tuple[str, ...], directory: Path, yes: bool) -> None:
                 f"{left.path} is left for you to delete. If that node was declared lost beside a "
                 "second bad disk, it may have the only copy of acknowledged writes."
             )
-    if not Home.around(directory).read_charter().is_local:
-        click.echo(
-            "Its secrets/ still let it in. Erase it, or see: cairn key replace-secrets --help"
-        )
+    _see_off(directory)
 
 
 @command.command()
@@ -142,7 +146,12 @@ def replace(
     if host and Home.around(directory).read_charter().is_local:
         raise click.UsageError("Under cairn up, every node is on this machine: leave --host out.")
     with_access(directory, lambda access: changes.replace_node(access, name, host))
+    is_revoking = Home.around(directory).read_charter().roster.revocation is not None
     _welcome(directory, name, export, wait)
+    if is_revoking and wait:
+        _see_off(directory)
+    elif is_revoking:
+        click.echo(f"Once every node is running, the old machine is shut out. {NEW_SECRETS}")
 
 
 @command.command()
@@ -199,6 +208,17 @@ def _welcome(directory: Path, name: str, export: Path | None, wait: bool | None)
         with show_progress() as progress:
             with_access(directory, lambda access: changes.wait_until_joined(access, name, progress))
         click.echo(f"{name} has joined.")
+
+
+def _see_off(directory: Path) -> None:
+    home = Home.around(directory)
+    nodes = home.read_charter().roster.startable()
+    if home.nodes.exists() and not any((home.nodes / node.name).is_dir() for node in nodes):
+        said = ["This machine is being shut out. cairn status on another shows when that is done."]
+    else:
+        with show_progress() as progress:
+            said = with_access(directory, partial(changes.wait_until_revoked, progress=progress))
+    click.echo(" ".join([*(said or ["The old secrets/ no longer let anyone in."]), NEW_SECRETS]))
 
 
 def _own_name(home: Home, directory: Path, given: str | None) -> str:

@@ -20,8 +20,9 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.health import examine
 from cairn.cluster.deployment.home import Home, SetupError, explaining_a_full_disk, write_whole
+from cairn.cluster.roster import MAX_STORAGE_NODES
 from cairn.node.directories import RunDirectory
-from cairn.node.founding import MAX_STORAGE_NODES, Founding, found, local_nodes, parse_budget
+from cairn.node.founding import Founding, found, local_nodes, parse_budget
 from cairn.node.launcher import run_with_storage
 from cairn.runtime.errors import Unavailable
 

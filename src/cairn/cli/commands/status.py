@@ -21,7 +21,7 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.deployment.home import Home, SetupError
-from cairn.cluster.deployment.reports import find_estranged
+from cairn.cluster.deployment.strangers import find_estranged
 from cairn.cluster.directory import View
 from cairn.cluster.roster import NodeEntry
 from cairn.monitoring.disk_room import disk_room_warnings

@@ -15,10 +15,11 @@ from cairn.cli import options
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import examine
 from cairn.cluster.deployment.home import Charter, Home, SetupError, explaining_a_full_disk
+from cairn.cluster.roster import MAX_STORAGE_NODES
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.binary import find_etcd, stored_obstacle
-from cairn.node.founding import MAX_STORAGE_NODES, Founding, found, local_nodes, parse_budget
+from cairn.node.founding import Founding, found, local_nodes, parse_budget
 from cairn.node.launcher import Launcher
 from cairn.node.ports import check_ports, open_lanes
 from cairn.node.settings import HttpSettings, ProcessSettings

@@ -2,15 +2,15 @@
 
 import asyncio
 import contextlib
-from functools import cached_property
+from functools import cached_property, partial
 
 from msgspec.structs import replace
 
 from cairn.cluster.commit.log_service import RemoteLog
 from cairn.cluster.deployment.allowances import allowances
-from cairn.cluster.deployment.certificates import MEMBER_NAME, issue
 from cairn.cluster.deployment.fragments import connect_vault
 from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.live_credentials import LiveCredentials
 from cairn.cluster.directory import WORKER_PREFIX, decode
 from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
 from cairn.net.rpc.peers import Dialer, remote
@@ -30,10 +30,10 @@ class Access:
         self.charter = home.read_charter()
         self.node = node
         entry = self.charter.roster.find(node)
-        self.credentials = issue(home, *([entry.host] if entry else []))
-        # A node's certificate has its host as the roster gives it. So a name that leads to another
-        # node's machine does not answer, and that node is never counted twice.
-        self.dialer = Dialer(self.credentials.context(is_server=False, checks_host=True))
+        self.credentials = LiveCredentials(
+            home, self.charter.roster, *([entry.host] if entry else [])
+        )
+        self.dialer = Dialer(partial(self.credentials.context, is_server=False))
         self._supervisor_socket = supervisor_socket
         self._logged: Roster | None = None
 
@@ -42,6 +42,7 @@ class Access:
         self.charter = self.home.read_charter()
         if self._logged and self._logged.version > self.charter.roster.version:
             self.charter = replace(self.charter, roster=self._logged)
+        self.credentials.follow(self.charter.roster)
 
     async def catch_up(self) -> None:
         """Take up the log's roster. Where no node runs, nothing keeps this machine's copy fresh."""
@@ -109,11 +110,10 @@ class Access:
         if not self.charter.has_etcd:
             return RemoteLog(self.dialer, self.address_of(self.charter.roster.storage()[0]))
         # gRPC is slow to import, and a server of one node never needs it.
-        from cairn.storage.logs.etcd import EtcdLog, EtcdTls
+        from cairn.storage.logs.etcd import EtcdLog
 
-        own = self.credentials
-        tls = EtcdTls(own.authority, own.certificate, own.key, MEMBER_NAME)
-        return EtcdLog(self._log_addresses, tls, allowances(self.charter).log, WORKER_PREFIX)
+        quota_bytes = allowances(self.charter).log
+        return EtcdLog(self._log_addresses, self.credentials, quota_bytes, WORKER_PREFIX)
 
     @cached_property
     def vault(self) -> StripedVault:

@@ -1,13 +1,21 @@
 """The cluster's certificate authority, and the mutual TLS that its processes speak.
 
-Holding a certificate of this authority is what makes a process a member. Each process issues its
-own when it starts, so there is nothing to renew, and the dates are wide enough for any clock.
+At first every machine has the authority's key. At each removal, every machine that stays draws a
+key of its own, and the roster comes to list only those. A new key is signed by the machine's last,
+so it is accepted both before and after that moment.
+
+Each process issues its own certificate from its machine's newest key, with dates that are wide
+enough for any clock.
 """
 
+import hmac
 import ipaddress
+import secrets
 import ssl
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from pathlib import Path
+from typing import NamedTuple
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -15,6 +23,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from cairn.cluster.deployment.home import Home, SetupError, write_whole
+from cairn.cluster.roster import Roster, Trust
 from cairn.storage.files import memory_file
 
 MEMBER_NAME = "member.cairn.invalid"
@@ -25,6 +34,7 @@ _REPLACES = b"This authority replaces an earlier one.\n"
 """A first line of that file, so that no machine can have the one without the other."""
 _FIRST_DAY, _LAST_DAY = datetime(2000, 1, 1, tzinfo=UTC), datetime(2200, 1, 1, tzinfo=UTC)
 _PEM = serialization.Encoding.PEM
+_BEFORE_ANY_REMOVAL = Roster(0, [])
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,6 +44,7 @@ class Credentials:
     authority: bytes
     certificate: bytes
     key: bytes
+    server_name: str = MEMBER_NAME
 
     def context(self, *, is_server: bool, checks_host: bool = False) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
@@ -47,11 +58,15 @@ class Credentials:
         return context
 
 
+class KeyNames(NamedTuple):
+    trusted: str
+    newest: str
+    """Of this machine's keys. It may be one that is not listed yet."""
+
+
 def create_authority(home: Home, cluster_id: str, *, is_first: bool = True) -> None:
     key = ec.generate_private_key(ec.SECP256R1())
-    name = _authority_name(cluster_id)
-    builder = _builder(name, name, key).add_extension(x509.BasicConstraints(True, 0), critical=True)
-    certificate = builder.sign(key, hashes.SHA256()).public_bytes(_PEM)
+    certificate = _root(_authority_name(cluster_id), key).public_bytes(_PEM)
     heading = b"" if is_first else _REPLACES
     write_whole(home.secrets / _AUTHORITY_FILE, heading + certificate + _key_bytes(key))
 
@@ -67,28 +82,87 @@ def replacement_mark(home: Home) -> bytes:
 def check_authority(home: Home, cluster_id: str) -> None:
     advice = "Copy secrets/ and cluster.json together, from another node of this cluster."
     try:
-        found = x509.load_pem_x509_certificate((home.secrets / _AUTHORITY_FILE).read_bytes())
+        found = _authority(home)
     except (FileNotFoundError, ValueError) as error:
         raise SetupError(f"{home.secrets} has no usable {_AUTHORITY_FILE}. {advice}") from error
     if found.subject != _authority_name(cluster_id):
         raise SetupError(f"{home.secrets} is not from the cluster of {home.charter_file}. {advice}")
+    if not has_key(home, key_names(home, home.read_charter().roster).trusted):
+        raise SetupError(f"{home.secrets} is from before a node was removed. {advice}")
 
 
-def issue(home: Home, *hosts: str) -> Credentials:
-    pem = (home.secrets / _AUTHORITY_FILE).read_bytes()
-    authority = x509.load_pem_x509_certificate(pem)
-    signer = serialization.load_pem_private_key(pem, None)
-    if not isinstance(signer, ec.EllipticCurvePrivateKey):
-        raise ValueError("The cluster's authority has a key of the wrong kind")
-    key = ec.generate_private_key(ec.SECP256R1())
+def new_trust(home: Home) -> Trust:
+    return Trust(f"{_first_name(home)}-{secrets.token_hex(6)}")
+
+
+def is_in_force(home: Home, trust: Trust) -> bool:
+    """`cairn key replace-secrets` cannot change the roster, as the log is stopped."""
+    return trust.name.startswith(_first_name(home))
+
+
+def has_key(home: Home, name: str) -> bool:
+    return _key_file(home, name).exists()
+
+
+def key_names(home: Home, roster: Roster) -> KeyNames:
+    trust, coming = roster.trust, roster.revocation.trust if roster.revocation else None
+    trusted = trust.name if trust and is_in_force(home, trust) else _first_name(home)
+    if coming and is_in_force(home, coming) and has_key(home, coming.name):
+        return KeyNames(trusted, coming.name)
+    return KeyNames(trusted, trusted if has_key(home, trusted) else _first_name(home))
+
+
+def draw_key(home: Home, roster: Roster, coming: Trust) -> bytes:
+    """This machine's certificate for that list. `BlockingIOError` means "try again"."""
+    with home.lock():
+        if not has_key(home, coming.name):
+            (last, *_), signer = _read_key(home, key_names(home, roster).trusted)
+            key = ec.generate_private_key(ec.SECP256R1())
+            name = _name(_part(last.subject, NameOID.COMMON_NAME), secrets.token_hex(8))
+            own = _signer_builder(name, last.subject, key).sign(signer, hashes.SHA256())
+            chain = _chain_bytes([own, last])
+            write_whole(_key_file(home, coming.name), chain + _key_bytes(key))
+    (own, *_), key = _read_key(home, coming.name)
+    return _root(own.subject, key).public_bytes(serialization.Encoding.DER)
+
+
+def derive_secret(home: Home, trust: Trust) -> str:
+    """A secret that only this machine can make, and the same each time."""
+    return hmac.new(_key_bytes(_read_key(home, trust.name)[1]), b"admin", "sha256").hexdigest()
+
+
+def issue(
+    home: Home, *hosts: str, roster: Roster = _BEFORE_ANY_REMOVAL, own_key: bytes = b""
+) -> Credentials:
+    names = key_names(home, roster)
+    chain, signer = _read_key(home, names.newest)
+    key = _parse_key(own_key) if own_key else ec.generate_private_key(ec.SECP256R1())
     uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
-    builder = _builder(_name(MEMBER_NAME), authority.subject, key)
+    builder = _builder(_name(MEMBER_NAME, names.trusted), chain[0].subject, key)
     builder = builder.add_extension(_alternative_names(MEMBER_NAME, *hosts), critical=False)
     builder = builder.add_extension(x509.ExtendedKeyUsage(uses), critical=False)
-    certificate = builder.sign(signer, hashes.SHA256())
-    return Credentials(
-        authority.public_bytes(_PEM), certificate.public_bytes(_PEM), _key_bytes(key)
-    )
+    own = builder.sign(signer, hashes.SHA256())
+    if roster.trust and roster.trust.name == names.trusted:
+        roots = [x509.load_der_x509_certificate(each) for each in roster.trust.certificates]
+    else:
+        # Made anew, as that of an earlier release allows no key between itself and a process.
+        (authority,), authority_key = _read_key(home, names.trusted)
+        roots = [_root(authority.subject, authority_key)]
+    trusted = b"".join(root.public_bytes(_PEM) for root in roots)
+    return Credentials(trusted, _chain_bytes([own, *chain]), _key_bytes(key))
+
+
+def trust_shown_by(certificate: bytes, home: Home, host: str) -> str | None:
+    """The name of the keys that a process trusts, if it claims to be this cluster's at `host`."""
+    try:
+        shown = x509.load_der_x509_certificate(certificate)
+        hosts = shown.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    except (ValueError, x509.ExtensionNotFound):
+        return None
+    is_ours = set(_authority(home).subject) <= set(shown.issuer)
+    if is_ours and set(_alternative_names(host)) <= set(hosts):
+        return _part(shown.subject, NameOID.ORGANIZATIONAL_UNIT_NAME)
+    return None
 
 
 def self_signed(*hosts: str) -> bytes:
@@ -97,6 +171,48 @@ def self_signed(*hosts: str) -> bytes:
     name = _name("Cairn self-signed")
     builder = _builder(name, name, key).add_extension(_alternative_names(*hosts), critical=False)
     return builder.sign(key, hashes.SHA256()).public_bytes(_PEM) + _key_bytes(key)
+
+
+def _authority(home: Home) -> x509.Certificate:
+    return x509.load_pem_x509_certificate((home.secrets / _AUTHORITY_FILE).read_bytes())
+
+
+def _first_name(home: Home) -> str:
+    return _authority(home).fingerprint(hashes.SHA256())[:6].hex()
+
+
+def _key_file(home: Home, name: str) -> Path:
+    return home.secrets / (_AUTHORITY_FILE if name == _first_name(home) else f"machine-{name}.pem")
+
+
+def _read_key(home: Home, name: str) -> tuple[list[x509.Certificate], ec.EllipticCurvePrivateKey]:
+    path = _key_file(home, name)
+    try:
+        return x509.load_pem_x509_certificates(pem := path.read_bytes()), _parse_key(pem)
+    except ValueError as error:
+        raise SetupError(f"{path} is damaged. Copy it from another node.") from error
+
+
+def _parse_key(pem: bytes) -> ec.EllipticCurvePrivateKey:
+    key = serialization.load_pem_private_key(pem, None)
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
+        raise ValueError("The key is of the wrong kind")
+    return key
+
+
+def _chain_bytes(chain: list[x509.Certificate]) -> bytes:
+    return b"".join(each.public_bytes(_PEM) for each in chain if each.subject != each.issuer)
+
+
+def _root(name: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.Certificate:
+    return _signer_builder(name, name, key).sign(key, hashes.SHA256())
+
+
+def _signer_builder(
+    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey
+) -> x509.CertificateBuilder:
+    may_sign = x509.BasicConstraints(True, None)
+    return _builder(subject, issuer, key).add_extension(may_sign, critical=True)
 
 
 def _builder(
@@ -110,8 +226,13 @@ def _authority_name(cluster_id: str) -> x509.Name:
     return _name(f"Cairn cluster {cluster_id}")
 
 
-def _name(text: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, text)])
+def _name(text: str, unit: str = "") -> x509.Name:
+    parts = {NameOID.COMMON_NAME: text, NameOID.ORGANIZATIONAL_UNIT_NAME: unit}
+    return x509.Name([x509.NameAttribute(kind, value) for kind, value in parts.items() if value])
+
+
+def _part(name: x509.Name, kind: x509.ObjectIdentifier) -> str:
+    return "".join(str(each.value) for each in name.get_attributes_for_oid(kind))
 
 
 def _alternative_names(*hosts: str) -> x509.SubjectAlternativeName:

@@ -71,7 +71,8 @@ class Health:
 
     def is_healthy(self) -> bool:
         is_ailing = self.down() or self.unreadable or self.overloads()
-        return self.is_ready() and not is_ailing and self.unrepaired == 0
+        is_open = self.roster.revocation and not self.roster.revocation.is_shut_out
+        return self.is_ready() and not (is_ailing or is_open) and self.unrepaired == 0
 
     def overloads(self) -> list[str]:
         return [
@@ -90,8 +91,9 @@ class Health:
         """The obstacles, and what to do about each node that is down, slow or short of disk."""
         found, down = self.obstacles(), self.down()
         found += [
-            f"{name} is running, but its secrets/ differ from this machine's. Copy those that "
-            "cairn key replace-secrets wrote to the machine that lacks them, and restart its node."
+            f"{name} is running, but its secrets/ differ from this machine's. One of the two "
+            "missed a node's removal, or cairn key replace-secrets. Copy secrets/ and cluster.json "
+            "to that machine from one that did not, and restart its node."
             for name in self.estranged
         ]
         if len(down) == len(self.reports):
@@ -105,7 +107,7 @@ class Health:
             for node in self.roster.storage()
             if node.is_leaving and node.name not in self.roster.being_evicted()
         ]
-        found += self._describe_evictions()
+        found += self._describe_evictions() + self.describe_revocation()
         # Replacing a node takes a commit, so without a log it has to be declared lost first.
         remedy = "replace" if self.view else "lost"
         found += [
@@ -164,6 +166,26 @@ class Health:
         if self.absences.parity_cost:
             found.append(f"Data takes more space without {names}, so fewer messages are kept.")
         return found
+
+    def revocation_awaits(self) -> list[str]:
+        """The nodes without which removed machines cannot be shut out."""
+        roster = self.roster
+        away = [node.name for node in roster.nodes if node.is_leaving]
+        return sorted({*self.down(), *away, *(node.name for node in roster.evicted)})
+
+    def describe_revocation(self) -> list[str]:
+        if (revocation := self.roster.revocation) is None:
+            return []
+        machine = f"The former machine of {', '.join(revocation.nodes)}"
+        if revocation.is_shut_out:
+            return [
+                f"{machine} knows the signing key, and the secret of any move. The key is rotated "
+                "as soon as this cluster serves with no move under way. If the server moves away "
+                "first, run cairn key rotate on the new cluster."
+            ]
+        if awaited := ", ".join(self.revocation_awaits()):
+            return [f"{machine} keeps its access until these are running, or removed: {awaited}."]
+        return [f"{machine} is being shut out."]
 
     def down(self) -> list[str]:
         return [name for name, report in self.reports.items() if report is None]

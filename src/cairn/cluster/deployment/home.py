@@ -3,7 +3,7 @@
 cairn.toml      the operator's settings
 cluster.json    what was fixed at creation, and the latest roster and budget heard of
 cluster.spare   the same again, which is read if that is damaged
-secrets/        the signing key, the admin secret and the cluster's certificate authority
+secrets/        the signing key, the admin secret, and the keys that open the internal ports
 nodes/NAME/     one node's log, engines, fragments and process logs
 """
 
@@ -150,7 +150,7 @@ class Home:
         with contextlib.suppress(FileNotFoundError):
             if self.charter_file.read_bytes() == self.spare_charter_file.read_bytes():
                 return
-        with contextlib.suppress(BlockingIOError), self._lock():
+        with contextlib.suppress(BlockingIOError), self.lock():
             try:
                 charter = self._read_charter(self.charter_file)
             except DamagedCharter:
@@ -159,17 +159,17 @@ class Home:
             self.write_charter(charter)
 
     def note_run(self) -> None:
-        with self._lock():
+        with self.lock():
             self.write_charter(msgspec.structs.replace(self.read_charter(), has_run=True))
 
     def note_key(self, content: bytes) -> None:
         if self.read_charter().key_digest != (digest := digest_key(content)):
-            with self._lock():
+            with self.lock():
                 self.write_charter(msgspec.structs.replace(self.read_charter(), key_digest=digest))
 
     def remember(self, roster: Roster, budget_bytes: int) -> None:
         """Keep what the log says. The roster never goes back, though nodes share the file."""
-        with self._lock():
+        with self.lock():
             old = self.read_charter()
             newest = max(old.roster, roster, key=lambda each: each.version)
             new = msgspec.structs.replace(old, roster=newest, budget_bytes=budget_bytes)
@@ -178,7 +178,7 @@ class Home:
 
     def adopt(self, server_name: str, shard_count: int) -> None:
         """Make a standby cluster fit the server that is moving in."""
-        with self._lock():
+        with self.lock():
             old = self.read_charter()
             new = msgspec.structs.replace(
                 old, server_name=server_name, shard_count=shard_count, is_adopted=True
@@ -209,7 +209,7 @@ class Home:
     def _amend(self, amended: Callable[[Charter], Charter]) -> None:
         while (found := self.read_charter()) != amended(found):
             try:
-                with self._lock():
+                with self.lock():
                     self.write_charter(amended(self.read_charter()))
             except BlockingIOError:
                 time.sleep(LOCK_RETRY_S)
@@ -255,7 +255,7 @@ class Home:
         return secret and hmac.new(secret.encode(), b"watcher", "sha256").hexdigest()
 
     @contextlib.contextmanager
-    def _lock(self) -> Iterator[None]:
+    def lock(self) -> Iterator[None]:
         descriptor = os.open(self.secrets, os.O_RDONLY)
         try:
             # Never waits, as the holder may be paused. `BlockingIOError` means "try again".

@@ -1,9 +1,6 @@
 """What a node's supervisor says about itself, and asking them all."""
 
 import asyncio
-import ssl
-from collections.abc import Collection
-from itertools import compress
 from typing import Any, ParamSpec, Protocol, TypeVar
 
 import msgspec
@@ -20,9 +17,6 @@ P = ParamSpec("P")
 R = TypeVar("R")
 
 REPORT_TIMEOUT_S = 1.5
-HANDSHAKE_TIMEOUT_S = 1.0
-_WRONG_SIGNATURE = 7
-"""OpenSSL's X509_V_ERR_CERT_SIGNATURE_FAILURE: the issuer has our authority's name, not its key."""
 DISKS_KEY = b"b/disks"
 """Each node's parts as the governor last recorded them, for when that node is down."""
 
@@ -78,27 +72,6 @@ async def node_report(reporter: Reporter) -> NodeReport:
 async def gather_reports(access: Access) -> dict[str, NodeReport | None]:
     """A report from each node of the roster, or None if it did not answer."""
     return await ask_every_node(access, node_report)
-
-
-async def find_estranged(access: Access, names: Collection[str]) -> list[str]:
-    """Those of these nodes that run with other secrets of this cluster."""
-
-    async def is_estranged(node: NodeEntry) -> bool:
-        try:
-            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                (await access.dialer.open(access.address_of(node))).close()
-        except (Unavailable, TimeoutError) as error:
-            return has_other_secrets(error.__cause__)
-        return False
-
-    nodes = [node for node in access.charter.roster.nodes if node.name in names]
-    found = await asyncio.gather(*map(is_estranged, nodes))
-    return [node.name for node in compress(nodes, found)]
-
-
-def has_other_secrets(error: BaseException | None) -> bool:
-    """Whether a handshake failed as one side was missed when the secrets were replaced."""
-    return isinstance(error, ssl.SSLCertVerificationError) and error.verify_code == _WRONG_SIGNATURE
 
 
 async def recorded_disks(log: Log) -> Disks:

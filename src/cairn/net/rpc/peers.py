@@ -70,6 +70,7 @@ class Server:
         self._listeners: list[asyncio.Server] = []
         self._connections: WeakSet[Connection] = WeakSet()
         """Weak, as one whose handshake fails is never told of it."""
+        self._from_network: WeakSet[Connection] = WeakSet()
         self._tasks = Tasks()
 
     def provide(self, subject: S, *functions: Remote[S, Any, Any]) -> None:
@@ -82,7 +83,9 @@ class Server:
         if address.startswith(_UNIX):
             listener = await loop.create_unix_server(self._accept, address.removeprefix(_UNIX))
         else:
-            listener = await loop.create_server(self._accept, *split_address(address), ssl=tls)
+            listener = await loop.create_server(
+                self._accept_from_network, *split_address(address), ssl=tls
+            )
         self._listeners.append(listener)
 
     def close(self) -> None:
@@ -91,6 +94,15 @@ class Server:
             listener.close()
         for connection in list(self._connections):
             connection.close()
+
+    def hang_up_on_network(self) -> None:
+        """So that every caller from another machine has to show its certificate again."""
+        for connection in list(self._from_network):
+            connection.close()
+
+    def _accept_from_network(self) -> Connection:
+        self._from_network.add(connection := self._accept())
+        return connection
 
     def _accept(self) -> Connection:
         connection = Connection(self.handlers)
@@ -145,8 +157,8 @@ def _answer_roll_call(caller: Connection, number: int, body: Raw) -> None:
 class Dialer:
     """Keeps one connection to each address that it is asked for."""
 
-    def __init__(self, tls: ssl.SSLContext | None) -> None:
-        self.tls = tls
+    def __init__(self, tls: ssl.SSLContext | Callable[[], ssl.SSLContext] | None) -> None:
+        self._tls: Callable[[], ssl.SSLContext | None] = tls if callable(tls) else lambda: tls
         self.connect_timeout_s = CONNECT_TIMEOUT_S
         self.handlers: dict[str, Handler] = {ROLL_CALL: _answer_roll_call}
         """What the far end may call in return."""
@@ -201,7 +213,7 @@ class Dialer:
                     await loop.create_unix_connection(lambda: connection, address[len(_UNIX) :])
                 else:
                     await loop.create_connection(
-                        lambda: connection, *split_address(address), ssl=self.tls
+                        lambda: connection, *split_address(address), ssl=self._tls()
                     )
         except BaseException as error:
             # When cancelled, uvloop may close the socket without telling its own TLS layer,

@@ -1,96 +1,96 @@
 """The calls with which a supervisor runs its own member of etcd."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import grpc
 from aetcd import rpc
 
-from cairn.cluster.deployment.certificates import MEMBER_NAME, Credentials
 from cairn.node.etcd.seats import Add, Readdress, Remove, Seat, Step
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, Span
+from cairn.storage.logs.etcd_channel import EtcdChannel, EtcdTls
 from cairn.storage.logs.etcd_requests import commit_request, read_request, require_open, voters_in
 
 CALL_TIMEOUT_S = 3.0
 QUICK_TIMEOUT_S = 0.7
 DEFRAGMENT_TIMEOUT_S = 120.0
+LONGEST_BACKOFF_MS = 100
 _SCHEME = "https://"
-_CHANNEL_OPTIONS = (
-    ("grpc.ssl_target_name_override", MEMBER_NAME),
-    ("grpc.enable_http_proxy", 0),
-    ("grpc.enable_retries", 0),
-    ("grpc.use_local_subchannel_pool", 1),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 100),
-    ("grpc.max_receive_message_length", 1 << 30),
-)
 
 
 class Control:
     """Every method raises `Unavailable` if the member fails or refuses."""
 
-    def __init__(self, address: str, own: Credentials) -> None:
-        credentials = grpc.ssl_channel_credentials(own.authority, own.key, own.certificate)
-        self._channel = grpc.aio.secure_channel(address, credentials, _CHANNEL_OPTIONS)
-        self._keys = rpc.KVStub(self._channel)
-        self._cluster = rpc.ClusterStub(self._channel)
-        self._maintenance = rpc.MaintenanceStub(self._channel)
+    def __init__(self, address: str, own: Callable[[], EtcdTls]) -> None:
+        self._channel = EtcdChannel(address, own, LONGEST_BACKOFF_MS)
         self.is_defragmenting = False
 
     async def status(self, timeout_s: float = QUICK_TIMEOUT_S) -> Any:
-        return await _call(self._maintenance.Status, rpc.StatusRequest(), timeout_s)
+        return await _call(self._channel.stubs.maintenance.Status, rpc.StatusRequest(), timeout_s)
 
     async def read(self, key: bytes) -> bytes | None:
         """Succeeds only if there is a quorum, and this member has all that it has committed."""
-        reply = await _call(self._keys.Range, rpc.RangeRequest(key=key))
+        reply = await _call(self._channel.stubs.keys.Range, rpc.RangeRequest(key=key))
         return next((row.value for row in reply.kvs), None)
 
     async def read_spans(self, spans: Sequence[Span], revision: int) -> Any:
-        return require_open(await _call(self._keys.Txn, read_request(spans, revision=revision)))
+        return require_open(
+            await _call(self._channel.stubs.keys.Txn, read_request(spans, revision=revision))
+        )
 
     async def commit(self, change: Change, *, is_loading: bool = False) -> bool:
         """A change that `is_loading` may be made before the generation is open."""
         request = commit_request([change])
         if is_loading:
             del request.compare[:]
-        reply = require_open(await _call(self._keys.Txn, request))
+        reply = require_open(await _call(self._channel.stubs.keys.Txn, request))
         return bool(reply.responses[0].response_txn.succeeded)
 
     async def seats(self) -> list[Seat]:
-        reply = await _call(self._cluster.MemberList, rpc.MemberListRequest())
+        reply = await _call(self._channel.stubs.cluster.MemberList, rpc.MemberListRequest())
         return [Seat(m.ID, m.peerURLs[0].removeprefix(_SCHEME), m.isLearner) for m in reply.members]
 
     async def voters(self) -> list[str]:
-        reply = await _call(self._cluster.MemberList, rpc.MemberListRequest())
+        reply = await _call(self._channel.stubs.cluster.MemberList, rpc.MemberListRequest())
         return voters_in(reply)
 
     async def take(self, step: Step) -> None:
         match step:
             case Remove(member_id):
-                await _call(self._cluster.MemberRemove, rpc.MemberRemoveRequest(ID=member_id))
+                await _call(
+                    self._channel.stubs.cluster.MemberRemove, rpc.MemberRemoveRequest(ID=member_id)
+                )
             case Readdress(member_id, address):
                 update = rpc.MemberUpdateRequest(ID=member_id, peerURLs=[_SCHEME + address])
-                await _call(self._cluster.MemberUpdate, update)
+                await _call(self._channel.stubs.cluster.MemberUpdate, update)
             case Add(address):
                 addition = rpc.MemberAddRequest(peerURLs=[_SCHEME + address], isLearner=True)
-                await _call(self._cluster.MemberAdd, addition)
+                await _call(self._channel.stubs.cluster.MemberAdd, addition)
 
     async def promote(self, member_id: int) -> None:
-        await _call(self._cluster.MemberPromote, rpc.MemberPromoteRequest(ID=member_id))
+        await _call(
+            self._channel.stubs.cluster.MemberPromote, rpc.MemberPromoteRequest(ID=member_id)
+        )
 
     async def hand_over(self, member_id: int) -> None:
-        await _call(self._maintenance.MoveLeader, rpc.MoveLeaderRequest(targetID=member_id))
+        await _call(
+            self._channel.stubs.maintenance.MoveLeader, rpc.MoveLeaderRequest(targetID=member_id)
+        )
 
     async def compact(self, revision: int, is_physical: bool = False) -> None:
         """If `is_physical`, it returns only once this member has removed the old revisions."""
         request = rpc.CompactionRequest(revision=revision, physical=is_physical)
-        await _call(self._keys.Compact, request)
+        await _call(self._channel.stubs.keys.Compact, request)
 
     async def defragment(self) -> None:
         self.is_defragmenting = True
         try:
-            await _call(self._maintenance.Defragment, rpc.DefragmentRequest(), DEFRAGMENT_TIMEOUT_S)
+            await _call(
+                self._channel.stubs.maintenance.Defragment,
+                rpc.DefragmentRequest(),
+                DEFRAGMENT_TIMEOUT_S,
+            )
         finally:
             self.is_defragmenting = False
 

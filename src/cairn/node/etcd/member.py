@@ -124,6 +124,10 @@ class Member:
         return self._pulse.voter_count if self.is_voting else 0
 
     @property
+    def trusts_old_keys(self) -> bool:
+        return self._process.trusts_old_keys
+
+    @property
     def _is_seated(self) -> bool:
         """Its etcd has run ever since it last voted, so it may vote again at any moment."""
         return self._phase is Phase.VOTING and self._process.is_running
@@ -204,6 +208,13 @@ class Member:
 
     async def before_erasing(self) -> None:
         await self._keeper.before_erasing()
+
+    def renew_certificate(self) -> None:
+        self._process.renew_certificate()
+
+    async def join_again(self) -> None:
+        logger.info("The log's member is started again, to take up the new keys")
+        await self._process.resign()
 
     async def _begin(self, ticket: str, founding: Founding) -> bool:
         async with self._changing:

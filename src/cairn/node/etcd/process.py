@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
+from cairn.cluster.roster import Trust
 from cairn.node.children import Child
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd.binary import (
@@ -17,7 +18,7 @@ from cairn.node.etcd.binary import (
     stored_obstacle,
     succession_obstacle,
 )
-from cairn.node.etcd.program import etcd_program
+from cairn.node.etcd.program import etcd_program, renew_certificate
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 
@@ -40,11 +41,20 @@ class EtcdProcess:
         self._on_line = on_line
         self._child: Child | None = None
         self._life: asyncio.Task[int] | None = None
-        self._last_words = ""
+        self._last_words = self._generation = ""
+        self._trust: Trust | None = None
 
     @property
     def is_running(self) -> bool:
         return self._life is not None and not self._life.done()
+
+    @property
+    def trusts_old_keys(self) -> bool:
+        return self.is_running and self._trust != self._access.charter.roster.trust
+
+    def renew_certificate(self) -> None:
+        if self.is_running:
+            renew_certificate(self._access, self._directory, self._generation)
 
     async def choose_program(self, peers: Iterable[str] | None) -> None:
         """Call before anything is changed, as the program may have been replaced since it last ran.
@@ -71,6 +81,7 @@ class EtcdProcess:
         program = etcd_program(
             self._etcd, self._access, self._directory, peers, generation, is_founding=is_founding
         )
+        self._generation, self._trust = generation, self._access.charter.roster.trust
         self._child = Child(program, self._take_line)
         self._last_words = "see the node's process log"
         self._life = self._child.launch()

@@ -1,10 +1,11 @@
 """The flags that etcd runs with."""
 
 from collections.abc import Mapping
+from pathlib import Path
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import snapshot_entries
-from cairn.cluster.deployment.certificates import issue
+from cairn.cluster.deployment.certificates import Credentials, issue
 from cairn.cluster.deployment.home import write_whole
 from cairn.node.children import Program
 from cairn.node.directories import NodeDirectory
@@ -66,14 +67,31 @@ def etcd_program(
     return Program("etcd", command, environment=etcd_environment(), inherits=False)
 
 
-def _tls_options(access: Access, directory: NodeDirectory, generation: str) -> dict[str, object]:
+def renew_certificate(access: Access, directory: NodeDirectory, generation: str) -> None:
+    """etcd reads this file at each handshake, but the keys that it trusts only when it starts."""
+    own = _issue(access, generation, _file(directory, "key-file").read_bytes())
+    write_whole(_file(directory, "cert-file"), own.certificate)
+
+
+def _issue(access: Access, generation: str, key: bytes = b"") -> Credentials:
+    hosts = access.entry().host, _host_of(generation)
+    return issue(access.home, *hosts, roster=access.charter.roster, own_key=key)
+
+
+def _file(directory: NodeDirectory, option: str) -> Path:
+    return directory.run.path / f"etcd-{option}.pem"
+
+
+def _host_of(generation: str) -> str:
     """A joiner believes the first member that answers, so no other generation's may be heard."""
-    generation_name = f"g{generation}.cairn.invalid"
-    own = issue(access.home, access.entry().host, generation_name)
-    options: dict[str, object] = {"peer-cert-allowed-hostname": generation_name}
+    return f"g{generation}.cairn.invalid"
+
+
+def _tls_options(access: Access, directory: NodeDirectory, generation: str) -> dict[str, object]:
+    own = _issue(access, generation)
+    options: dict[str, object] = {"peer-cert-allowed-hostname": _host_of(generation)}
     files = {"trusted-ca-file": own.authority, "cert-file": own.certificate, "key-file": own.key}
     for name, content in files.items():
-        path = directory.run.path / f"etcd-{name}.pem"
-        write_whole(path, content)
+        write_whole(path := _file(directory, name), content)
         options[name] = options[f"peer-{name}"] = path
     return {**options, "client-cert-auth": "true", "peer-client-cert-auth": "true"}

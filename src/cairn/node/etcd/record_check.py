@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 
 from cairn.cluster import directory
 from cairn.cluster.commit.records import decode_record
-from cairn.cluster.deployment.certificates import Credentials
+from cairn.cluster.deployment.live_credentials import LiveCredentials
 from cairn.cluster.directory import HEAD_SPAN, RECORD_SPAN, Head
 from cairn.node.etcd.control import Control
 from cairn.runtime.errors import Unavailable
@@ -25,7 +25,11 @@ RECORDS_PER_PAGE = 128
 
 class RecordCheck:
     def __init__(
-        self, address: str, own: Control, credentials: Credentials, on_damage: Callable[[str], None]
+        self,
+        address: str,
+        own: Control,
+        credentials: LiveCredentials,
+        on_damage: Callable[[str], None],
     ) -> None:
         self._address = address
         self._own = own

@@ -23,6 +23,7 @@ from cairn.runtime.randomness import chance
 from cairn.storage.engine import Row
 from cairn.storage.log import Change, Span
 from cairn.storage.logs.corroboration import NOW, Reading, corroborate
+from cairn.storage.logs.etcd_channel import EtcdChannel, EtcdTls
 from cairn.storage.logs.etcd_requests import (
     commit_request,
     read_request,
@@ -53,24 +54,7 @@ READ_ATTEMPTS = 2
 
 _Rows = list[list[Row]]
 _ONLY_WITH_LEADER = (("hasleader", "true"),)
-_CHANNEL_OPTIONS = (
-    ("grpc.enable_http_proxy", 0),
-    ("grpc.enable_retries", 0),
-    ("grpc.use_local_subchannel_pool", 1),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 500),
-    ("grpc.max_receive_message_length", 1 << 30),
-)
-
-
-@dataclass(frozen=True, slots=True)
-class EtcdTls:
-    """PEM contents. `server_name` is the name in members' certificates, if not their host."""
-
-    authority: bytes
-    certificate: bytes
-    key: bytes
-    server_name: str | None = None
+LONGEST_BACKOFF_MS = 500
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -82,17 +66,18 @@ class _Call:
 
 
 class _Member:
-    def __init__(self, endpoint: str, tls: EtcdTls) -> None:
-        credentials = grpc.ssl_channel_credentials(tls.authority, tls.key, tls.certificate)
-        name = [("grpc.ssl_target_name_override", tls.server_name)] if tls.server_name else []
-        self.channel = grpc.aio.secure_channel(endpoint, credentials, [*_CHANNEL_OPTIONS, *name])
-        self.transact = rpc.KVStub(self.channel).Txn
-        self._status = rpc.MaintenanceStub(self.channel).Status
-        self._list = rpc.ClusterStub(self.channel).MemberList
+    def __init__(self, endpoint: str, tls: Callable[[], EtcdTls]) -> None:
+        self.channel = EtcdChannel(endpoint, tls, LONGEST_BACKOFF_MS)
+
+    @property
+    def transact(self) -> Any:
+        return self.channel.stubs.keys.Txn
 
     async def voters(self) -> list[str] | None:
         try:
-            reply = await self._list(rpc.MemberListRequest(), timeout=STATUS_TIMEOUT_S)
+            reply = await self.channel.stubs.cluster.MemberList(
+                rpc.MemberListRequest(), timeout=STATUS_TIMEOUT_S
+            )
         except grpc.aio.AioRpcError:
             return None
         return voters_in(reply)
@@ -100,7 +85,9 @@ class _Member:
     async def status(self) -> Any:
         """None unless the member can serve."""
         try:
-            status = await self._status(rpc.StatusRequest(), timeout=STATUS_TIMEOUT_S)
+            status = await self.channel.stubs.maintenance.Status(
+                rpc.StatusRequest(), timeout=STATUS_TIMEOUT_S
+            )
         except grpc.aio.AioRpcError:
             return None
         return status if status.leader and not status.isLearner else None
@@ -115,7 +102,7 @@ class EtcdLog:
     def __init__(
         self,
         endpoints: Callable[[], Sequence[str]],
-        tls: EtcdTls,
+        tls: Callable[[], EtcdTls],
         quota_bytes: int,
         fleeting: bytes | None = None,
     ) -> None:

@@ -1,0 +1,42 @@
+# Shutting out removed machines
+
+**Problem.** A removed machine's `secrets/` opened every internal port and the admin API, and so [gave every later signing key](bugs/a-removed-machine-gets-a-rotated-key.md).
+
+## Which keys change
+
+| Option | Verdict (reasoned) |
+|---|---|
+| A lasting key for each node, a one-time token to join, and a key for the operator | Operators copy the whole directory, as the manual has always told them to, so nobody knows which keys a machine has. Creating, adding and upgrading would all gain steps, and each addition would change what etcd trusts |
+| One new shared authority, sent to every node | It would cross links that the old secrets open |
+| **At each removal, every machine that stays draws a key** | Built. Nothing changes until the first removal, so a cluster of 0.5.0 needs no step. Only public halves travel |
+
+The roster lists the certificates, so the list reaches each `cluster.json` as the nodes do. `authority.pem` is never rewritten, and the list's name begins with its digest. So `cairn key replace-secrets` voids the list without the log.
+
+## How etcd takes up the list
+
+etcd reads its own certificate at each handshake, but its trusted keys only when it starts.
+
+| Option | Verdict |
+|---|---|
+| Restart every node | An outage for each removal, and a crash in it would leave an odd cluster waiting (reasoned) |
+| Found a new generation | The log stops for longer than a lease (reasoned) |
+| Two rounds of rejoins: trust both lists, then only the new | Twice the time with a member out (reasoned) |
+| **Sign each new key with the machine's last, and make one round** | Built. One chain satisfies both lists |
+
+A chain reaches back only so far, so a second removal first finishes the first one's round. The authority of 0.5.0 allows no intermediate key, so each process makes its own root certificate from that key.
+
+## A node that is down
+
+It has only what the removed machine has. Going on would shut it out, and with five of twelve dead each replacement would void the last one's export. So the revocation waits for every node, evicted ones too, and the cluster is not healthy meanwhile.
+The signing key is rotated last, and not during a move, as the pairing secret would give the new salt.
+
+**Cost.** Every internal connection is closed once, and each member of etcd is out for a few seconds in turn. Prometheus's token changes. Directories that are not nodes, but for the one that gave the command, must be copied again.
+The roster grows by about 500 bytes a node. A test that creates four nodes, removes one under sends and tries every port took 45 s on four shared cores.
+
+## What no cluster can do
+
+**Tell two holders of the same files apart.** An old disk of a remaining node, or a laptop's copy, may have exactly the bytes that the removed machine has. Whatever one can say, so can the other. So both are refused, and the status says which files to copy.
+
+**Undo what a member does.** Until it is shut out, the machine is a member, and its writes cannot be told from a sound node's. It could have added a node or an admin.
+
+**Take back what the machine knows.** Other servers must accept our history under the keys that signed it, and an event states its own date. So an old key can sign backdated events for ever, in room versions before 5 even new ones, and a peer that has cached it believes it until that copy expires. The disk also keeps its share of the data.

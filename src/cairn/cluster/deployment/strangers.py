@@ -1,0 +1,58 @@
+"""What the certificate of a node that does not answer says about that node's secrets."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+from collections.abc import Collection
+from itertools import compress
+
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.certificates import has_key, key_names, trust_shown_by
+from cairn.cluster.roster import NodeEntry
+from cairn.net.rpc.peers import split_address
+
+HANDSHAKE_TIMEOUT_S = 1.0
+
+
+def trust_on(
+    access: Access, link: socket.socket, host: str, tls: ssl.SSLContext | None = None
+) -> str | None:
+    """The name of the keys that the far end trusts, or None if it is not this host's node.
+
+    An earlier release gives no name. With no `tls`, its certificate is not verified.
+    """
+    if tls is None:
+        tls = access.credentials().context(is_server=False)
+        tls.verify_mode = ssl.CERT_NONE
+    with tls.wrap_socket(link, server_hostname=host) as secured:
+        return trust_shown_by(secured.getpeercert(True) or b"", access.home, host)
+
+
+async def find_estranged(access: Access, names: Collection[str]) -> list[str]:
+    """Those of these nodes that run with other secrets of this cluster."""
+    own = key_names(access.home, access.charter.roster)
+    nodes = [node for node in access.charter.roster.nodes if node.name in names]
+    shown = await asyncio.gather(*[_trust_at(access, node) for node in nodes])
+    return [node.name for node in compress(nodes, (each not in (None, "", *own) for each in shown))]
+
+
+async def is_shut_out_by(access: Access, node: NodeEntry) -> bool:
+    """Whether that node proves that the cluster has gone on to keys of which this copy has none."""
+    shown = await _trust_at(access, node, access.credentials.context(is_server=False))
+    return bool(shown and not has_key(access.home, shown))
+
+
+async def _trust_at(
+    access: Access, node: NodeEntry, tls: ssl.SSLContext | None = None
+) -> str | None:
+    def look() -> str | None:
+        host, port = split_address(node.address())
+        with (
+            contextlib.suppress(OSError),
+            socket.create_connection((host, port), HANDSHAKE_TIMEOUT_S) as link,
+        ):
+            return trust_on(access, link, host, tls)
+        return None
+
+    return await asyncio.to_thread(look)

@@ -1,0 +1,73 @@
+"""A machine that is removed or replaced loses its access, and every other machine keeps its own."""
+
+import json
+import shutil
+from asyncio import to_thread
+
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home
+from tests.operations.old_secrets import assert_shut_out, is_answered
+from tests.rigs.basics import until
+from tests.rigs.machines import Machines, Visitor
+
+
+def said_by(cluster, machine, *command):
+    code, said = cluster.run(machine, *command, timeout=300)
+    assert code == 0, said
+    return said
+
+
+async def test_a_removed_machine_opens_no_port_and_has_an_old_signing_key(world):
+    cluster = await to_thread(Machines(world, "abcd").up)
+    operator, removed = cluster.root / "seed", Home(cluster.home("d"))
+    alice = Visitor(cluster)
+    room = alice.room()
+    old_key = said_by(cluster, "d", "key", "export")
+    lingerer = Access(removed)
+    open_link = await lingerer.dialer.connect(lingerer.charter.roster.find("b").worker_address(0))
+    assert await is_answered(open_link)
+
+    removal, sent = cluster.spawn(operator, "node", "remove", "d"), []
+    while removal.poll() is None:
+        sent.append(await to_thread(alice.say, room, str(len(sent))))
+    assert removal.returncode == 0
+    cluster.wait()
+
+    assert not await is_answered(open_link)
+    await lingerer.close()
+    await assert_shut_out(removed, Home(cluster.home("a")))
+    keys = {said_by(cluster, machine, "key", "export") for machine in (operator, "b")}
+    assert len(keys) == 1 and old_key not in keys
+    assert len({Home(cluster.home(name)).admin_secret() for name in "abc"}) == 1
+    for event_id in sent:
+        assert alice.sees(room, event_id)
+
+
+async def test_a_revocation_waits_for_a_node_that_is_down_and_survives_a_power_cut(world):
+    cluster = Machines(world, "a")
+    await to_thread(cluster.up)
+    for name in "efg":
+        front = f"{name}={cluster.host(name)}", "--front", *cluster.ports
+        said_by(cluster, "a", "node", "add", *front, "--export", cluster.home(name))
+    shutil.copytree(cluster.home("f"), old_disk := cluster.root / "old-disk")
+
+    assert "keeps its access until" in said_by(cluster, "a", "node", "remove", "g")
+    said_by(cluster, "a", "node", "replace", "e", "--export", cluster.home("h"))
+    cluster.start("h", name="e")
+    assert until(lambda: "or removed: f." in " ".join(cluster.status("a")["problems"]), 60)
+    cluster.kill("a")
+    cluster.start("a", "f")
+    assert until(lambda: not Home(cluster.home("a")).read_charter().roster.revocation, 120)
+    cluster.wait()
+    for name in "eg":
+        await assert_shut_out(Home(cluster.home(name)), Home(cluster.home("f")))
+
+    # A disk from before then has nothing that the removed machines lack.
+    cluster.stop("f")
+    assert "from before a node was removed" in cluster.run(old_disk, "node", "run", "--name=f")[1]
+    problems = json.loads(cluster.run(old_disk, "status", "--json")[1])["problems"]
+    assert any("secrets/ differ" in each for each in problems)
+    shutil.copytree(cluster.home("a") / "secrets", old_disk / "secrets", dirs_exist_ok=True)
+    shutil.copy(cluster.home("a") / "cluster.json", old_disk)
+    cluster.start("old-disk", name="f")
+    cluster.wait()
