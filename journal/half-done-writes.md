@@ -20,7 +20,7 @@ All of these were reasoned about, and the last was built.
 | The failure | What follows |
 |---|---|
 | A passing fault, anywhere | The shard closes, and the write is tried again in full |
-| An indexer, before it has written | It is logged and skipped. Nothing is half done, and the event is worth more than its index |
+| An indexer, before it has written | At first it was logged and skipped. That lost an effect, so it now counts as anything else |
 | Anything else | The shard closes. After twice, that process refuses the event, known by its sender, type and content, as a retry has a new ID |
 
 So a bug costs two reopenings for each distinct event on each process, and never a wrong row. A sender who knows such a bug can still

@@ -1,25 +1,32 @@
-"""One outbox message that cannot be applied holds up no other, and no call waits for ever."""
+"""A message that cannot be applied is kept, holds up only its own user, and hangs no call."""
 
 import asyncio
 
 import pytest
 
-from cairn.cluster import client, outbox
+from cairn.cluster import client, outbox, parked_messages
 from cairn.cluster.budget.reservations import LoanPending
 from cairn.cluster.shard import operations
 from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.monitoring.flaws import find_flaws
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import BlobMissing
 from tests.cluster import ledger
 from tests.rigs.local import LocalCluster
+from tests.rigs.waiting import eventually
+
+BUGS = []
 
 
 @operation("test.breaks", is_postable=True)
 def breaks(shard: Shard, name: str) -> None:
-    ledger.add(shard, name, 1000)
-    raise ZeroDivisionError
+    """It multiplies, so that the balance shows the order."""
+    ledger.add(shard, name, 999 * ledger.balance(shard, name))
+    if BUGS:
+        BUGS.append(name)
+        raise ZeroDivisionError
 
 
 @command("test.post_around_a_broken_one")
@@ -49,19 +56,60 @@ def never_answers(shard: Shard, name: str) -> None:
     shard.wait(asyncio.Event().wait())
 
 
+def names(local):
+    """One on the first shard, and two on the second."""
+    by_shard = local.cluster.by_shard("abcdefghijkl")
+    return by_shard[0][0], *by_shard[1][:2]
+
+
+async def reaches(local, name, wanted):
+    async def is_there():
+        return await local.call(ledger.balance, name) == wanted
+
+    await eventually(is_there)
+
+
 @pytest.mark.parametrize("is_known", [True, False])
-async def test_a_broken_message_is_set_aside_and_the_rest_apply_once(
+async def test_a_broken_message_is_kept_and_applied_in_order_by_a_mended_release(
     tmp_path, monkeypatch, is_known
 ):
+    BUGS[:] = ["planted"]
     if not is_known:
         monkeypatch.delitem(operations.OPERATIONS, "test.breaks")
     async with LocalCluster(tmp_path, shards=2) as local:
-        source, target = ({local.cluster.shard_of(n): n for n in "abcdefgh"}[i] for i in (0, 1))
+        source, target, neighbour = names(local)
         await local.call(post_around_a_broken_one, source, target)
-        await local.call(ledger.transfer, source, target, 100)
-        assert await local.call(ledger.balance, target) == 111
-        dead = await local.on_shard(target, lambda shard: list(outbox.DEAD_LETTERS.under(shard)))
-        assert [message.operation for _, message in dead] == ["test.breaks"]
+        for name in (target, neighbour):
+            await local.call(ledger.transfer, source, name, 100)
+        assert [await local.call(ledger.balance, name) for name in (target, neighbour)] == [1, 100]
+        flaws = await find_flaws(local.cluster)
+        assert not flaws.is_sound
+        assert f"3 for {target}." in flaws.describe()[0]
+    assert len(BUGS) <= 3 + outbox.MOST_FAILURES, "Each try reopens the shard"
+
+    BUGS.clear()
+    monkeypatch.setitem(operations.OPERATIONS, "test.breaks", breaks)
+    async with LocalCluster(tmp_path, shards=2) as local:
+        await reaches(local, target, 1110)
+        await local.reopen(target)
+        await local.call(ledger.transfer, source, target, 1)
+        assert await local.call(ledger.balance, target) == 1111
+        assert (await find_flaws(local.cluster)).is_sound
+
+
+async def test_with_no_room_to_park_its_effect_a_write_is_not_acknowledged(tmp_path, monkeypatch):
+    BUGS[:] = ["planted"]
+    monkeypatch.setattr(parked_messages, "MOST_PARKED_BYTES", 0)
+    async with LocalCluster(tmp_path, shards=2) as local:
+        source, target, _ = names(local)
+        writing = asyncio.create_task(local.call(post_around_a_broken_one, source, target))
+        await eventually(lambda: len(BUGS) == 3 + outbox.MOST_FAILURES)
+        assert await local.call(parked_messages.count_parked, 1) == {target: 1}
+        assert not writing.done()
+        writing.cancel()
+    BUGS.clear()
+    async with LocalCluster(tmp_path, shards=2) as local:
+        await reaches(local, target, 1010)
 
 
 @pytest.mark.parametrize("fault", [BlobMissing("s0/1"), MemoryError(), LoanPending(WORKING)])

@@ -53,8 +53,9 @@ async def closes_the_shard(local, work):
 
 
 @pytest.mark.parametrize("error", [forbidden("No"), KeyError("body")])
-async def test_an_indexer_that_fails_after_writing_commits_nothing(tmp_path, plant, error):
-    plant(error, writes=True)
+@pytest.mark.parametrize("writes", [False, True])
+async def test_a_write_whose_indexer_fails_commits_nothing(tmp_path, plant, error, writes):
+    plant(error, writes)
     async with LocalCluster(tmp_path, shards=1) as local:
         room_id = await local.on_shard(0, lambda shard: new_room(shard).room_id)
         bad = await local.on_shard(0, lambda s: Branch(open_room(s, room_id)).say(body="bad"))
@@ -85,24 +86,6 @@ async def test_a_passing_fault_never_gets_an_event_refused(tmp_path, plant):
         del INDEXERS.event_added.indexers[0]
         await local.on_shard(0, lambda shard: say(open_room(shard, room_id), "bad"))
         assert await local.on_shard(0, lambda shard: bodies(open_room(shard, room_id))) == ["bad"]
-
-
-def test_an_indexer_that_fails_before_writing_holds_up_nothing(on_shard, plant):
-    plant(forbidden("No"), writes=False)
-    seen, rooms = [], []
-    INDEXERS.event_added.indexers.append(lambda _, entry: seen.append(entry.event.type))
-
-    def write(shard):
-        rooms.append((room := new_room(shard)).room_id)
-        say(room, "bad")
-        assert seen[-1] == "m.room.message"
-
-    def after_a_restart(shard):
-        say(room := open_room(shard, rooms[0]), "good")
-        assert bodies(room) == ["bad", "good"]
-        assert verify_room(shard, room.room_id).problems == []
-
-    on_shard(write, after_a_restart)
 
 
 @pytest.fixture

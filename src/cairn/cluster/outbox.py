@@ -5,12 +5,13 @@ import logging
 from collections import deque
 from functools import partial
 from itertools import islice
-from typing import Any, NamedTuple, ParamSpec
+from typing import Any, ParamSpec
 
 from cairn.cluster.client import RETRY, Cluster
+from cairn.cluster.parked_messages import Message, Parked, apply_message
 from cairn.cluster.shard.budget_classes import WORKING
-from cairn.cluster.shard.operations import OPERATIONS, Operation, operation, shard_of
-from cairn.cluster.shard.shard import PASSING_FAULTS, Shard
+from cairn.cluster.shard.operations import Operation, operation, shard_of
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
@@ -21,14 +22,7 @@ P = ParamSpec("P")
 
 MESSAGES_PER_DELIVERY = 256
 MOST_FAILURES = 3
-"""A message whose operation breaks this often is set aside, so that those behind it go on."""
-DEAD_LETTERS_KEPT = 100
-
-
-class Message(NamedTuple):
-    operation: str
-    arguments: bytes
-
+"""A message whose operation breaks this often is parked, so that those behind it go on."""
 
 OUTBOX = Records(
     4, "outbox", Message, Retention(Keep.QUEUE, "Until the target has applied it.", (WORKING,))
@@ -38,8 +32,9 @@ DEAD_LETTERS = Records(
     6,
     "dead letters",
     Message,
-    Retention(Keep.EXPIRES, f"The last {DEAD_LETTERS_KEPT} on each shard.", (WORKING,)),
+    Retention(Keep.EXPIRES, "At most 100 on each shard, and none is added.", (WORKING,)),
 )
+"""Messages that releases before 0.6.0 gave up. Later ones have overtaken them."""
 
 
 def post(shard: Shard, target: Operation[P, Any], /, *args: P.args, **kwargs: P.kwargs) -> None:
@@ -60,34 +55,29 @@ def post(shard: Shard, target: Operation[P, Any], /, *args: P.args, **kwargs: P.
 
 @operation("cluster.deliver")
 def deliver(shard: Shard, index: int, source: int, messages: list[tuple[int, Message]]) -> None:
-    sender = shard.local(OutboxSender)
+    sender, parked = shard.local(OutboxSender), shard.local(Parked)
     with shard.lock(("deliver", source)):
         applied = COUNTS.get(shard, "applied", source) or 0
-        for number, (name, arguments) in messages:
+        for number, message in messages:
             if number <= applied:
                 shard.await_effects()
                 continue
-            try:
-                OPERATIONS[name].function(shard, *OPERATIONS[name].decode_arguments(arguments))
-            except PASSING_FAULTS as fault:  # Some are refusals too.
-                raise Unavailable(f"{name} has to wait: {fault!r}") from fault
-            except MatrixError as refusal:
-                logger.info("%s refused a message: %s", name, refusal.message)
+            if parked.holds_up(message):
+                parked.add(message)
+            else:
+                apply_message(shard, message)
             COUNTS.put(shard, "applied", source, value=number)
             shard.pause()
     shard.call.effects = [e for e in shard.call.effects if e not in sender.receipts]
 
 
-@operation("cluster.set_aside")
-def set_aside(shard: Shard, index: int, source: int, number: int, message: Message) -> None:
-    """Keep a message for diagnosis. It is never applied later, as that would be out of order."""
+@operation("cluster.park")
+def park(shard: Shard, index: int, source: int, number: int, message: Message) -> None:
     with shard.lock(("deliver", source)):
         if number > (COUNTS.get(shard, "applied", source) or 0):
-            count = COUNTS.get(shard, "dead") or 0
-            DEAD_LETTERS.put(shard, count % DEAD_LETTERS_KEPT, value=message)
-            COUNTS.put(shard, "dead", value=count + 1)
+            shard.local(Parked).add(message)
             COUNTS.put(shard, "applied", source, value=number)
-            logger.error("Shard %d cannot apply %s, and has set it aside", index, message.operation)
+            logger.error("Shard %d cannot apply %s, and has parked it", index, message.operation)
 
 
 class OutboxSender:
@@ -103,6 +93,7 @@ class OutboxSender:
     def resume(self, cluster: Cluster) -> None:
         """Take up what earlier owners left. Called before the shard runs any operation."""
         self.cluster = cluster
+        self._shard.local(Parked)
         for key, _ in OUTBOX.under(self._shard):
             self.expect(*parts_of(key, int, int))
 
@@ -128,7 +119,7 @@ class OutboxSender:
                 if failures < MOST_FAILURES:
                     await self.cluster.call(deliver, target, source, messages)
                 else:
-                    await self.cluster.call(set_aside, target, source, *messages[0])
+                    await self.cluster.call(park, target, source, *messages[0])
             except (Unavailable, MatrixError) as error:
                 logger.warning("Messages to shard %d are delayed: %s", target, error)
                 if isinstance(error, MatrixError):

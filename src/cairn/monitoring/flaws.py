@@ -1,4 +1,4 @@
-"""Rooms that are damaged, or whose state is unverified. A server that has any is not healthy."""
+"""Damaged rooms, unverified state and parked messages. A server that has any is not healthy."""
 
 import asyncio
 import contextlib
@@ -7,6 +7,7 @@ from typing import NamedTuple
 from humanfriendly.text import pluralize
 
 from cairn.cluster.client import Cluster
+from cairn.cluster.parked_messages import count_parked
 from cairn.federation.verify.shard.unverified_report import (
     Unverified,
     merge_unverified,
@@ -22,10 +23,12 @@ class Flaws(NamedTuple):
     damaged: DamagedRooms
     restore_warnings: tuple[str, ...] = ()
     """These leave the server healthy."""
+    parked: tuple[tuple[str, int], ...] = ()
+    """Some users and rooms, with the number of messages that wait for each."""
 
     @property
     def is_sound(self) -> bool:
-        return not (self.unverified.room_count or self.damaged.count)
+        return not (self.unverified.room_count or self.damaged.count or self.parked)
 
     def describe(self) -> list[str]:
         warnings = self.unverified.describe()
@@ -35,19 +38,27 @@ class Flaws(NamedTuple):
                 f"{', '.join(self.damaged.first)}. "
                 "cairn verify --room ID says what is wrong, and clears this once the room passes."
             )
+        if self.parked:
+            waiting = ", ".join(f"{count} for {subject}" for subject, count in self.parked)
+            warnings.append(
+                f"A bug in Cairn holds up the effects of some writes: {waiting}. They are kept, "
+                "and applied once a release mends it. Report the error in the node's log."
+            )
         return [*warnings, *self.restore_warnings]
 
 
 async def find_flaws(cluster: Cluster) -> Flaws:
     """Quick, as it opens no sound room."""
-    unverified, damaged, warnings = await asyncio.gather(
+    unverified, damaged, warnings, parked = await asyncio.gather(
         cluster.call_all(unverified_state),
         cluster.call_all(damaged_rooms),
         restore_warnings(cluster),
+        cluster.call_all(count_parked),
     )
     first = [room_id for share in damaged for room_id in share.first][:MAX_ROOMS_NAMED]
     count = sum(share.count for share in damaged)
-    return Flaws(merge_unverified(unverified), DamagedRooms(count, first), warnings)
+    waiting = tuple(each for share in parked for each in share.items())[:MAX_ROOMS_NAMED]
+    return Flaws(merge_unverified(unverified), DamagedRooms(count, first), warnings, waiting)
 
 
 async def find_flaws_within(cluster: Cluster, patience_s: float) -> Flaws | None:

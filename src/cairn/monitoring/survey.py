@@ -62,6 +62,7 @@ class Survey(Struct):
     unverified: Unverified
     damaged: DamagedRooms
     restore_warnings: tuple[str, ...]
+    parked: tuple[tuple[str, int], ...]
     restore: Restore | None
     """The last from a backup."""
 

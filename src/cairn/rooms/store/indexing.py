@@ -1,17 +1,15 @@
 """The kinds of change that other tables and caches follow. `rooms.indexers` lists the followers.
 
 An indexer runs in the same step as the write, with the room locked and already showing the change.
-It may read and write, but it may not refuse the event or add another.
+It may read and write, but it may not refuse the event or add another. If it fails, the shard is
+reopened without the write, so nothing is committed that an indexer has missed.
 """
 
-import logging
 from collections.abc import Callable
 from typing import Any, Concatenate, Generic, ParamSpec, Protocol, TypeVar
 
-from cairn.cluster.shard.shard import PASSING_FAULTS, Shard
+from cairn.cluster.shard.shard import Shard
 from cairn.rooms.model import Checkpoint, Entry, StateChange
-
-logger = logging.getLogger(__name__)
 
 
 class _OnShard(Protocol):
@@ -33,35 +31,25 @@ class Change(Generic[R, P]):
         self.indexers: list[Callable[Concatenate[R, P], None]] = []
 
     def run(self, room: R, /, *args: P.args, **kwargs: P.kwargs) -> None:
-        store = room.shard.store
-        for indexer in self.indexers:
-            writes = store.write_count
-            try:
+        try:
+            for indexer in self.indexers:
                 indexer(room, *args, **kwargs)
-            except Exception as failure:
-                _contain(failure, room, indexer, writes)
+        except Exception as failure:
+            room.shard.host.give_up(room.shard, failure)  # Even a refusal must commit nothing.
+            raise
 
 
 class FrequentChange(Change[R, [T]]):
-    """The same for the path of every event, on which unpacking arguments would show."""
+    """The same for the path of every event, on which unpacking arguments would show.
+
+    Run it inside `Shard.atomically`.
+    """
 
     __slots__ = ()
 
     def run(self, room: R, change: T, /) -> None:
-        store = room.shard.store
         for indexer in self.indexers:
-            writes = store.write_count
-            try:
-                indexer(room, change)
-            except Exception as failure:
-                _contain(failure, room, indexer, writes)
-
-
-def _contain(failure: Exception, room: _OnShard, indexer: object, writes_before: int) -> None:
-    """An indexer that fails before it writes has left nothing half done, so the rest go on."""
-    if isinstance(failure, PASSING_FAULTS) or room.shard.store.write_count != writes_before:
-        raise failure
-    logger.error("%s could not index a change in %s", indexer, room.room_id, exc_info=failure)
+            indexer(room, change)
 
 
 class Indexers(Generic[R]):
