@@ -4,15 +4,19 @@ Ledgers b and c acknowledged a record, a lagged, and b was then rolled back. So 
 """
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
 from cairn.cluster import directory
 from cairn.cluster.commit import ensembles
 from cairn.cluster.commit.replica import extend_digest
+from cairn.node import shard_worker
 from cairn.runtime.errors import Unavailable
 from cairn.storage import ledger
 from tests.cluster.ledger_search.search import PromptWire
+from tests.rigs.local import LocalCluster
+from tests.rigs.waiting import eventually
 
 RECORD = ledger.Entry(0, 1, 1, extend_digest(0, b"record"), b"record")
 
@@ -49,3 +53,31 @@ async def test_the_wait_ends_when_the_silent_nodes_heartbeats_do():
     living = set("abc")
     asyncio.get_running_loop().call_later(0.01, living.remove, "c")
     assert directory.ensemble_key(0) not in await take_over("dead", lambda: living)
+
+
+async def test_a_hung_supervisor_is_not_awaited_after_one_unanswered_call(tmp_path, monkeypatch):
+    answers = asyncio.Queue()
+
+    async def call(*_):
+        if await answers.get():
+            return False
+        raise Unavailable("The connection was lost")
+
+    monkeypatch.setattr(shard_worker, "ROUND_S", 0)
+    async with LocalCluster(tmp_path, workers=2) as local:
+        worker, other = (each.worker for each in local.running.values())
+        access = SimpleNamespace(node="", supervisor_of=str, dialer=SimpleNamespace(call=call))
+        access.charter = SimpleNamespace(is_local=True)
+        heeding = asyncio.create_task(shard_worker._heed_supervisor(worker, access, None))
+
+        def is_awaited():
+            return worker.identity.node in other.cluster.view.answering_nodes()
+
+        await eventually(is_awaited)
+        answers.put_nowait(False)
+        await eventually(lambda: not is_awaited())
+        assert worker.identity.name in other.cluster.view.workers
+        for _ in range(2):
+            answers.put_nowait(True)
+        await eventually(is_awaited)
+        heeding.cancel()

@@ -103,6 +103,8 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     """It has joined, and the plan may have yet to give it its share."""
     overloaded: list[int] = []
     """Its shards for which calls have waited long in the admission queue."""
+    is_supervisor_silent: bool = False
+    """Its node's ledger then answers nobody."""
 
 
 class Seat(msgspec.Struct, array_like=True, frozen=True):
@@ -180,6 +182,11 @@ class View(msgspec.Struct, frozen=True):
 
     def fronts(self) -> list[str]:
         return sorted({front for worker in self.workers.values() for front in worker.fronts})
+
+    def answering_nodes(self) -> set[str]:
+        """Those with heartbeats, unless they know that their link is bad or their ledger hangs."""
+        workers = self.workers.values()
+        return {w.node for w in workers if not (w.is_link_slow or w.is_supervisor_silent)}
 
     def outward_fronts(self) -> list[str]:
         """Those that may be able to reach other servers, or all if none can."""

@@ -130,6 +130,7 @@ class Worker:
         self._time = AgreedTime(identity.node)
         self.reaches_majority = False
         """Its supervisor's word, which its heartbeat passes on."""
+        self.is_supervisor_silent = False
         self._is_draining = self._is_link_slow = self._gives_way = False
         self._silent_until = self._behind_at = self._warned_at = -inf
 
@@ -290,6 +291,7 @@ class Worker:
             wall_ms=now_ms(),
             reaches_majority=self.reaches_majority,
             is_link_slow=self._is_link_slow,
+            is_supervisor_silent=self.is_supervisor_silent,
             is_unplanned=self._heartbeat.is_unplanned,
             overloaded=self._review_overload(),
         )

@@ -109,6 +109,7 @@ async def _heed_supervisor(worker: Worker, access: Access, stopping: Stopping) -
         except (Unavailable, MatrixError):
             worker.reaches_majority = False
             failures += 1
+        worker.is_supervisor_silent = bool(failures)
         await asyncio.sleep(ROUND_S)
     stopping.is_requested.set()
     logger.warning("The supervisor does not answer. Leaving the shards to other nodes.")

@@ -219,9 +219,7 @@ class ShardController:
 
     async def _recover(self, claim: Tenure) -> None:
         def living() -> set[str]:
-            """Not nodes that know of their bad link, as nobody may be able to reach those."""
-            workers = self._cluster.view.workers.values()
-            return {worker.node for worker in workers if not worker.is_link_slow}
+            return self._cluster.view.answering_nodes()
 
         ledgers = Ledgers(self._cluster.dialer, self._supervisor_of)
         try:
