@@ -57,4 +57,20 @@ A second tester, a model, killed a writer 16 times and damaged each remainder in
 The second file lost above as a replacement for the scan. Beside the scan it needs no sync: after a power cut it may prove less, and never too much. It costs one `pwrite` a commit, which was not measured.
 A refusal leaves the files alone, so the write-ahead file can be put back. Deleting the count accepts the loss, which is usually less than a restore's.
 
-A log that 0.5.0 left has no digest or count, so its first opening has only the checksums of pages. There, one zeroed page in 20 went unnoticed, probably since a page of zeros has the checksum zero.
+## A log from an earlier release
+
+A log that 0.5.0 left has no digest or count, so its first opening had only the checksums of pages. There, one zeroed page in 20 went unnoticed, probably since a page of zeros has the checksum zero.
+
+**Fix.** Before such a log gets its digest, SQLite checks its structure, and `node/old_log.py` checks that each shard's records match their checksums and run from the manifest to the head.
+Engines and the vault hold only what was committed. So an engine that is past the head, a blob of a later epoch, or a segment or snapshot with a later position shows lost commits. The node then refuses, before a sweep deletes that evidence. A file `accept-loss` overrules it.
+In 100 zeroed pages and 100 flipped bits for each of the busy logs of 0.4.0 and 0.5.0, no row changed unnoticed.
+
+**A wrong guess.** I expected the kept directories, which were killed under load, to show a deleted write-ahead file. None of the five does: up to 83 records of a shard were only in that file. So the test flushes an engine or writes a segment for them.
+
+**What cannot be known.** Take a server that is killed just after a checkpoint, and whose database something then opens and closes, as a failed start does. That deletes the write-ahead file, and nothing is lost.
+Take another that commits more after the checkpoint, is killed before any flush or trim, and loses the file. Those commits touched no other file, so the two directories are the same, and the first must open.
+Likewise, before 0.5.0 a row such as the budget had no checksum, and with a flipped bit it is a row that the operator could have set.
+
+**Cost.** Two more readings of the log and an opening of each engine, once.
+
+**Test.** `tests/storage/test_damage_before_the_upgrade.py`.

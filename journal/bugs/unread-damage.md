@@ -4,3 +4,5 @@ A disk with a flipped bit and a sound disk give the same answer to everything bu
 The best that can be said is how old the knowledge is. Each node now reports that, and the status warns past a day.
 
 Looking at this showed a real fault. The scrub began again at each start, so a node that restarted often might never read some folders. It now records when it read each, and takes the oldest first.
+
+A second reader, a model that did not write this proof, checked it, and it holds. A drive's own reports do not help, since it too learns of damage only by reading.

@@ -1,6 +1,6 @@
 """A node's part in the log: all of it, one member of etcd, or none."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Protocol
 
 from cairn.cluster.commit.log_service import serve_log
@@ -11,6 +11,7 @@ from cairn.cluster.ownership.links import LinkWatch
 from cairn.net.rpc.peers import Server
 from cairn.node.directories import NodeDirectory
 from cairn.node.settings import StartSettings
+from cairn.storage.engine import Row
 from cairn.storage.logs.embedded import FILE_NAME, DamagedLog, EmbeddedLog
 
 
@@ -76,8 +77,15 @@ class WholeLog(WithoutEtcd):
                 f"{database} is gone. Mount its disk, or restore a backup into a new --dir. "
                 "If it never held data, create the server anew."
             )
+
+        def check_old(rows: Iterable[Row]) -> None:
+            # It opens the engines, whose modules a supervisor has no other need of.
+            from cairn.node.old_log import check_old_log
+
+            check_old_log(directory, access.charter.engine, rows)
+
         try:
-            self._log = EmbeddedLog(directory.log, allowances(access.charter).log)
+            self._log = EmbeddedLog(directory.log, allowances(access.charter).log, check_old)
         except DamagedLog as damage:
             raise SetupError(f"This node cannot start: {damage}.") from damage
 

@@ -44,6 +44,10 @@ def extend_digest(digest: int, record: bytes) -> int:
     return xxh3_64_intdigest(record, digest)
 
 
+def mark_key(index: int) -> bytes:
+    return bytes([index, 0])
+
+
 def parse_mark(mark: bytes) -> tuple[int, int]:
     """A copy's first row has the sequence and the digest of the last record that it applied."""
     return int.from_bytes(mark[:8]), int.from_bytes(mark[8:])
@@ -56,7 +60,7 @@ class Replica:
         self._engine = engine
         self._log = log
         self._vault = vault
-        self._mark_key = self.prefix + b"\0"
+        self._mark_key = mark_key(index)
         mark = engine.get(self._mark_key)
         sequence, self.digest = (None, 0) if mark is None else parse_mark(mark)
         self.sequence: int | None = sequence

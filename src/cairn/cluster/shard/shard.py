@@ -44,7 +44,7 @@ MAX_QUEUED = 20_000
 MAX_IDLE_FIBERS = 64
 PASSING_FAULTS = (Unavailable, BlobMissing, OSError, MemoryError)
 """They say nothing of the write that met them, so it is tried again in full."""
-_POSITION_KEY = b"\x01position"
+POSITION_KEY = b"\x01position"
 
 Outcome = Callable[[Any, BaseException | None], None]
 
@@ -139,7 +139,7 @@ class Shard:
         self.store = store
         self.server_name = host.server_name
         self.settings = host.settings
-        self.position = int.from_bytes(store.get(_POSITION_KEY) or b"")
+        self.position = int.from_bytes(store.get(POSITION_KEY) or b"")
         self.local = _Locals(self).__getitem__
         self.batch = Batch()
         self.tasks = Tasks()
@@ -169,7 +169,7 @@ class Shard:
     def next_position(self) -> int:
         """The next number in the shard's one stream, from which sync tokens are made."""
         self.position += 1
-        self.store.refresh(_POSITION_KEY, self._position_row)
+        self.store.refresh(POSITION_KEY, self._position_row)
         return self.position
 
     def wait(self, work: Awaitable[T]) -> T:

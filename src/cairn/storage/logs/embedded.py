@@ -3,7 +3,7 @@
 import asyncio
 import errno
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
@@ -33,6 +33,7 @@ from cairn.storage.logs.sqlite_wal import has_damaged_commit
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+CheckOld = Callable[[Iterable[Row]], None]
 
 FORMAT_VERSION = 2
 """Format 1 has no digest or count of commits. Before 0.5.0, pages had no checksums."""
@@ -69,7 +70,10 @@ class _Call:
 class EmbeddedLog:
     """Calls that arrive during one sync share the next, in one transaction on one thread."""
 
-    def __init__(self, directory: Path, disk_allowance_bytes: int) -> None:
+    def __init__(
+        self, directory: Path, disk_allowance_bytes: int, check_old: CheckOld | None = None
+    ) -> None:
+        """`check_old` is given the rows of a log of format 1, and may refuse it."""
         self._allowance_bytes = disk_allowance_bytes
         self._directory = directory
         self.damage: DamagedLog | None = None
@@ -77,7 +81,7 @@ class EmbeddedLog:
         self._checksums = RowChecksums()
         wal_bytes = min(disk_allowance_bytes // 8, MAX_WAL_BYTES)
         try:
-            self._db = _open(directory, wal_bytes, self._checksums)
+            self._db = _open(directory, wal_bytes, self._checksums, check_old)
         except apsw.Error as error:
             if is_damage(error):
                 raise DamagedLog(directory) from error
@@ -220,7 +224,9 @@ class EmbeddedLog:
         return int(self._db.execute("PRAGMA page_count").get) * PAGE_BYTES
 
 
-def _open(directory: Path, wal_bytes: int, checksums: RowChecksums) -> apsw.Connection:
+def _open(
+    directory: Path, wal_bytes: int, checksums: RowChecksums, check_old: CheckOld | None
+) -> apsw.Connection:
     directory.mkdir(parents=True, exist_ok=True)
     with suppress(FileNotFoundError):
         if has_damaged_commit((directory / f"{FILE_NAME}-wal").read_bytes()):
@@ -250,6 +256,11 @@ def _open(directory: Path, wal_bytes: int, checksums: RowChecksums) -> apsw.Conn
             commits = db.execute(_COMMITS).get if version == FORMAT_VERSION else 0
             if commits < commit_count.read_count(directory):
                 raise DamagedLog(directory, _MISSING_COMMITS)
+            if version == 1:
+                if db.execute("PRAGMA integrity_check(1)").get != "ok":
+                    raise DamagedLog(directory)
+                if check_old:
+                    check_old(db.execute(f"{_ROWS} ORDER BY key"))
             _load(db, version, checksums)
         except apsw.SQLError as error:  # A table or a column is missing.
             raise DamagedLog(directory) from error
