@@ -55,10 +55,6 @@ class Rig:
         return result.returncode == 0
 
     def token(self) -> str:
-        """A replacement changes it, on the nodes' machines only."""
-        for host in getattr(self.cluster, "hosts", {}).values():
-            with contextlib.suppress(OSError):  # Its disk is away.
-                return admin_token(host.disk)
         return admin_token(self.cluster.data)
 
     def measure_disk(self) -> tuple[int, int] | None:

@@ -38,7 +38,7 @@ async def test_a_removed_machine_opens_no_port_and_has_an_old_signing_key(world)
     await assert_shut_out(removed, Home(cluster.home("a")))
     keys = {said_by(cluster, machine, "key", "export") for machine in (operator, "b")}
     assert len(keys) == 1 and old_key not in keys
-    assert len({Home(cluster.home(name)).admin_secret() for name in "abc"}) == 1
+    assert len({Home(cluster.home(name)).admin_secret() for name in ("seed", *"abc")}) == 1
     for event_id in sent:
         assert alice.sees(room, event_id)
 

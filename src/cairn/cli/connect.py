@@ -15,6 +15,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.node.directories import NodeDirectory
 from cairn.node.ports import is_loopback
+from cairn.node.revocation import follow_revocation
 from cairn.runtime.clock import monotonic_s
 
 T = TypeVar("T")
@@ -32,11 +33,19 @@ def with_access(directory: Path, work: Callable[[Access], Awaitable[T]]) -> T:
     async def run() -> T:
         access = Access(Home.around(directory))
         try:
-            return await work(access)
+            await _follow_own_removal(access)
+            result = await work(access)
+            await _follow_own_removal(access)
+            return result
         finally:
             await access.close()
 
     return uvloop.run(run())
+
+
+async def _follow_own_removal(access: Access) -> None:
+    if not access.home.nodes.exists() and access.home.read_charter().roster.revocation:
+        await follow_revocation(access)
 
 
 class AdminClient:

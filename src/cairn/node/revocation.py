@@ -13,6 +13,7 @@ Each step needs every node, so none is left behind. Until then `cairn status` sa
 """
 
 import asyncio
+import contextlib
 import logging
 from typing import Any, ParamSpec, TypeVar
 
@@ -20,8 +21,9 @@ from msgspec.structs import replace
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.certificates import derive_secret, draw_key, is_in_force, new_trust
-from cairn.cluster.deployment.home import Charter, SetupError, write_whole
+from cairn.cluster.deployment.home import Charter, Home, SetupError, write_whole
 from cairn.cluster.deployment.live_credentials import REREAD_AFTER_S
+from cairn.cluster.deployment.reports import REPORT_TIMEOUT_S
 from cairn.cluster.deployment.roster_edits import swap_roster
 from cairn.cluster.roster import Revocation, Roster
 from cairn.move.cutover import Phase
@@ -29,6 +31,7 @@ from cairn.move.state import Standing, read_standing
 from cairn.net.rpc.peers import Remote, remote
 from cairn.node.log_parts import LogPart
 from cairn.node.rotation import rotate_to_unseen_key
+from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
@@ -150,11 +153,31 @@ async def renew_member(revoker: Revoker) -> None:
 
 @remote("node.take_admin_secret")
 async def take_admin_secret(revoker: Revoker, version: int, secret: str) -> None:
-    """A file that the operator has emptied or deleted lets nobody in, and is left so."""
     await revoker.roster_at(version)
-    home = revoker.access.home
+    _keep_admin_secret(revoker.access.home, secret)
+
+
+@remote("node.read_admin_secret")
+async def read_admin_secret(revoker: Revoker) -> str:
+    return revoker.access.home.admin_secret()
+
+
+OFFERED = offer_key, trusts_old_keys, renew_member, take_admin_secret, read_admin_secret
+
+
+async def follow_revocation(access: Access) -> None:
+    """For the directory that gave the command, if it has no node to bring it up to date."""
+    with contextlib.suppress(Unavailable, MatrixError, OSError):
+        async with asyncio.timeout(REPORT_TIMEOUT_S):
+            await access.catch_up()
+            roster = access.charter.roster
+            if roster.revocation is None or roster.revocation.is_shut_out:
+                secret = await access.dialer.call(roster.nodes[0].address(), read_admin_secret)
+                _keep_admin_secret(access.home, secret)
+                await access.remember(roster, access.charter.budget_bytes)
+
+
+def _keep_admin_secret(home: Home, secret: str) -> None:
+    """A file that the operator has emptied or deleted lets nobody in, and is left so."""
     if home.admin_secret_file.exists() and home.admin_secret() not in ("", secret):
         write_whole(home.admin_secret_file, f"{secret}\n".encode())
-
-
-OFFERED = offer_key, trusts_old_keys, renew_member, take_admin_secret
