@@ -18,7 +18,7 @@ server: the lost future began in an era that the copy knows. Tokens of earlier r
 
 The usual case costs one comparison on the front. A token from another era is judged by the shard, in the call that it needed anyway.
 
-**What it misses.** A machine that is rolled back together with its memory goes on in the same era. So does a rollback made before the upgrade.
+**What it misses.** A machine that is rolled back together with its memory goes on in the same era, so [tags](bugs/rolled-back-with-memory.md) were added for that. A rollback made before the upgrade is missed.
 
 **A wrong turn.** A user who has only left rooms in a shard gets a position there without asking it, and so had no era. Paging from such a token
 then started at the beginning. That position comes from the user's own shard, which is checked, so it is now marked as vouched for.

@@ -1,8 +1,8 @@
-# A machine that is rolled back with its memory is not noticed
+# A machine that is rolled back with its memory was not noticed
 
-K26, from [tokens-from-a-lost-future](../tokens-from-a-lost-future.md). **It is open.**
+K26, from [tokens-from-a-lost-future](../tokens-from-a-lost-future.md).
 
-A shard starts an era when it opens, so a process that is put back by a snapshot goes on in the same one. Once it has passed a token's position again, that token is believed, and its client misses events.
+A shard starts an era when it opens, so a process that is put back by a snapshot goes on in the same one. Once it has passed a token's position again, that token was believed, and its client missed events.
 
 **Why nothing inside can tell.** Disk, memory and the monotonic clock all go back together, so the process is in a state that it really was in. Only something outside differs.
 
@@ -13,14 +13,33 @@ A shard starts an era when it opens, so a process that is put back by a snapshot
 | A new era every few seconds | That narrows the window and does not close it. Tokens would also outlive the 512 eras that are kept |
 | The hypervisor's generation ID | Not every hypervisor has one, and none could be tried here |
 
-**Test.** `tests/known_bugs/storage/test_rollback_with_memory_keeps_its_era.py` sets a running shard's position back. No real snapshot was tried.
+**Fix.** The two futures differ in what they draw at random. On a server of one node, each commit that takes positions stores a 32-bit tag. A front is told a shard's latest ahead of any reply or push, and puts it in its tokens.
+A token whose tag the shard lacks is treated like one from a lost era. A session that is resumed asks the shards about tags that its front has not heard.
+
+| Option that lost, all reasoned | Why |
+|---|---|
+| A new era at each commit | Every sync would have to ask the shard |
+| Random numbers kept by each front, in memory or in a file | A crash loses the newest, so good tokens would look lost |
+| Tags in a cluster too | A rollback of any minority loses nothing there, and a majority is beyond every promise |
+
+**Cost.** On one node: a row of 15 bytes in each commit that takes a position, about 10 bytes a shard in a token, and up to a call a shard when a session is resumed. Its CPU was not measured. A token now changes when its shards do, even with no news for the device.
+
+**What stays.** Tags grow with the commits, and a token may come after any time, so a bounded disk must forget some. Two pasts that differ only in a forgotten commit then leave the same disk, and the token is good in one and lost in the other.
+To refuse it would repeat events and room keys for every device that was long away, so it is believed if its era allows. The tags also rest on the kernel giving a restored machine fresh random numbers.
+
+**Tests.** `tests/cluster/test_position_tags.py` sets a running shard back, and `tests/client/test_rolled_back_tokens.py` gives a server tokens with other tags. No real snapshot was tried.
 
 ## In a cluster it could lose a record
 
 A ledger that is put back with its memory keeps its boot, so it passed for one that forgot nothing. Any two such answers ended a takeover's wait. With the one ledger that lagged, that hid a committed record.
 
 **Fix.** A takeover hears every ledger whose node has heartbeats, unless that node has found its own link bad, when nobody may be able to reach it. A cut link to one of them would then hold the shard for as long as it lasts, so after 0.25 s of silence the fence is also relayed through a node that has answered.
-**Cost.** A takeover waits for the slowest living ledger, and for a dead one until its workers are expelled. A supervisor that hangs holds takeovers for the 15 s until its workers leave.
-If the only sound holder is silent too, two nodes of three are at fault, and the record is still lost. A member of etcd that is put back with its memory is not noticed either.
+**Cost.** A takeover waits for the slowest living ledger, and for a dead one until its workers are expelled. A supervisor that hangs held takeovers for the 15 s until its workers left. Their heartbeats now report its first unanswered call, which takes about 3 s.
 
 **Test.** `tests/cluster/test_takeover_hears_living_ledgers.py`.
+
+## What no cluster can know
+
+Let a and b acknowledge a write while c lags. Then b is put back with its memory, and a is silent. What b and c now hold and hear is exactly what they would if the write had never been made and a had died.
+In that case they must serve, as only one node of three has failed. So they serve in this one too. The argument is the same for ledgers and for etcd's members, and for any majority of nodes that lack the write.
+It takes one rolled-back node and every other holder silent, which is a majority. A holder that answers is heard by a takeover, and in etcd it has passed the write on while b was away.

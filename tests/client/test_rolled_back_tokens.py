@@ -87,6 +87,42 @@ async def test_nothing_is_missed_after_an_older_copy_comes_back(
     assert bodies(afresh["extensions"]["to_device"]["events"]) == ["e" + text for text in new]
 
 
+def with_other_tags(text):
+    token = parse_token(text, 250)
+    token.tags = {shard: (position, drawn ^ 1) for shard, (position, drawn) in token.tags.items()}
+    return token.text()
+
+
+async def test_nothing_is_missed_with_a_token_from_a_lost_future_of_the_same_era(
+    start_cairn, enrol
+):
+    """No process can be put back here. Such a token differs from a sound one only in its tags."""
+    server = start_cairn()
+    ada, bob, eve = [await enrol(server, name) for name in ("ada", "bob", "eve")]
+    room = await ada.create_room(preset="public_chat")
+    await bob.join(room)
+    await bob.now()
+    await ada.say(room, "new")
+    for member in (bob, eve):
+        await message(ada, member, member.user_id)
+    await bob.now()
+    slid = (await slide(eve)).ok()
+
+    bob.since = lost_token = with_other_tags(bob.since)
+    reply = await bob.sync()
+    assert bodies(reply["to_device"]["events"]) == [bob.user_id]
+    assert section(reply, room)["timeline"]["limited"]
+    assert bodies(timeline(reply, room)) == ["new"]
+    onward = await bob.read(room, "messages", dir="f", limit=99, from_=lost_token)
+    assert bodies(onward.ok()["chunk"]) == ["new"]
+    await ada.say(room, "next")
+    assert bodies(timeline(await bob.sync(), room)) == ["next"]
+
+    assert (await slide(eve, with_other_tags(slid["pos"]))).json()["errcode"] == "M_UNKNOWN_POS"
+    afresh = (await slide(eve, since=slid["extensions"]["to_device"]["next_batch"] + "1")).ok()
+    assert bodies(afresh["extensions"]["to_device"]["events"]) == [eve.user_id]
+
+
 async def test_a_restart_is_not_taken_for_a_rollback(start_cairn, enrol):
     server = start_cairn()
     members = ada, bob = [await enrol(server, name) for name in ("ada", "bob")]
@@ -106,4 +142,4 @@ async def test_a_restart_is_not_taken_for_a_rollback(start_cairn, enrol):
 def test_a_token_from_before_eras_were_kept_is_read_as_era_zero():
     text = PREFIX + to_text([5, {"a": 7}, {2: 9}, {}])
     fields = msgspec.structs.astuple(parse_token(text, 4))
-    assert fields == (5, {"a": 7}, {2: 9}, {}, {}, [], {}, [], {})
+    assert fields == (5, {"a": 7}, {2: 9}, {}, {}, [], {}, [], {}, {})

@@ -3,9 +3,11 @@
 import asyncio
 import math
 import os
+from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Concatenate, ParamSpec, TypeVar
 
+import msgspec
 from msgspec import Raw, Struct, msgpack
 from xxhash import xxh3_64_digest
 
@@ -18,7 +20,8 @@ from cairn.cluster.shard.operations import (
     Operation,
     shard_of,
 )
-from cairn.net.rpc.connection import LONGEST_CALL_S, pack
+from cairn.cluster.shard.position_tags import NEW_TAG, Tag
+from cairn.net.rpc.connection import LONGEST_CALL_S, Connection, pack
 from cairn.net.rpc.peers import Dialer
 from cairn.runtime.abandonment import (
     Abandoned,
@@ -36,6 +39,7 @@ P = ParamSpec("P")
 R = TypeVar("R")
 Sender = Callable[[int, str, Raw], Awaitable[Raw]]
 
+TAGS_HEARD = 64
 CALL_PATIENCE_S = 50.0
 """Peers wait 60 s for a held request, but back off for long after a refused one."""
 RETRY = Backoff(0.02, 0.1)
@@ -54,6 +58,7 @@ class Envelope(Struct, array_like=True, omit_defaults=True, gc=False):
     ticket: Ticket = Ticket()
 
 
+_decode_tag = msgspec.msgpack.Decoder(tuple[int, Tag]).decode
 decode_call = msgpack.Decoder(Envelope).decode
 
 
@@ -84,10 +89,15 @@ class Cluster:
         """A front's recent requests in each lane of the budget, once it has paced any."""
         self.is_shut_in: Callable[[], bool] = bool
         """Whether a front finds that it reaches no other server."""
+        self.tags: defaultdict[int, deque[Tag]] = defaultdict(lambda: deque(maxlen=TAGS_HEARD))
+        """The latest that each shard has sent, which cover every position that it has sent."""
+        self.tag_losses = 0
+        """How often a worker that sent tags went away, and so may have been rolled back."""
         self._successor: Sender | None = None
         self._addresses = [""] * shard_count
         self._failed_at = -math.inf
         dialer.detour_to = self._detour_to
+        dialer.handlers[NEW_TAG] = self._on_tag
 
     def adopt(self, view: View) -> None:
         self._hang_up(self.view.workers.keys() - view.workers.keys())
@@ -101,6 +111,16 @@ class Cluster:
         """The server has moved: give every call that is open, or is made later, to `successor`."""
         self._successor = successor
         self._hang_up(self.view.workers)
+
+    def _on_tag(self, connection: Connection, number: int, body: Raw) -> None:
+        index, tag = _decode_tag(body)
+        self.tags[index].append(tag)
+        if self._forget_tags not in connection.on_close:
+            connection.on_close.append(self._forget_tags)
+
+    def _forget_tags(self, _: Connection) -> None:
+        self.tags.clear()
+        self.tag_losses += 1
 
     def _hang_up(self, workers: Iterable[str]) -> None:
         """A removed worker may still answer pings, but it will never finish the calls it holds."""

@@ -28,6 +28,7 @@ from cairn.cluster.relay import Relay
 from cairn.cluster.roll_call import RollCall
 from cairn.cluster.settings import Seconds, Section, Settings
 from cairn.cluster.shard.operations import OPERATIONS, Operation
+from cairn.cluster.shard.position_tags import PositionTags
 from cairn.cluster.shard.receipts import run_once
 from cairn.cluster.shard.shard import Call, Shard
 from cairn.cluster.shard.timetable import TICK_S, Timetable
@@ -370,6 +371,7 @@ class Worker:
 
         def done(reply: Raw, error: BaseException | None) -> None:
             if error is None:
+                shard.local(PositionTags).tell(caller)
                 caller.reply(number, reply)
             else:
                 caller.refuse(number, error)

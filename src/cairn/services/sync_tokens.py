@@ -5,12 +5,17 @@ failover, compaction or move. It names only the shards of its user's rooms. With
 era (see `cluster.shard.eras`), by which a token from a future that was rolled back is noticed.
 """
 
+import asyncio
 import re
 from binascii import a2b_base64, b2a_base64
+from itertools import starmap
 from typing import Annotated, Any
 
 import msgspec
 
+from cairn.cluster.client import Cluster
+from cairn.cluster.shard.eras import LOST_ERA
+from cairn.cluster.shard.position_tags import Tag, is_tag_lost
 from cairn.protocol.errors import invalid_param
 
 PREFIX = "s1"
@@ -57,6 +62,8 @@ class Token(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """Rooms whose last gap the device may not have believed. See `echoes`."""
     redactions: dict[int, Position] = {}
     """Replaces the shard's position for redactions, if one reply could not take all of them."""
+    tags: dict[int, tuple[Position, Position]] = {}
+    """On a server of one node, by shard. See `cluster.shard.position_tags`."""
 
     def position_in(self, room_id: str, shard: int) -> int:
         position = self.shards.get(shard, 0)
@@ -64,6 +71,22 @@ class Token(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 
     def text(self) -> str:
         return PREFIX + to_text(self)
+
+    async def check_tags(self, cluster: Cluster) -> bool:
+        """Whether all are sound. The eras of the others become one that no shard has had."""
+
+        async def is_sound(shard: int, tag: Tag) -> bool:
+            era, position = self.eras.get(shard, 0), self.shards.get(shard, 0)
+            if is_lost := await cluster.call(is_tag_lost, shard, era, position, tag):
+                self.eras[shard] = LOST_ERA
+            if heard := cluster.tags.get(shard):
+                self.tags[shard] = heard[-1]
+            else:  # The server has moved to a cluster.
+                del self.tags[shard]
+            return not is_lost
+
+        unheard = [(s, tag) for s, tag in self.tags.items() if tag not in cluster.tags.get(s, ())]
+        return all(await asyncio.gather(*starmap(is_sound, unheard)))
 
     def note_era(self, shard: int, era: int) -> None:
         """After taking a position from a shard whose history has the token's other positions."""
@@ -84,10 +107,24 @@ def parse_token(text: str, shard_count: int) -> Token:
     if imported := _SYNAPSE_TOKEN.fullmatch(text):
         return Token(streams={ACCOUNT_STREAM: int(imported["to_device"])})
     token: Token = from_text(text, PREFIX, _decoder)
-    shards = (*token.shards, *token.behind, *token.redactions)
+    shards = (*token.shards, *token.behind, *token.redactions, *token.tags)
     if not all(0 <= shard < shard_count for shard in shards):
         raise invalid_param("This server did not issue that token")
     return token
+
+
+async def checked_token(text: str, cluster: Cluster) -> Token:
+    await (token := parse_token(text, cluster.shard_count)).check_tags(cluster)
+    return token
+
+
+async def checked_for_room(text: str | None, cluster: Cluster, room_id: str) -> str | None:
+    """Any token as it is, but for a sync token whose tag shows that the room was rolled back."""
+    if not text or not text.startswith(PREFIX):
+        return text
+    token, own = parse_token(text, cluster.shard_count), cluster.shard_of(room_id)
+    token.tags = {shard: tag for shard, tag in token.tags.items() if shard == own}
+    return text if await token.check_tags(cluster) else token.text()
 
 
 def to_text(value: object) -> str:

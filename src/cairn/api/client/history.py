@@ -13,6 +13,7 @@ from cairn.services.history import state, timeline
 from cairn.services.history.viewers import check_remembered, read_ignored, viewer_of
 from cairn.services.sync.homes import Homes
 from cairn.services.sync.paging import PageRequest
+from cairn.services.sync_tokens import checked_for_room
 
 ROOM = "/_matrix/client/v3/rooms/{room_id}"
 DEFAULT_LIMIT = 10
@@ -22,7 +23,8 @@ DEFAULT_LIMIT = 10
 async def messages(request: Request, who: Requester, room_id: str) -> Reply:
     wanted = _filter(request)
     limit = min(request.count("limit", wanted.capped_limit(DEFAULT_LIMIT)), MAX_LIMIT)
-    walk = Walk(request.param("from"), request.param("to"), request.is_backwards(), limit, wanted)
+    start, stop = [await token_param(request, room_id, name) for name in ("from", "to")]
+    walk = Walk(start, stop, request.is_backwards(), limit, wanted)
     asked = PageRequest(who.user_id, who.device_id, room_id, walk)
     return await request.front.service(Homes).page(asked)
 
@@ -73,7 +75,7 @@ async def state_event(
 @route("GET", ROOM + "/members", for_members())
 async def members(request: Request, who: Requester, room_id: str) -> Reply:
     user_id = await _reader(request, who, room_id)
-    at = timeline.room_token(request.front, room_id, request.param("at"))
+    at = timeline.room_token(request.front, room_id, await token_param(request, room_id, "at"))
     selection = Selection(
         only_members=True,
         membership=request.param("membership"),
@@ -104,6 +106,10 @@ async def forget_room(request: Request, who: Requester, room_id: str) -> Reply:
 
 async def viewer_in(request: Request, who: Requester, room_id: str) -> Viewer:
     return await viewer_of(request.front, who.user_id, who.device_id, room_id)
+
+
+async def token_param(request: Request, room_id: str, name: str) -> str | None:
+    return await checked_for_room(request.param(name), request.front.cluster, room_id)
 
 
 async def _reader(request: Request, who: Requester, room_id: str) -> str:

@@ -3,7 +3,7 @@
 from msgspec import Raw
 
 from cairn.api.client.auth import Requester, for_members
-from cairn.api.client.history import viewer_in
+from cairn.api.client.history import token_param, viewer_in
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param
@@ -36,7 +36,8 @@ async def relations(
 ) -> Reply:
     front, viewer = request.front, await viewer_in(request, who, room_id)
     backwards = request.is_backwards(default="b")
-    start, stop = (room_token(front, room_id, request.param(name)) for name in ("from", "to"))
+    given = [await token_param(request, room_id, name) for name in ("from", "to")]
+    start, stop = (room_token(front, room_id, token) for token in given)
     recurse = request.flag("recurse")
     query = Query(start, stop, backwards, _limit(request), rel_type, type, recurse)
     listed, absent = await front.cluster.call(read_relations, room_id, viewer, event_id, query)

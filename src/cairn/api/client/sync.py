@@ -6,7 +6,7 @@ from cairn.api.http import Reply, Request, route
 from cairn.services.sync.device_lists import changes_between
 from cairn.services.sync.homes import Homes
 from cairn.services.sync.sessions import SyncRequest
-from cairn.services.sync_tokens import parse_token
+from cairn.services.sync_tokens import checked_token, parse_token
 
 
 @route("GET", "/_matrix/client/v3/sync", for_members())
@@ -30,7 +30,7 @@ async def sync(request: Request, who: Requester) -> Reply:
 
 @route("GET", "/_matrix/client/v3/keys/changes", for_members())
 async def key_changes(request: Request, who: Requester) -> Reply:
-    since = parse_token(request.required("from"), request.front.cluster.shard_count)
+    since = await checked_token(request.required("from"), request.front.cluster)
     until = parse_token(request.required("to"), request.front.cluster.shard_count)
     return await changes_between(request.front, who.user_id, who.device_id, since, until)
 

@@ -20,6 +20,7 @@ from cairn.cluster.ownership.heartbeat import Heartbeat
 from cairn.cluster.shard.eras import Eras
 from cairn.cluster.shard.operations import JOBS
 from cairn.cluster.shard.overlay import Overlay
+from cairn.cluster.shard.position_tags import PositionTags
 from cairn.cluster.shard.shard import Host, Shard
 from cairn.cluster.shard.timetable import Timetable
 from cairn.cluster.subscriptions.audience import Audience
@@ -251,6 +252,7 @@ class ShardController:
         self.opened_at, self._behind_since = elapsed_s(), inf
         self._hold_commits(self.holding)
         shard.local(Eras)
+        shard.local(PositionTags)
         shard.local(OutboxSender).resume(self._cluster)
         self.archiver = Archiver(self.holding, self._log, manifest)
         self.archiver.start()

@@ -20,6 +20,8 @@ MAX_ERAS = 512
 LINEAGE_ERAS = 3
 ANY_ERA = 1
 """For a position that is vouched for in another way."""
+LOST_ERA = 2
+"""No shard has had it. For a position that is known in another way to be rolled back."""
 _RANDOM_BITS = 24
 """Below a count of openings, so that later eras have greater names."""
 

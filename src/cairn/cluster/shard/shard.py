@@ -149,6 +149,8 @@ class Shard:
         """Set this after deleting much, to have the vault's copy shrink soon."""
         self.busy_s = 0.0
         """Time spent in its operations."""
+        self.before_cut: Callable[[], None] | None = None
+        """It may add writes to each batch."""
         self._loop = asyncio.get_running_loop()
         self._in_flight: deque[Batch] = deque()
         self._alone: greenlet | None = None
@@ -320,6 +322,8 @@ class Shard:
         """Take everything that awaits a commit, unless an operation is halfway through a step."""
         if self._alone is not None or not self.is_open:
             return None
+        if self.before_cut:
+            self.before_cut()
         batch, self.batch = self.batch, Batch()
         batch.size, batch.position = self.store.pending_bytes, self.position
         batch.writes = self.store.cut()

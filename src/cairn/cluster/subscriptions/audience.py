@@ -17,6 +17,7 @@ from weakref import WeakKeyDictionary
 import msgspec
 from msgspec import Raw
 
+from cairn.cluster.shard.position_tags import PositionTags
 from cairn.cluster.shard.shard import Batch, Shard
 from cairn.net.rpc.connection import Connection, pack
 from cairn.runtime.batcher import gatherer
@@ -157,6 +158,7 @@ class Audience:
         opening = _encode((shard.index, shard.epoch, ()))[:-1] + _ARRAY_32
         for front, updates in shares.items():
             body = Raw(b"".join([opening, len(updates).to_bytes(4), *updates]))
+            shard.local(PositionTags).tell(front)
             if urgent and front in urgent:
                 _make_known(front, PUSH, body, urgent[front])
             else:

@@ -78,6 +78,21 @@ class RoomReader:
         """Shards that were asked for an earlier harvest, and so perhaps an earlier request."""
         self._patient_until = 0.0
         self._is_strict = False
+        self._tag_losses = watcher.hub.front.cluster.tag_losses
+
+    async def recheck_tags(self) -> None:
+        """A session on a front-only node outlives a rollback of the storage node."""
+        cluster = self._watcher.hub.front.cluster
+        if (losses := cluster.tag_losses) != self._tag_losses:
+            await self.token.check_tags(cluster)
+            self._tag_losses = losses
+
+    def token_for_client(self) -> str:
+        """With the latest tags, unless those that it has are in doubt."""
+        token, cluster = self.token, self._watcher.hub.front.cluster
+        if cluster.tag_losses == self._tag_losses and (heard := cluster.tags):
+            token.tags |= {shard: heard[shard][-1] for shard in token.eras if shard in heard}
+        return token.text()
 
     def resume(self, token: Token | None, full_state: bool) -> None:
         """Start again from a token that is not the last one given out."""

@@ -22,7 +22,7 @@ from cairn.services.sync.reply import Reply, Style
 from cairn.services.sync.rooms import RoomReader
 from cairn.services.sync.shelf import Session, Shelf
 from cairn.services.sync.watcher import Watcher
-from cairn.services.sync_tokens import ISSUER, Token, parse_token
+from cairn.services.sync_tokens import ISSUER, Token, checked_token
 
 DEFAULT_TIMELINE_LIMIT = 10
 MAX_TIMEOUT_S = 300.0
@@ -153,7 +153,7 @@ class _Session(Session):
         self._rooms.full_state = False
         if self._limited and request.since:
             self._read_ahead.offer(self._watcher, request.since, self._limited)
-        self.next_batch = self._rooms.token.text()
+        self.next_batch = self._rooms.token_for_client()
         return reply.finish(self.next_batch, self._account.key_counts)
 
     def memory_bytes(self) -> int:
@@ -176,7 +176,7 @@ class _Session(Session):
     async def _start(self, request: SyncRequest, *, is_known: bool, is_strict: bool) -> None:
         hub, reader = self._hub, self._watcher.reader
         since = None if is_known else request.since
-        token = None if since is None else parse_token(since, self._hub.front.cluster.shard_count)
+        token = None if since is None else await checked_token(since, hub.front.cluster)
         # A token from another front can be ahead of what has been pushed to this one.
         if is_strict or (token is not None and token.memberships > reader.position):
             await hub.front.feeds.flush([reader.home, *reader.memberships])
@@ -201,6 +201,7 @@ class _Session(Session):
         reader, reply = self._watcher.reader, Reply(self._style)
         if not reader.is_ready():
             await self._hub.prepare(reader)
+        await self._rooms.recheck_tags()
         if self._rooms.token.eras.get(reader.home) != reader.lineage.current:
             await self._check_era()
         harvest = await harvest_around_echoes(self._rooms, self._watcher, is_strict)

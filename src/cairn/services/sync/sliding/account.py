@@ -64,7 +64,9 @@ class AccountExtensions:
         has_news = bool(changes.to_device)
         if wanted.to_device.enabled:
             events = list(map(Raw, changes.to_device))
-            next_batch = f"{changes.position}_{changes.era}"
+            heard = self._watcher.hub.front.cluster.tags.get(self._watcher.reader.home)
+            numbers = changes.position, changes.era, *(heard[-1] if heard else ())
+            next_batch = "_".join(map(str, numbers))
             extensions["to_device"] = {"next_batch": next_batch, "events": events}
         if wanted.e2ee.enabled:
             lists.changed.update(changes.devices_changed)
@@ -82,8 +84,11 @@ class AccountExtensions:
 
     async def _acknowledged(self, since: str) -> int:
         """Nothing, for a token that was rolled back: newer messages have its positions."""
-        reader, (position, _, era) = self._watcher.reader, since.partition("_")
-        token = Token(int(position), eras={reader.home: int(era or 0)})
+        reader = self._watcher.reader
+        position, era, tagged, drawn = [*map(int, since.split("_")), 0, 0, 0][:4]
+        tags = {reader.home: (tagged, drawn)} if tagged else {}
+        token = Token(position, eras={reader.home: era}, tags=tags)
+        await token.check_tags(self._watcher.hub.front.cluster)
         return token.memberships if await self._watcher.hub.survives(reader, token) else 0
 
     async def _changes(self, wanted: Extensions, token: Token, has_rooms: bool) -> Changes:

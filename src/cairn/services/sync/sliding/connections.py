@@ -33,7 +33,7 @@ from cairn.services.sync.sliding.account import AccountExtensions
 from cairn.services.sync.sliding.lists import Selection, reorder, select
 from cairn.services.sync.sliding.request import Body, covers
 from cairn.services.sync.watcher import Watcher
-from cairn.services.sync_tokens import BEGINNING, WINDOW_STREAM, Token, parse_token
+from cairn.services.sync_tokens import BEGINNING, WINDOW_STREAM, Token, checked_token
 
 
 @dataclass(slots=True)
@@ -116,7 +116,7 @@ class _Connection(Session):
             if self._is_superseded:
                 return {"pos": request.pos, "lists": {}, "rooms": {}, "extensions": {}}
         await self._store()
-        reply["pos"] = self._pos = self._rooms.token.text()
+        reply["pos"] = self._pos = self._rooms.token_for_client()
         if request.body.txn_id is not None:
             reply["txn_id"] = request.body.txn_id
         return reply
@@ -153,7 +153,7 @@ class _Connection(Session):
         token, window = None, Window()
         if pos is not None:
             try:
-                token = parse_token(pos, self._hub.front.cluster.shard_count)
+                token = await checked_token(pos, self._hub.front.cluster)
             except MatrixError:
                 raise _unknown_pos() from None
             window = await self._load(token)
@@ -201,6 +201,7 @@ class _Connection(Session):
     async def _read(self, request: SlidingRequest, is_strict: bool) -> tuple[JsonObject, bool]:
         body = request.body
         await self._hub.prepare(self._reader)
+        await self._rooms.recheck_tags()
         if not await self._hub.survives(self._reader, self._rooms.token):
             raise _unknown_pos()
         if await self._account.refresh_labels() or not self._follow_activity(body):

@@ -46,8 +46,8 @@ class Extension(msgspec.Struct, frozen=True):
 
 
 class ToDevice(Extension, frozen=True):
-    since: Annotated[str, Meta(pattern=r"^[0-9]{1,18}(_[0-9]{1,18})?$")] | None = None
-    """A position, and its era."""
+    since: Annotated[str, Meta(pattern=r"^[0-9]{1,18}(_[0-9]{1,18}){0,3}$")] | None = None
+    """A position, its era and any tag."""
     limit: Count = 100
 
 
