@@ -41,7 +41,7 @@ async def session(monkeypatch, delays, unreadable):
     monkeypatch.setattr(rooms, "RESUMING_GRACE_S", 600)
     reader, joined = Reader("@ada:a", 0), Membership("join", "$join", "@ada:a", 0, b"", "12")
     reader.memberships = {0: {"!quick": joined}, 1: {"!slow": joined}}
-    cluster = SimpleNamespace(call=catch_up, shard_of=["!quick", "!slow"].index)
+    cluster = SimpleNamespace(call=catch_up, shard_of=["!quick", "!slow"].index, tag_losses=0)
     front = SimpleNamespace(cluster=cluster, tasks=SimpleNamespace(spawn=asyncio.create_task))
     front.service = lambda _: SimpleNamespace(folders={})
     hub = SimpleNamespace(front=front, attach=lambda *_: reader, follow_rooms=follow_rooms)

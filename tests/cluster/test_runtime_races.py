@@ -96,7 +96,7 @@ async def test_a_caller_paused_between_tries_does_not_outlive_its_receipt(monkey
 
     monkeypatch.setattr(client, "elapsed_s", lambda: clock[0])
     connection = SimpleNamespace(is_open=True, call_for_client=call)
-    dialer = SimpleNamespace(connections={"w0": connection})
+    dialer = SimpleNamespace(connections={"w0": connection}, handlers={})
     cluster = client.Cluster("f0", 1, dialer)
     cluster._addresses = ["w0"]
     with pytest.raises(Unavailable):

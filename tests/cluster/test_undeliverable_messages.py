@@ -100,10 +100,13 @@ async def test_a_broken_message_is_kept_and_applied_in_order_by_a_mended_release
 async def test_with_no_room_to_park_its_effect_a_write_is_not_acknowledged(tmp_path, monkeypatch):
     BUGS[:] = ["planted"]
     monkeypatch.setattr(parked_messages, "MOST_PARKED_BYTES", 0)
+    offered, add = [], parked_messages.Parked.add
+    monkeypatch.setattr(parked_messages.Parked, "add", lambda *a: offered.append(a) or add(*a))
     async with LocalCluster(tmp_path, shards=2) as local:
         source, target, _ = names(local)
         writing = asyncio.create_task(local.call(post_around_a_broken_one, source, target))
-        await eventually(lambda: len(BUGS) == 3 + outbox.MOST_FAILURES)
+        await eventually(lambda: local.call(parked_messages.count_parked, 1))
+        await eventually(lambda: len(offered) > 2)
         assert await local.call(parked_messages.count_parked, 1) == {target: 1}
         assert not writing.done()
         writing.cancel()

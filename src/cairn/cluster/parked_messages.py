@@ -70,6 +70,7 @@ class Parked:
         self._shard = shard
         self._bytes = self._last_number = 0
         self._is_retrying = False
+        self._retry_at = _retry_at.setdefault(shard.host, {})
         for key, message in PARKED.under(shard):
             self._count(message, parts_of(key, str, int)[1])
 
@@ -80,7 +81,12 @@ class Parked:
         if self._bytes > MOST_PARKED_BYTES:
             raise Unavailable(f"Shard {self._shard.index} has no room to park another message")
         PARKED.put(self._shard, message.subject, self._last_number + 1, value=message)
+        if not self.holds_up(message):
+            self._note_failure(message.subject)
         self._count(message, self._last_number + 1)
+
+    def _note_failure(self, subject: str) -> None:
+        self._retry_at[self._shard.index, subject] = monotonic_s() + RETRY_INTERVAL_S
 
     def _count(self, message: Message, number: int) -> None:
         self.subjects[message.subject] += 1
@@ -91,7 +97,7 @@ class Parked:
             self._shard.tasks.spawn(self._keep_retrying())
 
     async def _keep_retrying(self) -> None:
-        shard, retry_at = self._shard, _retry_at.setdefault(self._shard.host, {})
+        shard, retry_at = self._shard, self._retry_at
         while self.subjects:
             for subject in list(self.subjects):
                 if retry_at.get(key := (shard.index, subject), 0.0) <= monotonic_s():
@@ -114,7 +120,7 @@ class Parked:
             except Exception as error:
                 if not (shard.is_open and isinstance(error, Unavailable)):
                     logger.exception("%s still fails", message.operation)
-                    _retry_at[shard.host][shard.index, subject] = monotonic_s() + RETRY_INTERVAL_S
+                    self._note_failure(subject)
                 raise
         shard.call.effects.clear()  # No reply is waiting for them.
 
