@@ -216,3 +216,17 @@ async def test_a_404_does_not_hide_that_the_rooms_server_is_away(cairn, peers, n
     path = f"/{action}/!room:{left.name}?via="
     assert (await alice.request("POST", f"{path}{away.name}&via={left.name}", {})).status == 502
     assert (await alice.request("POST", path + left.name, {})).status == 404
+
+
+async def test_a_join_by_invitation_that_passes_the_allowance_is_taken_back_at_once(start_cairn):
+    server = start_cairn(budget="20MB", settings={"limits.rate": "true"})
+    ada = await Client(Target.of(server)).register("ada")
+    with Federation(server.authority.issue(), Target.of(server)) as peers:
+        old = await large_room(peers, 70)
+        host = Host(old, ada.user_id)
+        old.add(old.mod, "m.room.join_rules", {"join_rule": "invite"}, "")
+        old.add(old.mod, MEMBER, {"membership": "invite"}, ada.user_id)
+        refusal = await old.join(ada)
+        assert (refusal.status, b"one member may" in refusal.body) == (403, True)
+        await eventually(lambda: host.membership == "leave", 60)
+        assert peers.commons.requests["send_join"] == 1

@@ -4,17 +4,19 @@ A request that has been sent may arrive at any later time, or never, and any ans
 template may be held for any time before it is signed. Drivers keep nothing, so a crash is a driver
 that does not act again. A wish may be given up, and a day may pass, at any moment.
 
-The other server takes each event once, and an event that it has refused stays refused.
+The other server takes each event once. Of two sibling events the later wins, unless the earlier is
+a leave that uses up the invite on which the later rests.
 """
 
 from collections import deque
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from cairn.rooms.membership import machine
 from cairn.rooms.membership.machine import Draft, Drafted, Heard, Outcome, Row, Signed, Wish
 
 MEMBER, INVITER, SERVER = "@member", "@inviter", "far"
-SERVERS_TRIED, MOST_SIGNATURES = 2, 4
 MOST_HEALING_STEPS = 40
 
 
@@ -28,6 +30,11 @@ class Event(NamedTuple):
     parent_id: str = ""
     sender: str = MEMBER
     state_key: str = MEMBER
+    room_id: str = "!room"
+
+    @property
+    def auth_events(self):
+        return (self.parent_id,)
 
 
 class World(NamedTuple):
@@ -46,9 +53,17 @@ class World(NamedTuple):
     """The other server's, on the signed event."""
     has_left: bool = False
     """The member's last wish was to leave, and got a 200."""
+    spare: Event | None = None
+    """A second copy of a refused event, until the other server takes an event that outranks it."""
+    revived: Event | None = None
+    """That copy, while it stands."""
+    outranked: frozenset = frozenset()
+    """Events that a later one, made in our copy of the room, does not follow."""
 
 
 class Search:
+    revives, servers_tried, most_signatures = False, 2, 4
+
     def __init__(self, first, wishes):
         self.first, self.wishes = first, wishes
 
@@ -57,7 +72,7 @@ class Search:
         queue, healed = deque([start]), set()
         while queue:
             world = queue.popleft()
-            if world.row.is_settled:
+            if self.is_at_rest(world):
                 self.check_agreement(world)
             for can_store in (True, False):
                 self.check_healing(world, can_store, healed)
@@ -66,10 +81,26 @@ class Search:
             queue.extend(fresh)
         return seen
 
+    def is_at_rest(self, world):
+        return world.row.is_settled and self.watch(world) == world
+
+    def watch(self, world):
+        """What a retry asks about a settled row."""
+        row, there = world.row, world.there
+        if there.event_id in row.watched:
+            return self.observe(world, machine.Standing(row.turn, (there.event_id,)))
+        if not (row.doubt and row.is_settled):
+            return world
+        if world.here.event_id != row.doubt.invite_id:
+            return self.observe(world, machine.Doubted(row.doubt, True))
+        if there.membership != "leave":
+            return world
+        return self.observe(world, machine.Doubted(row.doubt, True, has_ended=True))
+
     def check_healing(self, world, can_store, healed):
         """With a sound network and no client, retries alone settle the row."""
         path = []
-        while not world.row.is_settled and (world, can_store) not in healed:
+        while not self.is_at_rest(world) and (world, can_store) not in healed:
             path.append((world, can_store))
             if len(path) > MOST_HEALING_STEPS:
                 raise Violation(f"It never settles: {path[0]}")
@@ -81,6 +112,16 @@ class Search:
             yield self.arrive(world, event)
             if event.membership != "leave":
                 yield self.arrive(world, event, is_refused=True)
+            is_repeated = world.row.has_signed(event.event_id) and world.row.signed.is_repeated
+            if self.revives and is_repeated and event.membership in ("join", "knock"):
+                refused = self.arrive(world, event, is_refused=True)._replace(spare=event)
+                yield self.hear(refused, Outcome.REFUSED)
+                if world.copy is None:
+                    yield self.hear(refused, Outcome.TAKEN)  # Synapse's answer if it soft-fails.
+        if world.spare:
+            after = self.arrive(world._replace(spare=None), world.spare)
+            yield after._replace(revived=world.spare) if after.there == world.spare else after
+        yield self.watch(world)
         yield self.observe(world, machine.Aged())
         yield self.observe(world, machine.GaveUp(world.row.number, False))
         if signed := world.row.signed:
@@ -101,6 +142,7 @@ class Search:
     def arrive(self, world, event, is_refused=False):
         there = None if is_refused else self.judge(world, event)
         world = world._replace(flying=world.flying - {event}, there=there or world.there)
+        world = world._replace(spare=None, revived=None) if there else world
         if world.row.has_signed(event.event_id):
             return world._replace(verdict=Outcome.TAKEN if there else Outcome.REFUSED)
         return world
@@ -117,7 +159,12 @@ class Search:
             world = world._replace(verdict=None, is_unsent=row.signed is not None)
         for effect in effects:
             world = self.apply(world, effect)
-        row = Row() if row.is_settled else row
+        # Watching an event that can never stand has no effect, and would multiply the states.
+        live = {each.event_id for each in (world.spare, world.there, world.copy) if each}
+        live = live if self.revives else set()
+        if not live.issuperset(row.watched):
+            row = replace(row, watched=tuple(filter(live.__contains__, row.watched)))
+        row = Row() if row.is_empty else row
         is_current = world.held and world.held.turn == row.turn
         return world._replace(row=row, held=world.held if is_current else None)
 
@@ -149,7 +196,9 @@ class MemberSearch(Search):
     def judge(self, world, event):
         if not self.allows(world, event.membership):
             return None
-        if event.parent_id != world.there.event_id:
+        if event.event_id in world.outranked:
+            return world.there
+        if event.parent_id != world.there.event_id and world.there != world.revived:
             raise Violation(f"Two of the member's events are siblings: {event} in {world}")
         return event
 
@@ -162,9 +211,11 @@ class MemberSearch(Search):
         yield self.look(world)
         for number in (world.row.number, None):
             move = machine.next_move(world.row, number)
-            if isinstance(move, Draft) and (move.is_remedy or world.row.signatures < SERVERS_TRIED):
+            if isinstance(move, Draft) and (
+                move.is_remedy or world.row.signatures < self.servers_tried
+            ):
                 yield self.ask(world, move)
-        if world.held and world.row.signatures < MOST_SIGNATURES:
+        if world.held and world.row.signatures < self.most_signatures:
             yield self.sign(world)
         yield from self.sign_old_templates(world)
         signed = world.row.signed
@@ -174,7 +225,7 @@ class MemberSearch(Search):
             yield self.hear(world, Outcome.UNSTORABLE_BY_INVITE)
 
     def retry(self, world, can_store):
-        world = self.look(world)
+        world = self.look(self.watch(world))
         move = machine.next_move(world.row, None)
         if isinstance(move, Signed):
             world = self.deliver(self.hear(world, Outcome.REPEATING))
@@ -191,7 +242,8 @@ class MemberSearch(Search):
 
     def wish(self, world, membership):
         world = world._replace(wishes=world.wishes + 1, has_left=False)
-        if world.copy and not machine.needs_handshake(world.row, world.copy.event_id):
+        is_free = world.copy and not machine.needs_handshake(world.row, world.copy.event_id)
+        if is_free or (membership == "join" and self.may_join_beside(world)):
             if not self.allows(world, membership):
                 return world
             return self.observe(self.make_here(world, membership), machine.ChangedHere(membership))
@@ -199,6 +251,12 @@ class MemberSearch(Search):
             return world
         wish = Wish(membership, held_id=world.here.event_id, held=world.here.membership)
         return self.observe(world, machine.Wished(world.wishes, wish, (SERVER,)))
+
+    def may_join_beside(self, world):
+        if world.copy is None or world.copy.membership == "join":
+            return False
+        is_invited = world.copy.membership == "invite" and not machine.open_leave(world.row)
+        return is_invited or self.join_rule == "public"
 
     def ask(self, world, move):
         row, parent_id = world.row, world.there.event_id
@@ -252,9 +310,15 @@ class MemberSearch(Search):
         return world._replace(here=event, copy=world.copy and event)
 
     def make_here(self, world, membership):
-        """Beside a joined member's earlier join, it is an ordinary fork, and the later wins."""
-        is_joined = world.copy.membership == world.there.membership == "join"
-        parent = world.there if is_joined else world.copy
+        """It may fork only as a join, beside a joined member's join, or beside a revived event."""
+        row, there = world.row, world.there
+        is_joined = world.copy.membership == there.membership == "join"
+        may_fork = is_joined or membership == "join" or there == world.revived
+        parent, world = there if may_fork else world.copy, world._replace(spare=None, revived=None)
+        if row.signed and membership == "join":
+            if row.signed.event.membership == "leave" and self.join_rule != "public":
+                raise Violation(f"A leave may void the join: {world}")
+            world = world._replace(outranked=world.outranked | {row.signed.event.event_id})
         event = Event(f"$local{world.wishes}{membership}", membership, parent.event_id)
         return world._replace(here=event, copy=event, there=self.judge(world, event) or world.there)
 
@@ -263,8 +327,17 @@ class MemberSearch(Search):
         return world._replace(copy=event, here=world.here if is_declined else event)
 
 
+class RevivalSearch(MemberSearch):
+    """The other server may refuse one copy of a join or knock, and take another later.
+
+    That multiplies the states, so each wish gets fewer signatures.
+    """
+
+    revives, servers_tried, most_signatures = True, 1, 2
+
+
 class InviteSearch(Search):
-    """We invite the user of a server outside our room, and may kick them at any time."""
+    """We invite the user of a server outside our room, and may kick or ban them at any time."""
 
     def __init__(self, wishes):
         super().__init__(Event("$first", "leave"), wishes)
@@ -283,18 +356,28 @@ class InviteSearch(Search):
         return event if is_shown else world.there
 
     def steps(self, world):
+        yield self.withdraw(world)
         if world.wishes == self.wishes:
             return
         world = world._replace(wishes=world.wishes + 1)
         kick = Event(f"$kick{world.wishes}", "leave", world.here.event_id, INVITER)
         yield world._replace(here=kick, there=self.judge(world, kick))
+        if world.here.membership == "invite":  # Synapse ignores a ban. The unban follows at once.
+            yield self.observe(world._replace(here=kick), machine.Ended(world.here.event_id))
         if world.row.signed is None:
             world = self.observe(world, machine.Wished(world.wishes, Wish("invite"), ()))
             invite = Event(f"$invite{world.wishes}", "invite", world.here.event_id, INVITER)
             yield self.observe(world, Drafted(world.row.turn, Signed(invite, "11", SERVER)))
 
+    def withdraw(self, world):
+        if (row := world.row).signed or not row.strays:
+            return world
+        leave = Event(row.strays[0] + "-", "leave", row.strays[0], INVITER)
+        signed = Signed(leave, "11", SERVER, is_repeated=True)
+        return self.observe(world, Drafted(row.turn, signed, True))
+
     def retry(self, world, _):
-        if world.row.signed is None:
+        if (world := self.withdraw(world)).row.signed is None:
             return self.observe(world, machine.Aged())
         world = self.deliver(self.hear(world, Outcome.REPEATING))
         return self.hear(world, world.verdict)

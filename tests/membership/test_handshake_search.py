@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from cairn.rooms.membership import machine
 from cairn.rooms.membership.machine import Drafted, GaveUp, Heard, Outcome
-from tests.membership.search import InviteSearch, MemberSearch, Violation
+from tests.membership.search import InviteSearch, MemberSearch, RevivalSearch, Violation
 
 
 @pytest.fixture(autouse=True)
@@ -16,8 +16,9 @@ def few_joins(monkeypatch):
 @pytest.mark.parametrize(
     ("first", "join_rule"), [("invite", "invite"), ("leave", "public"), ("leave", "knock")]
 )
-def test_a_members_handshakes(first, join_rule):
-    worlds = MemberSearch(first, 2, join_rule).run()
+@pytest.mark.parametrize("search", [MemberSearch, RevivalSearch])
+def test_a_members_handshakes(search, first, join_rule):
+    worlds = search(first, 2, join_rule).run()
     assert len({world.there.membership for world in worlds if world.row.is_settled}) > 1
 
 
@@ -43,6 +44,14 @@ def forget_strays(row, seen):
     return (replace(row, strays=()) if isinstance(seen, GaveUp) else row), seen
 
 
+def trust_refusals(row, seen):
+    return replace(row, watched=()), seen
+
+
+def trust_knocks(row, seen):
+    return replace(row, doubt=None), seen
+
+
 @pytest.mark.parametrize(
     "flaw", [forget_on_giving_up, sign_any_template, forget_repeats, forget_strays]
 )
@@ -51,3 +60,23 @@ def test_the_search_finds_a_broken_rule(monkeypatch, flaw):
     monkeypatch.setattr(machine, "step", lambda row, seen: step(*flaw(row, seen)))
     with pytest.raises(Violation):
         MemberSearch("invite", 2, "invite").run()
+
+
+@pytest.mark.parametrize("flaw", [trust_refusals, trust_knocks])
+def test_it_finds_a_verdict_that_is_trusted(monkeypatch, flaw):
+    step = machine.step
+    monkeypatch.setattr(machine, "step", lambda row, seen: step(*flaw(row, seen)))
+    with pytest.raises(Violation):
+        RevivalSearch("leave", 1, "knock").run()
+
+
+def test_it_finds_a_join_that_a_decline_would_void(monkeypatch):
+    monkeypatch.setattr(machine, "open_leave", lambda row: None)
+    with pytest.raises(Violation, match="void"):
+        MemberSearch("invite", 2, "invite").run()
+
+
+def test_it_finds_a_ban_that_no_withdrawal_follows(monkeypatch):
+    monkeypatch.setattr(machine, "_with_stray", lambda row, event_id: row)
+    with pytest.raises(Violation):
+        InviteSearch(2).run()

@@ -2,10 +2,12 @@
 
 from contextlib import suppress
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import msgspec
 import pytest
 
+from cairn.accounts.joins import begin_join
 from cairn.accounts.memberships import reject_remote
 from cairn.cluster.shard.tables import key_of
 from cairn.cluster.tasks.queue import (
@@ -15,15 +17,19 @@ from cairn.cluster.tasks.queue import (
     finish_task,
     pending_tasks,
 )
+from cairn.federation.receive.shard.receiving import version_of
 from cairn.federation.receive.shard.removals import is_withdrawal
 from cairn.migrations import m40_handshakes as old
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.members import change_other_membership
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.membership import rows
-from cairn.rooms.membership.machine import Draft, Outcome, Remedy, Row, Wish, next_move
+from cairn.rooms.membership.machine import Draft, Outcome, Remedy, Row, Signed, Wish, next_move
+from cairn.services.membership.front import requests
 from cairn.services.membership.front.invites import prepare_invite, settle_invite, unsettled_invite
+from cairn.services.membership.front.retries import look_for_watched
 from cairn.services.membership.shard.admission import admit, make_template
+from cairn.services.membership.shard.store import look
 from tests.federation.test_crossed_handshakes import BOB, ROOM, about_ben, invited
 from tests.rigs.local import LocalCluster
 from tests.rigs.migrations import migrate_again
@@ -271,3 +277,49 @@ async def test_a_decline_of_0_5_is_taken_over(local, order):
         await run(SimpleNamespace(cluster=local.cluster), task)
     signed = await local.on_shard(0, lambda shard: rows.read(shard, ROOM, BEN).signed)
     assert (signed.event, signed.server) == (leave, "far.test")
+
+
+@pytest.mark.parametrize(
+    ("room_id", "is_invited", "remedy"),
+    [(ROOM, True, "join"), (ROOM, False, "leave"), ("!" + "a" * 43, False, "leave")],
+)
+async def test_a_join_that_0_5_had_begun_is_looked_for(local, room_id, is_invited, remedy):
+    def write(shard):
+        if is_invited:
+            invited(shard, about_ben("invite", BOB))
+        begin_join(shard, BEN, room_id, [])
+        migrate_again(40)(shard)
+        return pending_tasks(shard, 0, 0)[0]
+
+    def move(shard):
+        version_of(shard, room_id, "far.test")
+        row = rows.read(shard, room_id, BEN)
+        assert row.servers == ("far.test",)
+        return next_move(row, None)
+
+    async def draft(*_):
+        return Signed(about_ben("leave", BEN, standing), "11", "far.test")
+
+    front = SimpleNamespace(cluster=local.cluster)
+    await old.hand_over_unanswered(front, await local.on_shard(0, write))
+    found = [(about_ben("invite", BOB), None)] * is_invited
+    assert await local.on_shard(0, move) is None
+    for standing, expected in [*found, (about_ben("join", BEN), Draft(remedy, True))]:  # noqa: B007
+        row, _ = await local.cluster.call(look, room_id, BEN)
+        with patch.object(requests, "draft", draft):
+            await look_for_watched(front, room_id, BEN, row)
+        assert await local.on_shard(0, move) == expected
+
+
+async def test_one_members_watched_events_are_bounded(local):
+    def check(shard):
+        row = Row(1, Wish("join", b"x" * 60_000), watched=("$join",))
+        for number in range(18):
+            rows.refuse_if_crowded(shard, ADA)
+            rows.save(shard, f"!{number}:far.test", ADA, row)
+        with pytest.raises(MatrixError, match="Too many"):
+            rows.refuse_if_crowded(shard, ADA)
+        rows.save(shard, "!0:far.test", ADA, Row())
+        rows.refuse_if_crowded(shard, ADA)
+
+    await local.on_shard(0, check)

@@ -14,7 +14,6 @@ RELEASED = {
 }
 
 EXCUSED = {
-    "table 00148 handshake intents": "Migration 40 deletes its rows unread.",
     "table 00149 joins under way": "Its last two fields are unused, and decoding skips them.",
 }
 """Released entries that are gone or changed, each with what now handles the data that was stored.

@@ -11,6 +11,7 @@ from cairn.accounts.profiles import MEMBER_FIELDS
 from cairn.accounts.users import refuse_if_deactivated
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import WORKING
+from cairn.cluster.shard.migrating import finish_migration
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -67,6 +68,7 @@ def devices_may_have_changed(shard: Shard, user_id: str, room_id: str) -> bool:
 
 @job(LONGEST_JOIN_MS / 6000)
 def forget_old_joins(shard: Shard) -> None:
+    finish_migration(shard, 40)  # It looks here for joins that had no answer.
     for key, _ in BEGUN.under(shard):
         begun = BEGUN.get(shard, *parts_of(key, str, str))
         if begun and begun.stamp_ms < aged_ms(shard) - LONGEST_JOIN_MS:

@@ -47,6 +47,18 @@ EXPIRED_KEPT_MS = 30 * DAY_MS
 MAX_PAST_INVITES = 16
 
 
+class Place(msgspec.Struct, array_like=True, frozen=True):
+    """What decides an event's turn in a state resolution."""
+
+    sent_ms: int
+    depth: int
+    auth_events: tuple[str, ...]
+
+
+def place_of(event: Event) -> Place:
+    return Place(event.origin_server_ts, event.depth, tuple(event.auth_events))
+
+
 class Membership(msgspec.Struct, array_like=True, gc=False):
     membership: str
     event_id: str
@@ -70,6 +82,8 @@ class Membership(msgspec.Struct, array_like=True, gc=False):
     sent_ms: int = 0
     past_invites: tuple[str, ...] = ()
     """The last that this row has replaced. Their sender may repeat a request for one."""
+    place: Place | None = None
+    """Of a leave by handshake, which a room that comes here later may lack."""
 
     @property
     def size(self) -> int:
@@ -77,12 +91,14 @@ class Membership(msgspec.Struct, array_like=True, gc=False):
 
 
 class Doubt(msgspec.Struct, array_like=True, frozen=True):
-    """A third server has said that an invite has ended."""
+    """A third server has said that an invite has ended, or a knock may end with no word."""
 
     room_id: str
     invite_id: str
     ending_id: str
     heard_ms: int
+    server: str = ""
+    """The one to ask, if not the inviter's."""
 
 
 MEMBERSHIPS = Records(
@@ -237,7 +253,9 @@ def record_remote(
     if known is None or (
         known.membership != "join" and known.event_id in (began_from, *event.auth_events)
     ):
-        record(shard, user_id, event.room_id, remote_membership(event, room_version, stripped))
+        own = remote_membership(event, room_version, stripped)
+        own.place = place_of(event) if event.membership == "leave" else None
+        record(shard, user_id, event.room_id, own)
 
 
 @operation("accounts.memberships.end_pending", is_postable=True)

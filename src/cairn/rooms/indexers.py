@@ -9,6 +9,7 @@ from cairn.rooms.actions import heirs, listings
 from cairn.rooms.compaction import lapsing
 from cairn.rooms.ephemeral import companions, presence, receipts, typists
 from cairn.rooms.history import handed, leaves, listing, spans
+from cairn.rooms.membership import withdrawals
 from cairn.rooms.notifications import (
     earlier_marks,
     loud,
@@ -40,6 +41,7 @@ _indexers.state_changed.indexers[:0] = [
     heirs.follow_upgrade,
     live.publish_resolution,
     publishing.track_servers,
+    withdrawals.note_ended_invites,
 ]
 _indexers.event_added.indexers[:0] = [
     cards.note_event,

@@ -4,7 +4,7 @@ from itertools import islice
 
 from msgspec import Struct
 
-from cairn.accounts.memberships import PENDING
+from cairn.accounts.memberships import PENDING, Place, place_of
 from cairn.accounts.profiles import MEMBER_FIELDS
 from cairn.cluster.shard.migrating import finish_migration
 from cairn.cluster.shard.operations import command, operation
@@ -13,13 +13,15 @@ from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, decode_object, is_same_json
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.protocol.identifiers import server_of
+from cairn.protocol.membership import join_rule_of
 from cairn.rooms.actions import restricted
 from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.actions.notices import refuse_if_unread_notice
 from cairn.rooms.actions.sending import room_of_member, set_state
 from cairn.rooms.intake.freezing import refuse_fetching
 from cairn.rooms.membership import rows
-from cairn.rooms.membership.machine import ChangedHere, needs_handshake
+from cairn.rooms.membership.machine import ChangedHere, needs_handshake, open_leave
+from cairn.rooms.membership.precedence import outranks
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 from cairn.rooms.views.gists import replaced_by
@@ -48,8 +50,12 @@ def change_own_membership(
     content: bytes,
     joined_rooms: list[str] | None,
     held_elsewhere: str = "",
+    decline: Place | None = None,
 ) -> str | Elsewhere | NeedsRooms:
-    """`held_elsewhere` is a membership from a handshake, which may have crossed our first join."""
+    """`held_elsewhere` is a membership from a handshake, which may have crossed our first join.
+
+    If that is a leave which the room's server has taken, `decline` is its place.
+    """
     finish_migration(shard, rows.MIGRATION)
     fields = decode_object(content)
     if fields["membership"] in ("join", "knock"):
@@ -66,15 +72,21 @@ def change_own_membership(
             return Elsewhere(last_known=other_servers(room))
         if fields["membership"] == "leave":
             refuse_if_unread_notice(room, user_id)
-        if _may_cross_handshake(room, user_id, held_elsewhere) and (others := other_servers(room)):
-            return Elsewhere(last_known=others)
+        is_crossing = _may_cross_handshake(room, user_id, held_elsewhere) and other_servers(room)
+        if is_crossing and fields["membership"] != "join":
+            return Elsewhere(last_known=other_servers(room))
+        if leave := open_leave(rows.read(shard, room_id, user_id)):
+            decline = place_of(leave)
         is_unknown = held_elsewhere in PENDING and room.membership(user_id) in (None, "leave")
         if is_unknown and fields["membership"] == "leave":
             return Elsewhere(last_known=other_servers(room))
         try:
-            outcome = _change_here(room, user_id, fields, joined_rooms)
+            outcome = _change_here(
+                room, user_id, fields, joined_rooms, decline if is_crossing else None
+            )
         except MatrixError as refusal:
-            if not (is_unknown and fields["membership"] == "join" and refusal.status == 403):
+            is_refused_join = fields["membership"] == "join" and refusal.status == 403
+            if not (is_refused_join and (is_unknown or is_crossing)):
                 raise
             return Elsewhere(last_known=other_servers(room))
         if isinstance(outcome, str):
@@ -92,9 +104,19 @@ def _may_cross_handshake(room: Room, user_id: str, held_elsewhere: str) -> bool:
 
 
 def _change_here(
-    room: Room, user_id: str, fields: JsonObject, joined_rooms: list[str] | None
+    room: Room,
+    user_id: str,
+    fields: JsonObject,
+    joined_rooms: list[str] | None,
+    decline: Place | None,
 ) -> str | Elsewhere | NeedsRooms:
+    """A join goes beside a `decline` that our copy lacks only if it would stand after that."""
     allowed = restricted.allowed_rooms(room, user_id)
+    last = room.state_event((names.MEMBER, user_id)) if decline else None
+    if decline and not (last and last.membership == "invite" and outranks(room, last, decline)):
+        allowed = restricted.admitting_rooms(room)
+        if allowed is None and join_rule_of(room.state_lookup()) != "public":
+            return Elsewhere(last_known=other_servers(room))
     if fields["membership"] == "join" and allowed is not None:
         if joined_rooms is None:
             return NeedsRooms()
@@ -104,6 +126,8 @@ def _change_here(
         if set(allowed).isdisjoint(joined_rooms):
             raise forbidden("You are in none of the rooms whose members may join this one")
         fields[names.JOIN_AUTHORISER] = authoriser
+    if decline and not outranks(room, room.build(user_id, names.MEMBER, fields, user_id), decline):
+        return Elsewhere(last_known=other_servers(room))
     return set_state(room, user_id, names.MEMBER, user_id, fields)
 
 

@@ -1,18 +1,21 @@
 """One member's handshakes in one room, as a pure function from an observation to effects.
 
 A request that has timed out may still arrive, and no wait proves otherwise. But a copy of an event
-that the other server has already is harmless. So safety rests on three rules, and on no clock:
+that the other server has already is harmless. So safety rests on four rules, and on no clock:
 
 - At most one signed event has an unknown outcome. It is repeated until it is taken or refused.
 - A template is signed only if nothing has been wished or signed since it was asked for.
 - An event that may stand in the room, though not for the member, is a stray. A stray is remembered
   until a later event replaces it, or the room's server shows that it does not stand.
+- A verdict binds nobody: if two requests have carried a join or knock that does not stand, the room
+  may yet take the other. So the event is watched, and becomes a stray if it is found standing.
 
 Any number of fronts may drive a row, and any of them may die. An observation may be late or come
 twice.
 """
 
 import enum
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from msgspec import Struct
@@ -25,6 +28,8 @@ MAX_LISTED = 10
 """Servers, or strays, in a row."""
 MAX_JOINS = 8
 """Each try of a join that cannot be stored leaves an event in the room, so the tries end here."""
+UNKNOWN_ID = "?"
+"""In place of the ID of a watched event that 0.5.0 signed, and did not keep."""
 
 Turn = tuple[int, int]
 """Changes with each wish and each signature, and never returns to an earlier value."""
@@ -75,6 +80,7 @@ class Row(Struct, frozen=True, array_like=True):
     needs_invite: bool = False
     """Leaving would use up the member's invitation."""
     doubt: Doubt | None = None
+    watched: tuple[str, ...] = ()
 
     @property
     def turn(self) -> Turn:
@@ -82,7 +88,11 @@ class Row(Struct, frozen=True, array_like=True):
 
     @property
     def is_settled(self) -> bool:
-        return not (self.is_awaited or self.signed or self.strays or self.doubt)
+        return not (self.is_awaited or self.signed or self.strays)
+
+    @property
+    def is_empty(self) -> bool:
+        return self.is_settled and not (self.doubt or self.watched)
 
     def has_signed(self, event_id: str) -> bool:
         return self.signed is not None and self.signed.event.event_id == event_id
@@ -142,6 +152,19 @@ class Failed(Struct, frozen=True, tag=True):
     withdrawal: Event | None
 
 
+class Ended(Struct, frozen=True, tag=True):
+    """The room has ended that invite, with an event that the invitee's server may ignore."""
+
+    event_id: str
+
+
+class Standing(Struct, frozen=True, tag=True):
+    """The room's server has a watched event, which is one of these, as the member's own."""
+
+    turn: Turn
+    event_ids: tuple[str, ...]
+
+
 class InRoom(Struct, frozen=True, tag=True):
     """This server is in the room, and this is the member's event there."""
 
@@ -158,15 +181,15 @@ class ChangedHere(Struct, frozen=True, tag=True):
 class Doubted(Struct, frozen=True, tag=True):
     doubt: Doubt
     is_resolved: bool = False
+    has_ended: bool = False
 
 
 class Aged(Struct, frozen=True, tag=True):
     """A day has passed since the wish. Saying so early would also be safe."""
 
 
-Observation = (
-    Wished | GaveUp | Drafted | NoRemedy | Heard | Failed | InRoom | ChangedHere | Doubted | Aged
-)
+_FromFront = Wished | GaveUp | Drafted | NoRemedy | Heard | Standing | Doubted
+Observation = _FromFront | Failed | Ended | InRoom | ChangedHere | Aged
 
 
 # Effects, which are committed with the row.
@@ -202,21 +225,26 @@ class Draft:
     is_remedy: bool
 
 
-def next_move(row: Row, number: int | None) -> Signed | Draft | Doubt | None:
+def next_move(row: Row, number: int | None) -> Signed | Draft | None:
     """For the front that serves the wish with this number, or else for a retry."""
     if number is not None:
         is_open = row.is_awaited and row.number == number
         return (row.signed or Draft(row.wish.membership, False)) if is_open else None
     if row.signed or not row.strays:
-        return row.signed or row.doubt
+        return row.signed
     if row.remedy is not Remedy.JOIN:
         return Draft("leave", True)
-    return Draft("join", True) if row.signatures < MAX_JOINS else row.doubt
+    return Draft("join", True) if row.signatures < MAX_JOINS else None
 
 
 def needs_handshake(row: Row, current_id: str) -> bool:
     """Whether the room may have a later event of the member's than our copy's current one."""
     return row.signed is not None or row.strays[:1] not in ((), (current_id,))
+
+
+def open_leave(row: Row) -> Event | None:
+    """Of the events that a row may hold, only a leave can void a join that is made beside it."""
+    return row.signed.event if row.signed and row.signed.event.membership == "leave" else None
 
 
 def may_enter(row: Row) -> bool:
@@ -248,13 +276,20 @@ def step(row: Row, seen: Observation) -> tuple[Row, list[Effect]]:
         case Failed() if row.signed and row.has_signed(seen.event_id):
             owed = seen.withdrawal and replace(row.signed, event=seen.withdrawal, is_repeated=True)
             return replace(row, signed=owed, is_awaited=False), []
+        case Ended():
+            return _with_stray(row, seen.event_id), []
+        case Standing() if seen.turn == row.turn and row.is_settled and row.watched:
+            return _on_standing(row, seen.event_ids), []
         case InRoom() if row.signed is None:
             return _on_being_in_room(row, seen)
         case ChangedHere():
+            if seen.membership == "join" and open_leave(row):  # The join outranks that leave.
+                row = replace(row, signed=None)
             remedy = Remedy.DECLINE if seen.membership == "leave" else Remedy.LEAVE
             return replace(row, is_awaited=False, strays=(), remedy=remedy), []
         case Doubted() if not seen.is_resolved or seen.doubt == row.doubt:
-            return replace(row, doubt=None if seen.is_resolved else seen.doubt), []
+            row = replace(row, doubt=None if seen.is_resolved else seen.doubt)
+            return row, [Dismiss(seen.doubt.invite_id)] if seen.has_ended else []
         case Aged():
             aged = replace(row, is_awaited=False)
             # Only an invite stays on the member's devices, to remind them of the join.
@@ -264,6 +299,8 @@ def step(row: Row, seen: Observation) -> tuple[Row, list[Effect]]:
 
 
 def _on_wish(row: Row, seen: Wished) -> Row:
+    if row.is_settled:
+        row = Row(servers=row.servers, doubt=row.doubt, watched=row.watched)
     row = replace(row, servers=_first_of(*seen.servers, *row.servers))
     if row.is_awaited and row.wish == seen.wish:
         return row
@@ -310,33 +347,58 @@ def _on_outcome(row: Row, signed: Signed, outcome: Outcome) -> tuple[Row, list[E
         return replace(row, signed=replace(signed, is_repeated=True)), []
     if outcome is Outcome.UNSENT:
         return row if signed.is_repeated else after, []
+    if event.sender != event.state_key:
+        return _on_invitees_answer(after, event, outcome), []
+    if signed.is_repeated and event.membership != "leave":
+        after = replace(after, watched=(*row.watched, event.event_id))
     if event.membership == "join":
         return _on_join(after, signed, outcome), []
     if outcome is Outcome.REFUSED:
         return replace(after, strays=()) if event.membership == "leave" else after, []
     is_granted = (event.membership, signed.held_id) == (row.wish.membership, row.wish.held_id)
     after = replace(after, is_awaited=row.is_awaited and not is_granted, strays=())
-    if event.sender != event.state_key:
-        return after, []
+    after = replace(after, watched=_without(after.watched, event.auth_events))
     if event.membership == "knock" and row.wish.membership == "leave":
         return _with_stray(after, event.event_id), []
+    if event.membership == "knock":  # Synapse tells nobody that it has refused one.
+        doubt = Doubt(event.room_id, event.event_id, "", 0, signed.server)
+        after = replace(after, doubt=doubt)
     return after, [Show(signed)]
+
+
+def _on_invitees_answer(row: Row, event: Event, outcome: Outcome) -> Row:
+    """A withdrawal ends only the invite that it cites. A new invite replaces every other."""
+    if event.membership == "leave":
+        return replace(row, strays=_without(row.strays, event.auth_events))
+    if outcome is Outcome.REFUSED:
+        return row
+    return replace(row, is_awaited=False, strays=tuple({event.event_id} & {*row.strays}))
 
 
 def _on_join(row: Row, join: Signed, outcome: Outcome) -> Row:
     if outcome is Outcome.REFUSED and not join.is_repeated:
         return _backwards(row)
     if outcome is Outcome.STORED and row.remedy is not Remedy.DECLINE:
-        return replace(row, is_awaited=False, strays=())
+        return replace(row, is_awaited=False, strays=(), watched=())
     row = _with_stray(row, join.event.event_id)
     if outcome is Outcome.UNSTORABLE_BY_INVITE:
         return replace(row, needs_invite=True)
     return row if outcome is Outcome.TAKEN else _backwards(row)
 
 
+def _on_standing(row: Row, event_ids: tuple[str, ...]) -> Row:
+    row = replace(row, watched=_without(row.watched, event_ids))
+    if row.doubt and row.doubt.invite_id in event_ids:  # The member is shown that knock.
+        return row
+    row = replace(row, strays=_first_of(*row.strays, *event_ids))
+    return row if UNKNOWN_ID in event_ids else _backwards(row)
+
+
 def _on_being_in_room(row: Row, seen: InRoom) -> tuple[Row, list[Effect]]:
     if seen.membership == "join" and row.remedy is not Remedy.DECLINE:
-        return replace(row, is_awaited=False, strays=()), []
+        return replace(row, is_awaited=False, strays=(), watched=()), []
+    if seen.event_id in row.watched:
+        row = _on_standing(row, (seen.event_id,))
     if seen.event_id in row.strays[:1] and not (row.is_awaited and row.wish.membership == "join"):
         return replace(row, strays=(), signatures=row.signatures + 1), [LeaveHere()]
     return row, []
@@ -352,3 +414,7 @@ def _backwards(row: Row) -> Row:
 
 def _first_of(*names: str) -> tuple[str, ...]:
     return tuple(dict.fromkeys(names))[:MAX_LISTED]
+
+
+def _without(names: tuple[str, ...], unwanted: Collection[str]) -> tuple[str, ...]:
+    return tuple(name for name in names if name not in unwanted)

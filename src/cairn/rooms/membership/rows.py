@@ -3,6 +3,9 @@
 import logging
 from collections import Counter, deque
 
+from msgspec.structs import replace
+
+from cairn.accounts.erasures import erasure_of
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
 from cairn.cluster.shard.operations import job, operation
@@ -10,6 +13,8 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.tasks.queue import RETRY_HANDSHAKE, offer_task
 from cairn.protocol.errors import retry_later
+from cairn.protocol.events import redact_event
+from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.membership.intents import LIFE_MS
 from cairn.rooms.membership.machine import Aged, Effect, Observation, Row, Signed, next_move, step
 from cairn.runtime.backoff import Backoff
@@ -21,7 +26,8 @@ MIGRATION = 40
 LIFETIME_MS = 30 * DAY_MS
 RETRY = Backoff(1.0, 1800.0, jitter=0.25)
 MAX_SENDER_BYTES = 1 << 20
-"""Of one member's signed events that await an outcome, on a shard."""
+"""Of one member's signed events that await an outcome, or are watched, on a shard."""
+WATCHED_BYTES = 500
 
 HANDSHAKES = Records(
     218,
@@ -42,16 +48,28 @@ class Schedule:
         self.prompt_invites: deque[str] = deque(maxlen=1024)
         """The last invites whose first request succeeded."""
         for key, (row, _) in HANDSHAKES.under(shard):
-            self.due[parts_of(key, str, str)] = 0.0, 0
-            self.count(row.signed, 1)
+            room_id, member = parts_of(key, str, str)
+            self.due[room_id, member] = 0.0, 0
+            self.count(member, row, 1)
 
-    def count(self, signed: Signed | None, sign: int) -> None:
-        if signed is not None:
-            self.sizes += {signed.event.sender: sign * len(signed.event.json)}
+    def count(self, member: str, row: Row, sign: int) -> None:
+        if row.signed:
+            self.sizes += {row.signed.event.sender: sign * len(row.signed.event.json)}
+        if watched := len(row.watched) + bool(row.doubt and row.number):
+            self.sizes += {member: sign * (watched * WATCHED_BYTES + len(row.wish.content))}
 
 
 def read(shard: Shard, room_id: str, member: str) -> Row:
-    return stored[0] if (stored := HANDSHAKES.get(shard, room_id, member)) else Row()
+    """Without what has been erased. A redacted event keeps its ID, so it still settles the row."""
+    if (stored := HANDSHAKES.get(shard, room_id, member)) is None:
+        return Row()
+    row, since_ms = stored
+    if erasure_of(shard, member, since_ms):
+        row = replace(row, wish=replace(row.wish, content=b"{}"))
+    if (own := row.signed) and erasure_of(shard, own.event.sender, own.event.origin_server_ts):
+        redacted = redact_event(own.event, ROOM_VERSIONS[own.version])
+        row = replace(row, signed=replace(own, event=redacted))
+    return row
 
 
 def advance(shard: Shard, room_id: str, member: str, seen: Observation) -> list[Effect]:
@@ -63,25 +81,33 @@ def advance(shard: Shard, room_id: str, member: str, seen: Observation) -> list[
 def save(shard: Shard, room_id: str, member: str, row: Row) -> None:
     schedule, key = shard.local(Schedule), (room_id, member)
     old, since_ms = HANDSHAKES.get(shard, *key) or (Row(), 0)
-    if row == old or (row.is_settled and old.is_settled):
+    if row == old or (row.is_empty and old.is_empty):
         return
-    schedule.count(old.signed, -1)
-    schedule.count(row.signed, 1)
-    if row.is_settled:
+    schedule.count(member, old, -1)
+    schedule.count(member, row, 1)
+    if row.is_empty:
         HANDSHAKES.delete(shard, *key)
         del schedule.due[key]
         return
-    is_new = old.is_settled or old.number != row.number
+    is_new = old.is_empty or old.number != row.number
     HANDSHAKES.put(shard, *key, value=(row, stamp_ms(shard) if is_new else since_ms))
     if row.is_awaited:  # The client's front drives it, unless that front has died.
         schedule.due[key] = monotonic_s() + LIFE_MS / 1000, 0
-    elif is_new or old.is_awaited:
+    elif is_new or old.is_awaited or (old.is_settled and not row.is_settled):
         schedule.due[key] = 0.0, 0
 
 
 def retry_now(shard: Shard, room_id: str) -> None:
     for key, _ in HANDSHAKES.under(shard, room_id):
         shard.local(Schedule).due[room_id, parts_of(key, str)[0]] = 0.0, 0
+
+
+def suggest_server(shard: Shard, room_id: str, server: str) -> None:
+    """0.5.0 did not keep the server of a join. One that has taken it sends us the room's events."""
+    for key, (row, _) in list(HANDSHAKES.under(shard, room_id)):
+        if row.watched and not row.servers:
+            save(shard, room_id, parts_of(key, str)[0], replace(row, servers=(server,)))
+            retry_now(shard, room_id)
 
 
 def refuse_if_crowded(shard: Shard, sender: str) -> None:
@@ -108,11 +134,13 @@ def offer_retries(shard: Shard) -> None:
             continue
         (room_id, member), since_ms = key, stored[1]
         if since_ms < ago_ms(shard, LIFETIME_MS):
-            logger.warning("No server has settled the handshake of %s in %s", member, room_id)
+            if not stored[0].is_settled:
+                logger.warning("No server has settled the handshake of %s in %s", member, room_id)
             save(shard, room_id, member, Row())
         elif since_ms < ago_ms(shard, DAY_MS):
             advance(shard, room_id, member, Aged())
-        has_move = next_move(read(shard, room_id, member), None) is not None
+        row = read(shard, room_id, member)
+        has_move = next_move(row, None) or row.doubt or row.watched
         if has_move and not offer_task(shard, room_id, RETRY_HANDSHAKE, member.encode()):
             return
         if key in due:

@@ -1,11 +1,15 @@
-"""The ends of invites and knocks, which reach us although we are not in their room."""
+"""The ends of invites and knocks, which must reach a server that is not in their room."""
 
 from cairn.accounts.memberships import end_early_knock, end_pending
 from cairn.cluster.outbox import post
+from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_user_id, server_of
-from cairn.rooms.membership.rows import open_knock
+from cairn.rooms.membership.machine import Ended
+from cairn.rooms.membership.rows import advance, open_knock
+from cairn.rooms.model import StateChange
+from cairn.rooms.room import Room
 
 
 def withdrawn_user(event: Event, server_name: str) -> str | None:
@@ -22,3 +26,21 @@ def pass_on_withdrawal(shard: Shard, event: Event) -> None:
         if knock and knock.event.event_id in event.auth_events:
             post(shard, end_early_knock, user_id, event, knock.version, knock.held_id)
         post(shard, end_pending, user_id, event)
+
+
+def note_ended_invites(room: Room, changes: list[StateChange]) -> None:
+    """Outside a room, Synapse believes only the inviter's kick. Other ends need a withdrawal."""
+    ours = room.shard.server_name
+    for change in changes:
+        if change.old_membership != "invite" or change.new_membership in ("invite", "join"):
+            continue
+        invitee, server = change.key[1], server_of(change.key[1])
+        if server == ours or server in room.joined_servers or is_importing(room.shard):
+            continue
+        invite = room.event(change.old)
+        end = room.event(change.new) if change.new_membership == "leave" else None
+        is_plain = (
+            end and invite.event_id in end.auth_events and end.sender in (invite.sender, invitee)
+        )
+        if server_of(invite.sender) == ours and not is_plain:
+            advance(room.shard, room.room_id, invitee, Ended(invite.event_id))

@@ -69,12 +69,12 @@ async def _change_own(
 ) -> str:
     call, encoded = front.cluster.call, encode_checked(content, strict=False)
     known = await call(membership_in, user_id, room_id)
-    remote = known.membership if known and not known.room_position else ""
-    outcome = await call(members.change_own_membership, room_id, user_id, encoded, None, remote)
+    remote = (known.membership, known.place) if known and not known.room_position else ("", None)
+    outcome = await call(members.change_own_membership, room_id, user_id, encoded, None, *remote)
     if isinstance(outcome, NeedsRooms):
         joined = await call(rooms_of, user_id)
         outcome = await call(
-            members.change_own_membership, room_id, user_id, encoded, joined, remote
+            members.change_own_membership, room_id, user_id, encoded, joined, *remote
         )
     if isinstance(outcome, Elsewhere):
         # Guesses are only for a client that names no other server.

@@ -191,7 +191,7 @@ class Receiver:
         self, origin: str, pdus: list[Any], receipts: ByRoom, ahead: _Ahead | None = None
     ) -> JsonObject:
         results: JsonObject = {}
-        parsed = await self._parse(pdus, results)
+        parsed = await self._parse(origin, pdus, results)
         verifier = Verifier(self._front)
         if any(verifier.lacks(unverified) for unverified, _, _ in parsed):
             with suppress(TimeoutError):
@@ -229,14 +229,18 @@ class Receiver:
             delivery.results[event_id] = {"error": error} if error else {}
         return sorted(events, key=_BY_DEPTH)
 
-    async def _parse(self, pdus: list[Any], results: JsonObject) -> list[_Parsed]:
+    async def _parse(self, origin: str, pdus: list[Any], results: JsonObject) -> list[_Parsed]:
         pdus = [
             pdu for pdu in pdus if isinstance(pdu, dict) and isinstance(pdu.get("room_id"), str)
         ]
         versions = {pdu["room_id"]: self._versions.get(pdu["room_id"]) for pdu in pdus}
         if None in versions.values():
             await _all(
-                [self._find_version(room, versions) for room, v in versions.items() if not v]
+                [
+                    self._find_version(origin, room, versions)
+                    for room, v in versions.items()
+                    if not v
+                ]
             )
         parsed = []
         for pdu in pdus:
@@ -249,8 +253,10 @@ class Receiver:
                         results[event_id] = {"error": refusal.message}
         return parsed
 
-    async def _find_version(self, room_id: str, versions: dict[str, RoomVersion | None]) -> None:
-        if is_room_id(room_id) and (found := await self._cluster.call(version_of, room_id)):
+    async def _find_version(
+        self, origin: str, room_id: str, versions: dict[str, RoomVersion | None]
+    ) -> None:
+        if is_room_id(room_id) and (found := await self._cluster.call(version_of, room_id, origin)):
             versions[room_id] = version = ROOM_VERSIONS[found[0]]
             if found[1]:
                 self._versions[room_id] = version

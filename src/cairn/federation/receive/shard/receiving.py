@@ -25,6 +25,7 @@ from cairn.rooms.inbox.escorts import SET_ASIDE, Escort, Escorted, size_of
 from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.intake import freezing
 from cairn.rooms.membership.intents import join_under_way
+from cairn.rooms.membership.rows import suggest_server
 from cairn.rooms.membership.withdrawals import pass_on_withdrawal
 from cairn.rooms.model import Missing
 from cairn.rooms.registry import open_room
@@ -43,10 +44,12 @@ UNVERIFIED_PAGE = 50
 
 
 @operation("federation.version_of")
-def version_of(shard: Shard, room_id: str) -> tuple[str, bool] | None:
+def version_of(shard: Shard, room_id: str, origin: str = "") -> tuple[str, bool] | None:
     """A room's version, and whether that is final, which it is not until a first join ends."""
     if (room := open_room(shard, room_id)) is not None:
         return room.version.identifier, True
+    if origin:
+        suggest_server(shard, room_id, origin)
     intent = join_under_way(shard, room_id)
     return (intent.version, False) if intent else None
 

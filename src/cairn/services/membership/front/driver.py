@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from http import HTTPStatus
 
 from cairn.accounts.joins import prolong_join
-from cairn.accounts.memberships import Doubt, Membership, membership_in
+from cairn.accounts.memberships import Membership, membership_in
 from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
 from cairn.federation.errors import Refused, RemoteError, Unreachable
@@ -115,15 +115,14 @@ class Driver:
             raise failure
         return held.event_id if held else ""
 
-    async def retry(self) -> Doubt | None:
-        """Settle what no client waits for. Gives the row's doubt, if only that is left."""
+    async def retry(self) -> None:
+        """Settle what no client waits for."""
         while True:
             row, _ = await self._look()
-            if isinstance(move := machine.next_move(row, None), Doubt):
-                return move
+            move = machine.next_move(row, None)
             try:
                 await self._try_each(row)
-                return None
+                return
             except MatrixError as error:
                 kind = move.membership if isinstance(move, Draft) else ""
                 refused = machine.NoRemedy(row.turn, kind, error.status == HTTPStatus.FORBIDDEN)
@@ -158,8 +157,7 @@ class Driver:
     async def _move(self, server: str) -> bool:
         """False if there is no more to do."""
         row, joins = await self._look()
-        move = machine.next_move(row, self._number)
-        if not isinstance(move, Signed | Draft):
+        if (move := machine.next_move(row, self._number)) is None:
             return False
         is_join = isinstance(move, Draft) and move.membership == "join"
         if is_join and row.signatures >= machine.MAX_JOINS + len(row.servers):
@@ -262,8 +260,8 @@ class Driver:
             return
         row = await self._observe(Heard(event.event_id, Outcome.REPEATING))
         try:
-            if row.has_signed(event.event_id):
-                await self._send(server, signed)
+            if row.signed and row.has_signed(event.event_id):
+                await self._send(server, row.signed)
         except Refused as refusal:
             # Synapse answers 500 to an event whose parents it lacks. They may be made up.
             if is_other and refusal.remote_status == 500 and self._number is not None:

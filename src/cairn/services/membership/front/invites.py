@@ -20,7 +20,7 @@ from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.membership import machine, rows
 from cairn.rooms.membership.expected_invites import is_judged
 from cairn.rooms.membership.machine import Heard, Outcome, Signed
-from cairn.rooms.model import Missing, Verdict
+from cairn.rooms.model import Found, Missing, Verdict
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import REMOVALS
@@ -134,7 +134,10 @@ def unsettled_invite(
     new invite is to follow, which a late copy of it would replace.
     """
     with store.holding(shard, room_id):
-        room, signed = open_room(shard, room_id), rows.read(shard, room_id, invitee).signed
+        room, row = open_room(shard, room_id), rows.read(shard, room_id, invitee)
+        if room and row.strays and not (row.signed or is_in_the_way):
+            _draft_withdrawal(room, invitee, row)
+        signed = rows.read(shard, room_id, invitee).signed
         if room is None or signed is None:
             return None
         refuse_if_held(room)
@@ -172,14 +175,25 @@ def settle_invite(shard: Shard, room_id: str, event: Event, outcome: Outcome) ->
         seen: machine.Observation = Heard(event_id, Outcome.STORED if is_stored else outcome)
         is_void = not is_stored or room.membership(invitee) == "leave"  # A later event has won.
         if is_invite and is_void and machine.may_be_shown(row.signed, outcome):
-            place = event_id, event.depth, event.origin_server_ts
-            seen = machine.Failed(event_id, withdrawal_of(room, event.sender, invitee, *place))
+            seen = machine.Failed(event_id, withdrawal_of(room, event))
         rows.advance(shard, room_id, invitee, seen)
         if is_stored:
             if not row.signed.is_repeated:
                 shard.local(rows.Schedule).prompt_invites.append(event_id)
             release_children(room, event_id)
     return is_stored
+
+
+def _draft_withdrawal(room: Room, invitee: str, row: machine.Row) -> None:
+    """It follows the event that ended the invite, which says more to a server that believes it."""
+    if is_owed(room.shard, room.room_id, server := server_of(invitee)):
+        return
+    seen: machine.Observation = machine.NoRemedy(row.turn, "leave")
+    found = room.lookup(row.strays[0])
+    if isinstance(found, Found) and (leave := withdrawal_of(room, found.entry.event)):
+        signed = Signed(leave, room.version.identifier, server, is_repeated=True)
+        seen = machine.Drafted(row.turn, signed, is_remedy=True)
+    rows.advance(room.shard, room.room_id, invitee, seen)
 
 
 def _can_withdraw(room: Room, invitee: str) -> bool:

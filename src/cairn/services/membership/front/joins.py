@@ -78,7 +78,9 @@ class Join:
             join = await self._countersigned(answer)
             await (self._add(join) if is_resident else self._import(join, answer))
         except MatrixError as error:
-            if answer is not None:
+            if error.status == HTTPStatus.FORBIDDEN:
+                needs_invite = False  # The refusal is final, so no retry is worth keeping it for.
+            elif answer is not None:
                 is_public = await large_answers.claims_public(answer)
                 needs_invite = not is_public and JOIN_AUTHORISER not in event.content
             unstorable = Outcome.UNSTORABLE_BY_INVITE if needs_invite else Outcome.UNSTORABLE

@@ -2,24 +2,26 @@
 
 import asyncio
 import logging
+from collections.abc import Sequence
 from contextlib import suppress
 
 import msgspec
 
-from cairn.accounts.memberships import Doubt, membership_in, reject_remote
+from cairn.accounts.memberships import Doubt, membership_in
 from cairn.cluster.front import Front
 from cairn.cluster.shard.budget_classes import DAY_MS
 from cairn.cluster.tasks.queue import CHECK_INVITE, RETRY_HANDSHAKE, Task
 from cairn.cluster.tasks.runner import runs
-from cairn.federation.errors import Refused
+from cairn.federation.errors import Refused, RemoteError
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.membership.machine import Doubted
+from cairn.rooms.membership.machine import UNKNOWN_ID, Doubted, Row, Standing
 from cairn.runtime.clock import now_ms
 from cairn.services.membership.front import requests
 from cairn.services.membership.front.driver import Driver
 from cairn.services.membership.front.invites import finish_invite
 from cairn.services.membership.shard import store
+from cairn.services.membership.shard.admission import is_member
 
 logger = logging.getLogger(__name__)
 
@@ -39,9 +41,11 @@ async def retry_handshake(front: Front, pending: Task) -> None:
         if not front.is_local(member):
             await finish_invite(front, room_id, member)
             return
-        doubt = await Driver(front, room_id, member).retry()
-        if doubt and await _is_resolved(front, member, doubt):
-            await front.cluster.call(store.observe, room_id, member, Doubted(doubt, True))
+        await Driver(front, room_id, member).retry()
+        row, _ = await front.cluster.call(store.look, room_id, member)
+        await look_for_watched(front, room_id, member, row)
+        if row.doubt and row.is_settled:
+            await _ask_about(front, member, row.doubt)
     except MatrixError as error:
         logger.info("The handshake of %s in %s is not settled: %s", member, room_id, error.message)
     finally:
@@ -61,20 +65,39 @@ async def note_doubt(front: Front, pending: Task) -> None:
     await front.cluster.call(store.observe, doubt.room_id, pending.subject, Doubted(doubt))
 
 
-async def _is_resolved(front: Front, user_id: str, doubt: Doubt) -> bool:
-    """The inviter's server has the room's state, and shows it in its template for a leave."""
-    held = await front.cluster.call(membership_in, user_id, doubt.room_id)
-    if not held or held.event_id != doubt.invite_id:
-        return True
-    server, content = server_of(held.sender), {"membership": "leave"}
+async def look_for_watched(front: Front, room_id: str, user_id: str, row: Row) -> None:
+    call = front.cluster.call
+    for server in row.servers if row.watched and row.is_settled else ():
+        with suppress(RemoteError):
+            if not (cited := await _cited_by(front, server, room_id, user_id)):
+                continue
+            standing = tuple({*cited} & {*row.watched})
+            if UNKNOWN_ID in row.watched and await call(is_member, room_id, user_id) is None:
+                held = await call(membership_in, user_id, room_id)
+                if not held or {held.event_id, *held.past_invites}.isdisjoint(cited):
+                    standing = UNKNOWN_ID, *cited
+            if standing:
+                await call(store.observe, room_id, user_id, Standing(row.turn, standing))
+                return
+
+
+async def _ask_about(front: Front, user_id: str, doubt: Doubt) -> None:
+    call, room_id, has_ended = front.cluster.call, doubt.room_id, False
+    held = await call(membership_in, user_id, room_id)
+    if held and held.event_id == doubt.invite_id:
+        cited = await _cited_by(front, doubt.server or server_of(held.sender), room_id, user_id)
+        has_ended = cited is None or doubt.ending_id in cited
+        if not has_ended and (held.membership == "knock" or now_ms() - doubt.heard_ms < DAY_MS):
+            return
+    await call(store.observe, room_id, user_id, Doubted(doubt, True, has_ended))
+
+
+async def _cited_by(front: Front, server: str, room_id: str, user_id: str) -> Sequence[str] | None:
+    """A template for a leave cites the user's current event. None if they have nothing to leave."""
     try:
-        leave = await requests.draft(front, server, doubt.room_id, user_id, content)
+        leave = await requests.draft(front, server, room_id, user_id, {"membership": "leave"})
     except Refused as refusal:
-        has_ended = (refusal.remote_status, refusal.errcode) == (403, "M_FORBIDDEN")
         if refusal.is_passing:
             raise
-    else:
-        has_ended = doubt.ending_id in leave.event.auth_events
-    if has_ended:
-        await front.cluster.call(reject_remote, user_id, doubt.room_id, doubt.invite_id, now_ms())
-    return has_ended or abs(now_ms() - doubt.heard_ms) > DAY_MS
+        return None if (refusal.remote_status, refusal.errcode) == (403, "M_FORBIDDEN") else ()
+    return leave.event.auth_events

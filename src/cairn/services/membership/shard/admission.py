@@ -94,8 +94,7 @@ def make_template(
         invite = signed.event if signed and signed.event.membership == "invite" else None
         if invite and room.membership(user_id) in (None, "leave"):
             # They decline an invite that the room lacks, unless this request is an old one.
-            place = invite.event_id, invite.depth, invite.origin_server_ts
-            withdrawal = withdrawal_of(room, invite.sender, user_id, *place)
+            withdrawal = withdrawal_of(room, invite)
             rows.advance(shard, room_id, user_id, Failed(invite.event_id, withdrawal))
         content: JsonObject = {"membership": membership}
         if authorise:
@@ -207,34 +206,32 @@ def is_overtaken(room: Room, slow: Event) -> bool:
     return True
 
 
-def withdrawal_of(
-    room: Room, sender: str, invitee: str, invite_id: str, depth: int, sent_ms: int
-) -> Event | None:
+def withdrawal_of(room: Room, invite: Event) -> Event | None:
     """A leave that cites the invite, and that no room holds.
 
     It does not cite its sender's membership. So if a late copy finds its server in the room, the
     room's rules reject it.
     """
-    if server_of(invitee) in room.joined_servers:
+    if server_of(invite.key[1]) in room.joined_servers:
         return None
 
     def state_id(key: names.StateKey) -> str | None:
-        if key == (names.MEMBER, invitee):
-            return invite_id
-        if key == (names.MEMBER, sender):
+        if key == invite.key:
+            return invite.event_id
+        if key == (names.MEMBER, invite.sender):
             return None
         return room.event_id(number) if (number := room.state_number(key)) else None
 
     return build_event(
         room.version,
         room_id=room.room_id,
-        sender=sender,
+        sender=invite.sender,
         type=names.MEMBER,
         content={"membership": "leave"},
-        state_key=invitee,
-        prev_events=[invite_id],
-        depth=depth + 1,
-        origin_server_ts=sent_ms + 1,
+        state_key=invite.state_key,
+        prev_events=[invite.event_id],
+        depth=invite.depth + 1,
+        origin_server_ts=invite.origin_server_ts + 1,
         state_id=state_id,
     )
 

@@ -3,13 +3,14 @@
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
 
+from cairn.accounts.erasures import erasure_of
 from cairn.accounts.memberships import PENDING, record_remote, reject_remote
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.migrating import finish_migration
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject
-from cairn.protocol.errors import MatrixError, retry_later
+from cairn.protocol.errors import MatrixError, forbidden, retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER
 from cairn.rooms.actions.blocking import refuse_if_blocked
@@ -72,6 +73,8 @@ def sign(shard: Shard, room_id: str, user_id: str, draft: Drafted, may_race: boo
         row, joins = look(shard, room_id, user_id)
         if not machine.step(row, draft)[0].has_signed(event.event_id):
             return False
+        if event.membership != "leave" and erasure_of(shard, user_id, event.origin_server_ts):
+            raise forbidden("The account has been erased")
         if event.membership == "join":
             refuse_if_blocked(shard, room_id)
             if is_held_up(joins, server, may_race):
