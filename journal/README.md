@@ -93,6 +93,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 |---|---|
 | [sign-after-commit](sign-after-commit.md) | One signer with no clock, and why sends are held during a cutover |
 | [keys-derived-from-the-first](keys-derived-from-the-first.md) | Rotating the signing key on machines that may be down |
+| [handshakes-with-no-word](handshakes-with-no-word.md) | Cairn asks about what a room's server will not announce, and joins beside a decline that it outranks |
 | [one-row-for-handshakes](one-row-for-handshakes.md) | Invites, joins, knocks and declines are repeated until settled, in place of timers |
 | [outbound-cursors](outbound-cursors.md) | Sending to thousands of servers with one row for each event |
 | [pushing-to-a-few-senders](pushing-to-a-few-senders.md) | Pushes in place of polls, a small HTTP client, and holds that follow load |

@@ -27,7 +27,7 @@ The first version of the machine had three faults. The search showed each within
 - A dismissed invite was listed as newer than the join that had replaced it.
 - A leave got a 200 and was forgotten, if another member's join brought the room here while it waited.
 
-It assumes that a refused event stays refused, and that no moderator acts during a member's handshake. It allows one fork: a member who is joined here may act beside an earlier join of their own that the room has taken.
+At first it assumed that a refused event stays refused ([no longer](handshakes-with-no-word.md)). It assumes that no moderator acts during a member's handshake. It allows one fork: a member who is joined here may act beside an earlier join of their own that the room has taken.
 Two guesses are left outside it. A second server's refusal, or its 500, counts as the verdict while a client waits. And a row is dropped after 30 days.
 
 ## What random runs found
@@ -48,8 +48,8 @@ After healing, every member could be invited and could join. Nine members were s
 
 | Case | Outcome |
 |---|---|
-| A join's repeat was refused during a ban, and its first request was taken after the unban | The search assumes that this cannot happen. A Cairn now refuses a join or knock that a kick or ban has overtaken. The rest is the known issue `refused-then-taken` |
-| A ban left an invite shown, three times, and a Synapse told nobody that it had refused a knock | The known issue `invite-outlives-ban`. A withdrawal in the inviter's name would mend it in our own rooms |
+| A join's repeat was refused during a ban, and its first request was taken after the unban | The search assumes that this cannot happen. A Cairn now refuses a join or knock that a kick or ban has overtaken. The rest is [now watched](handshakes-with-no-word.md) |
+| A ban left an invite shown, three times, and a Synapse told nobody that it had refused a knock | [Mended since](handshakes-with-no-word.md), where we can |
 | An open invite was dropped with no withdrawal. The logs suggest a late `make_leave`, and a test reproduced that | It is now withdrawn |
 | A Synapse ended a knock and told nobody | As for a decline that is never sent |
 | Twice, a forked room of version 1 held an older membership than its timeline ended with | Put down to that version's resolution, from the timelines alone |
@@ -72,7 +72,7 @@ Three tables stay, as they have other jobs: the room's join lock, invites that w
 - A join whose answer is lost leaves a second join event, and one by invitation that cannot be stored leaves up to eight.
 - An invite that is retried after a lost answer, or after a failover, leaves a second invite event.
 - A request that got a 502 may take effect up to 30 days later. A kick cancels an invite, and a leave cancels a join or a knock. No client shows a join without an invitation, so after a day that one is taken back.
-- While no server of the room settles a member's decline, that member cannot join.
+- While no server of the room settles a member's decline, that member cannot join, unless the room is here and the join outranks the decline.
 - A handshake commits its wish before it asks for a template, which is one more commit.
 
 ## What no server can do better
@@ -95,3 +95,5 @@ Believing either lets any server cancel any invite that it has heard of. Only th
 **Sixteen past invites.** Outside the room only its ID marks an invite as old, since its date and depth are the sender's word. Keeping every ID has no bound.
 
 **Thirty days.** A dead server looks like an absent one, so without an end the rows have no bound.
+
+[Further limits](handshakes-with-no-word.md#what-no-server-can-do-better) were proved later.

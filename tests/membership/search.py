@@ -113,10 +113,10 @@ class Search:
             if event.membership != "leave":
                 yield self.arrive(world, event, is_refused=True)
             is_repeated = world.row.has_signed(event.event_id) and world.row.signed.is_repeated
-            if self.revives and is_repeated and event.membership in ("join", "knock"):
+            if self.revives and is_repeated and event.membership != "leave":
                 refused = self.arrive(world, event, is_refused=True)._replace(spare=event)
                 yield self.hear(refused, Outcome.REFUSED)
-                if world.copy is None:
+                if world.copy is None and event.sender == MEMBER:
                     yield self.hear(refused, Outcome.TAKEN)  # Synapse's answer if it soft-fails.
         if world.spare:
             after = self.arrive(world._replace(spare=None), world.spare)
@@ -142,7 +142,9 @@ class Search:
     def arrive(self, world, event, is_refused=False):
         there = None if is_refused else self.judge(world, event)
         world = world._replace(flying=world.flying - {event}, there=there or world.there)
-        world = world._replace(spare=None, revived=None) if there else world
+        world = (
+            world._replace(spare=None, revived=None) if there and event.sender == MEMBER else world
+        )
         if world.row.has_signed(event.event_id):
             return world._replace(verdict=Outcome.TAKEN if there else Outcome.REFUSED)
         return world
@@ -339,8 +341,14 @@ class RevivalSearch(MemberSearch):
 class InviteSearch(Search):
     """We invite the user of a server outside our room, and may kick or ban them at any time."""
 
-    def __init__(self, wishes):
+    def __init__(self, wishes, revives=False):
         super().__init__(Event("$first", "leave"), wishes)
+        self.revives = revives
+
+    def watch(self, world):
+        for signed in machine.due_reminders(world.row) if world.here.membership != "invite" else ():
+            world = world._replace(there=self.judge(world, signed.event))
+        return world
 
     def check_agreement(self, world):
         if world.here.membership != world.there.membership:
@@ -377,7 +385,7 @@ class InviteSearch(Search):
         return self.observe(world, Drafted(row.turn, signed, True))
 
     def retry(self, world, _):
-        if (world := self.withdraw(world)).row.signed is None:
+        if (world := self.withdraw(self.watch(world))).row.signed is None:
             return self.observe(world, machine.Aged())
         world = self.deliver(self.hear(world, Outcome.REPEATING))
         return self.hear(world, world.verdict)
@@ -390,6 +398,8 @@ class InviteSearch(Search):
                 return super().hear(world._replace(here=event), Outcome.STORED)
             if machine.may_be_shown(signed, outcome):
                 leave = Event(event.event_id + "-", "leave", event.event_id, INVITER)
-                withdrawal = leave if world.here.membership != "invite" else None
-                return self.observe(world, machine.Failed(event.event_id, withdrawal))
+                failed = machine.Failed(event.event_id, leave, outcome is Outcome.REFUSED)
+                world = self.observe(world, failed)
+                is_unwanted = world.here.membership == "invite"
+                return super().hear(world, Outcome.STORED) if is_unwanted else world
         return super().hear(world, outcome)

@@ -22,8 +22,9 @@ def test_a_members_handshakes(search, first, join_rule):
     assert len({world.there.membership for world in worlds if world.row.is_settled}) > 1
 
 
-def test_our_invites():
-    worlds = InviteSearch(5).run()
+@pytest.mark.parametrize(("wishes", "revives"), [(5, False), (4, True)])
+def test_our_invites(wishes, revives):
+    worlds = InviteSearch(wishes, revives).run()
     assert any(world.there.event_id.endswith("-") for world in worlds)
 
 
@@ -80,3 +81,10 @@ def test_it_finds_a_ban_that_no_withdrawal_follows(monkeypatch):
     monkeypatch.setattr(machine, "_with_stray", lambda row, event_id: row)
     with pytest.raises(Violation):
         InviteSearch(2).run()
+
+
+def test_it_finds_a_refused_invite_that_is_withdrawn_only_once(monkeypatch):
+    step = machine.step
+    monkeypatch.setattr(machine, "step", lambda row, seen: step(replace(row, reminders=()), seen))
+    with pytest.raises(Violation):
+        InviteSearch(1, revives=True).run()

@@ -148,3 +148,14 @@ def test_no_join_is_signed_for_a_member_who_is_erased_while_its_template_is_fetc
     far.gate.rule = lambda request: erase(ada) if f"/make_join/{q(room)}" in request.path else None
     assert enter(ada, "join", room, far) == 403
     assert fay.membership(room, ada.id) is None
+
+
+def test_an_invite_that_is_taken_after_its_repeat_was_refused_is_withdrawn(home, far):
+    ada, dan = members(home, far)
+    room, late = invited(ada), time_out(far, "/v2/invite/")
+    assert post(ada, room, "invite", user_id=dan.id) == 502
+    far.gate.rule = lambda request: 403 if "/v2/invite/" in request.path else None
+    assert post(ada, room, "invite", user_id=dan.id) == 403  # The withdrawal has gone before it.
+    far.gate.open()
+    assert far.gate.respond(late[0])[0] == 200
+    assert until(lambda: shown(dan, room) == "leave", 60)

@@ -7,9 +7,9 @@ stores the room. So a server that never answers holds up only the joins through 
 import msgspec
 
 from cairn.cluster.shard.budget_classes import WORKING
-from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, parts_of
 from cairn.protocol.events import Event
 from cairn.runtime.clock import now_ms
 
@@ -25,7 +25,8 @@ class Intent(msgspec.Struct, array_like=True, gc=False):
     expires_ms: int
 
 
-_BRIEF = Retention(Keep.EXPIRES, "For 20 seconds after a join's last step.", (WORKING,))
+_LIFETIME = Lifetime(LIFE_MS, lambda intent: intent.expires_ms)
+_BRIEF = Retention(Keep.EXPIRES, "Until soon after a join's last step.", (WORKING,), _LIFETIME)
 JOINS = Records(149, "joins under way", Intent, _BRIEF)
 """By room and the server that is asked. The lock is by room alone."""
 
@@ -82,10 +83,3 @@ def _key(room_id: str, server: str) -> tuple[str, ...]:
 def is_being_joined_by(shard: Shard, event: Event) -> bool:
     intent = JOINS.get(shard, event.room_id)
     return intent is not None and intent.event_id == event.event_id
-
-
-@job(LIFE_MS / 1000)
-def expire_intents(shard: Shard) -> None:
-    for key, intent in list(JOINS.under(shard)):
-        if intent.expires_ms < now_ms():
-            JOINS.table.delete(shard, key)

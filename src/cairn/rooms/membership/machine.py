@@ -81,6 +81,8 @@ class Row(Struct, frozen=True, array_like=True):
     """Leaving would use up the member's invitation."""
     doubt: Doubt | None = None
     watched: tuple[str, ...] = ()
+    reminders: tuple[Signed, ...] = ()
+    """Withdrawals of refused invites. No request shows a late copy, so each retry sends them."""
 
     @property
     def turn(self) -> Turn:
@@ -92,7 +94,7 @@ class Row(Struct, frozen=True, array_like=True):
 
     @property
     def is_empty(self) -> bool:
-        return self.is_settled and not (self.doubt or self.watched)
+        return self.is_settled and not (self.doubt or self.watched or self.reminders)
 
     def has_signed(self, event_id: str) -> bool:
         return self.signed is not None and self.signed.event.event_id == event_id
@@ -150,6 +152,7 @@ class Failed(Struct, frozen=True, tag=True):
 
     event_id: str
     withdrawal: Event | None
+    is_refused: bool = False
 
 
 class Ended(Struct, frozen=True, tag=True):
@@ -247,6 +250,11 @@ def open_leave(row: Row) -> Event | None:
     return row.signed.event if row.signed and row.signed.event.membership == "leave" else None
 
 
+def due_reminders(row: Row) -> tuple[Signed, ...]:
+    """None beside a new invite: a late copy that has replaced it must stay shown in its place."""
+    return () if row.signed else row.reminders
+
+
 def may_enter(row: Row) -> bool:
     """Whether a handshake may yet put the member in the room, so that they can leave."""
     return row.is_awaited or (row.remedy is not Remedy.DECLINE and bool(row.signed or row.strays))
@@ -270,11 +278,14 @@ def step(row: Row, seen: Observation) -> tuple[Row, list[Effect]]:
         ):
             if row.remedy is Remedy.JOIN:
                 return replace(row, remedy=Remedy.LEAVE), []
-            return replace(row, strays=()), [Dismiss(row.wish.held_id)] if seen.is_forbidden else []
+            row = replace(row, strays=())
+            return _dismiss(row, row.wish.held_id) if seen.is_forbidden else (row, [])
         case Heard() if row.signed and row.has_signed(seen.event_id):
             return _on_outcome(row, row.signed, seen.outcome)
         case Failed() if row.signed and row.has_signed(seen.event_id):
             owed = seen.withdrawal and replace(row.signed, event=seen.withdrawal, is_repeated=True)
+            if owed and seen.is_refused:
+                row = replace(row, reminders=(*row.reminders, owed))
             return replace(row, signed=owed, is_awaited=False), []
         case Ended():
             return _with_stray(row, seen.event_id), []
@@ -300,7 +311,7 @@ def step(row: Row, seen: Observation) -> tuple[Row, list[Effect]]:
 
 def _on_wish(row: Row, seen: Wished) -> Row:
     if row.is_settled:
-        row = Row(servers=row.servers, doubt=row.doubt, watched=row.watched)
+        row = replace(row, remedy=Remedy.LEAVE, needs_invite=False)
     row = replace(row, servers=_first_of(*seen.servers, *row.servers))
     if row.is_awaited and row.wish == seen.wish:
         return row
@@ -320,7 +331,12 @@ def _on_giving_up(row: Row, is_final: bool) -> tuple[Row, list[Effect]]:
         return row, []
     if not is_final:
         row = replace(row, strays=_first_of(*row.strays, row.wish.held_id))
-    return row, [Dismiss(row.wish.held_id)]
+    return _dismiss(row, row.wish.held_id)
+
+
+def _dismiss(row: Row, pending_id: str) -> tuple[Row, list[Effect]]:
+    is_doubted = row.doubt and row.doubt.invite_id == pending_id
+    return replace(row, doubt=None) if is_doubted else row, [Dismiss(pending_id)]
 
 
 def _on_draft(row: Row, seen: Drafted) -> Row:

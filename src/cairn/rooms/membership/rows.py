@@ -53,8 +53,8 @@ class Schedule:
             self.count(member, row, 1)
 
     def count(self, member: str, row: Row, sign: int) -> None:
-        if row.signed:
-            self.sizes += {row.signed.event.sender: sign * len(row.signed.event.json)}
+        for signed in filter(None, (row.signed, *row.reminders)):
+            self.sizes += {signed.event.sender: sign * len(signed.event.json)}
         if watched := len(row.watched) + bool(row.doubt and row.number):
             self.sizes += {member: sign * (watched * WATCHED_BYTES + len(row.wish.content))}
 
@@ -140,7 +140,7 @@ def offer_retries(shard: Shard) -> None:
         elif since_ms < ago_ms(shard, DAY_MS):
             advance(shard, room_id, member, Aged())
         row = read(shard, room_id, member)
-        has_move = next_move(row, None) or row.doubt or row.watched
+        has_move = next_move(row, None) or (row.is_settled and not row.is_empty)
         if has_move and not offer_task(shard, room_id, RETRY_HANDSHAKE, member.encode()):
             return
         if key in due:

@@ -1,6 +1,6 @@
 """Inviting another server's user. The room gets the invite only once that server has signed it."""
 
-from hashlib import sha256
+import secrets
 
 import msgspec
 
@@ -76,6 +76,8 @@ async def invite_remote(
 async def finish_invite(front: Front, room_id: str, invitee: str) -> None:
     while invitation := await front.cluster.call(unsettled_invite, room_id, invitee):
         await _send(front, invitation)
+    for signed in await front.cluster.call(reminders, room_id, invitee):
+        await _send(front, Invitation(signed, []))
 
 
 async def _send(front: Front, invitation: Invitation) -> bool:
@@ -92,7 +94,7 @@ async def _send(front: Front, invitation: Invitation) -> bool:
             event = with_signatures_of(server, event, answer.get("event"), version)
         else:  # A withdrawal is in no room, so it goes in a transaction of its own.
             body = {"origin": front.server_name, "origin_server_ts": event.origin_server_ts}
-            uri = endpoint("v1/send/{}", "withdrawal-" + sha256(pdu).hexdigest()[:32])
+            uri = endpoint("v1/send/{}", "withdrawal-" + secrets.token_hex(16))
             await put(front, server, uri, body | {"pdus": [decode_object(pdu)]})
     except MatrixError as error:
         if outcome := outcome_of(error):
@@ -161,6 +163,14 @@ def unsettled_invite(
     return Invitation(signed, preview)
 
 
+@operation("membership.reminders")
+def reminders(shard: Shard, room_id: str, invitee: str) -> list[Signed]:
+    room, is_behind = open_room(shard, room_id), is_owed(shard, room_id, server_of(invitee))
+    if room is None or is_behind or not _can_withdraw(room, invitee):
+        return []
+    return list(machine.due_reminders(rows.read(shard, room_id, invitee)))
+
+
 @operation("membership.settle_invite")
 def settle_invite(shard: Shard, room_id: str, event: Event, outcome: Outcome) -> bool:
     """Take the answer to an invite or a withdrawal. Whether the room has the event."""
@@ -175,7 +185,7 @@ def settle_invite(shard: Shard, room_id: str, event: Event, outcome: Outcome) ->
         seen: machine.Observation = Heard(event_id, Outcome.STORED if is_stored else outcome)
         is_void = not is_stored or room.membership(invitee) == "leave"  # A later event has won.
         if is_invite and is_void and machine.may_be_shown(row.signed, outcome):
-            seen = machine.Failed(event_id, withdrawal_of(room, event))
+            seen = machine.Failed(event_id, withdrawal_of(room, event), outcome is Outcome.REFUSED)
         rows.advance(shard, room_id, invitee, seen)
         if is_stored:
             if not row.signed.is_repeated:
