@@ -26,7 +26,7 @@ from cairn.move import cutover, inspection, source, status
 cutover.READYING_PATIENCE_S, move.LATE_REPLIES_PATIENCE_S = 12.0, 0.0
 if os.path.exists({digests!r}):
     status.STALL_PATIENCE_S = 1.0
-read, note, digest = source._recently_trimmed, Timing.note, inspection.digest_page
+read, note, digest = source.read_news.function, Timing.note, inspection.digest_page
 
 def digest_unless_starved(*arguments):
     if os.path.exists({digests!r}):
@@ -37,7 +37,7 @@ async def read_slowly(*arguments):
     await asyncio.sleep(3.5 * os.path.exists({copy!r}))
     return await read(*arguments)
 
-source._recently_trimmed, inspection.digest_page = read_slowly, digest_unless_starved
+source.read_news.function, inspection.digest_page = read_slowly, digest_unless_starved
 Timing.note = lambda self, s, code: note(self, s + 9 * os.path.exists({replies!r}), code)
 """
 

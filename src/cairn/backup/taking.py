@@ -27,6 +27,7 @@ from cairn.cluster.directory import Head, Manifest, Tenure, ensemble_key
 from cairn.cluster.shard.blobs import catalogue_of, is_listed, may_recur, shard_of_blob
 from cairn.move import pairing, source
 from cairn.move.cutover import Phase
+from cairn.move.inspection import Excerpt
 from cairn.move.state import parse_head, read_standing
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
@@ -194,7 +195,7 @@ class _Backup:
         manifest = directory.decode(stored, type=Manifest) if stored else Manifest()
         tail: list[bytes] = []
         while (after := manifest.trimmed + len(tail)) < head.sequence:
-            excerpt: source.Excerpt = await source.read_log.function(self._source, index, after)
+            excerpt: Excerpt = await source.read_log.function(self._source, index, after)
             later = excerpt.manifest
             if later.trimmed <= after:
                 tail += excerpt.records[: head.sequence - after]

@@ -36,6 +36,8 @@ DEPARTURE_KEY, ARRIVAL_KEY = b"c/departure", b"c/arrival"
 """The state of a move out of this cluster, and of the one into it."""
 COPYING_KEY = b"c/copying"
 """Changes often while a move or a backup needs every record to go through the log."""
+BACKUP_KEY = b"c/backup"
+"""The last report of a continuous backup."""
 HEAD_SPAN = Span(b"h/", prefix_end(b"h/"))
 ENSEMBLE_SPAN = Span(b"l/", prefix_end(b"l/"))
 RECORD_SPAN = Span(b"r/", prefix_end(b"r/"))
@@ -175,6 +177,7 @@ class View(msgspec.Struct, frozen=True):
     copying: bytes | None = None
     granted_shares: dict[str, float] = {}
     declarations: dict[str, bytes] = {}
+    backup: bytes | None = None
 
     @property
     def pressure(self) -> Pressure:
@@ -235,6 +238,7 @@ def parse_view(rows: list[Row]) -> View:
         pace=decode(values[PACE_KEY], type=tuple[int, ...]) if PACE_KEY in values else None,
         rotations=values.get(ROTATIONS_KEY),
         copying=values.get(COPYING_KEY),
+        backup=values.get(BACKUP_KEY),
         granted_shares=decode(values.get(SHARES_KEY) or encode({}), type=dict[str, float]),
         declarations={
             key.removeprefix(DECLARATION_PREFIX).decode(): value

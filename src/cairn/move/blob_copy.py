@@ -12,13 +12,15 @@ from cairn.runtime.errors import Unavailable
 from cairn.storage.vault.striped import StripedVault
 
 HURRIED_REST_S, CALM_REST_S = 0.25, 0.85
-"""Between rounds, with and without a cutover near. Each round costs every node of both logs, and
-must come before the old cluster trims the records that it wants."""
+"""Between rounds, with and without a cutover near. A round with news costs the new cluster a
+commit, however few records it brings."""
 COPIES_PER_LANE = 4
 NAMES_PER_COMPARISON = 1000
 THROTTLE_POLL_S = 0.05
 MOST_SLOWING = 5
-"""How many times slower a first copy goes from a front that has no CPU to spare. It still ends."""
+"""How many times slower the copy goes for an old cluster that has no CPU to spare. It still ends,
+since that shortage may be the reason for the move."""
+LATE_FOR_S = MOST_SLOWING * CALM_REST_S + 1
 REST_WHEN_FULL_S = 1.0
 """A blob's size is known only once it has been fetched, so a refusal wastes bandwidth."""
 
@@ -45,15 +47,31 @@ class Pipe:
         self.bulk_lane = asyncio.Semaphore(COPIES_PER_LANE)
         self._bytes_per_s = bytes_per_s
         self._paid_until = 0.0
-        self._round: asyncio.Event | None = None
+        self._late_until = 0.0
+        self._round: asyncio.Task[None] | None = None
+
+    def note_lateness(self) -> None:
+        """The old cluster's requests are waiting for CPU."""
+        self._late_until = monotonic_s() + LATE_FOR_S
+
+    def is_giving_way(self) -> bool:
+        return monotonic_s() < self._late_until and not self.is_hurried()
+
+    async def give_way(self, took_s: float) -> None:
+        """After a step that can wait, rest for a multiple of its time while requests are late."""
+        due = monotonic_s() + (MOST_SLOWING - 1) * took_s
+        while self.is_giving_way() and monotonic_s() < due:
+            await asyncio.sleep(min(due - monotonic_s(), HURRIED_REST_S))
 
     async def next_round(self) -> None:
         """A worker's shards follow in step, so that they share frames, reads and commits."""
-        if self._round is None or self._round.is_set():
-            self._round = asyncio.Event()
-            rest_s = HURRIED_REST_S if self.is_hurried() else CALM_REST_S
-            asyncio.get_running_loop().call_later(rest_s, self._round.set)
-        await self._round.wait()
+        if self._round is None or self._round.done():
+            self._round = asyncio.create_task(self._rest())
+        await asyncio.shield(self._round)
+
+    async def _rest(self) -> None:
+        await asyncio.sleep(HURRIED_REST_S if self.is_hurried() else CALM_REST_S)
+        await self.give_way(CALM_REST_S)
 
     async def carry(self, name: str, gives_way: bool) -> int:
         pieces: list[bytes] = []
@@ -124,7 +142,10 @@ class Shelf:
                 name = queue.pop()
                 try:
                     async with lane:
+                        began_s = monotonic_s()
                         await self._copy(name)
+                        if self.gives_way:
+                            await self._pipe.give_way(monotonic_s() - began_s)
                 except Unavailable as error:
                     failures.append(error)
 

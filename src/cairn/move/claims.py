@@ -22,7 +22,9 @@ from cairn.runtime.tasks import Tasks
 from cairn.services.budget.meter import Meter
 from cairn.services.budget.policy import CLOSES_ABOVE, LEAD_S
 
-MEASURE_INTERVAL_S = 0.25
+MEASURE_INTERVAL_S, ROOMY_INTERVAL_S, ROOMY_SHARE = 0.25, 3.0, 0.25
+"""Each measurement costs every node a walk of its disk. They are further apart while all claims
+together take under that share of the room left."""
 ABANDONED_S = 120.0
 """A claim that is never finished was made by a worker that has died."""
 WAIT_S = 0.1
@@ -55,16 +57,17 @@ class ClaimKeeper:
 
     def grant(self, name: str, blob_bytes: int, row_bytes: int) -> Answer:
         """It never waits for the nodes, as a dead one would hold up a cutover."""
-        is_due = clock.monotonic_s() > self._measured_at + MEASURE_INTERVAL_S
-        if is_due and (self._measuring is None or self._measuring.done()):
-            self._measuring = self._tasks.spawn(self.measure())
         if self._headroom is None:
+            self._measure_every(MEASURE_INTERVAL_S)
             return Answer.LATER
         stripe, row, _ = self._meter.lane_costs()
         size = blob_bytes * stripe + row_bytes * (row - stripe)
+        total = size + sum(each.disk_bytes for each in self._claims.values())
+        is_roomy = total < ROOMY_SHARE * self._headroom
+        self._measure_every(ROOMY_INTERVAL_S if is_roomy else MEASURE_INTERVAL_S)
         if size > self._headroom:
             return Answer.FULL
-        if size + sum(each.disk_bytes for each in self._claims.values()) > self._headroom:
+        if total > self._headroom:
             return Answer.LATER
         self._claims[name] = Claim(size, clock.monotonic_s() + ABANDONED_S)
         return Answer.GRANTED
@@ -72,6 +75,11 @@ class ClaimKeeper:
     def finish(self, name: str) -> None:
         if claim := self._claims.get(name):
             claim.measured_by_s = clock.monotonic_s() + LEAD_S
+
+    def _measure_every(self, interval_s: float) -> None:
+        is_due = clock.monotonic_s() > self._measured_at + interval_s
+        if is_due and (self._measuring is None or self._measuring.done()):
+            self._measuring = self._tasks.spawn(self.measure())
 
     async def measure(self) -> None:
         began = clock.monotonic_s()

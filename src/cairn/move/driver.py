@@ -50,13 +50,12 @@ class Driver:
         if not front.is_in_charge():
             if self._waited_s() < HELP_AFTER_S[phase]:
                 return
-            await asyncio.sleep(HELPER_REST_S)
+            # Before the seal nobody waits, so all the helpers together ask as often as one.
+            helpers = len(front.cluster.view.fronts()) if phase is Phase.READYING else 1
+            await asyncio.sleep(min(HELPER_REST_S * max(1, helpers), HELP_AFTER_S[phase]))
         began_s = monotonic_s()
         sighting = await read_sighting(log, front.cluster.shard_count)
         is_readying = sighting.departure.phase is Phase.READYING
-        if is_readying:
-            # The seal is refused until every owner has left its ledgers.
-            await self._source.keep_records_in_log()
         rotations = await read_key(log, ROTATIONS_KEY) if is_readying else None
         try:
             heir = sighting.departure.target
@@ -68,6 +67,10 @@ class Driver:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(ANSWER_PATIENCE_S):
                     replies += await self._peer.call(target.ask, request)
+        if is_readying and replies:
+            # The seal is refused until every owner has left its ledgers. That slows every commit,
+            # so it is not asked for while the new cluster may never become ready.
+            await self._source.keep_records_in_log()
         if phase is Phase.READYING and self._waited_s() < ALERTING_S:
             await asyncio.sleep(min(HELPER_REST_S, ALERTING_S - self._waited_s()))
             return

@@ -6,6 +6,7 @@ from collections import deque
 import msgspec
 
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.worker import Worker
 from cairn.move import inspection
 from cairn.move.blob_copy import Pipe
@@ -22,6 +23,8 @@ from cairn.runtime.tasks import Tasks
 from cairn.services.budget.meter import Meter
 
 TERMS_INTERVAL_S = 0.5
+LOGGED_SHARE, MOST_LOGGED_BYTES = 1 / 8, 2 << 20
+"""For copied records: of the log's allowance for all shards, and the most for one."""
 RATE_SAMPLES = 20
 PROOF_PATIENCE_S = 2.0
 WARMING_UP_S, CRAWLING_SHARE = 30.0, 0.1
@@ -100,7 +103,10 @@ class Follower:
             self.mirrors.pop(index).stop()
         for index in mine - self.mirrors.keys():
             replica = worker.controllers[index].replica
-            self.mirrors[index] = Mirror(replica, self._commits, self._pipe, worker.has_lease)
+            share = int(allowances(self._access.charter).log * LOGGED_SHARE) // worker.shard_count
+            self.mirrors[index] = Mirror(
+                replica, self._commits, self._pipe, worker.has_lease, min(share, MOST_LOGGED_BYTES)
+            )
 
     def _disconnect(self) -> None:
         while self.mirrors:

@@ -6,18 +6,22 @@ import msgspec
 from xxhash import xxh3_128_digest
 
 from cairn.cluster.commit.archiver import Archiver
+from cairn.cluster.commit.ensembles import CHUNK_RECORDS
 from cairn.cluster.commit.holding import Holding
 from cairn.cluster.commit.replica import ROWS_PER_SLICE, Replica
+from cairn.cluster.directory import Head, Manifest, Tenure, decode
 from cairn.cluster.shard.blobs import CATALOGUE, Staging
 from cairn.cluster.worker import Worker
 from cairn.move.pairing import Size
+from cairn.move.state import parse_head
 from cairn.net.rpc.peers import remote
-from cairn.runtime.clock import monotonic_s
+from cairn.runtime.clock import cpu_s, monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.holdings import held_by_class
 from cairn.storage.engine import prefix_end
 
-DIGESTING_S = 0.25
+DIGESTING_CPU_S, DIGESTING_S = 0.05, 2.0
+"""A call ends after either."""
 REST_PER_WORK = 4
 """Digests take at most a fifth of an old worker's time."""
 
@@ -27,6 +31,21 @@ class Page(msgspec.Struct, array_like=True, frozen=True):
 
     sequence: int
     digest: bytes
+
+
+class Excerpt(msgspec.Struct, frozen=True):
+    """One shard's committed records. The head is no older than the manifest."""
+
+    head: Head
+    manifest: Manifest
+    records: list[bytes]
+    """Consecutive, from the one asked for. Empty if that one is out of reach."""
+    owner: str = ""
+    """The owner's incarnation, if there is one. It changes when the disks are put back."""
+    staged: list[str] = []
+    """Blobs that the owner is writing, and may be about to list."""
+    is_late: bool = False
+    """The cluster is so short of CPU that its requests wait."""
 
 
 class Inventory(msgspec.Struct, frozen=True):
@@ -73,26 +92,33 @@ async def digest_pages(inspector: Inspector, index: int, start: bytes) -> list[P
     """Writes go on between pages, so each names the record that it is exact for."""
     pages: list[Page] = []
     following: bytes | None = start
-    deadline = monotonic_s() + DIGESTING_S
-    while following is not None and (not pages or monotonic_s() < deadline):
+    deadline, spent_s = monotonic_s() + DIGESTING_S, 0.0
+    while following is not None and monotonic_s() < deadline and spent_s < DIGESTING_CPU_S:
         async with inspector.digesting:
-            holding, began = inspector.owned(index)[0], monotonic_s()
+            holding, began, used_s = inspector.owned(index)[0], monotonic_s(), cpu_s()
             digest, following = digest_page(holding.replica, following)
+            spent_s += cpu_s() - used_s
             pages.append(Page(holding.sequence, digest))
             await asyncio.sleep((monotonic_s() - began) * REST_PER_WORK)
     return pages
 
 
 @remote("move.read_tail")
-async def read_tail(
-    inspector: Inspector, index: int, after: int
-) -> tuple[bytes | None, list[bytes]]:
-    """The head and the next committed records, which the log lacks while they are in ledgers.
+async def read_tail(inspector: Inspector, index: int, after: int, reader: str = "") -> Excerpt:
+    """The next committed records. Those that follow are kept for a reader that gives its name.
 
     There are none if the first of them has left the owner's memory, for the log or the vault.
     """
-    holding = inspector.owned(index)[0]
-    return holding.head, holding.recent.after(after) or []
+    holding, archiver = inspector.owned(index)
+    if reader:
+        holding.recent.keep_for(reader, after)
+    return Excerpt(
+        parse_head(holding.head),
+        archiver.manifest,
+        holding.recent.after(after, CHUNK_RECORDS) or [],
+        decode(holding.tenure, type=Tenure).incarnation,
+        sorted(holding.shard.local(Staging).names),
+    )
 
 
 @remote("move.take_inventory")

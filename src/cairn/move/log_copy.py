@@ -9,7 +9,7 @@ import contextlib
 
 from cairn.cluster import directory
 from cairn.cluster.directory import Head, Manifest
-from cairn.move.source import Excerpt
+from cairn.move.inspection import Excerpt
 from cairn.move.state import ARRIVING, parse_head
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Row

@@ -13,7 +13,7 @@ from cairn.cluster.shard.overlay import Writes
 from cairn.move import source, space
 from cairn.move.blob_copy import Pipe, Shelf
 from cairn.move.claims import FULL
-from cairn.move.inspection import read_catalogue
+from cairn.move.inspection import Excerpt, read_catalogue
 from cairn.move.log_copy import GroupCommit, LogCopy
 from cairn.move.state import ARRIVING
 from cairn.move.verifier import Mismatch, Verifier
@@ -26,10 +26,12 @@ from cairn.storage.log import read_key
 logger = logging.getLogger(__name__)
 
 FOLLOW_INTERVAL_S = 0.25
-BLOB_INTERVAL_S = 0.05
-PREFETCH_INTERVAL_S = 1.0
+ARCHIVE_INTERVAL_S, MOST_LOGGED_RECORDS = 60.0, 4096
+"""A busy shard replaces its snapshot and segments every few seconds. The copy has the same records
+in its log, so it takes up a manifest only when those are this old, this many, or too large."""
 PIN_INTERVAL_S = 5.0
 SWEEP_INTERVAL_S, PURGE_INTERVAL_S = 10.0, 1.0
+GIVING_WAY = "it goes slower while the old cluster is short of CPU"
 MENDING = "the new cluster has lost fragments, which are being rebuilt or copied again"
 
 
@@ -52,9 +54,19 @@ def _marks(head: Head, manifest: Manifest) -> tuple[int, ...]:
     return head.sequence, manifest.trimmed, manifest.snapshot_sequence
 
 
+def _is_older(excerpt: Excerpt, held: tuple[int, ...]) -> bool:
+    offered = _marks(excerpt.head, excerpt.manifest)
+    return any(theirs < ours for theirs, ours in zip(offered, held, strict=True))
+
+
 class Mirror:
     def __init__(
-        self, replica: Replica, commits: GroupCommit, pipe: Pipe, has_lease: Callable[[], bool]
+        self,
+        replica: Replica,
+        commits: GroupCommit,
+        pipe: Pipe,
+        has_lease: Callable[[], bool],
+        most_logged_bytes: int,
     ) -> None:
         self._index = replica.index
         self._replica = replica
@@ -65,6 +77,15 @@ class Mirror:
         self._shelf = Shelf(replica.index, pipe)
         self._verifier = Verifier(replica)
         self._offered = Manifest()
+        self._is_out_of_reach = False
+        """The next record is only in the offered manifest's blobs."""
+        self._most_logged_bytes = most_logged_bytes
+        self._logged_bytes = 0
+        """Of records, since a manifest was last taken up."""
+        self._staged: set[str] = set()
+        self._lingering: set[str] = set()
+        """Blobs that were staged in each of the last two excerpts."""
+        self._has_applied = asyncio.Event()
         self._catalogue: dict[str, int] = {}
         self._owed: set[str] = set()
         """Listed blobs that may not have been copied."""
@@ -79,7 +100,7 @@ class Mirror:
         self._obstacle = ""
         self._compared_under: str | None = None
         """The old cluster's owner of the shard when the blobs were last compared with its own."""
-        self._sweep_due = self._purge_due = 0.0
+        self._sweep_due = self._purge_due = self._archive_due = 0.0
         self._stepping = asyncio.Lock()
         self._is_loaded = False
         self._tasks = Tasks()
@@ -90,10 +111,10 @@ class Mirror:
         self._replica.on_replay = None
 
     def progress(self) -> Progress:
-        sizes, manifest = self._shelf.sizes, self._copy.manifest
+        sizes, manifest = self._shelf.sizes, self._offered
         held = sum(size for name, size in self._catalogue.items() if name in sizes)
-        if self._is_behind_log():
-            held += sum(sizes.get(name, 0) for name in self._offered.blobs())
+        if self._is_out_of_reach:
+            held += sum(sizes.get(name, 0) for name in manifest.blobs())
         else:
             held += manifest.snapshot_bytes + manifest.segment_bytes()
         lag_s = None if self._whole_at is None else monotonic_s() - self._whole_at
@@ -101,6 +122,7 @@ class Mirror:
         is_verified = self._verifier.start is None and is_sound
         obstacle = self._obstacle or ("" if is_sound or not self._is_loaded else MENDING)
         obstacle = FULL if self._pipe.space.is_full() else obstacle
+        obstacle = obstacle or (GIVING_WAY if self._pipe.is_giving_way() and lag_s is None else "")
         drain_s = max(self._round_s, (lag_s or 0.0) - self._round_s)
         pages = self._verifier.first_pages
         return Progress(held, lag_s, is_verified, self._mismatches, obstacle, drain_s, pages)
@@ -137,9 +159,9 @@ class Mirror:
         self._is_loaded = True
         self._replica.on_replay = self._note_blobs
         self._tasks.repeat(self._try_to_follow, 0)
-        self._tasks.repeat(self._copy_owed, BLOB_INTERVAL_S)
-        self._tasks.repeat(self._tend_archive, FOLLOW_INTERVAL_S)
-        self._tasks.repeat(self._prefetch, PREFETCH_INTERVAL_S)
+        self._tasks.repeat(self._finish_round, 0)
+        self._tasks.repeat(self._tend_archive, 0)
+        self._tasks.repeat(self._prefetch, 0)
         self._tasks.repeat(self._pin_if_behind, PIN_INTERVAL_S)
         self._tasks.repeat(self._mend, SWEEP_INTERVAL_S)
 
@@ -150,12 +172,12 @@ class Mirror:
         is_weak = any(name in archived or name in self._catalogue for name in shelf.weak)
         return archived <= shelf.sizes.keys() and not (self._lost or is_weak)
 
-    def _is_behind_log(self) -> bool:
-        return self._copy.head.sequence < self._offered.trimmed
+    async def _rest(self) -> None:
+        is_paced = self._verifier.start is None or self._pipe.is_giving_way()
+        await (self._pipe.next_round() if is_paced else asyncio.sleep(FOLLOW_INTERVAL_S))
 
     async def _try_to_follow(self) -> None:
-        is_verified = self._verifier.start is None
-        await (self._pipe.next_round() if is_verified else asyncio.sleep(FOLLOW_INTERVAL_S))
+        await self._rest()
         try:
             await self._follow()
         except Exception as error:
@@ -166,18 +188,19 @@ class Mirror:
     async def _follow(self) -> None:
         async with self._stepping:
             start, pages = self._verifier.start, []
-            if start is not None and self._applied_at is not None and not self._is_behind_log():
+            if start is not None and self._applied_at is not None and not self._is_out_of_reach:
                 pages = await self._pipe.peer.call(source.read_digests, self._index, start)
             asked_at = monotonic_s()
-            if not await self._copy_records():
+            if (fresh := await self._copy_records()) is None:
                 return
             if start is not None:
                 try:
-                    await self._verifier.compare(start, pages)
+                    await self._verifier.compare(start, pages, *fresh)
                 except Mismatch as error:
                     logger.error("Shard %d is being rebuilt: %s", self._index, error)
                     self._mismatches += 1
                     self._replica.erase()
+                await self._replica.take_records(*fresh)
             if self._replica.sequence != self._copy.head.sequence:
                 async with self._pipe.space.claiming(row_bytes=self._bytes_to_restore()):
                     await self._replica.catch_up()
@@ -185,6 +208,7 @@ class Mirror:
                 return
             await self._list_blobs()
             self._applied_at = asked_at
+            self._has_applied.set()
 
     async def _has_strayed(self) -> bool:
         """The head's digest is the old cluster's, and the engine's comes from the records here."""
@@ -211,7 +235,7 @@ class Mirror:
         self._catalogue, self._owed = {}, set()
         self._mismatches += 1
 
-    async def _check_descent(self, excerpt: source.Excerpt, held: tuple[int, ...]) -> bool:
+    async def _check_descent(self, excerpt: Excerpt, held: tuple[int, ...]) -> bool:
         """Whether the excerpt can be a later state of what is held. If not, that is dropped."""
         if self._compared_under is None or excerpt.owner not in ("", self._compared_under):
             if impostors := await self._shelf.find_impostors():
@@ -219,8 +243,7 @@ class Mirror:
                 await self._shelf.discard(impostors)
                 return False
             self._compared_under = excerpt.owner
-        offered = _marks(excerpt.head, excerpt.manifest)
-        if any(theirs < ours for theirs, ours in zip(offered, held, strict=True)):
+        if _is_older(excerpt, held):
             await self._start_over("it is ahead of the old cluster's")
             return False
         return True
@@ -231,23 +254,39 @@ class Mirror:
         size = sum(segment.size for segment in manifest.segments if segment.last > applied)
         return size + manifest.snapshot_bytes * (applied < manifest.snapshot_sequence)
 
-    async def _copy_records(self) -> bool:
-        """Whether this log now has all that the old one had when this began."""
-        goal = None
+    async def _copy_records(self) -> tuple[int, list[bytes]] | None:
+        """None unless this log now has all that the old one had when this began.
+
+        Otherwise the last few records that it was given, after the number that they follow.
+        """
+        goal, peer = None, self._pipe.peer
         while goal is None or self._copy.head.sequence < goal:
             after, held = self._copy.head.sequence, _marks(self._copy.head, self._copy.manifest)
-            excerpt = await self._pipe.peer.call(source.read_log, self._index, after, True)
+            excerpt = await peer.call(source.read_news, self._index, after, "move")
+            if _is_older(excerpt, held):
+                excerpt = await peer.call(source.read_log, self._index, after, True)
             if not await self._check_descent(excerpt, held):
-                return False
-            self._offered, goal = excerpt.manifest, goal or excerpt.head.sequence
-            if (self._is_behind_log() and not excerpt.records) or self._log.is_crowded():
-                return False
-            async with self._pipe.space.claiming(row_bytes=sum(map(len, excerpt.records))):
+                return None
+            self._note_offer(after, excerpt)
+            if self._is_out_of_reach or self._log.is_crowded():
+                return None
+            goal, size = goal or excerpt.head.sequence, sum(map(len, excerpt.records))
+            async with self._pipe.space.claiming(row_bytes=size):
                 await self._copy.append(after, excerpt)
+            self._logged_bytes += size
             is_durable = self._copy.head.sequence == after + len(excerpt.records)
-            if is_durable and excerpt.records and self._verifier.start is None:
-                await self._replica.take_records(after, excerpt.records)
-        return True
+            records = excerpt.records if is_durable else []
+            if records and self._verifier.start is None:
+                await self._replica.take_records(after, records)
+        return after, records
+
+    def _note_offer(self, after: int, excerpt: Excerpt) -> None:
+        self._offered = excerpt.manifest
+        self._is_out_of_reach = after < excerpt.manifest.trimmed and not excerpt.records
+        self._lingering = self._staged.intersection(excerpt.staged)
+        self._staged = set(excerpt.staged)
+        if excerpt.is_late:
+            self._pipe.note_lateness()
 
     async def _list_blobs(self) -> None:
         """Rows that came from a snapshot passed through no record, so they are read here."""
@@ -267,6 +306,12 @@ class Mirror:
                     self._catalogue[name] = int.from_bytes(size)
                     self._owed.add(name)
 
+    async def _finish_round(self) -> None:
+        """In a task of its own, so that records go on arriving while blobs do."""
+        await self._has_applied.wait()
+        self._has_applied.clear()
+        await self._copy_owed()
+
     async def _copy_owed(self) -> None:
         applied_at, names = self._applied_at, set(self._owed)
         await self._shelf.fetch(names, self._pipe.needed_lane)
@@ -278,27 +323,40 @@ class Mirror:
     async def _prefetch(self) -> None:
         """Copy blobs as they are written, so that a large merge is here before it is published."""
         await self._pipe.next_round()
-        inventory = await self._pipe.peer.call(source.read_inventory, self._index)
-        await self._shelf.fetch(inventory.staged, self._pipe.bulk_lane)
+        await self._shelf.fetch(self._lingering, self._pipe.bulk_lane)
 
     async def _pin_if_behind(self) -> None:
-        if self._applied_at is None or self._is_behind_log():
+        if self._applied_at is None or self._is_out_of_reach:
             await self._pipe.peer.call(source.pin, self._index)
 
     async def _tend_archive(self) -> None:
         """Sweeping shares this task, so that it never takes a blob that is about to be adopted."""
+        await self._rest()
         if self._pipe.space.is_short_of_space() and monotonic_s() > self._purge_due:
             self._purge_due = monotonic_s() + PURGE_INTERVAL_S
             await self._purge()
-        if self._copy.is_older_than(manifest := self._offered):
+        if self._copy.is_older_than(manifest := self._offered) and self._wants_manifest():
             mismatches = self._mismatches
             await self._shelf.fetch(manifest.blobs(), self._pipe.bulk_lane)
             if self._mismatches == mismatches:  # Or it may be of a history that was dropped.
                 await self._copy.adopt(manifest)
+                self._logged_bytes, self._archive_due = 0, monotonic_s() + ARCHIVE_INTERVAL_S
         await self._shelf.fetch(self._copy.manifest.blobs(), self._pipe.needed_lane)
-        if monotonic_s() > self._sweep_due and not self._is_behind_log():
+        if monotonic_s() > self._sweep_due and not self._is_out_of_reach:
             self._sweep_due = monotonic_s() + SWEEP_INTERVAL_S
             await self._sweep()
+
+    def _wants_manifest(self) -> bool:
+        copy = self._copy
+        return (
+            self._is_out_of_reach
+            or monotonic_s() > self._archive_due
+            or self._logged_bytes > self._most_logged_bytes
+            or copy.head.sequence - copy.manifest.trimmed > MOST_LOGGED_RECORDS
+            or self._log.is_crowded()
+            or self._pipe.space.is_short_of_space()
+            or not self._is_shelf_sound()
+        )
 
     async def _purge(self) -> None:
         """Delete what the old cluster has deleted. Unlike a sweep, it works while full."""

@@ -21,7 +21,7 @@ from cairn.move.channel import Peer
 from cairn.move.comparison import Comparison, compare
 from cairn.move.cutover import Departure, Phase, Refused, Swap
 from cairn.move.pairing import Farewell, Invitation, Size
-from cairn.move.state import TENURES, carry_out, read_standing
+from cairn.move.state import REST_PER_POLL, TENURES, carry_out, read_standing
 from cairn.move.status import SLOW_ADVICE, STALL_PATIENCE_S, CopyWait, Status, status_of
 from cairn.move.target import CopyProgress
 from cairn.runtime import clock
@@ -31,7 +31,7 @@ from cairn.storage.engine import Row
 
 T = TypeVar("T")
 
-POLL_S = 0.25
+POLL_S, LONGEST_STATUS_REST_S = 0.25, 10.0
 PATIENCE_S = 30.0
 """How long a command waits for a cluster that does not answer."""
 PAIRING_PATIENCE_S = 5.0
@@ -144,7 +144,8 @@ class Operator:
             if wait.has_stalled(status, now_s):
                 raise _too_far(f"The copy has gained nothing in {STALL_PATIENCE_S:g} s.", status)
             # A status costs every shard of both clusters some work.
-            await asyncio.sleep(max(POLL_S, now_s - asked_s))
+            rest_s = min(REST_PER_POLL * (now_s - asked_s), LONGEST_STATUS_REST_S)
+            await asyncio.sleep(max(POLL_S, rest_s))
 
     async def status(self) -> Status:
         standing = await _persist(lambda: read_standing(self._log))

@@ -1,11 +1,12 @@
-"""What the old cluster lets the new one read. It knows shards, records and blobs, and no table."""
+"""What a move or a backup reads of a cluster. It knows shards, records and blobs, and no table."""
 
 import asyncio
+import contextlib
 from collections import Counter
 from dataclasses import dataclass
 from math import inf
 
-import msgspec
+from msgspec.structs import replace
 
 from cairn.cluster import directory
 from cairn.cluster.client import Cluster
@@ -16,7 +17,7 @@ from cairn.cluster.commit.replica import RECORDS_PER_READ
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.directory import Manifest, Tenure
 from cairn.move import inspection
-from cairn.move.inspection import Inventory, Page
+from cairn.move.inspection import Excerpt, Inventory, Page
 from cairn.move.pairing import Size
 from cairn.move.state import parse_head
 from cairn.net.rpc.peers import remote
@@ -30,6 +31,8 @@ from cairn.storage.vault.fragment import Fingerprint
 PIN_LIFETIME_MS = 30_000
 PIECE_BYTES = 4 << 20
 EXCERPT_BYTES = MAX_COMMIT_BYTES // 2
+LATE_CALL_S = 0.5
+"""If a call that does next to nothing takes this long, a request takes seconds."""
 
 
 @dataclass(slots=True)
@@ -52,22 +55,30 @@ class Source:
                 raise
 
 
-class Excerpt(msgspec.Struct, frozen=True):
-    """One shard's committed records. The head is no older than the manifest."""
-
-    head: directory.Head
-    manifest: Manifest
-    records: list[bytes]
-    """Consecutive, from the one asked for. Empty if that one is out of reach."""
-    owner: str = ""
-    """The owner's incarnation, if there is one. It changes when the disks are put back."""
-
-
 def owner_address(cluster: Cluster, index: int) -> str:
     plan = cluster.view.plan
     if not plan or not (address := cluster.address_of(plan[index].owner)):
         raise Unavailable(f"Shard {index} has no owner")
     return address
+
+
+@remote("move.read_news")
+async def read_news(source: Source, index: int, after: int, reader: str) -> Excerpt:
+    """For one who follows a shard. While that reader keeps up, it costs no log and no vault a call.
+
+    The owner learns of a commit just after the log, so an excerpt can be a little older than one
+    from `read_log`.
+    """
+    cluster, began_s, excerpt = source.cluster, monotonic_s(), None
+    if cluster.view.seal is None:
+        with contextlib.suppress(Unavailable):
+            address = owner_address(cluster, index)
+            excerpt = await cluster.dialer.call(address, inspection.read_tail, index, after, reader)
+    is_slow = excerpt is not None and monotonic_s() > began_s + LATE_CALL_S
+    if excerpt is None or not (excerpt.records or excerpt.head.sequence == after):
+        excerpt = await read_log.function(source, index, after, True)
+    is_late = is_slow or any(worker.overloaded for worker in cluster.view.workers.values())
+    return replace(excerpt, records=_one_commit_of(excerpt.records), is_late=is_late)
 
 
 @remote("move.read_log")
@@ -87,11 +98,16 @@ async def read_log(source: Source, index: int, after: int, may_use_vault: bool =
     found = await _recently_trimmed(source, manifest, after) if may_use_vault and after else []
     if after + len(found) >= manifest.trimmed:
         found += [record for _, record in rows]
-    head = logged_head[0][1] if logged_head else None
+    head = parse_head(logged_head[0][1] if logged_head else None)
     if ensemble:
         address, known = owner_address(source.cluster, index), after + len(found)
-        head, newest = await source.cluster.dialer.call(address, inspection.read_tail, index, known)
-        found += newest
+        tail = await source.cluster.dialer.call(address, inspection.read_tail, index, known)
+        head, found = tail.head, found + tail.records
+    owner = directory.decode(tenure[0][1], type=Tenure).incarnation if tenure else ""
+    return Excerpt(head, manifest, _one_commit_of(found), owner)
+
+
+def _one_commit_of(found: list[bytes]) -> list[bytes]:
     records: list[bytes] = []
     size = 0
     for record in found[:CHUNK_RECORDS]:
@@ -99,8 +115,7 @@ async def read_log(source: Source, index: int, after: int, may_use_vault: bool =
         if records and size > EXCERPT_BYTES:
             break
         records.append(record)
-    owner = directory.decode(tenure[0][1], type=Tenure).incarnation if tenure else ""
-    return Excerpt(parse_head(head), manifest, records, owner)
+    return records
 
 
 async def _recently_trimmed(source: Source, manifest: Manifest, after: int) -> list[bytes]:
@@ -158,4 +173,4 @@ async def measure(cluster: Cluster) -> Size:
     return Size(sum(s.archived_bytes for s in sizes), sum(s.blob_bytes for s in sizes), reserved)
 
 
-OFFERED = (read_log, read_piece, read_fingerprints, pin, read_digests, read_inventory)
+OFFERED = (read_news, read_log, read_piece, read_fingerprints, pin, read_digests, read_inventory)

@@ -5,6 +5,7 @@ sides apply the same records afterwards, so a page that matched once stays match
 """
 
 import asyncio
+from collections.abc import Sequence
 
 from cairn.cluster.commit.replica import FIRST_KEY, Replica
 from cairn.move.inspection import Page, digest_page
@@ -30,10 +31,16 @@ class Verifier:
             self._erasures, self._start = self._replica.erasures, FIRST_KEY
         return self._start
 
-    async def compare(self, start: bytes, pages: list[Page]) -> None:
-        """Step the copy to each page's record. Pages that it cannot stop at are left for later."""
+    async def compare(
+        self, start: bytes, pages: list[Page], after: int = 0, records: Sequence[bytes] = ()
+    ) -> None:
+        """Step the copy to each page's record. Pages that it cannot stop at are left for later.
+
+        `records` are those that follow `after`, if they are at hand. Others are read from the log.
+        """
         expected: bytes | None = start
         for page in pages:
+            await self._replica.take_records(after, list(records[: max(0, page.sequence - after)]))
             await self._replica.catch_up(page.sequence)
             if expected is None or (self.start, self._replica.sequence) != (
                 expected,

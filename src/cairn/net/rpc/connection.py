@@ -18,6 +18,7 @@ from typing import Any, cast
 import msgspec
 from msgspec import Raw
 
+from cairn.net.rpc.marker import marker
 from cairn.protocol.errors import MatrixError, too_large
 from cairn.runtime.abandonment import Abandoned, await_reply, is_abandoned
 from cairn.runtime.batcher import gatherer
@@ -41,7 +42,7 @@ RECALL_POLL_S = 0.02
 """Well under the kernel's shortest rest between two retransmissions, which is 0.4 s."""
 
 _CALL, _REPLY, _REFUSAL, _UNAVAILABLE, _PING, _PONG = range(6)
-_WITHDRAWAL, _WITHDRAWN_CALL, _ABANDONED = range(6, 9)
+_WITHDRAWAL, _WITHDRAWN_CALL, _ABANDONED, _MARKER = range(6, 10)
 _HEADER = struct.Struct(">BI")
 _LINGER = struct.Struct("ii")
 _TCP_INFO = struct.Struct("xxB")
@@ -89,7 +90,7 @@ class Connection(asyncio.Protocol):
         self._withdrawn: set[int] = set()
         """Our own calls that are withdrawn, and may not have arrived."""
         self._watched_s = 0.0
-        self._last_call = 0
+        self._last_call = self._sent_marker = 0
         self._silent_pings = 0
         self._is_watching = False
         self._onward: Connection | None = None
@@ -293,6 +294,8 @@ class Connection(asyncio.Protocol):
                 self._handlers[name](self, number, body)
             except Exception as error:
                 self.refuse(number, error)
+        elif kind == _MARKER:
+            marker.raise_to(number)
         elif kind == _PING:
             self._send(_PONG, 0, "", NOTHING)
         elif (call := self._calls.pop(number, None)) and not (reply := call[0]).done():
@@ -324,6 +327,9 @@ class Connection(asyncio.Protocol):
         self._is_hurrying = False
         messages, self._unsent, self._unsent_bytes = self._unsent, [], 0
         if messages:
+            if self._sent_marker != marker.number:
+                self._sent_marker = marker.number
+                messages.insert(0, (_MARKER, marker.number, "", NOTHING))
             frame = _encode(messages)
             self._write(_HEADER.pack(WIRE_VERSION, len(frame)) + frame)
 
