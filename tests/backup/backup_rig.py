@@ -1,10 +1,46 @@
 """Restoring a server in the place of one that has been lost."""
 
 import contextlib
+import signal
+import sys
+from pathlib import Path
 
+from cairn.backup.following import UP_TO_DATE
 from sim.servers.cairn import Cairn
 from tests.accounts.members import operator
 from tests.move.moving_rig import in_thread
+from tests.rigs.waiting import eventually
+
+
+class Follower:
+    """`cairn backup --follow`. It ends with the server's other programs at the latest."""
+
+    def __init__(self, server, backups, *options):
+        self.log = backups.with_suffix(".log")
+        self.log.write_text("")
+        command = [Path(sys.executable).parent / "cairn", "backup", "--follow", "--to", backups]
+        self.process = server.programs.start([*command, "--dir", server.data, *options], self.log)
+
+    async def says(self, words=UP_TO_DATE):
+        await eventually(lambda: words in self.said() or self.process.poll() is not None, 90)
+        assert words in self.said()
+        return self
+
+    def said(self):
+        text = self.log.read_text()
+        assert "Traceback" not in text, text
+        return text
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def kill(self):
+        self.process.kill()
+        assert self.process.wait() == -signal.SIGKILL, self.said()
+        self.said()
 
 
 @contextlib.asynccontextmanager

@@ -6,6 +6,7 @@ import os
 import pytest
 
 from cairn.backup import taking
+from cairn.backup.copying import Copier
 from cairn.backup.store import Point, Store
 from cairn.cli.connect import AdminClient
 from cairn.cluster.deployment.access import Access
@@ -57,14 +58,14 @@ async def test_a_blob_is_dropped_under_a_backup_with_a_node_down(
         paths = [path for node in running for path in node.directory.glob("vault/[!.]*/*")]
         return any(parse_file_name(path.name)[1].stripe.size >= 400_000 for path in paths)
 
-    async def copy_after_a_deletion(self, names, real=taking._Backup._copy):
+    async def copy_after_a_deletion(self, names, real=Copier.copy):
         if is_stored():
             path = f"/_synapse/admin/v1/media/{media}"
             await in_thread(AdminClient(server.data).persist, "DELETE", path)
             await eventually(lambda: not is_stored())
         await real(self, names)
 
-    monkeypatch.setattr(taking._Backup, "_copy", copy_after_a_deletion)
+    monkeypatch.setattr(Copier, "copy", copy_after_a_deletion)
     access = Access(Home(server.data))
     try:
         async with asyncio.timeout(50):

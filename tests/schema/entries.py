@@ -18,6 +18,8 @@ CURRENT = FOLDER / "current.txt"
 
 VALUES = {
     "auth graph node": "rooms.store.auth_graph:Node",
+    "backup increment": "backup.store:Increment",
+    "backup report": "backup.report:Report",
     "backup point": "backup.store:Point",
     "checkpoint": "rooms.store.checkpoints:Checkpoint",
     "ledger entry": "storage.ledger:Entry",

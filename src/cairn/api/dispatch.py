@@ -7,6 +7,7 @@ from functools import partial
 import msgspec
 
 from cairn.api.admission import admitted, lane_of
+from cairn.api.credentials import await_backup, changes_credentials
 from cairn.api.http import Reply, Request, Response
 from cairn.api.router import Router
 from cairn.monitoring.activity import COUNTS
@@ -33,10 +34,11 @@ _encode = msgspec.json.Encoder().encode
 async def dispatch(router: Router, request: Request) -> Answer:
     if request.method == "OPTIONS":
         return 204, _PREFLIGHT, b""
-    kind, began = "other", monotonic_s()
+    kind, began, needs_backup = "other", monotonic_s(), False
     try:
         route, arguments = router.find(request.method, request.path)
         kind = route.kind
+        needs_backup = changes_credentials(request.method, route.template, arguments)
         if (lane := lane_of(request)) is None:
             answer = _answer(await route.endpoint(request, **arguments))
         else:
@@ -51,6 +53,8 @@ async def dispatch(router: Router, request: Request) -> Answer:
         # The query is left out, as it may hold an access token.
         logger.exception("Failed to answer %s %s", request.method, request.path)
         answer = refusal(MatrixError(500, "M_UNKNOWN", "Internal server error"))
+    if needs_backup and (unsaved := await await_backup(request.front, route.template, answer[0])):
+        answer = refusal(unsaved)
     COUNTS.requests[kind].note(monotonic_s() - began, answer[0])
     return answer
 

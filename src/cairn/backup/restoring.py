@@ -78,9 +78,9 @@ async def restore_backup(
     budget_bytes: int | None,
     keeps_sessions: bool,
 ) -> Restore:
-    restored_ms = max(clock.now_ms(), point.taken_ms + 1)
+    restored_ms = max(clock.now_ms(), point.instant_ms + 1)
     restore = Restore(
-        point.taken_ms,
+        point.instant_ms,
         restored_ms,
         has_dated_tokens=point.data_format >= DATED_TOKENS_FORMAT,
         ends_sessions=not keeps_sessions,

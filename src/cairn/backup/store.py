@@ -3,6 +3,7 @@
 backup.json           the format, which server this is, and the salt of any recovery key
 points/TIME           one backup: each shard's head and blobs, the signing key and the settings
 points/.order         their names in the order of writing, since a clock may have been wrong
+increments/TIME/N     what a continuous backup has added to that point, an instant in each file
 blobs/CLUSTER/NAME    shared by all backups of a cluster, since a blob never changes
 
 A sound file is never replaced. If a cluster that was put back from a copy has other bytes under a
@@ -16,9 +17,11 @@ import contextlib
 import fcntl
 import os
 import secrets
+import shutil
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 from hashlib import blake2b
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
@@ -41,6 +44,7 @@ from cairn.storage.vault import BlobMissing
 
 FORMAT_VERSION = 2
 """Format 1 is the same, and never encrypted."""
+SERIES_SPACING_MS = 24 * 3600 * 1000
 _FOREIGN_NAMES = {"lost+found"}
 """What a new file system starts with."""
 
@@ -71,6 +75,14 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
     signing_key: bytes
     rotations: bytes | None
     settings: bytes
+    series: str = ""
+    """The same for the points of a continuous backup that follow from one another."""
+    extended_ms: int = 0
+    """The instant of its last increment, once those have been added to it."""
+
+    @property
+    def instant_ms(self) -> int:
+        return self.extended_ms or self.taken_ms
 
     @property
     def name(self) -> str:
@@ -90,6 +102,24 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
         return sum(sum(shard.catalogue.values()) for shard in self.shards)
 
 
+class Growth(msgspec.Struct, array_like=True, frozen=True):
+    """The next records of one shard."""
+
+    index: int
+    head: Head
+    records: list[bytes]
+    catalogue: dict[str, int | None]
+    """The blobs that they list, with their sizes, and those that they drop."""
+
+
+class Increment(msgspec.Struct, frozen=True):
+    """From one instant to the next."""
+
+    taken_ms: int
+    rotations: bytes | None
+    growths: list[Growth]
+
+
 class _Label(msgspec.Struct, frozen=True):
     format: int
     server_name: str = ""
@@ -105,6 +135,9 @@ class BlobFiles:
     def __init__(self, path: Path, cipher: Aead | None) -> None:
         self._path = path
         self._cipher = cipher
+
+    def with_writes_in_memory(self) -> "UnwrittenBlobs":
+        return UnwrittenBlobs(self._path, self._cipher)
 
     def parity_cost(self) -> float:
         return 1.0
@@ -134,6 +167,22 @@ class BlobFiles:
         return 0
 
 
+class UnwrittenBlobs(BlobFiles):
+    """For reading a backup, whose directory may be read-only."""
+
+    def __init__(self, path: Path, cipher: Aead | None) -> None:
+        super().__init__(path, cipher)
+        self.unwritten: dict[str, bytes] = {}
+
+    async def put(self, name: str, data: bytes) -> None:
+        self.unwritten[name] = data
+
+    async def read(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
+        if name in self.unwritten:
+            return self.unwritten[name][offset:][:length]
+        return await super().read(name, offset, length)
+
+
 class Store:
     def __init__(self, path: Path, recovery_key: bytes | None = None) -> None:
         self.path = path.resolve()
@@ -142,6 +191,7 @@ class Store:
         self._label_file = self.path / "backup.json"
         self._points = self.path / "points"
         self._order_file = self._points / ".order"
+        self._increments = self.path / "increments"
         self._blobs = self.path / "blobs"
 
     @property
@@ -160,7 +210,7 @@ class Store:
 
     def needed_blobs(self, branch: str) -> set[str]:
         points = filter(None, map(self._sound_point, self.point_names()))
-        return {name for point in points if point.cluster_id == branch for name in point.blobs()}
+        return set[str]().union(*(self._blobs_in(p) for p in points if p.cluster_id == branch))
 
     @contextlib.contextmanager
     def writing(self, server_name: str, signing_key: bytes) -> Iterator[None]:
@@ -187,6 +237,9 @@ class Store:
             # The root of a mount may belong to another user. All that is in it is private anyway.
             with contextlib.suppress(OSError):
                 self.path.chmod(0o700)
+            for pattern in ("points/.*.*[0-9]", "blobs/*/*/.*"):
+                for unfinished in self.path.glob(pattern):
+                    unfinished.unlink()
             yield
 
     @contextlib.contextmanager
@@ -217,20 +270,50 @@ class Store:
         write_checked(self._order_file, order.encode(), self._cipher)
         write_checked(self._points / point.name, msgspec.msgpack.encode(point), self._cipher)
 
+    def extend(self, point: Point, number: int, increment: Increment) -> None:
+        path = self._increments / point.name / f"{number:06}"
+        write_checked(path, msgspec.msgpack.encode(increment), self._cipher)
+
+    def increments(self, point: Point) -> Iterator[Increment]:
+        for number, path in enumerate(sorted((self._increments / point.name).glob("[0-9]" * 6))):
+            try:
+                if int(path.name) != number:
+                    raise Damaged(f"The file before {path} is missing.")
+                yield msgspec.msgpack.decode(read_checked(path, self._cipher), type=Increment)
+            except Damaged as error:
+                remedy = (
+                    "To restore the instant before, move it and the later files beside it away."
+                )
+                raise Damaged(f"{error} {remedy}") from None
+
     def prune(self, keep: int, newest: Point) -> None:
         """Delete the oldest backups, and every file that no other one needs."""
-        others = [name for name in self.point_names() if name != newest.name]
-        kept = [newest]
-        for name in reversed(others):
-            if len(kept) >= keep:
-                (self._points / name).unlink()
-            elif point := self._sound_point(name):
-                kept.append(point)
-        sync_directory(self._points)
-        needed = {self._blobs / each.cluster_id / name for each in kept for name in each.blobs()}
-        for path in self._blobs.glob("*/*/*"):
-            if path not in needed:
-                path.unlink()
+        for path in self.thin_out(keep, newest):
+            path.unlink()
+
+    def thin_out(self, keep: int, newest: Point | None = None) -> list[Path]:
+        """Delete all but `keep` backups, and return the blobs' files that those do not need."""
+        names = self.point_names()
+        sound = [point for point in map(self._sound_point, names) if point and point != newest]
+        kept = _daily([*sound, newest] if newest else sound)[-keep:]
+        # Those that are damaged stay until they are older than all the kept ones.
+        dropped = names[: names.index(kept[0].name)] if len(kept) == keep else []
+        for name in {*dropped, *(point.name for point in sound)} - {point.name for point in kept}:
+            (self._points / name).unlink()
+        if names:
+            sync_directory(self._points)
+        for folder in self._increments.glob("*"):
+            if not (self._points / folder.name).exists():
+                shutil.rmtree(folder)
+        needed = {self._blobs / p.cluster_id / name for p in kept for name in self._blobs_in(p)}
+        return [path for path in self._blobs.glob("*/*/*") if path not in needed]
+
+    def _blobs_in(self, point: Point) -> set[str]:
+        names = point.blobs()
+        with contextlib.suppress(Damaged):
+            for increment in self.increments(point):
+                names.update(*(growth.catalogue for growth in increment.growths))
+        return names
 
     def _sound_point(self, name: str) -> Point | None:
         with contextlib.suppress(Damaged):
@@ -280,7 +363,21 @@ class Store:
             try:
                 fcntl.flock(descriptor, kind | fcntl.LOCK_NB)
             except BlockingIOError:
-                raise SetupError(f"Another backup or restore is using {self.path}.") from None
+                raise SetupError(
+                    f"Another backup or restore is using {self.path}. A continuous backup holds it "
+                    "until it is stopped."
+                ) from None
             yield
         finally:
             os.close(descriptor)
+
+
+def _daily(points: list[Point]) -> list[Point]:
+    """Of a series, only its last point and one a day. The oldest are first."""
+    kept: list[Point] = []
+    for point, following in pairwise(points):
+        is_continued = bool(point.series) and point.series == following.series
+        is_soon = bool(kept) and abs(point.taken_ms - kept[-1].taken_ms) < SERIES_SPACING_MS
+        if not (is_continued and is_soon):
+            kept.append(point)
+    return kept + points[-1:]

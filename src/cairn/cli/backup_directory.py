@@ -9,8 +9,12 @@ _ADDRESS = re.compile(r"[a-z][\w+.@-]*:|[\d.]+:/", re.IGNORECASE)
 """As in s3://bucket, user@host:path and remote:path."""
 
 
-def local_directory(context: click.Context, parameter: click.Parameter, text: str) -> Path:
+def local_directory(
+    context: click.Context, parameter: click.Parameter, text: str | None
+) -> Path | None:
     """Taken for a path, an address would put the backup on the disk that it should outlive."""
+    if text is None:
+        return None
     if _ADDRESS.match(text):
         raise click.BadParameter(
             f"{text} is an address, and backups are kept only in directories. Mount that storage, "

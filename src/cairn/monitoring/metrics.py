@@ -48,6 +48,8 @@ def _cluster(overview: Overview) -> Iterator[Metric]:
     yield _gauge("budget_pressure", "1: uploads are refused. 2: sends too", overview.pressure)
     lag_s = overview.outlook.lag_ms / 1000
     yield _gauge("federation_lag_seconds", "Age of the oldest event waiting to be sent", lag_s)
+    if backup := overview.outlook.backup:
+        yield _gauge("backup_lag_seconds", "Age of the continuous backup", backup.lag_ms / 1000)
 
 
 def _nodes(nodes: list[NodeRow]) -> Iterator[Metric]:

@@ -10,6 +10,7 @@ from humanfriendly import format_timespan
 from msgspec import Struct
 from msgspec.structs import replace
 
+from cairn.backup.report import BackupStatus, backup_status
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.front import Front
@@ -41,6 +42,7 @@ class Outlook(Struct):
     """No room is damaged, or has state that is unverified. None if the shards have yet to say."""
     complete_since_ms: int | None
     unverified_room_ids: list[str] = []
+    backup: BackupStatus | None = None
 
 
 class NodeRow(Struct):
@@ -84,7 +86,7 @@ class _Findings(NamedTuple):
 
 async def read_outlook(front: Front) -> Outlook:
     access = front.service(Site).access
-    return _outlook(*await asyncio.gather(_findings(front), gather_activity(access, False)))
+    return _outlook(front, *await asyncio.gather(_findings(front), gather_activity(access, False)))
 
 
 async def observe(front: Front, with_plots: bool) -> Observation:
@@ -96,7 +98,7 @@ async def observe(front: Front, with_plots: bool) -> Observation:
         _move(front, access),
     )
     view = health.view or front.cluster.view
-    outlook = _outlook(findings, activity)
+    outlook = _outlook(front, findings, activity)
     overview = Overview(
         server_name=front.server_name,
         time_ms=now_ms(),
@@ -125,7 +127,7 @@ async def _findings(front: Front) -> _Findings:
     return _Findings(survey and replace(survey, **flaws._asdict()), flaws)
 
 
-def _outlook(findings: _Findings, activity: dict[str, NodeActivity]) -> Outlook:
+def _outlook(front: Front, findings: _Findings, activity: dict[str, NodeActivity]) -> Outlook:
     survey, flaws = findings
     backlogs = [backlog for node in activity.values() for backlog in node.backlogs]
     lagging = heapq.nlargest(LISTED, backlogs, key=lambda backlog: backlog.lag_ms)
@@ -136,10 +138,12 @@ def _outlook(findings: _Findings, activity: dict[str, NodeActivity]) -> Outlook:
             f"Sending to {lagging[0].server} is {format_timespan(lagging[0].lag_ms // 1000)} "
             "behind. If many servers are, add a node with cairn node add --front."
         )
+    if backup := backup_status(front.cluster.view):
+        warnings += backup.warnings()
     lag_ms = lagging[0].lag_ms if lagging else 0
     since_ms = survey.complete_since_ms if survey else None
     is_sound, room_ids = (flaws.is_sound, flaws.unverified.room_ids) if flaws else (None, [])
-    return Outlook(survey, lag_ms, lagging, warnings, is_sound, since_ms, room_ids)
+    return Outlook(survey, lag_ms, lagging, warnings, is_sound, since_ms, room_ids, backup)
 
 
 def _row(health: Health, node: NodeEntry) -> NodeRow:

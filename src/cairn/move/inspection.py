@@ -11,6 +11,7 @@ from cairn.cluster.commit.holding import Holding
 from cairn.cluster.commit.replica import ROWS_PER_SLICE, Replica
 from cairn.cluster.directory import Head, Manifest, Tenure, decode
 from cairn.cluster.shard.blobs import CATALOGUE, Staging
+from cairn.cluster.shard.overlay import Writes
 from cairn.cluster.worker import Worker
 from cairn.move.pairing import Size
 from cairn.move.state import parse_head
@@ -68,6 +69,15 @@ async def read_catalogue(replica: Replica) -> dict[str, int]:
         key[1:].decode(): int.from_bytes(size)
         async for page in replica.pages(CATALOGUE.prefix, prefix_end(CATALOGUE.prefix))
         for key, size in page
+    }
+
+
+def catalogue_changes(writes: Writes) -> dict[str, int | None]:
+    """The blobs that these writes list, with their sizes, and those that they drop."""
+    return {
+        key[1:].decode(): None if size is None else int.from_bytes(size)
+        for key, size in writes.items()
+        if key.startswith(CATALOGUE.prefix)
     }
 
 

@@ -8,12 +8,11 @@ import msgspec
 
 from cairn.cluster.commit.replica import Replica
 from cairn.cluster.directory import SEAL_KEY, Head, Manifest
-from cairn.cluster.shard.blobs import CATALOGUE
 from cairn.cluster.shard.overlay import Writes
 from cairn.move import source, space
 from cairn.move.blob_copy import Pipe, Shelf
 from cairn.move.claims import FULL
-from cairn.move.inspection import Excerpt, read_catalogue
+from cairn.move.inspection import Excerpt, catalogue_changes, read_catalogue
 from cairn.move.log_copy import GroupCommit, LogCopy
 from cairn.move.state import ARRIVING
 from cairn.move.verifier import Mismatch, Verifier
@@ -101,6 +100,7 @@ class Mirror:
         self._compared_under: str | None = None
         """The old cluster's owner of the shard when the blobs were last compared with its own."""
         self._sweep_due = self._purge_due = self._archive_due = 0.0
+        self._swept_at = -ARCHIVE_INTERVAL_S
         self._stepping = asyncio.Lock()
         self._is_loaded = False
         self._tasks = Tasks()
@@ -296,15 +296,13 @@ class Mirror:
             self._owed, self._catalogued_erasures = set(self._catalogue), erasures
 
     def _note_blobs(self, writes: Writes) -> None:
-        for key, size in writes.items():
-            if key.startswith(CATALOGUE.prefix):
-                name = key[1:].decode()
-                if size is None:
-                    self._catalogue.pop(name, None)
-                    self._owed.discard(name)
-                else:
-                    self._catalogue[name] = int.from_bytes(size)
-                    self._owed.add(name)
+        for name, size in catalogue_changes(writes).items():
+            if size is None:
+                self._catalogue.pop(name, None)
+                self._owed.discard(name)
+            else:
+                self._catalogue[name] = size
+                self._owed.add(name)
 
     async def _finish_round(self) -> None:
         """In a task of its own, so that records go on arriving while blobs do."""
@@ -344,7 +342,10 @@ class Mirror:
         await self._shelf.fetch(self._copy.manifest.blobs(), self._pipe.needed_lane)
         if monotonic_s() > self._sweep_due and not self._is_out_of_reach:
             self._sweep_due = monotonic_s() + SWEEP_INTERVAL_S
-            await self._sweep()
+            unlisted = self._shelf.sizes.keys() - self._catalogue - self._copy.manifest.blobs()
+            if unlisted or monotonic_s() > self._swept_at + ARCHIVE_INTERVAL_S:
+                self._swept_at = monotonic_s()
+                await self._sweep()
 
     def _wants_manifest(self) -> bool:
         copy = self._copy

@@ -21,14 +21,15 @@ class Verifier:
         self._erasures = replica.erasures
         self._start: bytes | None = FIRST_KEY
         self._has_finished = False
-        self.first_pages = 0
-        """How many have matched, up to the first time that all had."""
+        self._pages = self.first_pages = 0
+        """The most that matched in one pass, up to the first time that all had. A copy that is
+        rebuilt again and again therefore stops gaining."""
 
     @property
     def start(self) -> bytes | None:
         """The first key that is still to be checked, or None once all are."""
         if self._erasures != self._replica.erasures:
-            self._erasures, self._start = self._replica.erasures, FIRST_KEY
+            self._erasures, self._start, self._pages = self._replica.erasures, FIRST_KEY, 0
         return self._start
 
     async def compare(
@@ -51,6 +52,7 @@ class Verifier:
             if digest != page.digest:
                 raise Mismatch(f"Table {expected[0]} or a later one differs")
             expected = self._start = following
-            self.first_pages += not self._has_finished
+            self._pages += not self._has_finished
+            self.first_pages = max(self.first_pages, self._pages)
             self._has_finished |= following is None
             await asyncio.sleep(0)

@@ -1,6 +1,7 @@
 """`cairn restore`."""
 
 import logging
+from datetime import UTC, datetime
 from pathlib import Path
 
 import click
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from cairn.backup.files import KEY_VARIABLE, recovery_key
 from cairn.backup.fitting import loss_on_restore
+from cairn.backup.growing import open_backup
 from cairn.backup.restoring import check_backup, finish_if_restored, has_served, restore_backup
 from cairn.backup.shards import Tell, patiently
 from cairn.backup.store import BlobFiles, Point, Store
@@ -31,7 +33,12 @@ UNFINISHED = "restoring"
 PASSWORDS = (
     "Passwords that were changed since the backup are back to the old ones, and accounts that were "
     "closed are open again. Admin rights that were removed are back. Repeat those changes, and "
-    "tell your members."
+    "tell your members. With cairn backup --follow, the newest backup has them all."
+)
+FOLLOWED = (
+    "This continuous backup has every sign-out, password and key that was confirmed until {}. "
+    "If the old server ran on after that, repeat the later changes of passwords, accounts and "
+    "admin rights."
 )
 ENDED = "Every session has ended. Members sign in again, and keep their encryption keys."
 KEPT = "The backup's sessions are valid, even those that were signed out since."
@@ -88,8 +95,7 @@ def command(
                 f"{KEY_VARIABLE} is set, but the backups in {store.path} are not encrypted. "
                 "If you made them without it, unset it."
             )
-        point = store.choose(at)
-        files = store.blobs_of(point.cluster_id)
+        point, files = uvloop.run(open_backup(store, at))
         budget_bytes = None if budget is None else parse_budget(budget)
         if not dry_run and home.charter_file.exists() and not _was_interrupted(home, point):
             _check_empty(home, nodes, engine)
@@ -108,11 +114,15 @@ def command(
                 next_step = uvloop.run(_fill(home, point, files, budget_bytes, keep_sessions, tell))
             summary = f"Restored backup {point.name}. {next_step}"
         kept = store.point_names()
-    warnings = [] if dry_run else [PASSWORDS, KEPT if keep_sessions else ENDED, REGISTRATION]
+    undone = PASSWORDS
+    if point.series and point.name == kept[-1]:
+        instant = datetime.fromtimestamp(point.instant_ms // 1000, UTC)
+        undone = FOLLOWED.format(f"{instant:%Y-%m-%d %H:%M:%S} UTC")
+    warnings = [] if dry_run else [undone, KEPT if keep_sessions else ENDED, REGISTRATION]
     if as_json:
         facts = {
             "backup": point.name,
-            "taken_ms": point.taken_ms,
+            "taken_ms": point.instant_ms,
             "kept": kept,
             "warnings": warnings,
         }

@@ -8,11 +8,13 @@ from pathlib import Path
 from typing import Any
 
 import click
+import msgspec
 from humanfriendly import format_size, format_timespan
 from humanfriendly.text import pluralize
 from rich.console import Console
 from rich.table import Table
 
+from cairn.backup.report import backup_status
 from cairn.cli import options
 from cairn.cli.batches import ADMIN
 from cairn.cli.connect import AdminClient, with_access
@@ -71,6 +73,9 @@ async def _status(access: Access) -> dict[str, Any]:
         findings = await _ask_shards(access, health, outlook.get("warnings", []))
     budget_bytes = (health.view and health.view.budget_bytes) or charter.budget_bytes
     warnings = findings.get("warnings", []) + _move_notes(health)
+    backup = backup_status(health.view or View())
+    if backup and not outlook:
+        warnings += backup.warnings()
     return {
         "ready": health.is_ready(),
         "healthy": health.is_healthy() and findings.get("is_sound", True),
@@ -84,6 +89,7 @@ async def _status(access: Access) -> dict[str, Any]:
         "unverified_room_ids": findings.get("unverified_room_ids", []),
         "history": _history(outlook),
         "federation": _federation(outlook) if outlook else None,
+        "backup": msgspec.to_builtins(backup),
         "nodes": nodes,
         "placement": _placement(health.view or View()),
     }
@@ -204,6 +210,9 @@ def _show(status: dict[str, Any]) -> None:
     console.print(f"Storage nodes that it can lose: {status['can_lose']}")
     console.print(f"Disk: {format_size(used)} of {format_size(budget)} ({used / budget:.0%})")
     console.print(f"History: {_describe_history(status['history'])}")
+    if (backup := status["backup"]) and backup["has_saved"]:
+        lag = format_timespan(round(backup["lag_ms"] / 1000))
+        console.print(f"Backup: {lag} behind, in {backup['place']}", soft_wrap=True)
     console.print(f"Federation: {_describe_federation(status['federation'])}\n")
     table = Table("Node", "Role", "Host", "Log", "Shards", "Disk", box=None, pad_edge=False)
     for node in status["nodes"]:

@@ -1,0 +1,169 @@
+"""`cairn backup --follow` through kills, damage and churn."""
+
+import asyncio
+import itertools
+import os
+
+from msgspec.structs import replace
+
+from cairn.backup.following import DIVERGED
+from cairn.backup.store import SERIES_SPACING_MS, Store
+from cairn.cli.connect import AdminClient
+from sim.servers.processes import allocated_bytes
+from tests.backup.backup_rig import Follower, back_up, refusal, restored
+from tests.backup.test_backups_stay_true import points_at
+from tests.move.moving_rig import download, in_thread, move, start_pair, tracebacks, upload
+from tests.move.rollback_rig import keep_copy, member_of, put_back
+from tests.node.notes import Notes
+from tests.rigs.waiting import eventually
+
+
+async def saved(user):
+    """The reply to this write waits until the backup has all before it."""
+    await user.call("PUT", "user", user.user_id, "account_data", "m.megolm_backup.v1", body={})
+
+
+async def test_after_kills_of_nodes_and_of_itself_it_holds_one_late_instant(start_cairn, tmp_path):
+    """One writer goes round users on all shards, so a consistent backup holds a prefix."""
+    old = await in_thread(start_cairn, nodes=3, shards=6, settings={"processes.fronts": "1"})
+    users, written, backups = (await Notes(old).register()).users, [], tmp_path / "backups"
+    alice = await member_of(old)
+
+    async def write_in_turn():
+        for number, user in enumerate(itertools.cycle(users)):
+            body = {"number": number, "padding": os.urandom(2000).hex()}
+            await user.call("PUT", "user", user.user_id, "account_data", "turn", body=body)
+            written.append(number)
+
+    async def more_writes():
+        goal = len(written) + 50
+        await eventually(lambda: len(written) > goal or (writer.done() and writer.result()), 90)
+
+    writer = asyncio.create_task(write_in_turn())
+    await more_writes()
+    (await Follower(old, backups).says()).kill()
+    media = await upload(old, alice, data := os.urandom(5 << 20))
+    await more_writes()
+    follower = await Follower(old, backups).says()
+    nodes = await in_thread(old.nodes)
+    await in_thread(old.kill, *nodes)
+    old.restart(*nodes)
+    await in_thread(old.wait_ready)
+    await in_thread(old.kill, (await in_thread(old.nodes))[2])
+    await more_writes()
+    await in_thread(old.wait_ready)
+    confirmed = written[-1]
+    await saved(alice)
+    follower.kill()
+    writer.cancel()
+    await in_thread(old.stop)
+
+    async with restored(old, backups, tmp_path / "new") as new:
+        turns = [
+            await user.call("GET", "user", user.user_id, "account_data", "turn") for user in users
+        ]
+        numbers = sorted(turn["number"] for turn in turns)
+        assert numbers == list(range(numbers[0], numbers[0] + len(users)))
+        assert numbers[-1] >= confirmed
+        assert await download(new, alice, media) == data
+        await in_thread(new.run, "verify")
+    assert not tracebacks(new)
+
+
+async def test_neither_its_directory_nor_the_server_keeps_what_is_gone(start_cairn, tmp_path):
+    server = await in_thread(start_cairn, shards=1, budget="100MB")
+    alice, backups = await member_of(server), tmp_path / "backups"
+    follower = await Follower(server, backups).says()
+
+    async def churn(then):
+        """A megabyte of blobs and a quarter of one of records, of which nothing lasts."""
+        media = await upload(server, alice, os.urandom(1 << 20))
+        for _ in range(10):
+            body = {"padding": os.urandom(25_000).hex()}
+            await alice.call("PUT", "user", alice.user_id, "account_data", "note", body=body)
+        await then()
+        await in_thread(
+            AdminClient(server.data).persist, "DELETE", f"/_synapse/admin/v1/media/{media}"
+        )
+        return body
+
+    for _ in range(40):
+        await churn(lambda: saved(alice))
+        assert allocated_bytes(backups) < 25 << 20
+    follower.pause()
+    for _ in range(100):
+        last = await churn(lambda: asyncio.sleep(0))
+        assert server.disk_bytes() < 100_000_000
+    before = Store(backups).point_names()
+    follower.resume()
+    await eventually(lambda: Store(backups).point_names()[-1] not in before)
+    await eventually(lambda: len(Store(backups).point_names()) == 2)
+    follower.kill()
+    await in_thread(server.stop)
+    async with restored(server, backups, tmp_path / "new"):
+        assert await alice.call("GET", "user", alice.user_id, "account_data", "note") == last
+
+
+async def test_it_replaces_a_damaged_blob_and_a_restore_names_a_damaged_increment(
+    start_cairn, tmp_path
+):
+    server, backups = await in_thread(start_cairn, shards=2), tmp_path / "backups"
+    alice = await member_of(server)
+    await upload(server, alice, os.urandom(1 << 20))
+    plain = await back_up(server, backups)
+    largest = max(backups.glob("blobs/*/*/*"), key=lambda path: path.stat().st_size)
+    sound = largest.read_bytes()
+    largest.write_bytes(sound[:-1])
+    follower = await Follower(server, backups).says()
+    await eventually(lambda: largest.read_bytes() == sound)
+    for _ in range(4):
+        await saved(alice)
+    follower.kill()
+    check = "restore", "--from", str(backups), "--dry-run"
+    whole = await in_thread(server.report, *check)
+    assert whole["kept"] == [plain["backup"], whole["backup"]]
+
+    *_, earlier, last = sorted(backups.glob(f"increments/{whole['backup']}/[0-9]*"))
+    earlier.write_bytes(earlier.read_bytes()[1:])
+    assert f"{earlier} is damaged" in await refusal(server, *check)
+    earlier.unlink()
+    assert f"before {last} is missing" in await refusal(server, *check)
+    last.unlink()
+    assert (await in_thread(server.report, *check))["taken_ms"] < whole["taken_ms"]
+
+
+async def test_the_future_that_a_server_has_lost_stays_in_its_own_backup(start_cairn, tmp_path):
+    server, backups = await in_thread(start_cairn, shards=2), tmp_path / "backups"
+    alice = await member_of(server)
+    await in_thread(keep_copy, server, tmp_path / "copy")
+    lost = await upload(server, alice, b"lost")
+    (await Follower(server, backups).says()).kill()
+    future = Store(backups).point_names()[-1]
+    await in_thread(put_back, server, tmp_path / "copy")
+    follower = await Follower(server, backups).says()
+    follower.kill()
+    assert DIVERGED in follower.said()
+    await in_thread(server.run, "restore", "--from", str(backups), "--dry-run")
+    await in_thread(server.stop)
+    *_, kept, newest = Store(backups).point_names()
+    assert kept == future
+    (backups / "points" / newest).unlink()
+    async with restored(server, backups, tmp_path / "new") as new:
+        assert await download(new, alice, lost) == b"lost"
+
+
+async def test_it_ends_when_the_server_moves(start_cairn, tmp_path):
+    old, new = await start_pair(start_cairn, {"shards": 2})
+    follower = await Follower(old, tmp_path / "backups").says()
+    await move(old, "start", "--to", new.data)
+    await move(old, "cutover")
+    await follower.says("on the new cluster")
+    assert await in_thread(follower.process.wait) == 1
+
+
+def test_a_point_a_day_is_kept_beside_the_newest(tmp_path):
+    store, hour_ms = Store(tmp_path), SERIES_SPACING_MS // 24
+    for point in points_at(*range(0, 81 * hour_ms, 4 * hour_ms)):
+        store.add(replace(point, series="a"))
+        store.thin_out(3)
+    assert [store.choose(name).taken_ms // hour_ms for name in store.point_names()] == [48, 72, 80]
