@@ -100,6 +100,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} is nearly full. Make room, or lower the budget."
 
+      - alert: CairnBackupBehind
+        expr: min without (instance) (cairn_backup_lag_seconds) > 15
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The continuous backup is {{ $value | humanizeDuration }} behind. Check its log.
+
       - alert: CairnSlowSends
         expr: >
           histogram_quantile(0.99, sum without (node) (max without (instance)

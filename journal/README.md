@@ -140,6 +140,8 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [moving-by-mirroring-the-log](moving-by-mirroring-the-log.md) | Copying and verifying a running cluster with no code for any table |
 | [backups-at-one-instant](backups-at-one-instant.md) | A consistent backup with no pause, and what a restored server must not repeat |
 | [what-a-restore-cannot-know](what-a-restore-cannot-know.md) | Ending sessions, closing registration, and encrypting backups |
+| [continuous-backup](continuous-backup.md) | An instant twice a second with no pause, and replies that wait for it |
+| [cheap-moves](cheap-moves.md) | Why a move on busy cores never ended, and what it costs now |
 | [cutover-holds-and-relays](cutover-holds-and-relays.md) | Open requests, the key, and an exhaustive search of the handover |
 | [refusing-a-slow-cutover](refusing-a-slow-cutover.md) | No hold before the seal, and an end to every wait |
 

@@ -18,7 +18,7 @@ so that nobody believes in encryption that is absent, and no plain backup can be
 
 **Cost.** Every member types a password after a restore, and gets no pushes until then. Bots with only a token stop. `--keep-sessions` avoids both.
 
-**Still open.** Old passwords return, which a continuous backup would nearly always prevent. Voiding them all would leave an admin to vouch for every member.
+Old passwords return, unless the backup is a [continuous one](continuous-backup.md).
 
 ## What no restore avoids
 

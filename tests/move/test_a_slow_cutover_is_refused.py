@@ -18,7 +18,7 @@ from tests.move.moving_rig import (
 from tests.rigs.waiting import eventually
 
 SLOW_WHILE_A_FILE_EXISTS = """
-import asyncio, os
+import asyncio, functools, os
 from cairn.cli.commands import move
 from cairn.monitoring.activity import Timing
 from cairn.move import cutover, inspection, source, status
@@ -33,6 +33,7 @@ def digest_unless_starved(*arguments):
         raise source.Unavailable("Too busy")
     return digest(*arguments)
 
+@functools.wraps(read)
 async def read_slowly(*arguments):
     await asyncio.sleep(3.5 * os.path.exists({copy!r}))
     return await read(*arguments)

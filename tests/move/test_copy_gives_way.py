@@ -51,3 +51,28 @@ async def test_the_time_that_a_blob_is_given(
         )
         await shelf.fetch(["a/blob"], pipe.bulk_lane)
     assert sum(rests) == pytest.approx(slowing * SIZE / RATE, abs=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("is_late", "is_hurried", "slowing"),
+    [(False, False, 1), (True, False, MOST_SLOWING), (True, True, 1)],
+)
+async def test_a_copy_rests_while_requests_are_late(monkeypatch, is_late, is_hurried, slowing):
+    """However small the blob, which a limit on the rate would not slow at all."""
+    spent = [1.0]
+
+    async def spend(seconds):
+        spent.append(seconds)
+
+    async def carry(*_):
+        await spend(1.0)
+        return 1
+
+    pipe = Pipe(None, None, lambda: RATE, lambda: is_hurried, None)
+    monkeypatch.setattr(pipe, "carry", carry)
+    monkeypatch.setattr(blob_copy, "monotonic_s", lambda: sum(spent))
+    monkeypatch.setattr(blob_copy, "asyncio", SimpleNamespace(**vars(asyncio) | {"sleep": spend}))
+    if is_late:
+        pipe.note_lateness()
+    await Shelf(0, pipe).fetch(["a/blob"], pipe.bulk_lane)
+    assert sum(spent[1:]) == slowing

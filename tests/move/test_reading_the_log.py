@@ -1,12 +1,16 @@
+import math
 from types import SimpleNamespace
 
 import pytest
 
 from cairn.cluster import directory
+from cairn.cluster.commit import recent
 from cairn.cluster.commit.records import encode_segment
 from cairn.cluster.directory import Head, Manifest, Segment
-from cairn.move import source
+from cairn.move import inspection, source
+from cairn.storage.ledger import Entry
 from cairn.storage.log import Change
+from tests.cluster.ledger import add
 from tests.rigs.local import LocalCluster
 
 INDEX = 7
@@ -48,3 +52,28 @@ async def test_one_that_is_far_behind_gets_none(old, monkeypatch):
     assert await read(old, 4) == []
     monkeypatch.setattr(source, "EXCERPT_BYTES", 20)
     assert await read(old, 5) == []
+
+
+async def test_a_reader_that_a_trim_passes_costs_no_log_and_no_vault_a_call(tmp_path):
+    async with LocalCluster(tmp_path, shards=1) as local:
+        running = local.running["w0"]
+        running.server.provide(inspection.Inspector(running.worker), *inspection.OFFERED)
+        controller, old = running.worker.controllers[0], source.Source(None, local.cluster)
+        after = controller.holding.sequence
+        await source.read_news.function(old, 0, after, "test")
+        await local.call(add, "ada", 1)
+        controller.holding.recent.forget(controller.holding.sequence)
+        excerpt = await source.read_news.function(old, 0, after, "test")
+        assert len(excerpt.records) == excerpt.head.sequence - after > 0
+
+
+def test_records_are_kept_for_a_reader_within_bounds(monkeypatch):
+    kept, record = recent.RecentRecords(0), bytes(recent.MOST_SPARE_BYTES // 4)
+    kept.keep_for("test", 0)
+    for sequence in range(1, 7):
+        kept.add(Entry(0, 1, sequence, 0, record), is_in_log=False)
+    kept.forget(6)
+    assert [kept.after(after) is not None for after in (1, 2)] == [False, True]
+    monkeypatch.setattr(recent, "monotonic_s", lambda: math.inf)
+    kept.forget(6)
+    assert kept.after(5) is None

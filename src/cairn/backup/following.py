@@ -18,6 +18,7 @@ from cairn.cluster.deployment.home import SetupError
 from cairn.move.cutover import Phase
 from cairn.move.source import Source
 from cairn.move.state import Standing
+from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
@@ -73,7 +74,7 @@ class _Follower:
             while True:
                 try:
                     await self._save_an_instant()
-                except (Unavailable, Overtaken) as error:
+                except (Unavailable, MatrixError, Overtaken) as error:
                     if monotonic_s() > self._saved_at + SILENCE_S:
                         reason = str(error) or "the server has replaced data that was being copied"
                         self._tell(f"The backup is behind, and goes on trying: {reason}.")
