@@ -32,7 +32,7 @@ The wait is at the front, after the whole request. In the shard's operation it w
 The first design released a request once the saved marker passed the front's own. But markers start from zero after a restart, so a paused backup could have released requests that it did not have.
 Now the backup fetches a ticket from the worker, and returns it after an instant that it began later.
 
-**Cost.** COSTS
+**Cost.** When the backup dies, such replies wait for up to 15 s.
 
 ## What no backup avoids
 

@@ -8,14 +8,13 @@ from cairn.api.credentials import CREDENTIAL_ROUTES
 from cairn.api.http import ROUTES
 from cairn.node.features import load_features
 from tests.backup.backup_rig import Follower, back_up, refusal, restored
-from tests.move.moving_rig import files_holding, in_thread, patched_program, tracebacks
+from tests.move.moving_rig import files_holding, in_thread, tracebacks
 from tests.rigs.basics import q
 from tests.rigs.members import PASSWORD, Member, sign_in
 from tests.rigs.waiting import eventually
 from tests.rigs.web import call
 
 NEW_PASSWORD = "second-password-2"
-SOON_SILENT = "from cairn.backup import report\nreport.SILENCE_S = 4.0"
 
 
 def as_admin(server, method, path, body=None):
@@ -95,8 +94,7 @@ async def test_an_older_backup_revives_no_token_and_names_what_it_may_lack(start
 async def test_a_backup_that_is_down_is_named_and_holds_no_sign_out_back(
     start_cairn, tmp_path, is_required, status
 ):
-    options = {"program": patched_program(tmp_path / "program", SOON_SILENT), "shards": 2}
-    server = await in_thread(start_cairn, settings={"backup.required": is_required}, **options)
+    server = await in_thread(start_cairn, settings={"backup.required": is_required}, shards=2)
     follower = await Follower(server, backups := tmp_path / "backups").says()
     ada = await in_thread(Member, server)
     assert "Backup: " in (await in_thread(server.run, "status")).stdout

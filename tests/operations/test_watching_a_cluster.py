@@ -13,11 +13,12 @@ from tests.rigs.waiting import eventually
 
 ALERTS = Path(__file__).parents[2] / "deploy/alerts.yml"
 LATER = {
+    "cairn_backup_lag_seconds",
     "cairn_floor_full_in_seconds",
     "cairn_history_start_timestamp_seconds",
     "cairn_budget_cut_timestamp_seconds",
 }
-"""They appear after an hour, and after a cut."""
+"""They appear with a continuous backup, after an hour, and after a cut."""
 
 
 async def test_any_node_reports_on_all_even_without_a_majority(start_cairn, new_user):

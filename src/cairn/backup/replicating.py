@@ -63,6 +63,7 @@ class Replicator:
         self._written: Instant | None = None
         self._naming = asyncio.Lock()
         """Held while segments are written whose names the copier does not have yet."""
+        self._is_untidy = False
         self._upkeep: asyncio.Task[None] | None = None
 
     async def resume(self) -> None:
@@ -101,7 +102,9 @@ class Replicator:
             await self._store_records(snapshots)
         if failure is None:
             await self._write(instant)
-        if is_renewing and self._upkeep is None:
+        self._is_untidy |= is_renewing
+        if self._is_untidy and self._upkeep is None:
+            self._is_untidy = False
             self._copier.want_only(self._needed_blobs())
             self._upkeep = asyncio.create_task(self._tidy())
         if failure:
