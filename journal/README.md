@@ -103,6 +103,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [what-an-absent-server-is-owed](what-an-absent-server-is-owed.md) | Bans, redactions and room keys across an outage, and a log without bodies |
 | [closing-gaps](closing-gaps.md) | An inbox and a walk back, for events whose parents are missing |
 | [shown-before-the-verdict](shown-before-the-verdict.md) | Which waiting messages are shown, and how late events are soft-failed |
+| [late-verdicts](late-verdicts.md) | Verdicts that pass through a cut, past a stale extremity, and over an upgrade |
 | [state-on-a-peers-word](state-on-a-peers-word.md) | Correcting a state that a peer gave, and where no server can |
 | [keys-of-dead-servers](keys-of-dead-servers.md) | Whose word is taken for a lost key, and what a room does without one |
 | [states-from-shared-pages](states-from-shared-pages.md) | Serving a whole state and its auth chain to many askers at different events |

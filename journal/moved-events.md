@@ -50,7 +50,18 @@ until that parent comes, which is after the sync that showed X. By the second ar
 | Record every event that does not descend from C (reasoned) | Exact. But nothing descends from a refused C, and gaps can stay open for ever. One such event would take a room off the fronts for good, at a write for each device and sync |
 | Leave X out of every page from an older token (reasoned) | Reader B loses it, and a liar can hide any message that is dated a little ahead |
 | Leave X where it is, or refuse the link (reasoned) | X follows a known descendant, or an acknowledged event is never shown |
-| **Repeat it** | Chosen. Nothing is lost, and a client can drop a repeat by its ID |
+| Repeat it | Chosen until 0.6.0. Nothing is lost, and a client can drop a repeat by its ID |
+
+### Going by descent
+
+0.6.0 takes the first option, and removes its "for good". An ID is a hash, so nothing that descends from an event which we made after a gap opened can lie in that gap.
+An event's record has a bit, set unless it is ours or one of its parents came since the last gap without the bit. No server's word enters into that.
+If none of our members speaks for 100 such events, one sends an empty event, once for each gap. Where senders choose IDs, the date still decides, as nothing dated later is moved there.
+
+Cost: after a gap, remote events are served by the shard and recorded for each device, until the room's servers cite an event of ours. The same holds once after the upgrade, in each room with a gap.
+The first gap of a room costs nothing for the descendants of its child. A room in which none of our members may send anything stays that way until one of them joins again or changes their profile.
+
+Two cheaper designs lost. A front's session knows what it has shown, but is lost with the front. Recording the syncs that *missed* the event, once it has moved, loses it for a device whose earlier sync was `limited`.
 
 ## Slow readers
 

@@ -41,7 +41,7 @@ With scrollback, version 2 and senders who defy a ban added, it passed 800 of 80
 - A message whose auth event is itself lost now waits unseen, and so does every stranded redaction.
 - Closing a gap reads the events in it once more. An inbox row has eight more bytes, and a stranded message a row for each thing that it lacks.
 - We show some late events that Synapse soft-fails. A room that has been cut may show fewer of them than its twin. Their states are the same, since a pardon makes no extremity.
-- While a gap is open, a stale extremity can still make the current state forbid a new event. That soft failure stands, as the specification has it.
+- While a gap is open, a stale extremity can still make the current state forbid a new event. That soft failure stood, as the specification has it, until [it was lifted](late-verdicts.md).
 
 ## What no server can do
 
@@ -66,7 +66,7 @@ The rule that a stranded message gets its verdict did not hold in every case:
 | A cut that ended at a verdict's slot took that slot for the extremity, and failed. 2 of 200 new seeds showed it, once withdrawals were news | The slot notes its extremities | A row |
 
 **A soft failure that stands because a cut took the link is not inherent.** With that excuse removed, 5 of 200 new seeds failed. The walk now goes through whatever body the cut has kept, and a message that is judged behind the cut keeps its parents' IDs until the next one.
-Messages that were freed after their verdict, or that never come again, still break the line. A bounded disk must drop those links some time, but could keep them as long as the anchors. That would add to every compacted message at a gap, and was not built: it is the known issue `link-behind-cut`.
+Messages that were freed after their verdict, or that never come again, still break the line. A bounded disk must drop those links some time, but could keep them as long as the anchors. That would add to every compacted message at a gap, and was the bug `link-behind-cut` until it was [built](late-verdicts.md).
 
 A message that cites another room's event gets no verdict, and is never shown. On a cluster its valid child was shown after 5 s, behind a marked gap.
 
@@ -74,4 +74,4 @@ A message that cites another room's event gets no verdict, and is never shown. O
 In 4 of 60 random rooms, the twin with cuts left an event after its cut soft-failed that the other pardoned: its walk from the descendant ended early, behind the cut. That bug has the name `link-behind-cut`.
 
 With the narrower excuse, the seeded comparison passed 249 of 250 new rooms. In the other (version 12, seed 2106, no forks) a stale extremity soft-failed a message that was itself taken across a gap.
-It is not tried again when its own parents come. That is the last case under Cost, in a form that the check does not excuse. Such a soft failure is the specification's, but nothing proves that no server could lift it.
+It is not tried again when its own parents come. That is the last case under Cost, in a form that the check does not excuse. Such a soft failure is the specification's, and is [now lifted](late-verdicts.md).

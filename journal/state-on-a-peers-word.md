@@ -11,7 +11,7 @@
 | `false-state-in-gap`: past 100,000 events | They are judged again a thousand at a time, while the room goes on (`rooms/gaps/long_corrections.py`) | What the false state refused is shown, but becomes no extremity. In one run on a loaded machine, 110,000 events took 19 s, and the slowest write meanwhile 0.5 s |
 | `folded-forks` | Folding is gone. Once a merge has failed and there are 512 states, an event that could add one is soft-failed | Valid events are hidden in such a room. A soft-failed state event still counts once an accepted event descends from it |
 | `late-verified-state`: a wide or long fork | The walk has no bounds now, and its result is kept for all restored events at once | The first read at an event walks all fetched history down to the restored one |
-| The same: a fork with a gap | Each edge of a gap keeps the links of the event that was passed over, or what the peer's state there had to do without (`rooms/past/edges.py`) | A row for each edge, and ten bytes for each left-out event in each distinct list. Gaps from before format 6 have no row, and go by depth until they close |
+| The same: a fork with a gap | Each edge of a gap keeps the links of the event that was passed over, or what the peer's state there had to do without (`rooms/past/edges.py`) | A row for each edge, and ten bytes for each left-out event in each distinct list. Gaps from before format 6 have no row, and go by depth until they close or [a peer is asked again](late-verdicts.md) |
 
 ## Wrong guesses, and options that lost
 
@@ -47,4 +47,4 @@ A second reader, a model, checked these proofs.
 | A withheld parent; an expired ID | They hold |
 | Behind a cut | It holds only if the cut comes first. A cut could also overtake a running correction, and now stops short of it. Compaction of that room waits meanwhile: 105,000 events took 15 s on a running server that was killed in the middle |
 | Forks | It holds where nothing can merge them. But a room counted as such before the repeated join had been tried, so a running server lost 246 of 1,500 joins on one parent in a room where members may not speak. The limit now starts only when over 256 states outlast a merge |
-| What 0.4.0 let in | It holds for state that we signed over, and for erased text. It does not cover messages that 0.5.0 showed or hid at a gap, whose bodies we hold: that is the known issue `old-gap-verdicts` |
+| What 0.4.0 let in | It holds for state that we signed over, and for erased text. It does not cover messages that 0.5.0 showed or hid at a gap, whose bodies we hold: the upgrade now [judges those again](late-verdicts.md) |

@@ -33,4 +33,7 @@ A request must be read whole before its signature proves who sent it, and anyone
 That bounds exist is inherent. Their values are a choice, and the table shows that 1 MiB could be a few. It is 16 times what Synapse 1.167 or Cairn lets a member send, so no message from either reaches it.
 12.5 MiB is Synapse's own bound, unless that process also serves media. A second reader, a model, checked the first version of this proof, and found that it did not cover the small share.
 
+Another second reader, a model, checked the proof as it stands, and it holds: for any bound there is a larger message, and the answer to a transaction can name only PDUs.
+Synapse 1.167's source has both figures: it refuses a message's content over 65,536 bytes, and a request over 200 times that. The proof forces none of Cairn's values, and does not speak for other servers' software.
+
 **Test.** `test_a_large_to_device_edu_is_taken_a_device_at_a_time` in `tests/federation/test_refused_items.py`, and `tests/accounts/test_full_to_device_share.py`.

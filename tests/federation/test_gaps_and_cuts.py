@@ -143,26 +143,26 @@ async def test_a_reader_who_has_passed_a_gap_is_told_when_its_event_comes(cairn,
     await asyncio.to_thread(cairn.run, "verify", "--room", scene.room.id)
 
 
-@pytest.mark.parametrize("is_pushed", [False, True])
-async def test_paging_on_from_a_sync_repeats_nothing_that_it_showed(scene, is_pushed):
+@pytest.mark.parametrize("lies", [False, True])
+async def test_paging_on_from_a_sync_repeats_nothing_that_it_showed(scene, lies):
     """`first` looks unrelated to `last`, and moves ahead of it when `withheld` comes.
 
-    It is pushed to the fronts only if both the depths and its date deny that it could move.
+    It is not pushed to the fronts, even if both the depths and its date deny that it could move.
     """
-    postdated = time.time_ns() // 1_000_000 + 3_600_000 if is_pushed else None
+    postdated = time.time_ns() // 1_000_000 + 3_600_000 if lies else None
     first, withheld = scene.say("first", timestamp_ms=postdated), scene.say("withheld")
     understated = SimpleNamespace(id=withheld.id, depth=first.depth - 1)
-    last = scene.say("last", [understated if is_pushed else withheld])
+    last = scene.say("last", [understated if lies else withheld])
     forget(scene, withheld, last, knows_state=True)
     await scene.link.send([last])
     await scene.alice.wait_for_event(scene.room.id, last.id)
-    if is_pushed:
+    if lies:
         await next_timeline(scene, last.id)
-    waiting = asyncio.create_task(next_timeline(scene, first.id)) if is_pushed else None
+    waiting = asyncio.create_task(next_timeline(scene, first.id)) if lies else None
     await asyncio.sleep(0.2)
     await scene.link.send([first])
     timeline = await (waiting or next_timeline(scene, first.id))
-    assert timeline["prev_batch"][0] == "cp"[is_pushed]
+    assert timeline["prev_batch"][0] == "c"
     await scene.link.send([withheld])
     seen = [event["event_id"] for event in timeline["events"]]
     async for page in scene.alice.pages(scene.room.id, timeline["prev_batch"]):

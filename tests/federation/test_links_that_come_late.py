@@ -1,6 +1,6 @@
 """First <- withheld <- last, arriving as last, first, withheld. See the limits of promise 4.
 
-With a false date and a false depth, `first` passes for live traffic. It is then repeated, not lost.
+With a false date and a false depth, `first` still comes just once.
 """
 
 import time
@@ -25,13 +25,14 @@ async def sync_both_ends(scene, is_date_false):
     return (first, withheld, last), token
 
 
-@pytest.mark.parametrize("is_date_false", [False, True])
-async def test_the_link_marks_a_gap_and_puts_the_order_right(cairn, peers, new_user, is_date_false):
+@pytest.mark.parametrize("case", ["true date", "false date", "false date and a later sync"])
+async def test_the_link_marks_a_gap_and_puts_the_order_right(cairn, peers, new_user, case):
     scene = await Scene.set(await new_user(cairn), peers)
-    (first, withheld, last), token = await sync_both_ends(scene, is_date_false)
+    (first, withheld, last), token = await sync_both_ends(scene, case != "true date")
+    if case == "false date and a later sync":
+        await scene.alice.sync(0)
     await scene.link.send([withheld])
-    paged = await said_before(scene, token)
-    assert sorted(paged) == ["first"] * is_date_false + ["withheld"]
+    assert await said_before(scene, token) == ["withheld"]
     reply = await scene.alice.sync(0)
     assert reply["rooms"]["join"][scene.room.id]["timeline"]["limited"]
     pages = [page async for page in scene.alice.pages(scene.room.id, reply["next_batch"])]

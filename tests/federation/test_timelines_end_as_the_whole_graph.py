@@ -14,10 +14,13 @@ from cairn.federation.fetch.shard import gaps, releasing, stranding
 from cairn.federation.receive.shard import receiving
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.compaction.operations import compact_room, verify_room
+from cairn.rooms.gaps import latecomers
 from cairn.rooms.inbox import built_on
 from cairn.rooms.inbox.inbox import Inbox
-from cairn.rooms.model import Verdict
+from cairn.rooms.model import Compacted, Verdict
+from cairn.rooms.repair import old_verdicts
 from cairn.rooms.store.record import PLACED, REDACTED
+from cairn.rooms.write import moments
 from tests.oracle import graphs
 from tests.oracle.graphs import LEVELS, MEMBER, Author
 from tests.rigs.local import LocalCluster
@@ -31,10 +34,9 @@ RELAY = "relay.test"
 class Delivery(Story):
     def __init__(self, author, seed, denied):
         super().__init__(author, seed, lies=False)
-        self.denied, self.counts, self.cut_at = denied, Counter(), 0
-        self.listed, self.stranded, self.unlinked = set(), set(), set()
-        self.judged_at, self.forked_state = {}, {}
-        """If an event was judged while the room had several extremities, the state until then."""
+        self.denied, self.counts = denied, Counter()
+        self.listed, self.stranded = set(), set()
+        self.passed_while_hidden, self.freed_while_hidden = set(), set()
 
     def steps(self):
         (create, *events), chance, withheld = self.events.values(), self.chance, []
@@ -85,8 +87,13 @@ class Delivery(Story):
                 self.counts["bypasses"] += 1
 
     def cut(self, room):
+        hidden = [each for each in whole_timeline(room)[0] if each.verdict is Verdict.SOFT_FAILED]
         compact_room(room.shard, room.room_id, self.chance.choice([0, 3, 10]))
-        self.cut_at = room.last_number
+        self.passed_while_hidden |= {e.event.event_id for e in hidden if e.cursor < room.cut}
+        for name in self.events if room.head.gaps else ():
+            found = room.lookup(name)
+            if isinstance(found, Compacted) and found.verdict is Verdict.SOFT_FAILED:
+                self.freed_while_hidden.add(name)
 
     def read_back(self, room):
         missing = [parent for gap in whole_timeline(room, limit=100)[1] for parent in gap.missing]
@@ -110,11 +117,9 @@ class Delivery(Story):
 
     def take(self, step, shard):
         with (room := room_of(shard, self.graph)).writing():
-            forked = len(room.extremities) > 1 and state_ids(room)
             step(room)
         stranding.judge_stranded(shard)
         self.check_timeline(room)
-        self.forked_state = dict.fromkeys(self.judged_at, forked) | self.forked_state
 
     def check_shown_early(self, room, event, waiting):
         oracle, name = self.oracle, event.event_id
@@ -141,12 +146,8 @@ class Delivery(Story):
         for name, event in self.events.items():
             if (record := room.events.find(name)) is None or not record.has_place:
                 continue
-            if record.flags & PLACED:
-                self.judged_at.setdefault(name, room.last_number)
-                has_links = name in self.stranded and self.judged_at[name] > self.cut_at
-                self.unlinked |= set() if has_links or room.entry(record.number) else {name}
             if record.verdict is Verdict.ACCEPTED:
-                assert name in self.listed or name in covered
+                assert name in self.listed or name in covered or name in self.passed_while_hidden
             if record.is_stranded and record.number > room.head.cut:
                 missing = room.missing_for([event])
                 assert missing.parents or missing.auth_events
@@ -156,26 +157,13 @@ class Delivery(Story):
                 redaction = room.events.record(room.events.redacted_by(record.number))
                 assert redaction.flags & PLACED and redaction.verdict is Verdict.ACCEPTED
 
-    def may_be_soft_failed(self, room, name):
-        """Not if a descendant overtook it, unless a fork has state or it is compacted itself.
-
-        A judged descendant that has lost its body is the known issue `link-behind-cut`.
-        """
-        if room.order.is_behind_cut(room.order.cursor_of(room.events.require(name))):
+    def may_be_soft_failed(self, name):
+        """Only by state on another fork, or if a cut freed it while the graph had a gap."""
+        line = self.behind(name) | {each for each in self.events if name in self.behind(each)}
+        forks = self.events.keys() - line - self.oracle.rejected - {name}
+        if any(self.events[each].state_key is not None for each in forks):
             return True
-        earlier, is_overtaken = self.behind(name), False
-        for each, other in self.events.items():
-            if each == name or name in self.behind(each):
-                is_accepted = room.events.find(each).verdict is Verdict.ACCEPTED
-                if is_accepted and self.judged_at[each] < self.judged_at[name]:
-                    is_overtaken, state = True, self.forked_state[each]
-                    if state and not self.oracle.allowed_by(name, state):
-                        return True
-                if each in self.unlinked:
-                    return True
-            elif other.state_key is not None and each not in earlier | self.oracle.rejected:
-                return True
-        return not is_overtaken
+        return name in self.freed_while_hidden
 
     def audit(self, shard):
         room, oracle = room_of(shard, self.graph), self.oracle
@@ -185,7 +173,7 @@ class Delivery(Story):
             assert states == [oracle.state_before[name], oracle.state_after[name]]
             assert verdict is not Verdict.REJECTED or name in oracle.rejected
             if verdict is Verdict.SOFT_FAILED and name not in oracle.rejected:
-                assert self.may_be_soft_failed(room, name), name
+                assert self.may_be_soft_failed(name), name
         assert state_ids(room) == oracle.resolve(room.extremities)
         assert room.head.stranded_needs == 0
         assert verify_room(shard, room.room_id, every_digest=True).problems == []
@@ -251,3 +239,33 @@ def release_now(shard, room_id, waiters):
 async def test_a_timeline_ends_as_if_nothing_had_been_late(tmp_path, monkeypatch, version, forks):
     counts = await run_seeds(tmp_path, monkeypatch, version, range(10), forks)
     assert min(counts[case] for case in ("shown early", "bypasses", "drops")) > 2
+
+
+@pytest.mark.parametrize(
+    ("version", "seed"), [("12", 2106), ("11", 2029), ("11", 3021), ("12", 3182)]
+)
+async def test_also_past_a_stale_extremity_or_a_freed_link(tmp_path, monkeypatch, version, seed):
+    await run_seeds(tmp_path, monkeypatch, version, [seed], forks=False)
+
+
+async def test_also_if_only_the_upgrade_lifts_soft_failures(tmp_path, monkeypatch):
+    await run_upgraded(tmp_path, monkeypatch, "10", [2083, 2087, 2163, 2167])
+
+
+async def run_upgraded(tmp_path, monkeypatch, version, seeds):
+    take, audit = Delivery.take, Delivery.audit
+
+    def as_before(story, step, shard):
+        with monkeypatch.context() as old:
+            old.setattr(latecomers, "pardon_ancestors", lambda *_: [])
+            old.setattr(moments, "note", lambda *_: False)
+            take(story, step, shard)
+
+    def after_the_upgrade(story, shard):
+        old_verdicts.judge_again(room_of(shard, story.graph))
+        audit(story, shard)
+
+    monkeypatch.setattr(Delivery, "cut", lambda *_: None)
+    monkeypatch.setattr(Delivery, "take", as_before)
+    monkeypatch.setattr(Delivery, "audit", after_the_upgrade)
+    await run_seeds(tmp_path, monkeypatch, version, seeds, forks=False)

@@ -8,7 +8,6 @@ from cairn.federation.receive.shard.receiving import receive_events
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.intake import stranded
 from cairn.rooms.model import Verdict
-from cairn.rooms.write import unjudged
 from cairn.rooms.write.arrival import WHOLE
 from tests.rooms.room_rig import ADA, Branch, receive, say, state_ids
 from tests.rooms.test_closing_gaps import EVE, MOD, TOPIC, TROLL, across, ban, fill, peopled
@@ -230,7 +229,5 @@ def test_a_pardon_reaches_through_what_a_cut_has_passed(on_shard, has_state_even
             across(room, later, room.state_from_ids(branch.state.values()))
         assert receive(room, said, link, leave)[0].verdict is Verdict.SOFT_FAILED
         assert verdict_of(room, said) is Verdict.ACCEPTED
-        compact_room(shard, room.room_id, 0)
-        assert not any(unjudged.LINKS.under(shard))
 
     on_shard(check)

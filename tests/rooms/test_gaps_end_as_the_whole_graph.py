@@ -11,7 +11,7 @@ import pytest
 
 from cairn.rooms import upkeep
 from cairn.rooms.compaction.operations import compact_room, verify_room
-from cairn.rooms.gaps import closing, latecomers, long_corrections, restating
+from cairn.rooms.gaps import closing, latecomers, long_corrections, restating, soft_failures
 from cairn.rooms.intake import stranded
 from cairn.rooms.intake.local_events import choose_parents
 from cairn.rooms.intake.settling import settle
@@ -33,6 +33,19 @@ from tests.rooms.room_rig import (
 
 VERSIONS = ["1", "6", "10", "12"]
 EVENTS = 50
+LIFTED = set()
+"""The events that only a stale extremity had soft-failed. They become no extremities."""
+
+
+@pytest.fixture(autouse=True)
+def note_lifted(monkeypatch):
+    def passes(room, record, *rest, test=soft_failures._passes):
+        if is_lifted := test(room, record, *rest):
+            LIFTED.add(room.event_id(record.number))
+        return is_lifted
+
+    LIFTED.clear()
+    monkeypatch.setattr(soft_failures, "_passes", passes)
 
 
 def contested_graph(seed, version):
@@ -176,7 +189,7 @@ class Story:
         pushed = {n for n in self.events.keys() - self.fetched if verdicts[n] is Verdict.ACCEPTED}
         assert tips.isdisjoint(self.behind(*tips))
         # Nor can an event become one if it was compacted before it had its verdict.
-        assert pushed - self.lost <= tips | self.behind(*tips)
+        assert pushed - self.lost - LIFTED <= tips | self.behind(*tips)
         assert self.lies or tips <= pushed
         assert state_ids(room) == oracle.resolve(tips)
         assert room.head.parked or {tip.event_id for tip in choose_parents(room.head)} <= tips

@@ -37,12 +37,15 @@ class Expected:
     an ancestor of an earlier arrival can be pardoned, which changes no extremity. It may be only if
     the state before such an arrival would have let it cross a gap, or is older than its own. In a
     room that was never cut, it must be if the state before the first of them allowed it.
+
+    An event may also be pardoned if it could cross a gap beside the extremities of its own arrival
+    or such an earlier one, less those that have proved to be its ancestors or each other's.
     """
 
     def __init__(self, graph, events):
         self.oracle, self.events = graph.oracle, events
         self.verdicts, self.tips, self.pardonable = {}, set(), set()
-        self.state_at_arrival, self.heirs, self.owed = {}, {}, set()
+        self.state_at_arrival, self.tips_at_arrival, self.owed = {}, {}, set()
         self.pardoned_at = {PLAIN: {}, COMPACTING: {}}
         """For each twin and each event that it has pardoned, its last number just afterwards."""
 
@@ -55,6 +58,7 @@ class Expected:
             return
         self.verdicts[name] = self._verdict(event)
         self.state_at_arrival[name] = self.oracle.resolve(self.tips)
+        self.tips_at_arrival[name] = self.tips
         accepted = {each for each, its in self.verdicts.items() if its is Verdict.ACCEPTED}
         behind = set()
         for each in reversed(self.events):
@@ -65,7 +69,7 @@ class Expected:
 
     def _note_pardons(self, accepted):
         oracle, ranks = self.oracle, {each: rank for rank, each in enumerate(self.verdicts)}
-        heirs = self.heirs = {each: set() for each in ranks}
+        heirs = {each: set() for each in ranks}
         for each in filter(ranks.__contains__, reversed(self.events)):
             for parent in ranks.keys() & self.events[each].prev_events:
                 heirs[parent] |= heirs[each] | {each}
@@ -74,17 +78,29 @@ class Expected:
                 states = [self.state_at_arrival[o] for o in overtakers if ranks[o] < ranks[each]]
                 crossed = (oracle.resolve_states([s, oracle.state_before[each]]) for s in states)
                 is_allowed = any(oracle.allowed_by(each, s) for s in chain(states, crossed))
+                moments = [each, *(o for o in overtakers if ranks[o] < ranks[each])]
+                is_allowed = is_allowed or any(self._passes_without_stale(each, o) for o in moments)
                 if is_allowed or self._follows_one_of(each, states):
                     self.pardonable.add(each)
                 if states and oracle.allowed_by(each, states[0]):
                     self.owed.add(each)
 
-    def _follows_one_of(self, name, states):
-        line = {name}
+    def _known_ancestors(self, names):
+        found = set()
         for each in reversed(self.events):
-            if each in line:
-                line.update(self.verdicts.keys() & self.events[each].prev_events)
+            if each in names or each in found:
+                found.update(self.verdicts.keys() & self.events[each].prev_events)
+        return found
+
+    def _follows_one_of(self, name, states):
+        line = {name, *self._known_ancestors({name})}
         return any(self.oracle.state_before[each] in states for each in line)
+
+    def _passes_without_stale(self, name, moment):
+        oracle, tips = self.oracle, self.tips_at_arrival[moment]
+        forks = tips - self._known_ancestors({name, *tips})
+        states = [oracle.state_before[name], *(oracle.state_after[each] for each in sorted(forks))]
+        return forks != tips and oracle.allowed_by(name, oracle.resolve_states(states))
 
     def check(self, room, name, verdict):
         if name in self.owed and not room.head.cut:
@@ -145,12 +161,11 @@ def without_pardons(room, expected, outcome):
 
 
 def check_pardons(graph, expected, shard):
-    """A twin pardons what the other does, unless a cut has taken the event or the way to it."""
+    """A twin pardons what the other does, unless a cut has freed the event."""
     room, (plain, own) = room_of(shard, graph), expected.pardoned_at.values()
     assert own.keys() <= plain.keys()
     for name in plain.keys() - own.keys():
-        line = (room.events.find(each).number for each in (name, *expected.heirs[name]))
-        assert any(room.order.is_behind_cut(room.order.cursor_of(number)) for number in line)
+        assert isinstance(room.lookup(name), Compacted)
 
 
 def compact(graph, keep_newest, shard):

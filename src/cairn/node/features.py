@@ -110,6 +110,7 @@ FEATURES = {
         "migrations.m45_directory_words",
         "migrations.m46_erasures",
         "migrations.m69_read_marks",
+        "migrations.m61_gap_verdicts",
     ),
 }
 

@@ -100,7 +100,11 @@ def room_for_import(shard: Shard, room_id: str, version: RoomVersion) -> Room:
         prefix = (int.from_bytes(last[0][0]) + 1 if last else 1).to_bytes(PREFIX_BYTES)
         shard.local(Anchors).ensure_key()
         ROOM_PREFIXES.put(shard, room_id.encode(), prefix)
-        save_head(shard, prefix, Head(room_id, version.identifier, is_deepest_known=True))
+        save_head(
+            shard,
+            prefix,
+            Head(room_id, version.identifier, is_deepest_known=True, has_old_verdicts=False),
+        )
         room = rooms.by_prefix(prefix)
     if room.version is not version:
         raise MatrixError(400, "M_INCOMPATIBLE_ROOM_VERSION", "The room has another version")

@@ -25,6 +25,8 @@ from cairn.storage.engine import prefix_end
 MERGE_EVENT = "org.matrix.dummy_event"
 """What Synapse sends for the same purpose, so clients already ignore it."""
 MAX_FORKED_S = 60
+MAX_MOVABLE = 100
+"""Events in a row that a gap may yet move. Each costs a write for every device that syncs it."""
 MAX_SENDERS_TRIED = 20
 MAX_PARKED_STATES = 256
 """So many cost about 4 ms for each event."""
@@ -49,6 +51,23 @@ def merge_extremities(shard: Shard) -> None:
         if _count_tips(room) > MAX_CITED_PARENTS or room.forked_s > MAX_FORKED_S:
             room.forked_s = 0
             merge(room)
+    for room in [r for r in rooms if r.head.gaps and (r.head.movable_count or 0) > MAX_MOVABLE]:
+        _speak_after_gap(room)
+
+
+def _speak_after_gap(room: Room) -> None:
+    """No gap can move an event that descends from a later one of ours."""
+    with room.writing():
+        for user_id, _ in _senders(room):
+            with suppress(MatrixError):
+                if room.head.movable_count is not None:
+                    room.send(user_id, MERGE_EVENT, {})
+        room.head.movable_count = None
+        room.save_head()
+
+
+def _senders(room: Room) -> list[tuple[str, int]]:
+    return list(islice(room.members("join", room.shard.server_name), MAX_SENDERS_TRIED))
 
 
 def merge(room: Room) -> None:
@@ -67,7 +86,7 @@ def _is_costly(room: Room) -> bool:
 
 
 def _try_senders(room: Room) -> None:
-    members = list(islice(room.members("join", room.shard.server_name), MAX_SENDERS_TRIED))
+    members = _senders(room)
     if any(_cite_all(room, user_id, MERGE_EVENT, {}, None) for user_id, _ in members):
         return
     if _is_costly(room) and len(parking.citable(room, MAX_CITED_PARENTS)) == MAX_CITED_PARENTS:

@@ -15,7 +15,7 @@ from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.rooms import pins
 from cairn.rooms.compaction import relied_on
 from cairn.rooms.compaction.tally import digest_at_cut
-from cairn.rooms.gaps import last_heard, long_corrections
+from cairn.rooms.gaps import last_heard, long_corrections, soft_failures
 from cairn.rooms.model import END, START, Checkpoint, Cursor
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints, horizon, schema
@@ -23,9 +23,9 @@ from cairn.rooms.store.head import save_head
 from cairn.rooms.store.imported_places import drop_places
 from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import KEPT, KIND, MARK, UNSETTLED
-from cairn.rooms.store.schema import NUMBER_BYTES, unpack_numbers
+from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.store.timeline import MAX_PAGE
-from cairn.rooms.write import unjudged
+from cairn.rooms.write import moments
 from cairn.runtime.clock import now_ms
 
 UNSWEPT = Table(
@@ -61,7 +61,7 @@ def freed_bytes(room: Room, cut: int) -> int:
 def make_cut(room: Room, cut: int) -> Checkpoint:
     """The caller holds the room's compaction lock, and has chosen a cut past the present one."""
     previous, state = room.checkpoint, room.events.kept_record(cut).current
-    extremities = _extremities_at(room, cut, previous)
+    extremities = moments.extremities_at(room, cut)
     digest, size = digest_at_cut(room, state, previous)
     last_heard.note_cut(room, cut)
     held = set(pins.held(room))
@@ -134,7 +134,9 @@ def sweep(room: Room) -> None:
         if int.from_bytes(schema.FAR_CHILDREN.get(shard, parent) or b"") <= cut:
             schema.FAR_CHILDREN.delete(shard, parent)
         shard.pause()
-    unjudged.forget_through(room, cut)
+    if any(moments.MOMENTS.under(shard, room.room_id)):
+        with _holding(room):
+            soft_failures.forget_compacted(room)
     head.swept = cut
     UNSWEPT.delete(shard, prefix)
     save_head(shard, prefix, head)
@@ -171,18 +173,6 @@ def _slot_of_newest(room: Room, count: int) -> int:
         high, count = rows[-1][0], count - sum(1 for _, number in rows if number)
         room.shard.pause()
     return int.from_bytes(high[:NUMBER_BYTES])
-
-
-def _extremities_at(room: Room, cut: int, previous: Checkpoint | None) -> list[int]:
-    start, end = room.events.key(room.head.cut + 1), room.events.key(cut + 1)
-    noted = schema.PAST_TIPS.scan(room.shard, start, end, 1, reverse=True)
-    rows = room.order.rows(_past(room.head.cut), _past(cut), 1, backwards=True)
-    slot = int.from_bytes(rows[0][0][:NUMBER_BYTES]) if rows else 0
-    if noted and int.from_bytes(noted[0][0][-8:]) >= slot:
-        return unpack_numbers(noted[0][1])
-    if slot or previous is None:
-        return room.order.slots.tips_at(slot)
-    return list(map(room.events.require, previous.extremities))
 
 
 def _pin(room: Room, numbers: set[int], held: set[int]) -> set[int]:

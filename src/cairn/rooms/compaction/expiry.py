@@ -6,6 +6,7 @@ from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.head import save_head
 from cairn.rooms.store.horizon import HORIZONS, spared_in
+from cairn.rooms.write import unjudged
 from cairn.rooms.write.redactions import decode_claims
 
 
@@ -25,6 +26,8 @@ def expire(room: Room, horizon: int) -> None:
         HORIZONS.put(shard, prefix, horizon.to_bytes(schema.NUMBER_BYTES))
         room.head.horizon = horizon
         save_head(shard, prefix, room.head)
+    schema.LINKS.drop(shard, room.events.key(0), room.events.key(horizon + 1))
+    unjudged.forget_expired(room)
     for table in (schema.COVERED, schema.REDACTED_BY, schema.PLACES, schema.MOVES):
         for key, _ in table.under(shard, prefix):
             if (number := int.from_bytes(key[-8:])) > horizon:

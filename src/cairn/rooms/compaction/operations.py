@@ -8,6 +8,7 @@ from itertools import islice
 
 from msgspec import Struct
 
+from cairn.cluster.shard.migrating import finish_migration
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
@@ -21,6 +22,8 @@ from cairn.rooms.store import checkpoints, schema
 
 MAX_ROWS = 1000
 MAX_PROBLEMS = 20
+OLD_VERDICTS = 61
+"""The migration that must read a room's messages before a cut frees them."""
 
 DAMAGED = Table(55, "damaged rooms", Retention(Keep.FLOOR, "Until the room passes a check."))
 
@@ -56,6 +59,8 @@ def compact_room(
     """
     if keep_newest is not None and keep_newest < 0:
         raise invalid_param("The number of events to keep cannot be negative")
+    if require_room(shard, room_id).head.has_old_verdicts:
+        finish_migration(shard, OLD_VERDICTS)
     room = require_room(shard, room_id)
     if room.head.last - room.head.swept < (keep_newest or 0) and room.head.swept == room.head.cut:
         return Compaction(room_id, 0, 0, None)

@@ -18,7 +18,7 @@ Every step is harmless to repeat, so whoever next writes to the room finishes th
 from collections.abc import Iterator
 
 from cairn.protocol.versions import EventIds
-from cairn.rooms.gaps import latecomers, long_corrections, restating
+from cairn.rooms.gaps import latecomers, long_corrections, restating, soft_failures
 from cairn.rooms.model import ACCEPTED, StateVersion
 from cairn.rooms.past.amended_states import amended_after
 from cairn.rooms.store.head import Tip
@@ -40,7 +40,9 @@ def check_next(room: StoredRoom) -> None:
     elif _may_be_own_ancestor(room, number, given):
         _keep_apart(room, number, given, arrived, None)
     else:
-        latecomers.pardon_ancestors(room, number, arrived)
+        if since := latecomers.overtaken_at(room, number):
+            for each in latecomers.pardon_ancestors(room, since, arrived.values()):
+                soft_failures.note(room, since - 1, each)
         _compare(room, number, given, arrived)
 
 
@@ -135,6 +137,7 @@ def _join_up(room: StoredRoom, arrived: dict[str, Record], restated: restating.R
         raise RuntimeError(f"{room.room_id} has lost what it was told of event {number}")
     if given.counts or number in counting:
         counting = counting | covered
+    soft_failures.follow_closing(room, number, arrived.values())
 
     def finish() -> None:
         provisional.list_behind(room, number, covered)

@@ -15,13 +15,13 @@ from collections.abc import Iterable, Mapping
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER, StateKey
-from cairn.rooms.model import EMPTY_STATE, END, SOFT_FAILED, Cursor, StateVersion
+from cairn.rooms.model import EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
 from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import DISPLACED, PLACED, VERDICT, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.unverified import precautions
-from cairn.rooms.write import provisional, unjudged
+from cairn.rooms.write import links, provisional
 from cairn.rooms.write.arrival import Arrival, authorities, check_auth_events, state_before
 from cairn.rooms.write.revising import announce
 
@@ -120,66 +120,38 @@ def overtaken_at(room: StoredRoom, child: int) -> int:
     return given.counts_from or int.from_bytes(room.order.cursor_of(child)[:NUMBER_BYTES])
 
 
-def pardon_ancestors(room: StoredRoom, child: int, parents: Iterable[str]) -> None:
-    """Show those that were soft-failed only because they came after the child. Pauses.
+def pardon_ancestors(room: StoredRoom, since: int, parents: Iterable[Record]) -> list[int]:
+    """Show those that were soft-failed only because they came after an event number. Pauses.
 
     Each lies behind an extremity, so the extremities and the state stay as they are.
+    Gives those that the state before that number forbids too.
     """
-    if not (since := overtaken_at(room, child)):
-        return
-    then, informed = room.events.current_at(since - 1), set[int]()
-    for number, parent_numbers in _late_ancestors(room, parents, since):
+    then, informed, forbidden = room.events.current_at(since - 1), set[int](), []
+    for number, parent_numbers in links.late_ancestors(room, parents, since).items():
         record = room.events.kept_record(number)
         if overtaken_at(room, number) > since:
             provisional.note_counted_earlier(room, number, since)
         if record.before == then or not informed.isdisjoint(parent_numbers):
             informed.add(number)  # It follows all that we knew then, so its own state is the newer.
-        if room.order.is_behind_cut(room.order.cursor_of(number)):
-            continue
-        if then is not None and record.verdict is SOFT_FAILED and _came_after(room, number, since):
-            state = record.before if number in informed else then
-            if is_excused(room, room.event(number), record, state):
+        entry = room.entry(number) if record.verdict is SOFT_FAILED else None
+        if then is not None and entry and came_after(room, number, since):
+            if is_excused(room, entry.event, record, record.before if number in informed else then):
                 room.shard.atomically(show, room, number)
+            else:
+                forbidden.append(number)
         room.shard.pause()
+    return forbidden
 
 
-def _late_ancestors(
-    room: StoredRoom, start: Iterable[str], since: int
-) -> list[tuple[int, list[int]]]:
-    """Those that may have been judged after an event number, oldest first, with their parents."""
-    found: dict[int, tuple[tuple[Cursor, int], list[int]]] = {}
-    pending = [(record, (END, 0)) for record in filter(None, map(room.events.find, start))]
-    while pending:
-        room.shard.pause()
-        record, rank = pending.pop()
-        # What is judged later than it was stored is displaced. Behind a refused event, a gap may
-        # have closed before anything was known to descend from it.
-        if record.number in found or not (
-            record.number > since or record.flags & (DISPLACED | VERDICT)
-        ):
-            continue
-        if (cursor := room.events.cursor(record)) is None:
-            continue
-        # One behind the cut can have parents after it, and counts as just before its child.
-        rank = (cursor, 0) if cursor >= room.cut else (rank[0], rank[1] - 1)
-        parents = list(filter(None, map(room.events.find, _parent_ids(room, record.number))))
-        pending += ((parent, rank) for parent in parents)
-        found[record.number] = rank, [parent.number for parent in parents]
-    return [(number, found[number][1]) for number in sorted(found, key=found.__getitem__)]
-
-
-def _parent_ids(room: StoredRoom, number: int) -> tuple[str, ...]:
-    if (entry := room.entry(number)) is not None:
-        return entry.event.prev_events
-    return unjudged.LINKS.get(room.shard, room.room_id, number) or ()
-
-
-def _came_after(room: StoredRoom, number: int, since: int) -> bool:
+def came_after(room: StoredRoom, number: int, since: int) -> bool:
     """Whether it was judged after that event number. It may have been an outlier before."""
+    place = first_place(room, number)
+    return place[NUMBER_BYTES:] != LIVE or int.from_bytes(place[:NUMBER_BYTES]) > since
+
+
+def first_place(room: StoredRoom, number: int) -> Cursor:
     moves = room.order.moves_of(number)
-    first_place = moves[0][1] if moves else room.order.cursor_of(number)
-    is_in_gap = first_place[NUMBER_BYTES:] != LIVE
-    return is_in_gap or int.from_bytes(first_place[:NUMBER_BYTES]) > since
+    return moves[0][1] if moves else room.order.cursor_of(number)
 
 
 def is_excused(room: StoredRoom, event: Event, record: Record, state: StateVersion) -> bool:

@@ -101,7 +101,7 @@ def read_pages_ahead(shard: Shard, room_id: str, viewer: Viewer, walk: Walk) -> 
     while len(pages) < MAX_PAGES_AHEAD and size < ENOUGH_BYTES_AHEAD:
         sight, _ = look_into(shard, room_id, viewer)
         chunk, entries = _read(sight, walk, is_delivered=False)
-        if chunk.gap is not None or any(map(sight.room.order.may_move, entries)):
+        if chunk.gap is not None or any(sight.room.order.may_move(e, e.number) for e in entries):
             break
         positions = _positions(sight, entries) or [0]
         pages.append(PageAhead(chunk, min(positions), max(positions)))
@@ -205,7 +205,7 @@ def _walk_back(
         is_delivered and entries and stop is not None and trail.stretches
     ):  # It fills a limited sync.
         stretch = Handed(entries[-1].cursor, start, moves)
-        movable = {each.number: each.cursor for each in entries if sight.room.order.may_move(each)}
+        movable = {e.number: e.cursor for e in entries if sight.room.order.may_move(e, e.number)}
         note_handed(sight.room, sight.viewer, walk.wanted, stretch, movable)
     if chunk.end is not None:
         chunk.end += trail.suffix(moves, has_gone_on=chunk.end != chunk.start)

@@ -8,7 +8,7 @@ from cairn.protocol.building import MAX_PREV_EVENTS, TOO_MANY_PARENTS
 from cairn.protocol.events import Event
 from cairn.protocol.names import ALIASES
 from cairn.protocol.visibility import visible
-from cairn.rooms.gaps import expired, latecomers, long_corrections, restating
+from cairn.rooms.gaps import expired, latecomers, long_corrections, restating, soft_failures
 from cairn.rooms.gaps.passed_over import note_passed_over
 from cairn.rooms.intake.settling import settle
 from cairn.rooms.model import (
@@ -77,6 +77,7 @@ def receive(
             _check_current_state(room, arrival, delivery.state_at_receipt if delivery else 0)
         if arrival.lag is None:
             room.resolvers.note_state_before(arrival.before)
+    forbidden_at = room.head.last if arrival.verdict is SOFT_FAILED else 0
     if room.head.precautions and arrival.verdict is ACCEPTED:
         arrival.refuse(SOFT_FAILED, precautions.objection(room, event))
     if room.is_unmergeable and not is_own and _is_surplus_fork(room, arrival):
@@ -94,6 +95,9 @@ def receive(
     if arrival.children:
         take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
     record = admit(room, arrival, True, is_own)
+    if forbidden_at and (room.head.gaps or arrival.children):
+        followed = () if arrival.absent_parents else provisional.covered_by(room, arrival.parents)
+        soft_failures.note(room, forbidden_at, record.number, followed)
     if room.head.precautions and arrival.verdict is ACCEPTED:
         precautions.note_accepted(room, event)
     if arrival.children:
@@ -126,7 +130,7 @@ def backfill(
     room: StoredRoom, events: Sequence[Event], supplied: States, unproven: Sequence[Event] = ()
 ) -> dict[str, Received | Missing]:
     settle(room)
-    ordered = _oldest_first([*unproven, *events], by_parents=True)
+    ordered = oldest_first([*unproven, *events], by_parents=True)
     sound, states = {event.event_id for event in events}, dict(supplied)
     filler = GapFiller(room.shard, room.order, room.events)
     places = _plan_places(room, ordered, filler)
@@ -150,6 +154,8 @@ def backfill(
                 _check_latecomer(room, arrival, places[event.event_id], depth)
                 take_place(room, arrival, filler, places[event.event_id])
             record = admit(room, arrival, moves_tips=False)
+            if arrival.verdict is SOFT_FAILED:
+                soft_failures.note(room, room.head.last, record.number)
             note_passed_over(room, record, arrival.children)
             results[event.event_id] = Received(arrival.verdict, record.number, arrival.reason)
         else:
@@ -171,7 +177,7 @@ def _pass_over(room: StoredRoom, event: Event, states: dict[str, StateVersion]) 
 def add_outliers(room: StoredRoom, events: Sequence[Event]) -> dict[str, Received | Missing]:
     settle(room)
     results: dict[str, Received | Missing] = {}
-    for event in _oldest_first(events, by_parents=False):
+    for event in oldest_first(events, by_parents=False):
         room.shard.pause()
         results[event.event_id] = _add_outlier(room, event)
     return results
@@ -357,7 +363,7 @@ def _plan_places(room: StoredRoom, ordered: list[Event], filler: GapFiller) -> d
     return places
 
 
-def _oldest_first(events: Sequence[Event], by_parents: bool) -> list[Event]:
+def oldest_first(events: Sequence[Event], by_parents: bool) -> list[Event]:
     """Each once, after what it cites. Depth, which a sender can lie about, only breaks ties.
 
     Chosen IDs allow cycles. Events on one come last, and are then found to be missing something.

@@ -24,13 +24,13 @@ from cairn.protocol.names import CREATE, HISTORY_VISIBILITY_KEY, MEMBER, POWER_L
 from cairn.rooms.gaps import expired, latecomers
 from cairn.rooms.intake.ingest import ceiling_of, take_place
 from cairn.rooms.intake.settling import settle
-from cairn.rooms.model import ACCEPTED, StateVersion
+from cairn.rooms.model import ACCEPTED, REJECTED, StateVersion
 from cairn.rooms.store.outline import outline
 from cairn.rooms.store.record import AUTH, KIND
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.unverified import precautions
-from cairn.rooms.write import failures, unjudged
+from cairn.rooms.write import failures
 from cairn.rooms.write.arrival import (
     Arrival,
     authorities,
@@ -88,6 +88,17 @@ class Waiting:
     def _new_bit(self) -> int:
         self._obstacles += 1
         return 1 << self._obstacles
+
+    def permits(self, arrival: Arrival, obstacles: int) -> bool | None:
+        """Conditions 2 and 3. None if other events may yet meet them. Pauses."""
+        room, event = self.room, arrival.event
+        if self.could_forbid(event, obstacles):
+            return None
+        if check_auth_events(room, arrival):
+            if not self.authorises(event):
+                return None
+            arrival.auth = {(key := (MEMBER, event.sender)): room.state_number(key)}
+        return arrival.reason is None
 
     def could_forbid(self, message: Event, obstacles: int) -> bool:
         """Pauses."""
@@ -166,34 +177,37 @@ def show(waiting: Waiting, candidate: Candidate) -> bool | None:
     settle(room)
     if event.state_key is not None or (arrival := identify(room, event)) is None:
         return False
-    if arrival.record is not None and arrival.record.has_place:
-        if arrival.record.is_stranded:  # Format 5 noted none.
-            unjudged.note_needs(room, event, arrival.record.number)
-            room.save_head()
+    withdrawn = arrival.record if arrival.record and arrival.record.has_place else None
+    if withdrawn and not (withdrawn.is_stranded and withdrawn.verdict is REJECTED):
         return True
     if event.redacts is not None or not _can_be_stored(room, candidate):
         return False
-    if waiting.could_redact(event) or waiting.could_forbid(event, candidate.obstacles):
+    if waiting.could_redact(event):
         return None
-    if check_auth_events(room, arrival):
-        if not waiting.authorises(event):
-            return None
-        arrival.auth = {(key := (MEMBER, event.sender)): room.state_number(key)}
+    if not (is_permitted := waiting.permits(arrival, candidate.obstacles)):
+        return is_permitted
     later = [*room.order.waiting_children(arrival.fingerprint), *candidate.descendants]
-    if arrival.reason is not None or _would_be_soft_failed(room, candidate, later):
+    if _would_be_soft_failed(room, candidate, later):
         return False
+    if withdrawn:  # By the upgrade, when it did not yet meet these conditions.
+        room.shard.atomically(latecomers.show, room, withdrawn.number)
+        return True
     arrival.before = _state_when_sent(room, event)
-    arrival.absent_parents = [
-        parent
-        for parent in dict.fromkeys(event.prev_events)
-        if (record := room.events.find(parent)) is None or not record.has_place
-    ]
+    arrival.absent_parents = parents_without_place(room, event)
     if (ceiling := ceiling_of(room, later)) is not None:
         filler = GapFiller(room.shard, room.order, room.events)
         place = filler.reserve(filler.latest_of(event.prev_events), ceiling)
         take_place(room, arrival, filler, place)
     admit_stranded(room, arrival)
     return True
+
+
+def parents_without_place(room: StoredRoom, event: Event) -> list[str]:
+    return [
+        parent
+        for parent in dict.fromkeys(event.prev_events)
+        if (record := room.events.find(parent)) is None or not record.has_place
+    ]
 
 
 def withdraw_if_unfounded(room: StoredRoom, event: Event) -> None:

@@ -45,10 +45,10 @@ def note(
 ) -> None:
     """`left_out` has what a peer's state lacked after each missing event. Pauses."""
     for event_id, omitted in left_out.items():
-        if _is_new(room, event_id):
+        if is_new(room, event_id):
             _note_word(room, event_id, omitted)
     for event in passed_over:
-        if _is_new(room, event.event_id):
+        if is_new(room, event.event_id):
             edge = Edge(event.depth, event.prev_events)
             EDGES.put(room.shard, room.room_id, event.event_id, value=edge)
         room.shard.pause()
@@ -91,6 +91,6 @@ def forget(room: StoredRoom, event_id: str) -> None:
         OMISSIONS.delete_under(shard, room_id, edge.omissions)
 
 
-def _is_new(room: StoredRoom, event_id: str) -> bool:
+def is_new(room: StoredRoom, event_id: str) -> bool:
     record = room.events.find(event_id)
     return not (record and record.flags & PLACED) and edge_at(room, event_id) is None

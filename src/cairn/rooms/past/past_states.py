@@ -142,7 +142,7 @@ def _is_behind(room: StoredRoom, number: int, restored: Restored, end_id: str) -
     if record and record.flags & (PLACED | DISPLACED) == PLACED:
         is_held = room.state_number(own.key, record.after) == number
         return is_held or was_stored_without(room, record, number, restored)
-    # Nothing is noted at our join, whose state had the event, nor at gaps from before format 6.
+    # Our join has no edge, as its state had the event. A gap of format 5 has none at first.
     edge = edges.edge_at(room, end_id)
     return not (edge and edge.omissions) or edges.was_left_out(room, edge.omissions, own.event_id)
 

@@ -144,6 +144,14 @@ class Head(Struct, array_like=True):
     """How many rows the room has in `write.unjudged.AWAITED`."""
     state_events: int = 0
     """How many events have added to `state_bytes`, since this field was."""
+    has_old_verdicts: bool = True
+    """It is from before format 6, and `repair.old_verdicts` has yet to see it."""
+    gap_slot: int = 0
+    """Where an event last joined the end with a parent that was not missing before."""
+    last_movable: int = 0
+    """No later event's record has `may_move`."""
+    movable_count: int | None = None
+    """How many such events have come since a gap. None once an event of ours has followed it."""
 
     def tip_states(self) -> set[StateVersion]:
         """The states whose resolution is the current one."""

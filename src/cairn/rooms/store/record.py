@@ -27,8 +27,8 @@ KEPT: Final = 0x80
 
 MAX_REACH: Final = 255
 
-_AUTHOR_BITS = 56
-"""The byte above them is the reach."""
+_AUTHOR_BITS = 55
+"""Above them are a bit for `may_move`, and a byte for the reach."""
 _LAYOUT = struct.Struct(">BQQQQIQ")
 _LAYOUT_BEFORE_FORMAT_4 = struct.Struct(">BQQQQI")
 _VERDICTS = tuple(Verdict)
@@ -48,6 +48,8 @@ class Record(Struct, gc=False):
     compacted. Zero if it was stored before format 4."""
     reach: int = 0
     """Its number less that of its oldest parent. Zero if only its body can tell."""
+    may_move: bool = False
+    """It came while a gap was open, and is not known to be newer. See `Timeline.note_descent`."""
 
     @property
     def verdict(self) -> Verdict:
@@ -74,7 +76,7 @@ class Record(Struct, gc=False):
             self.current,
             self.position,
             self.received_s,
-            self.reach << _AUTHOR_BITS | self.author,
+            (self.reach << 1 | self.may_move) << _AUTHOR_BITS | self.author,
         )
 
 
@@ -82,5 +84,6 @@ def decode_record(number: int, data: bytes) -> Record:
     if len(data) != _LAYOUT.size:
         return Record(number, *_LAYOUT_BEFORE_FORMAT_4.unpack(data))
     record = Record(number, *_LAYOUT.unpack(data))
-    record.reach, record.author = divmod(record.author, 1 << _AUTHOR_BITS)
+    above, record.author = divmod(record.author, 1 << _AUTHOR_BITS)
+    record.reach, record.may_move = above >> 1, above & 1 == 1
     return record

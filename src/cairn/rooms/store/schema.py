@@ -53,6 +53,10 @@ GAPS = Table(31, "gaps", _CUT)
 WANTED = Table(32, "missing parents", Retention(Keep.FLOOR, "Until the parent arrives."))
 COVERED = Table(33, "extremities behind refused events", _HORIZON)
 PAST_TIPS = SealedTable(34, "past extremities", _CUT, is_expiring=True, group_bytes=PREFIX_BYTES)
+LINKS = SealedTable(
+    510, "parents of events at gaps", _HORIZON, is_expiring=True, group_bytes=PREFIX_BYTES
+)
+"""By event number: how far back each parent is, or else their fingerprints. See `write.links`."""
 FAR_CHILDREN = Table(35, "children far from their parents", _CUT)
 
 NODES = SealedTable(36, "auth graph", _STATE, group_bytes=PREFIX_BYTES)

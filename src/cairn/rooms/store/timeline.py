@@ -154,15 +154,19 @@ class Timeline:
         rows = GAPS.scan(self._shard, self._prefix + low, self._prefix + high, limit)
         return [Gap(key[len(self._prefix) :], _decode_ids(ids)) for key, ids in rows]
 
-    def may_move(self, event: Dated) -> bool:
-        """Whether it could prove to lie before a gap, by its depth or by its date.
+    def may_move(self, event: Dated, number: int) -> bool:
+        """Whether it could prove to lie before a gap.
 
-        Any server on the way to the gap can falsify the depths, but only its own the date.
+        Depth and date cover the events from before format 6, and rooms in which a child can name a
+        parent that is written later. See `GapFiller.late_ancestors`.
         """
         head = self._head
-        return head.gaps > 0 and (
-            event.depth < head.gap_depth or event.origin_server_ts < head.gap_opened_ms
-        )
+        if head.gaps <= 0:
+            return False
+        if event.depth < head.gap_depth or event.origin_server_ts < head.gap_opened_ms:
+            return True
+        record = self._events.record(number) if number <= head.last_movable else None
+        return record is not None and record.may_move
 
     def has_left(self, vacated: Cursor, low: Cursor) -> bool:
         """Whether the event that was there may have moved below `low`."""
@@ -194,6 +198,27 @@ class Timeline:
             self.note_tips(slot)
         return cursor
 
+    def note_descent(self, record: Record, parents: Iterable[Record], is_own: bool) -> None:
+        """Call it before the event opens a gap of its own. The caller saves the record and head.
+
+        An ID is a hash, so all that a gap lacks was made before the gap opened. An event of ours
+        that was made since then is no ancestor of it, and nor is any descendant of that event.
+        """
+        head, record.may_move = self._head, False
+        if is_own:
+            head.movable_count = None
+            return
+        for parent in parents:
+            if parent.number >= head.gap_slot and not parent.may_move:
+                return
+        record.may_move, head.last_movable = True, max(head.last_movable, record.number)
+        if head.movable_count is not None and not record.flags & DISPLACED:
+            head.movable_count += 1
+
+    def doubt_before(self, slot: int) -> None:
+        """No earlier event is known to be newer than every gap. The caller saves the head."""
+        self._head.gap_slot, self._head.movable_count = slot, self._head.movable_count or 0
+
     def vacate(self, slot: int) -> None:
         """As if an event had joined the end and moved back, which makes syncs `limited`."""
         self._head.last_slot = slot
@@ -219,15 +244,22 @@ class Timeline:
         deepest = max((tip.depth for tip in self._head.tips), default=0)
         self._head.gap_depth = max(self._head.gap_depth, min(depth, deepest + MAX_DEPTH_AHEAD))
         if cursor[NUMBER_BYTES:] == LIVE:
-            self._head.gap_opened_ms = max(self._head.gap_opened_ms, now_ms())
+            self._head.gap_opened_ms = max(self._head.gap_opened_ms, self._latest_parent_ms())
         for event_id in missing:
             fingerprint = self._events.fingerprint(event_id)
             children = self.waiting_children(fingerprint)
             self._head.gaps += not children
+            if not children and cursor[NUMBER_BYTES:] == LIVE:
+                self.doubt_before(max(self._head.gap_slot, int.from_bytes(cursor[:NUMBER_BYTES])))
             children = [child for child in children if child != number]
             WANTED.put(self._shard, self._prefix + fingerprint, pack_numbers([*children, number]))
         if not self.is_behind_cut(cursor):
             GAPS.put(self._shard, self._prefix + cursor, msgspec.msgpack.encode(missing))
+
+    def _latest_parent_ms(self) -> int:
+        """Where senders choose IDs, it is the latest date of an event that a link may move."""
+        is_chosen = self._events.version.event_ids is EventIds.CHOSEN
+        return max(now_ms(), (self._head.received_s + 1) * 1000 + 1 if is_chosen else 0)
 
     def mark_loss(self, boundary: Cursor) -> None:
         """Leave a gap that names no parents, and so stays: events here were lost by a restore."""

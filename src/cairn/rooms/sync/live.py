@@ -157,7 +157,7 @@ def _is_plain(room: Room, entry: Entry) -> bool:
     head = room.head
     if head.gaps and (
         GAPS.get(room.shard, room.prefix + (entry.cursor or b"")) is not None
-        or room.order.may_move(entry.event)
+        or room.order.may_move(entry.event, entry.number)
         or _follows_loss(room, entry)
     ):
         return False

@@ -101,7 +101,7 @@ def _timeline(room: Room, span: Span, allowance: _Allowance) -> list[Update]:
         if entry is None or record is None or cursor != number.to_bytes(NUMBER_BYTES) + LIVE:
             raise _IrregularError
         allowance.left_bytes -= len(entry.event.json)
-        if allowance.left_bytes < 0 or room.order.may_move(entry.event):
+        if allowance.left_bytes < 0 or room.order.may_move(entry.event, entry.number):
             raise _IrregularError
         if entry.verdict is ACCEPTED:
             updates += _event(room, entry, state, record.current, record.received_s * 1000)

@@ -122,7 +122,9 @@ class Stretch:
         if stop is not None:
             take_back(room, viewer, stop)
             movable = {
-                e.number: e.cursor for e in entries if e.cursor and room.order.may_move(e.event)
+                e.number: e.cursor
+                for e in entries
+                if e.cursor and room.order.may_move(e.event, e.number)
             }
             note_handed(room, viewer, self._view.timeline, Handed(low, self._end, moves), movable)
 

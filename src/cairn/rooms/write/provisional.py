@@ -17,7 +17,7 @@ from cairn.rooms.model import ACCEPTED, StateVersion
 from cairn.rooms.store.record import DISPLACED, VERDICT, Record
 from cairn.rooms.store.schema import COVERED, pack_numbers, unpack_numbers
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import parking
+from cairn.rooms.write import moments, parking
 
 MAX_HEIRS = 64
 
@@ -153,6 +153,8 @@ def note_counting(
             given.counts, given.counts_from = True, room.head.last if since is None else since
             save(room, number, given)
             note_heir(room, number, heir)
+            if since is None:
+                moments.note(room, room.head.last - 1)
 
 
 def note_counted_earlier(room: StoredRoom, number: int, since: int) -> None:

@@ -40,6 +40,8 @@ from cairn.rooms.write import (
     after_restore,
     current,
     extremities,
+    links,
+    moments,
     parking,
     provisional,
     redactions,
@@ -131,8 +133,9 @@ def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
         INDEXERS.state_changed.run(room, changes)
     if was_stranded:
         _revise(room, record, cursor)
-        if room.order.is_behind_cut(cursor):
-            unjudged.keep_links(room, record.number, arrival.event)
+        unjudged.note_judged(room, record.number)
+    if (head.gaps or head.closing) and links.are_needed(record):
+        links.keep(room, record, arrival.event, arrival.parents)
     if is_shown and not was_shown:
         _index(room, arrival, record, cursor)
     if is_news and not (is_shown and arrival.cursor is None):
@@ -162,6 +165,9 @@ def commit_stranded(room: StoredRoom, arrival: Arrival) -> Record:
         order.place(record, cursor)
         order.note_tips(record.number)
         order.vacate(record.number)
+    if room.head.gaps:
+        parents = filter(None, map(room.events.find, arrival.event.prev_events))
+        order.note_descent(record, [each for each in parents if each.has_place], is_own=False)
     if arrival.absent_parents:
         order.open_gap(record.number, arrival.event.depth, cursor, arrival.absent_parents)
     room.events.save(record)
@@ -251,8 +257,9 @@ def _note_gaps(room: StoredRoom, arrival: Arrival, number: int, outcome: Outcome
         provisional.note_heir(room, number, number)
     own = Given(arrival.event.prev_events, states, outcome.is_tip, word, counts_from=room.head.last)
     provisional.save(room, number, own)
+    if outcome.is_tip and states:
+        moments.note(room, room.head.last - 1)
     children = provisional.judged(room, arrival.children)
-    unjudged.note_old_children(room, arrival.fingerprint, set(arrival.children) - set(children))
     for child in children:
         given = provisional.awaiting(room, child, event_id)
         if outcome.is_pushed and not outcome.is_tip:
@@ -299,6 +306,8 @@ def _place(
         order.place(record, cursor)
         if outcome.is_pushed:
             order.note_tips(slot)
+    if room.head.gaps:
+        order.note_descent(record, arrival.parents, outcome.is_own)
     if arrival.children or arrival.cursor is not None:
         edges.forget(room, arrival.event.event_id)
     if arrival.children:

@@ -3,25 +3,20 @@
 The room keeps this itself, so a verdict does not depend on the message being in the inbox still.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 
-from cairn.cluster.shard.tables import Keep, Records, Retention, Table, parts_of
-from cairn.protocol.events import Event
+from cairn.cluster.shard.tables import Keep, Records, Retention, Table
+from cairn.protocol.events import Event, redact_event
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.stored_room import StoredRoom
 
-_UNTIL_JUDGED = Retention(Keep.COMPACTED, "Until the message is judged, or a cut takes its body.")
+_UNTIL_JUDGED = Retention(Keep.COMPACTED, "Until the message is judged, or its anchor expires.")
 AWAITED = Table(179, "needs of stranded messages", _UNTIL_JUDGED)
 """By room, the fingerprint of a parent or auth event, and the message's number."""
 DUE = Table(180, "stranded messages to judge", _UNTIL_JUDGED)
 """By room and the fingerprint of an event that has come: the number of the next message to try."""
-LINKS = Records(
-    384,
-    "parents of messages judged behind the cut",
-    tuple[str, ...],
-    Retention(Keep.COMPACTED, "Until the next cut."),
-)
-"""By room and event number. Those parents are in the timeline, and may be owed a pardon."""
+COPIES = Records(511, "stranded messages without content", Event, _UNTIL_JUDGED)
+"""By room and event number. Its descendants get no verdict until a message has had its own."""
 
 
 def note_needs(room: StoredRoom, event: Event, number: int) -> None:
@@ -31,13 +26,16 @@ def note_needs(room: StoredRoom, event: Event, number: int) -> None:
     needs += [each for each in event.prev_events if not (r := find(each)) or ~r.flags & PLACED]
     for event_id in needs:
         _note(room, room.events.fingerprint(event_id), number)
+    if COPIES.get(room.shard, room.room_id, number) is None:
+        COPIES.put(room.shard, room.room_id, number, value=redact_event(event, room.version))
 
 
-def note_old_children(room: StoredRoom, fingerprint: bytes, numbers: Collection[int]) -> None:
-    """Format 5 noted no needs, but a gap names its stranded children. The caller saves the head."""
-    if numbers and not _is_awaited(room, fingerprint):
-        for number in numbers:
-            _note(room, fingerprint, number)
+def note_due(room: StoredRoom, event: Event, number: int) -> None:
+    """For a message that format 5 showed, and which may lack nothing by now."""
+    note_needs(room, event, number)
+    _note(room, fingerprint := room.events.fingerprint(event.event_id), number)
+    note_arrival(room, fingerprint)
+    room.save_head()
 
 
 def note_arrival(room: StoredRoom, fingerprint: bytes) -> None:
@@ -61,30 +59,37 @@ def try_next(room: StoredRoom, due: bytes, judge: Callable[[Event], None]) -> No
         DUE.delete(room.shard, due)
         return
     number = int.from_bytes(row[0][-8:])
-    if (entry := room.entry(number)) and room.events.kept_record(number).is_stranded:
-        judge(entry.event)
+    if event := _unjudged(room, number):
+        judge(event)
     _forget(room, row[0])
-    if entry and room.events.kept_record(number).is_stranded:
-        note_needs(room, entry.event, number)
+    if event := _unjudged(room, number):
+        note_needs(room, event, number)
     room.save_head()
     if DUE.get(room.shard, due) == start:
         DUE.put(room.shard, due, (number + 1).to_bytes(8))
 
 
-def keep_links(room: StoredRoom, number: int, event: Event) -> None:
-    LINKS.put(room.shard, room.room_id, number, value=event.prev_events)
+def note_judged(room: StoredRoom, number: int) -> None:
+    COPIES.delete(room.shard, room.room_id, number)
 
 
-def forget_through(room: StoredRoom, cut: int) -> None:
-    """A message whose body the cut has kept is still served, and so still judged. Pauses."""
-    for key, _ in LINKS.under(room.shard, room.room_id):
-        LINKS.delete(room.shard, room.room_id, *parts_of(key, int))
-        room.shard.pause()
+def forget_expired(room: StoredRoom) -> None:
+    """Pauses."""
     for key, _ in AWAITED.under(room.shard, room.prefix) if room.head.stranded_needs else ():
-        if (number := int.from_bytes(key[-8:])) <= cut and room.entry(number) is None:
+        if room.events.record(number := int.from_bytes(key[-8:])) is None:
             _forget(room, key)
+            note_judged(room, number)
             room.save_head()
         room.shard.pause()
+
+
+def _unjudged(room: StoredRoom, number: int) -> Event | None:
+    """The message, unless it has had its verdict or has expired."""
+    if (record := room.events.record(number)) is None or not record.is_stranded:
+        note_judged(room, number)
+        return None
+    entry = room.entry(number)
+    return entry.event if entry else COPIES.get(room.shard, room.room_id, number)
 
 
 def _is_awaited(room: StoredRoom, fingerprint: bytes) -> bool:

@@ -5,6 +5,7 @@ import logging
 from cairn.cluster.front import Front
 from cairn.federation.errors import RemoteError
 from cairn.federation.fetch.front.source import Source
+from cairn.federation.fetch.shard.old_edges import OldEdge, note_old_edge, plan_old_edges
 from cairn.federation.fetch.shard.recheck_store import (
     Recheck,
     end_recheck,
@@ -26,6 +27,32 @@ async def recheck(front: Front, room_id: str, has_gained: bool) -> None:
                 return
         except RemoteError as error:
             logger.info("The state of %s cannot be compared: %s", room_id, error.message)
+
+
+async def ask_about_old_edges(front: Front, room_id: str) -> bool:
+    """Whether any was answered."""
+    if (plan := await front.cluster.call(plan_old_edges, room_id)) is None:
+        return False
+    survey, unanswered = plan[0], list(plan[1])
+    for server in survey.sources:
+        source = Source(front, server, room_id, survey, None)
+        try:
+            for edge in list(unanswered):
+                if await _ask_about(front, room_id, source, edge):
+                    unanswered.remove(edge)
+        except RemoteError as error:
+            logger.info("No state at the gaps of %s: %s", room_id, error.message)
+    return unanswered != plan[1]
+
+
+async def _ask_about(front: Front, room_id: str, source: Source, edge: OldEdge) -> bool:
+    """A server that lacks the missing event may know the state before its child."""
+    for event_id in (edge.missing, edge.child):
+        if (state := await source.state_before(event_id)) is not None:
+            lacking = [edge.missing, *source.lacking_at[event_id]]
+            await front.cluster.call(note_old_edge, room_id, edge.missing, state, lacking)
+            return True
+    return False
 
 
 async def _compare_with(front: Front, room_id: str, server: str, plan: Recheck) -> bool:

@@ -32,6 +32,7 @@ from cairn.federation.fetch.shard.fetch_plans import (
     ripe_at,
 )
 from cairn.federation.fetch.shard.merges import DOUBTED
+from cairn.federation.fetch.shard.old_edges import OLD_EDGES, rooms_with_old_edges
 from cairn.federation.fetch.shard.recheck_store import RECHECKS, rooms_to_recheck
 from cairn.federation.fetch.shard.releasing import sort_trays
 from cairn.federation.verify.shard.left_out_store import TALLIES, rooms_with_left_out
@@ -104,7 +105,11 @@ class Errands:
         self._showing: dict[str, bool] = {}
         """For each room whose stranded messages are being shown, whether more may have come."""
         self._rechecking = asyncio.Lock()
-        for room_id in [*rooms_with_left_out(shard), *rooms_to_recheck(shard)]:
+        for room_id in [
+            *rooms_with_left_out(shard),
+            *rooms_to_recheck(shard),
+            *rooms_with_old_edges(shard),
+        ]:
             self._inbox.ask_to_verify(room_id, NO_ORIGIN)
         self._doubting: dict[str, asyncio.Event] = {}
         for key, _ in DOUBTED.under(shard):
@@ -362,7 +367,7 @@ class Errands:
         while self._awaits_keys(room_id, origin):
             has_news.clear()
             # A recheck may fetch a whole state, and after an upgrade every room has one due.
-            is_heavy = origin == NO_ORIGIN and RECHECKS.get(self._shard, room_id) is not None
+            is_heavy = origin == NO_ORIGIN and self._fetches_states(room_id)
             async with self._rechecking if is_heavy else nullcontext():
                 answer = await self._send(Errand(room_id, origin))
             if answer is not Answer.HELPED:
@@ -370,9 +375,13 @@ class Errands:
                 await _rest_until(has_news, failures)
         del self._verifying[room_id, origin]
 
+    def _fetches_states(self, room_id: str) -> bool:
+        shard = self._shard
+        return RECHECKS.get(shard, room_id) is not None or any(OLD_EDGES.under(shard, room_id))
+
     def _awaits_keys(self, room_id: str, origin: str) -> bool:
         if origin == NO_ORIGIN:
-            return any(rows.get(self._shard, room_id) is not None for rows in (TALLIES, RECHECKS))
+            return TALLIES.get(self._shard, room_id) is not None or self._fetches_states(room_id)
         return any(self._inbox.unverified(room_id, origin))
 
 

@@ -18,7 +18,7 @@ from cairn.cluster.duties import Duties
 from cairn.cluster.front import Front, standing
 from cairn.federation.errors import RemoteError
 from cairn.federation.fetch.front.forgotten_senders import recover_targets
-from cairn.federation.fetch.front.rechecking import recheck
+from cairn.federation.fetch.front.rechecking import ask_about_old_edges, recheck
 from cairn.federation.fetch.front.source import KEY_PATIENCE_S, Source
 from cairn.federation.fetch.front.true_copies import with_true_copies
 from cairn.federation.fetch.shard.fetch_plans import ERRAND, Answer, Blocked, Bypass, Errand
@@ -143,7 +143,7 @@ class _Run:
             return await self._call(settle_left_out, self._room_id, [], [])
         has_gained = await retry_left_out(self._front, self._room_id, ROOM_VERSIONS[version[0]])
         await recheck(self._front, self._room_id, has_gained)
-        return has_gained
+        return await ask_about_old_edges(self._front, self._room_id) or has_gained
 
     async def _verify_held(self) -> bool:
         origin, after, has_all_keys = self._errand.origin, "", True

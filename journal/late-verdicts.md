@@ -1,0 +1,50 @@
+# Late verdicts: cuts, stale extremities and the upgrade
+
+## The problem
+
+After [the rules for late events](shown-before-the-verdict.md), a timeline still depended on the order of arrival in three ways. The seeded comparison with Synapse's code excused the first two.
+
+| Fault | Fix | Cost |
+|---|---|---|
+| `link-behind-cut`: a cut freed stranded messages, so their descendants never got a verdict | A redacted copy of each stays until its verdict or the anchor horizon (`write/unjudged.py`) | A row for each stranded message |
+| The same: a cut freed the parents' IDs, so a pardon could not reach an ancestor | They stay until the horizon (`write/links.py`) | A sealed row for an event whose only parent is not the one before it, if it is refused or late beside a gap, or [may yet move](moved-events.md#going-by-descent) |
+| A stale extremity soft-failed an event for good | The event is tested again when a gap closes, by the extremities of that moment less the stale ones (`gaps/soft_failures.py`) | Two rows for each soft failure beside a gap, and one for each gap. Closing a gap reads the room's failures |
+| `old-gap-verdicts` | Migration 61 (`repair/old_verdicts.py`) | It reads every uncompacted record once, and cuts wait for it |
+| 0.5.0 did not note whether a peer's state at a gap named an unverified event | The room's servers are asked again (`federation/fetch/shard/old_edges.py`) | One or two requests for each such gap, in rooms that had an unverified event |
+
+The migration withdraws a stranded message that today's rules would keep waiting, even an honest one whose auth event is lost. It cannot be told from one that cites a made-up event, and it comes back with that event.
+It moves a late ancestor out from behind the cut if the child there was stranded or refused. 0.5.0 kept no trace of whether something had descended from a refused child, so some that a checkpoint does cover are shown too.
+
+## How it was checked
+
+In the seeded comparison, a soft failure had five excuses. It now has two: a state event on another fork, and a cut that freed the event while it was soft-failed and a gap was open. So a room without forks ends with no other soft failure at all.
+An event that is pardoned after a cut has passed it need not be in the timeline.
+
+| Version | Rooms without forks that failed | Why |
+|---|---|---|
+| The first | 5 of 240 | A stranded message got no links, as they were written before it counted as late. And a refused event from before any gap has none, so its list of extremities must serve |
+| The second | 0 of 400, and then 2 of 300 new ones | The event that closes the last gap needs links too. And an event can reach a stale extremity through events that came after it |
+| The last | 0 of 300 new ones | |
+
+The twin test now demands the same pardons of a room that is cut and one that is not, unless the cut has freed the event itself. That found two more faults, and then passed 120 rooms.
+I had reasoned that an ordinary event needs links only between two gaps, but the way to a stale extremity needs them with one. And an extremity that an event cited directly passed for stale.
+
+`tests/operations/test_old_gaps.py` opens a directory in which a running 0.5.0 had made nine such cases.
+
+## Options that lost
+
+- **Make a pardoned event an extremity,** so that a ban among them holds at once. I built this, and the twin test refused it. A cut can free the event first, so the state would depend on compaction.
+- **Pardon an event unless a concurrent state event forbids it.** It needs no rows. But a fork can bring back an ancestor's ban, as when the moderator who lifted it was demoted meanwhile, and that soft failure is right.
+- **Keep every event's links.** Every room that we joined has a gap for good, so all would pay.
+- **Walk the graph from each failure to the old extremities.** Filling an old gap would hold the room for its whole history.
+
+## What no server can do
+
+**An event that a cut frees while it is soft-failed.** Until the gap closes, the missing parent may descend from our extremity or not. In the second case the soft failure is right, so the event cannot be shown yet.
+To show it later takes its body. A banned user's server can send such events without end and never give the parent, so a bounded disk must drop some.
+For the same reason no pardon may change the extremities: a room that had dropped the event would have another state than one that had not.
+
+**Links past the horizon.** Whether a late event is an ancestor of a shown one depends on every link between the two. The sender chooses how many there are, and how long the parent is withheld. So some links must go.
+They go with the anchors, without which their IDs name nothing. What an earlier release freed is on no disk.
+
+**A gap of 0.5.0 at which no server gives the state.** 0.5.0 stored the same rows whether or not the peer's state named the unverified event. Only a peer can tell the two apart.

@@ -1,0 +1,81 @@
+"""An event's parents, kept past the cut for as long as a late ancestor may need them.
+
+A verdict can depend on which events descend from which (see `gaps.latecomers`). An event that is
+stored while no gap is open has no ancestor to come, so nothing is kept for it.
+"""
+
+from collections.abc import Container, Iterable, Sequence
+
+import msgspec
+
+from cairn.protocol.events import Event
+from cairn.rooms.store.record import DISPLACED, KIND, MARK, PLACED, VERDICT, Record
+from cairn.rooms.store.schema import ANCHORS, COVERED, LINKS, unpack_numbers
+from cairn.rooms.stored_room import StoredRoom
+
+_decode = msgspec.msgpack.Decoder(list[int | bytes]).decode
+
+
+def are_needed(record: Record) -> bool:
+    """Whether `late_ancestors` could pass through an event that is judged beside a gap."""
+    return record.may_move or bool(record.flags & (DISPLACED | VERDICT))
+
+
+def keep(room: StoredRoom, record: Record, event: Event, parents: Sequence[Record]) -> None:
+    """`parents` are those that have their verdicts."""
+    if record.reach == 1:
+        return
+    row: Sequence[int | bytes] = [record.number - parent.number for parent in parents]
+    if len(row) < len(event.prev_events):
+        row = list(map(room.events.fingerprint, event.prev_events))
+    LINKS.put(room.shard, room.events.key(record.number), msgspec.msgpack.encode(row))
+
+
+def parents_of(room: StoredRoom, record: Record) -> list[Record]:
+    """Those that have their verdicts. Failing that, the extremities that were behind the event."""
+    events, found = room.events, list[Record | None]()
+    if record.reach == 1:
+        found.append(events.record(record.number - 1))
+    elif (entry := room.entry(record.number)) is not None:
+        found += map(events.find, entry.event.prev_events)
+    elif (row := LINKS.get(room.shard, events.key(record.number))) is not None:
+        for link in _decode(row):
+            if isinstance(link, int):
+                found.append(events.record(record.number - link))
+            else:
+                found.append(events.anchored(ANCHORS.get(room.shard, link)))
+    else:
+        found += _listed_by(room, record)
+    for old in [each for each in found if each and each.flags & KIND == MARK]:
+        found += _listed_by(room, old)  # A rejected state event was stored under a new number.
+    return [each for each in found if each and each.flags & PLACED]
+
+
+def _listed_by(room: StoredRoom, record: Record) -> Iterable[Record | None]:
+    listed = COVERED.get(room.shard, room.events.key(record.number))
+    return map(room.events.record, unpack_numbers(listed))
+
+
+def late_ancestors(
+    room: StoredRoom, start: Iterable[Record], since: int, known: Container[int] = ()
+) -> dict[int, list[int]]:
+    """These and their ancestors, as far as they may have been judged after an event number.
+
+    Each comes after its parents, and has their numbers. The walk stops at the `known`. Pauses.
+    """
+    found, seen = dict[int, list[int]](), set[int]()
+    pending: list[tuple[Record, list[int] | None]] = [(record, None) for record in start]
+    while pending:
+        room.shard.pause()
+        record, parent_numbers = pending.pop()
+        # What is judged later than it was stored is displaced. Behind a refused event, a gap may
+        # have closed before anything was known to descend from it.
+        is_late = record.number > since or record.flags & (DISPLACED | VERDICT)
+        if parent_numbers is not None:
+            found[record.number] = parent_numbers
+        elif is_late and record.number not in seen and record.number not in known:
+            seen.add(record.number)
+            parents = parents_of(room, record)
+            pending.append((record, [parent.number for parent in parents]))
+            pending += ((parent, None) for parent in parents)
+    return found

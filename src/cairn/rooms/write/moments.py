@@ -1,0 +1,55 @@
+"""The extremities that a room had at a past event number, less those that have proved stale.
+
+An extremity is stale if another descends from it through a gap. A row is kept for each moment by
+whose state an event was soft-failed, or a late one may yet be. See `gaps.soft_failures`.
+"""
+
+from msgspec import Struct
+
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.rooms.model import StateVersion
+from cairn.rooms.store.schema import NUMBER_BYTES, PAST_TIPS, unpack_numbers
+from cairn.rooms.stored_room import StoredRoom
+
+
+class Moment(Struct, array_like=True):
+    tips: list[int]
+    state: StateVersion
+    """What was current."""
+    has_parked: bool
+    """The room had more extremities than it lists."""
+    had_stale: bool = False
+
+
+MOMENTS = Records(
+    512,
+    "extremities at gaps",
+    Moment,
+    Retention(Keep.COMPACTED, "Until a cut finds that no open gap or soft failure needs them."),
+)
+"""By room and event number."""
+
+
+def note(room: StoredRoom, at: int) -> bool:
+    """Whether the moment has a row now. One that a cut has passed can no longer get one."""
+    if MOMENTS.get(room.shard, room.room_id, at) is not None:
+        return True
+    if at < room.head.cut or not (state := room.events.current_at(at)):
+        return False
+    tips = list(filter(None, extremities_at(room, at)))
+    MOMENTS.put(room.shard, room.room_id, at, value=Moment(tips, state, bool(room.head.parked)))
+    return True
+
+
+def extremities_at(room: StoredRoom, at: int) -> list[int]:
+    """Once an event was in that is not before the cut. Those that were parked are left out."""
+    first, end, checkpoint = room.head.cut + 1, at + 1, room.checkpoint
+    noted = PAST_TIPS.scan(room.shard, room.events.key(first), room.events.key(end), 1, True)
+    low, high = first.to_bytes(NUMBER_BYTES), end.to_bytes(NUMBER_BYTES)
+    rows = room.order.rows(low, high, 1, backwards=True)
+    slot = int.from_bytes(rows[0][0][:NUMBER_BYTES]) if rows else 0
+    if noted and int.from_bytes(noted[0][0][-8:]) >= slot:
+        return unpack_numbers(noted[0][1])
+    if slot or checkpoint is None:
+        return room.order.slots.tips_at(slot)
+    return list(map(room.events.require, checkpoint.extremities))

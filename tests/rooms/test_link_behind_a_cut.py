@@ -1,0 +1,137 @@
+"""A verdict that comes late passes through the messages that a cut has freed."""
+
+import pytest
+
+from cairn.federation.fetch.shard.stranding import judge_stranded
+from cairn.rooms.compaction.operations import compact_room, expire_anchors
+from cairn.rooms.gaps.soft_failures import FAILURES
+from cairn.rooms.intake import stranded
+from cairn.rooms.model import Verdict
+from cairn.rooms.store.schema import LINKS
+from cairn.rooms.write import unjudged
+from cairn.rooms.write.moments import MOMENTS
+from tests.rooms.room_rig import ADA, Branch, facts, receive, say
+from tests.rooms.test_closing_gaps import EVE, LEVELS, TROLL, across, fill, peopled
+
+NOBODY, NEW = "@nobody:evil.test", "@new:peer.test"
+FOR_EVER_MS = 1 << 60
+
+
+def strand_after_a_ban(room):
+    """The messages are in no inbox, as if it had dropped them for space."""
+    allowed = dict((branch := Branch(room)).state)
+    ban, branch.state = branch.member(TROLL, "ban", ADA), allowed
+    with room.writing():
+        for _ in range(8):
+            candidate = stranded.Candidate(last := branch.say(TROLL, "secret"), "evil.test")
+            assert stranded.show(stranded.Waiting(room, lambda _: None), candidate)
+    compact_room(room.shard, room.room_id, 1)
+    return ban, last
+
+
+def test_a_message_that_the_late_parent_forbids_is_withdrawn(on_shard):
+    def check(shard):
+        ban, last = strand_after_a_ban(room := peopled(shard))
+        copies = [event.json for _, event in unjudged.COPIES.under(shard)]
+        assert len(copies) == 8 and b"secret" not in b"".join(copies)
+        receive(room, ban)
+        judge_stranded(shard)
+        assert facts(room, last.event_id)[0] is Verdict.REJECTED
+        assert not (room.head.stranded_needs or any(unjudged.COPIES.under(shard)))
+
+    on_shard(check)
+
+
+def test_nothing_is_kept_for_a_verdict_past_the_horizon(on_shard):
+    def check(shard):
+        strand_after_a_ban(room := peopled(shard))
+        (branch := Branch(room)).say(EVE)
+        across(room, branch.say(NOBODY), room.current)
+        assert any(LINKS.under(shard))
+        for _ in range(5):
+            say(room)
+        compact_room(shard, room.room_id, 0)
+        assert expire_anchors(shard, room.room_id, FOR_EVER_MS)
+        assert not room.head.stranded_needs
+        assert not any(unjudged.COPIES.under(shard)) and not any(LINKS.under(shard))
+
+    on_shard(check)
+
+
+@pytest.mark.parametrize("are_neighbours", [True, False])
+def test_a_late_parent_is_not_hidden_by_its_senders_leave(on_shard, are_neighbours):
+    """Rejected messages link it to that leave, and the leave to an event that came first."""
+
+    def check(shard):
+        branch = Branch(room := peopled(shard))
+        before, said = room.current, branch.say(TROLL)
+        first, *links = [branch.say(NOBODY) for _ in range(4)]
+        leave, later = branch.member(TROLL, "leave"), branch.say(EVE)
+        across(room, first, before)
+        for link in links:
+            if not are_neighbours:
+                say(room)
+            receive(room, link)
+        compact_room(shard, room.room_id, 0)
+        with room.writing():
+            room.add_outliers([leave])
+            across(room, later, room.state_from_ids(branch.state.values()))
+        receive(room, said, leave)
+        assert facts(room, said.event_id)[0] is Verdict.ACCEPTED
+
+    on_shard(check)
+
+
+def hidden_by_a_stale_extremity(room):
+    """A user joins, and the room is closed. Resolved with the old extremity, the join is lost."""
+    branch = Branch(room)
+    gap = [branch.member(NEW), branch.event(ADA, "m.room.join_rules", {"join_rule": "invite"}, "")]
+    with room.writing():
+        room.add_outliers(gap)
+        across(room, first := branch.say(NEW), room.state_from_ids(branch.state.values()))
+    receive(room, *(branch.say(TROLL) for _ in range(4)), second := branch.say(NEW))
+    receive(room, *(branch.say(TROLL) for _ in range(4)))
+    assert verdicts(room, first, second) == {Verdict.SOFT_FAILED}
+    return gap, (first, second)
+
+
+def verdicts(room, *events):
+    return {facts(room, event.event_id)[0] for event in events}
+
+
+@pytest.mark.parametrize("way", ["pushed", "scrollback"])
+def test_what_a_stale_extremity_hid_is_shown_when_the_gap_closes(on_shard, way):
+    def check(shard):
+        gap, hidden = hidden_by_a_stale_extremity(room := peopled(shard))
+        fill(room, way, *gap)
+        assert verdicts(room, *hidden) == {Verdict.ACCEPTED}
+        compact_room(shard, room.room_id, 0)
+        assert not any(FAILURES.under(shard)) and not any(MOMENTS.under(shard))
+
+    on_shard(check)
+
+
+def test_but_not_if_a_cut_has_freed_it_first(on_shard):
+    def check(shard):
+        gap, (freed, kept) = hidden_by_a_stale_extremity(room := peopled(shard))
+        compact_room(shard, room.room_id, 5)
+        assert room.entry(room.events.require(freed.event_id)) is None
+        fill(room, "pushed", *gap)
+        assert verdicts(room, freed) == {Verdict.SOFT_FAILED}
+        assert verdicts(room, kept) == {Verdict.ACCEPTED}
+
+    on_shard(check)
+
+
+def test_a_muting_on_a_true_fork_still_hides_a_message(on_shard):
+    def check(shard):
+        branch = Branch(room := peopled(shard))
+        receive(room, branch.say(EVE))
+        muting = Branch(room, room.entry(room.last_number - 1))
+        receive(room, muting.event(ADA, LEVELS, {"users": {ADA: 100, EVE: -1}}, ""))
+        parent, child = branch.say(TROLL), branch.say(EVE)
+        across(room, child, room.entry(room.last_number - 1).state_after)
+        receive(room, parent)
+        assert verdicts(room, child) == {Verdict.SOFT_FAILED}
+
+    on_shard(check)
