@@ -47,7 +47,7 @@ def lines(monkeypatch):
     pushed = []
     monkeypatch.setattr(live.ROOM, "is_followed", lambda *_: True)
     monkeypatch.setattr(
-        live.ROOM, "add", lambda _, __, new: isinstance(new, Line) and pushed.append(new)
+        live.ROOM, "add", lambda _, __, new, **options: isinstance(new, Line) and pushed.append(new)
     )
     return pushed
 
