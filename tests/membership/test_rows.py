@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from cairn.accounts.joins import begin_join
-from cairn.accounts.memberships import reject_remote
+from cairn.accounts.memberships import record_remote, reject_remote
 from cairn.cluster.shard.tables import key_of
 from cairn.cluster.tasks.queue import (
     MAX_OPTIONAL,
@@ -27,7 +27,7 @@ from cairn.rooms.membership import rows
 from cairn.rooms.membership.machine import Draft, Outcome, Remedy, Row, Signed, Wish, next_move
 from cairn.services.membership.front import requests
 from cairn.services.membership.front.invites import prepare_invite, settle_invite, unsettled_invite
-from cairn.services.membership.front.retries import look_for_watched
+from cairn.services.membership.front.retries import look_for_watched, note_doubt
 from cairn.services.membership.shard.admission import admit, make_template
 from cairn.services.membership.shard.store import look
 from tests.federation.test_crossed_handshakes import BOB, ROOM, about_ben, invited
@@ -323,3 +323,17 @@ async def test_one_members_watched_events_are_bounded(local):
         rows.refuse_if_crowded(shard, ADA)
 
     await local.on_shard(0, check)
+
+
+async def test_a_knock_that_0_5_left_waiting_is_asked_about(local):
+    knock = about_ben("knock", BEN)
+
+    def write(shard):
+        rule = {"type": "m.room.join_rules", "state_key": "", "sender": BOB, "content": {}}
+        record_remote(shard, BEN, knock, "11", [rule])
+        migrate_again(57)(shard)
+        return pending_tasks(shard, 0, 0)[0]
+
+    await note_doubt(SimpleNamespace(cluster=local.cluster), await local.on_shard(0, write))
+    row, _ = await local.cluster.call(look, ROOM, BEN)
+    assert (row.doubt.invite_id, row.doubt.server) == (knock.event_id, "far.test")

@@ -159,3 +159,31 @@ def test_an_invite_that_is_taken_after_its_repeat_was_refused_is_withdrawn(home,
     far.gate.open()
     assert far.gate.respond(late[0])[0] == 200
     assert until(lambda: shown(dan, room) == "leave", 60)
+
+
+def test_a_new_invite_that_two_late_copies_hide_still_admits_its_user(home, far):
+    """See `docs/limits.md`."""
+    ada, dan = members(home, far)
+    room, late = invited(ada), time_out(far, "/v2/invite/")
+    assert post(ada, room, "invite", user_id=dan.id) == 502
+    far.gate.rule = lambda request: 403 if "/v2/invite/" in request.path else None
+    assert post(ada, room, "invite", user_id=dan.id) == 403
+    withdrawal = next(each for each in far.gate.log if each.is_send and room.encode() in each.body)
+    far.gate.open()
+    ada.do(room, "invite", dan.id)
+    for request in late[0], withdrawal:
+        far.gate.respond(request)
+    dan.join(room, home)
+    agree(dan, ada, room, "join")
+
+
+def test_a_knock_that_outlasts_our_stay_in_the_room_ends_when_it_is_refused(home, servers):
+    ada, zoe, fay = members(home, home, synapse := servers["synapse"])
+    set_rule(fay, room := invited(fay, zoe), "knock")
+    zoe.join(room, synapse)
+    assert enter(ada, "knock", room, synapse) == 200
+    zoe.do(room, "leave")
+    agree(zoe, fay, room, "leave")
+    agree(ada, fay, room, "knock")
+    fay.do(room, "kick", ada.id)
+    agree(ada, fay, room, "leave")

@@ -34,7 +34,7 @@ from cairn.protocol.canonical import JsonObject, decode_json
 from cairn.protocol.client_format import client_json, stripped_event
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
-from cairn.protocol.identifiers import server_of
+from cairn.protocol.identifiers import is_server_name, server_of
 from cairn.runtime.clock import now_ms
 
 PENDING = ("invite", "knock")
@@ -88,6 +88,12 @@ class Membership(msgspec.Struct, array_like=True, gc=False):
     @property
     def size(self) -> int:
         return ROW_BYTES + len(self.shown)
+
+    def servers_besides(self, ours: str, *first: str) -> list[str]:
+        """A knock leaves no other trace of who is in the room than the senders of its preview."""
+        senders = (event.get("sender", "") for event in decode_json(self.shown or b"[]"))
+        named = dict.fromkeys([*first, server_of(self.sender), *map(server_of, senders)])
+        return [name for name in named if is_server_name(name) and name != ours]
 
 
 class Doubt(msgspec.Struct, array_like=True, frozen=True):

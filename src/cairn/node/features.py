@@ -109,6 +109,7 @@ FEATURES = {
         "migrations.m40_handshakes",
         "migrations.m45_directory_words",
         "migrations.m46_erasures",
+        "migrations.m57_waiting_knocks",
         "migrations.m69_read_marks",
         "migrations.m61_gap_verdicts",
     ),

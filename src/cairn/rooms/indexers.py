@@ -42,6 +42,7 @@ _indexers.state_changed.indexers[:0] = [
     live.publish_resolution,
     publishing.track_servers,
     withdrawals.note_ended_invites,
+    withdrawals.doubt_knocks,
 ]
 _indexers.event_added.indexers[:0] = [
     cards.note_event,

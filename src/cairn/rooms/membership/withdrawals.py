@@ -1,12 +1,12 @@
 """The ends of invites and knocks, which must reach a server that is not in their room."""
 
-from cairn.accounts.memberships import end_early_knock, end_pending
+from cairn.accounts.memberships import Doubt, end_early_knock, end_pending
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_user_id, server_of
-from cairn.rooms.membership.machine import Ended
+from cairn.rooms.membership.machine import Doubted, Ended
 from cairn.rooms.membership.rows import advance, open_knock
 from cairn.rooms.model import StateChange
 from cairn.rooms.room import Room
@@ -44,3 +44,15 @@ def note_ended_invites(room: Room, changes: list[StateChange]) -> None:
         )
         if server_of(invite.sender) == ours and not is_plain:
             advance(room.shard, room.room_id, invitee, Ended(invite.event_id))
+
+
+def doubt_knocks(room: Room, changes: list[StateChange]) -> None:
+    """Once our last member has left, a Synapse will not say that it has refused one of these."""
+    ours, servers = room.shard.server_name, room.joined_servers
+    if room.is_joined or not servers or is_importing(room.shard):
+        return
+    if any(each.old_membership == "join" and server_of(each.key[1]) == ours for each in changes):
+        server = max(servers, key=servers.__getitem__)
+        for user_id, number in list(room.members("knock", ours)):
+            doubt = Doubt(room.room_id, room.event_id(number), "", 0, server)
+            advance(room.shard, room.room_id, user_id, Doubted(doubt))

@@ -12,9 +12,8 @@ from cairn.federation.errors import Refused, RemoteError, Unreachable
 from cairn.federation.fetch.shard.releasing import is_passing
 from cairn.federation.send.shard import absences
 from cairn.federation.verify.front.reserving import NoSpace
-from cairn.protocol.canonical import JsonObject, decode_json, decode_object
+from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError, forbidden, not_found
-from cairn.protocol.identifiers import is_server_name, server_of
 from cairn.rooms.membership import machine
 from cairn.rooms.membership.machine import Draft, Drafted, Heard, Outcome, Row, Signed, Wish
 from cairn.runtime.clock import monotonic_s, now_ms
@@ -35,13 +34,7 @@ async def change_by_handshake(
     """Join, knock or leave. It goes on if the client leaves. Gives the member's event ID."""
     call, kind = front.cluster.call, decode_object(content)["membership"]
     held = await call(membership_in, user_id, room_id) or Membership("", "", "")
-    # A knock leaves no other trace of who is in the room than the senders of its preview.
-    senders = [
-        held.sender,
-        *(event.get("sender", "") for event in decode_json(held.shown or b"[]")),
-    ]
-    named = dict.fromkeys([*via, *map(server_of, senders)])
-    servers = [name for name in named if is_server_name(name) and name != front.server_name]
+    servers = held.servers_besides(front.server_name, *via)
     if not servers and kind != "leave":
         raise not_found("No server is known to be in that room")
     wish = Wish(kind, content, held.event_id, held.membership)
