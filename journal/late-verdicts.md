@@ -29,6 +29,11 @@ An event that is pardoned after a cut has passed it need not be in the timeline.
 The twin test now demands the same pardons of a room that is cut and one that is not, unless the cut has freed the event itself. That found two more faults, and then passed 120 rooms.
 I had reasoned that an ordinary event needs links only between two gaps, but the way to a stale extremity needs them with one. And an extremity that an event cited directly passed for stale.
 
+Reading the code found a way to abuse it. A muted user's server gave a false state, and then a parent that followed the muting but could not correct that state. The muting passed for stale, and the message was shown.
+So the walk stops at an event whose state is still a peer's word, or is disputed.
+
+In one run each on a loaded machine, the migration took 3 s for a room of 100,000 events with soft failures at its start, and closing a gap beside 5,000 soft failures took 0.2 s.
+
 `tests/operations/test_old_gaps.py` opens a directory in which a running 0.5.0 had made nine such cases.
 
 ## Options that lost

@@ -135,3 +135,27 @@ def test_a_muting_on_a_true_fork_still_hides_a_message(on_shard):
         assert verdicts(room, child) == {Verdict.SOFT_FAILED}
 
     on_shard(check)
+
+
+@pytest.mark.parametrize("obstacle", ["a cut", "another gap"])
+def test_so_does_a_muting_that_a_false_state_has_left_out(on_shard, obstacle):
+    """The parent follows the muting, but the false state cannot be corrected."""
+
+    def check(shard):
+        false, allowed = (room := peopled(shard)).current, Branch(room).state
+        with room.writing():
+            room.send(ADA, LEVELS, {"users": {ADA: 100, EVE: -1}}, "")
+        branch, aside = Branch(room), Branch(room)
+        lost = [Branch(room).say(TROLL, "lost").event_id] if obstacle == "another gap" else []
+        parent, branch.state = branch.say(TROLL, also=lost), allowed
+        other = aside.say(NOBODY)
+        across(room, aside.say(NOBODY), room.current)
+        across(room, branch.say(EVE), false)
+        if obstacle == "a cut":
+            compact_room(shard, room.room_id, 0)
+        receive(room, muted := branch.say(EVE))
+        across(room, parent, room.current)
+        receive(room, other)
+        assert verdicts(room, muted) == {Verdict.SOFT_FAILED}
+
+    on_shard(check)

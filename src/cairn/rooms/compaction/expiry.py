@@ -28,7 +28,7 @@ def expire(room: Room, horizon: int) -> None:
         save_head(shard, prefix, room.head)
     schema.LINKS.drop(shard, room.events.key(0), room.events.key(horizon + 1))
     unjudged.forget_expired(room)
-    for table in (schema.COVERED, schema.REDACTED_BY, schema.PLACES, schema.MOVES):
+    for table in (schema.COVERED, schema.REDACTED_BY, schema.PLACES, schema.MOVES, schema.DISPUTED):
         for key, _ in table.under(shard, prefix):
             if (number := int.from_bytes(key[-8:])) > horizon:
                 break

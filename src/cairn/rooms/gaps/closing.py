@@ -23,7 +23,7 @@ from cairn.rooms.model import ACCEPTED, StateVersion
 from cairn.rooms.past.amended_states import amended_after
 from cairn.rooms.store.head import Tip
 from cairn.rooms.store.record import PLACED, Record
-from cairn.rooms.store.schema import NUMBER_BYTES
+from cairn.rooms.store.schema import DISPUTED, NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import extremities, parking, provisional
 from cairn.rooms.write.provisional import Given, Word
@@ -137,6 +137,8 @@ def _join_up(room: StoredRoom, arrived: dict[str, Record], restated: restating.R
         raise RuntimeError(f"{room.room_id} has lost what it was told of event {number}")
     if given.counts or number in counting:
         counting = counting | covered
+    if room.head.is_restating or not room.order.is_behind_cut(room.order.cursor_of(number)):
+        DISPUTED.delete(room.shard, room.events.key(number))
     soft_failures.follow_closing(room, number, arrived.values())
 
     def finish() -> None:
@@ -168,6 +170,7 @@ def _keep_apart(
     def finish() -> None:
         given.pushed = []
         provisional.save(room, number, given)
+        DISPUTED.put(room.shard, room.events.key(number), b"\1")
         if obstacle and (other := provisional.given_for(room, obstacle)):
             other.blocked = sorted({*other.blocked, number})
             provisional.save(room, obstacle, other)

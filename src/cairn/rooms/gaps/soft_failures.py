@@ -10,29 +10,41 @@ has freed it first.
 """
 
 from collections.abc import Collection, Iterator
+from functools import partial
+
+from msgspec import Struct
 
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.gaps import latecomers
 from cairn.rooms.model import SOFT_FAILED
 from cairn.rooms.past.amended_states import amended_after
 from cairn.rooms.store.record import Record
+from cairn.rooms.store.schema import DISPUTED
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import links, moments, parking, provisional
 from cairn.rooms.write.arrival import Arrival, check_auth_events, state_before
 from cairn.rooms.write.moments import MOMENTS, Moment
 
+
+class Failure(Struct, array_like=True):
+    followed: list[int]
+    """The extremities from which it descended with no gap between."""
+    forks_tried: int | None = None
+    """How many were left when it last failed."""
+
+
 FAILURES = Records(
     513,
     "soft failures at gaps",
-    list[int],
+    Failure,
     Retention(Keep.COMPACTED, "Until a cut frees the event, or the anchor horizon passes it."),
 )
-"""By room, moment and event number: the extremities that it followed with no gap between."""
+"""By room, moment and event number."""
 
 
 def note(room: StoredRoom, at: int, number: int, followed: Collection[int] = ()) -> None:
     if moments.note(room, at):
-        FAILURES.put(room.shard, room.room_id, at, number, value=list(followed))
+        FAILURES.put(room.shard, room.room_id, at, number, value=Failure(list(followed)))
 
 
 def noted(room: StoredRoom) -> Iterator[tuple[int, int]]:
@@ -45,7 +57,7 @@ def noted(room: StoredRoom) -> Iterator[tuple[int, int]]:
 def follow_closing(room: StoredRoom, child: int, parents: Collection[Record]) -> None:
     """For a child whose state stands for these parents, which have arrived. Pauses."""
     shard, since = room.shard, latecomers.overtaken_at(room, child)
-    walk = links.late_ancestors(room, parents, since or room.head.last)
+    walk = links.late_ancestors(room, parents, since or room.head.last, partial(_is_disputed, room))
     behind = {parent.number for parent in parents}.union(*walk.values())
     first, touched = min([*behind, (since or room.head.last) - 1]), set[int]()
     is_parked = bool(room.head.parked and parking.parked_among(room, behind))
@@ -65,41 +77,55 @@ def follow_closing(room: StoredRoom, child: int, parents: Collection[Record]) ->
         return not 0 < since <= at and not room.cut <= room.order.cursor_of(number) < place
 
     place = room.order.cursor_of(child)
-    retry(room, [each for each in noted(room) if is_due(*each)], behind)
+    given = provisional.given_for(room, child)
+    is_closed = given is None or len(given.states) <= len(parents)
+    retry(room, [each for each in noted(room) if is_due(*each)], behind, child if is_closed else 0)
 
 
-def retry(room: StoredRoom, failures: list[tuple[int, int]], stale: set[int]) -> None:
-    """Show those that pass now. No parked extremity that is `stale` counts. Pauses."""
+def retry(
+    room: StoredRoom, failures: list[tuple[int, int]], stale: set[int], closed: int = 0
+) -> None:
+    """Show those that pass now. Pauses.
+
+    A gap that is being closed has yet to lose its `stale` extremities, and its child's word.
+    """
     shard, tips_behind = room.shard, dict[int, set[int]]()
     known = {at: MOMENTS.get(shard, room.room_id, at) for at, _ in failures}
     watched = {number for moment in known.values() if moment for number in moment.tips}
+
+    def stops_at(number: int) -> bool:
+        # The walk for an earlier moment has gone further back, so its results can be used.
+        if number in tips_behind or _is_disputed(room, number):
+            return True
+        given = None if number == closed else provisional.given_for(room, number)
+        return bool(given and given.states)
+
     for at, number in failures:
         record, moment = room.events.record(number), known[at]
-        if record and moment and record.verdict is SOFT_FAILED:
-            # The walk for an earlier moment has gone further back, so its results can be used.
-            for each, parents in links.late_ancestors(room, [record], at, tips_behind).items():
+        failure = FAILURES.get(shard, room.room_id, at, number)
+        if record and moment and failure and record.verdict is SOFT_FAILED:
+            for each, parents in links.late_ancestors(room, [record], at, stops_at).items():
                 inherited = (tips_behind.get(parent, ()) for parent in parents)
                 tips_behind[each] = watched.intersection(parents).union(*inherited)
-            ancestors = tips_behind[number].intersection(moment.tips)
-            had_stale = moment.had_stale or _has_gained(room, at, record, ancestors)
-            if had_stale and _passes(room, record, moment, ancestors, stale):
-                shard.atomically(latecomers.show, room, number)
+            forks = set(moment.tips).difference(tips_behind.get(number, ()))
+            had_stale = moment.had_stale or set(moment.tips).difference(forks, failure.followed)
+            if had_stale and (moment.has_parked or failure.forks_tried != len(forks)):
+                if _passes(room, record, moment, forks, stale):
+                    shard.atomically(latecomers.show, room, number)
+                failure.forks_tried = len(forks)
+                FAILURES.put(shard, room.room_id, at, number, value=failure)
         shard.pause()
 
 
-def _has_gained(room: StoredRoom, at: int, record: Record, ancestors: set[int]) -> bool:
-    """Whether the event has all its parents now, and a gap had parted it from one of these."""
-    followed = FAILURES.get(room.shard, room.room_id, at, record.number) or ()
-    if ancestors.issubset(followed) or (entry := room.entry(record.number)) is None:
-        return False
-    return len(links.parents_of(room, record)) >= len(entry.event.prev_events)
+def _is_disputed(room: StoredRoom, number: int) -> bool:
+    return DISPUTED.get(room.shard, room.events.key(number)) is not None
 
 
 def _passes(
-    room: StoredRoom, record: Record, moment: Moment, ancestors: set[int], stale: set[int]
+    room: StoredRoom, record: Record, moment: Moment, tips: set[int], stale: set[int]
 ) -> bool:
     """The test is the one for an event across a gap, so a sender gains nothing new by a gap."""
-    forks = [room.events.record(number) for number in moment.tips if number not in ancestors]
+    forks = list(map(room.events.record, tips))
     if None in forks or (entry := room.entry(record.number)) is None:
         return False
     arrival = Arrival(event := entry.event, b"", record)

@@ -57,6 +57,8 @@ LINKS = SealedTable(
     510, "parents of events at gaps", _HORIZON, is_expiring=True, group_bytes=PREFIX_BYTES
 )
 """By event number: how far back each parent is, or else their fingerprints. See `write.links`."""
+DISPUTED = Table(515, "events with disputed states", _HORIZON)
+"""Their states are a peer's word that their parents contradict, so they stand for no ancestor."""
 FAR_CHILDREN = Table(35, "children far from their parents", _CUT)
 
 NODES = SealedTable(36, "auth graph", _STATE, group_bytes=PREFIX_BYTES)

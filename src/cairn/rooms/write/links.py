@@ -4,7 +4,7 @@ A verdict can depend on which events descend from which (see `gaps.latecomers`).
 stored while no gap is open has no ancestor to come, so nothing is kept for it.
 """
 
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 
@@ -57,11 +57,14 @@ def _listed_by(room: StoredRoom, record: Record) -> Iterable[Record | None]:
 
 
 def late_ancestors(
-    room: StoredRoom, start: Iterable[Record], since: int, known: Container[int] = ()
+    room: StoredRoom,
+    start: Iterable[Record],
+    since: int,
+    stops_at: Callable[[int], bool] = lambda _: False,
 ) -> dict[int, list[int]]:
     """These and their ancestors, as far as they may have been judged after an event number.
 
-    Each comes after its parents, and has their numbers. The walk stops at the `known`. Pauses.
+    Each comes after its parents, and has their numbers. Pauses.
     """
     found, seen = dict[int, list[int]](), set[int]()
     pending: list[tuple[Record, list[int] | None]] = [(record, None) for record in start]
@@ -73,7 +76,7 @@ def late_ancestors(
         is_late = record.number > since or record.flags & (DISPLACED | VERDICT)
         if parent_numbers is not None:
             found[record.number] = parent_numbers
-        elif is_late and record.number not in seen and record.number not in known:
+        elif is_late and record.number not in seen and not stops_at(record.number):
             seen.add(record.number)
             parents = parents_of(room, record)
             pending.append((record, [parent.number for parent in parents]))
