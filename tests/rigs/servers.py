@@ -34,13 +34,13 @@ class World:
 
     def cairn(self, settings=None, *, nodes=1, shards=4, budget="10GB", **options):
         """Not yet started. It is named after its address, and may compact history of any age."""
-        return self._add(
+        return self.adopt(
             Server(self, settings, nodes=nodes, shards=shards, budget=budget, **options)
         )
 
     def blank(self, settings=None, *, like=None, name=None):
         """A directory for the test's own `cairn up`. It takes the name and ports of `like`."""
-        server = self._add(Server(self, {"history.min_age": None} | (settings or {}), name))
+        server = self.adopt(Server(self, {"history.min_age": None} | (settings or {}), name))
         if like:
             server.port, server.federation_port = like.port, like.federation_port
             server.server_name, server.settings = like.server_name, dict(like.settings)
@@ -63,7 +63,7 @@ class World:
     def synapse(self, **config):
         """Not yet started."""
         directory = self.root / f"synapse{len(self.servers)}"
-        return self._add(Synapse(directory, self.authority, config=config))
+        return self.adopt(Synapse(directory, self.authority, config=config))
 
     def gated(self, server):
         """Puts a proxy, `server.gate`, before a server that has not started."""
@@ -82,7 +82,7 @@ class World:
         self.cleanups.callback(kill_group, child)
         return child
 
-    def _add(self, server):
+    def adopt(self, server):
         def stop():
             server.programs.stop(0, signal.SIGKILL)
             if server.log.exists():

@@ -1,7 +1,7 @@
 """`cairn move`."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -11,8 +11,9 @@ from humanfriendly import format_size, format_timespan
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
-from cairn.cli import options
+from cairn.cli import from_synapse, options
 from cairn.cli.connect import with_access
+from cairn.cli.from_synapse import source_for
 from cairn.cli.progress import show_progress
 from cairn.cli.rates import rate_option
 from cairn.cluster.deployment.access import Access
@@ -54,9 +55,40 @@ def _operate(directory: Path, work: Callable[[Operator], Awaitable[T]]) -> T:
     return with_access(directory, run)
 
 
+def _synapse_options(function: Callable[..., None]) -> Callable[..., None]:
+    config = click.option(
+        "--from-synapse",
+        "configs",
+        multiple=True,
+        type=click.Path(path_type=Path),
+        metavar="YAML",
+        help="Synapse's homeserver.yaml. Repeat it for further files or folders.",
+    )
+    database = click.option(
+        "--database", metavar="URL", help="Synapse's PostgreSQL, if not as its settings say."
+    )
+    return config(database(function))
+
+
+_accept_option = click.option(
+    "--accept", "accepted", multiple=True, metavar="LOSS", help="From Synapse: accept a loss."
+)
+
+
+def _is_from_synapse(directory: Path, configs: Sequence[Path], *only_for_that: object) -> bool:
+    if configs or Home.around(directory).synapse_file.exists():
+        return True
+    if any(only_for_that):
+        raise click.UsageError("--database, --synapse-url and --accept go with --from-synapse.")
+    return False
+
+
 @click.group("move")
 def command() -> None:
-    """Move the server to another cluster while it runs. --dir is the old cluster."""
+    """Move the server to another cluster while it runs, or move in from Synapse.
+
+    Between clusters, --dir is the old one. From Synapse, it is the standby.
+    """
 
 
 @command.command()
@@ -73,18 +105,49 @@ def invite(file: Path, directory: Path) -> None:
 
 
 @command.command()
+@_synapse_options
+@options.directory_option
+@options.json_option
+def check(configs: Sequence[Path], database: str | None, directory: Path, as_json: bool) -> None:
+    """On a standby: say what a move from Synapse would need and lose. It changes nothing."""
+    if not _is_from_synapse(directory, configs):
+        raise click.UsageError("Give --from-synapse.")
+    from_synapse.check(directory, source_for(directory, configs, database), as_json)
+
+
+@command.command()
 @click.option(
     "--to",
-    required=True,
     type=click.Path(path_type=Path),
     metavar="NEW",
     help="The new cluster's directory, or its invitation.",
 )
+@_synapse_options
+@click.option("--synapse-url", metavar="URL", help="Refuse while Synapse answers here.")
+@_accept_option
 @rate_option
 @options.directory_option
 @options.json_option
-def start(to: Path, rate: int, directory: Path, as_json: bool) -> None:
+def start(
+    to: Path | None,
+    configs: Sequence[Path],
+    database: str | None,
+    synapse_url: str | None,
+    accepted: Sequence[str],
+    rate: int,
+    directory: Path,
+    as_json: bool,
+) -> None:
     """Copy everything to a standby cluster. Returns when the copy is ready for a cutover."""
+    if to is None:
+        if not _is_from_synapse(directory, configs):
+            raise click.UsageError("Give --to or --from-synapse.")
+        source = source_for(directory, configs, database)
+        now = from_synapse.start(directory, source, synapse_url, accepted, rate)
+        from_synapse.report(now, as_json)
+        return
+    if configs or database or synapse_url or accepted:
+        raise click.UsageError("--to takes none of the options for a move from Synapse.")
     invitation = pairing.read_invitation(to)
 
     async def work(operator: Operator) -> Status:
@@ -95,10 +158,15 @@ def start(to: Path, rate: int, directory: Path, as_json: bool) -> None:
 
 
 @command.command()
+@_synapse_options
 @options.directory_option
 @options.json_option
-def status(directory: Path, as_json: bool) -> None:
+def status(configs: Sequence[Path], database: str | None, directory: Path, as_json: bool) -> None:
     """Show bytes copied, lag and time left."""
+    if _is_from_synapse(directory, configs, database):
+        source = source_for(directory, configs, database)
+        from_synapse.report(from_synapse.status(directory, source), as_json)
+        return
     _report(_operate(directory, Operator.review), as_json)
 
 
@@ -112,10 +180,25 @@ def status(directory: Path, as_json: bool) -> None:
     is_flag=True,
     help=f"For a copy that trails: let requests wait for up to {LONG_SEAL_PATIENCE_S:g} s.",
 )
+@_synapse_options
+@_accept_option
 @options.directory_option
 @options.json_option
-def cutover(rehearse: bool, force: bool, long_pause: bool, directory: Path, as_json: bool) -> None:
+def cutover(
+    rehearse: bool,
+    force: bool,
+    long_pause: bool,
+    configs: Sequence[Path],
+    database: str | None,
+    accepted: Sequence[str],
+    directory: Path,
+    as_json: bool,
+) -> None:
     """Hand the server over to the new cluster. Requests wait for a moment, and none fails."""
+    if _is_from_synapse(directory, configs, database, accepted):
+        source = source_for(directory, configs, database)
+        from_synapse.report(from_synapse.cut_over(directory, source, accepted, rehearse), as_json)
+        return
 
     async def work(operator: Operator) -> Status:
         await _await_copy(operator, True)
@@ -133,9 +216,13 @@ def cutover(rehearse: bool, force: bool, long_pause: bool, directory: Path, as_j
 
 
 @command.command()
+@_synapse_options
 @options.directory_option
-def abort(directory: Path) -> None:
-    """End a move that has not been handed over. The old cluster carries on."""
+def abort(configs: Sequence[Path], database: str | None, directory: Path) -> None:
+    """End a move that has not been handed over. The old server carries on."""
+    if _is_from_synapse(directory, configs, database):
+        from_synapse.abort(source_for(directory, configs, database))
+        return
     _operate(directory, Operator.abort)
     click.echo("No move is under way. This cluster is serving.")
 

@@ -41,9 +41,9 @@ _IN_DATABASE = {
         "They are signed out, and cannot sign in until an admin sets a password",
     ),
     "tokens": (
-        """access_tokens WHERE (device_id IS NULL OR puppets_user_id IS NOT NULL)
-        AND coalesce(valid_until_ms > %(now)s, true)""",
-        "access tokens with no device, such as an admin makes to act as a member. They end",
+        """access_tokens WHERE coalesce(valid_until_ms > %(now)s, true)
+        AND (device_id IS NULL OR puppets_user_id IS NOT NULL OR token !~ '^(syt_|MD)')""",
+        "access tokens that were made by hand, have no device or act as another member. They end",
     ),
     "session-limits": (
         "refresh_tokens WHERE least(expiry_ts, ultimate_session_expiry_ts) > %(now)s",

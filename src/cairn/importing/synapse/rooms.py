@@ -31,6 +31,14 @@ SELECT user_id, receipt_type, coalesce(thread_id, ''), event_id, data FROM (
     FROM receipts_linearized WHERE room_id = %(room)s
 ) aged WHERE age <= %(most)s OR {server_in("user_id")} = %(server)s ORDER BY stream_id"""
 
+# Synapse drops the current state of a room that its last member has left.
+_CURRENT_STATE = """
+SELECT type, state_key, event_id, true FROM current_state_events WHERE room_id = %(room)s
+UNION ALL SELECT type, user_id, event_id, false
+FROM local_current_membership m JOIN events USING (event_id)
+WHERE m.room_id = %(room)s AND membership IN ('leave', 'ban') AND NOT outlier
+AND NOT EXISTS (SELECT FROM current_state_events WHERE room_id = %(room)s)"""
+
 _TRANSACTIONS = """
 SELECT event_id, user_id, device_id, coalesce('redact/' || redacts, 'send/' || type), txn_id
 FROM event_txn_id_device_id t JOIN events USING (event_id) LEFT JOIN redactions USING (event_id)
@@ -80,9 +88,8 @@ async def _finish_room(copier: Copier, room_id: str) -> None:
 async def _match_current_state(copier: Copier, feed: RoomFeed) -> None:
     """Synapse's history of the current state has holes, but its table of the present has none."""
     database, writer, has_state = copier.database, copier.writer, False
-    query = "SELECT type, state_key, event_id FROM current_state_events WHERE room_id = %(room)s"
-    async for rows in database.pages(query, room=feed.room[0]):
-        has_state, state = True, [((kind, key), event_id) for kind, key, event_id in rows]
+    async for rows in database.pages(_CURRENT_STATE, room=feed.room[0]):
+        has_state, state = rows[0][3], [((kind, key), event_id) for kind, key, event_id, _ in rows]
         while lacking := await writer.cluster.call(set_current_state, *feed.room, state):
             await feed.supply(lacking)
     after = None

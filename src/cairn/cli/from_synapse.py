@@ -1,0 +1,226 @@
+"""The side of `cairn move` that moves in from Synapse. It is run on the standby."""
+
+import http.client
+import urllib.request
+from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+import click
+import msgspec
+import uvloop
+from humanfriendly import format_size, format_timespan
+
+from cairn.cli import options
+from cairn.cli.connect import with_access
+from cairn.cli.progress import show_progress
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home, SetupError, write_whole
+from cairn.cluster.deployment.profiles import node_profile
+from cairn.cluster.deployment.reports import ask_every_node, gather_reports
+from cairn.cluster.settings import Settings
+from cairn.importing.operator import ImportOperator, ImportStatus
+from cairn.importing.synapse.check import Findings
+from cairn.importing.synapse.config import SynapseConfig, read_config
+from cairn.importing.synapse.database import connect_database
+from cairn.importing.synapse.fence import exclude_other_commands, unseal_synapse
+from cairn.importing.synapse.losses import LOSS_NAMES, Loss
+from cairn.move.cutover import Refused
+from cairn.node.settings_file import load_settings
+from cairn.protocol.errors import MatrixError
+from cairn.services.budget.declaring import own_shares
+
+T = TypeVar("T")
+
+ANSWER_TIMEOUT_S = 5.0
+_SUMMARIES = {
+    "standing by": "No move from Synapse has begun.",
+    "copied": "Everything is copied. Finish with: cairn move cutover",
+    "aborted": "The move was aborted. To move in again, create a new standby.",
+    "moved in": "The server has moved into this cluster. Point your proxy or DNS at it.",
+}
+
+
+class SynapseSource(msgspec.Struct):
+    """Kept with the standby's secrets from `start` on, as the URL may hold a password."""
+
+    config_paths: list[str]
+    database_url: str | None
+
+
+def source_for(directory: Path, paths: Sequence[Path], database_url: str | None) -> SynapseSource:
+    """The one given, or else the one with which a move was started."""
+    if paths:
+        return SynapseSource([str(path.absolute()) for path in paths], database_url)
+    saved = msgspec.json.decode(_source_file(directory).read_bytes(), type=SynapseSource)
+    return SynapseSource(saved.config_paths, database_url or saved.database_url)
+
+
+def check(directory: Path, source: SynapseSource, as_json: bool) -> None:
+    async def work(operator: ImportOperator) -> Findings:
+        return await operator.check(await _shares(operator.access))
+
+    found = _operate(directory, source, work)
+    if as_json:
+        options.print_json(msgspec.to_builtins(found))
+    else:
+        click.echo("\n".join(_describe_findings(found)))
+    if found.blockers:
+        raise SystemExit(1)
+
+
+def start(
+    directory: Path,
+    source: SynapseSource,
+    synapse_url: str | None,
+    accepted: Sequence[str],
+    rate: int,
+) -> ImportStatus:
+    _check_names(accepted)
+    if synapse_url and _answers(synapse_url):
+        raise SetupError(f"Synapse still answers at {synapse_url}. Stop it first.")
+
+    async def work(operator: ImportOperator) -> ImportStatus:
+        await _require_running(operator.access)
+        with show_progress() as tell:
+            tell("Checking Synapse")
+            await operator.begin(await _shares(operator.access), accepted)
+            write_whole(_source_file(directory), msgspec.json.encode(source))
+            await operator.copy(rate, tell)
+        return await operator.status()
+
+    return _operate(directory, source, work)
+
+
+def status(directory: Path, source: SynapseSource) -> ImportStatus:
+    async def work(operator: ImportOperator) -> ImportStatus:
+        await _require_running(operator.access)
+        return await operator.status()
+
+    return _operate(directory, source, work)
+
+
+def cut_over(
+    directory: Path, source: SynapseSource, accepted: Sequence[str], is_rehearsal: bool
+) -> ImportStatus:
+    _check_names(accepted)
+
+    async def work(operator: ImportOperator) -> ImportStatus:
+        await _require_running(operator.access)
+        await operator.cut_over(accepted, is_rehearsal)
+        return await operator.status()
+
+    now = _operate(directory, source, work)
+    if not is_rehearsal:
+        _source_file(directory).unlink(missing_ok=True)
+    return now
+
+
+def abort(source: SynapseSource) -> None:
+    """It needs no cluster, as that may be lost."""
+
+    async def work() -> None:
+        async with connect_database(_config_of(source), source.database_url) as database:
+            await exclude_other_commands(database)
+            await unseal_synapse(database)
+
+    uvloop.run(work())
+    click.echo("No move is under way. Synapse is as it was, and can be started.")
+
+
+def report(now: ImportStatus, as_json: bool) -> None:
+    if as_json:
+        options.print_json(msgspec.to_builtins(now))
+        return
+    unfinished = (
+        f"The copy has come to {now.stage}, with {now.copied_events:,} of {now.events:,} events "
+        "done. If cairn move start has stopped, run it again."
+    )
+    click.echo("\n".join([_SUMMARIES.get(now.phase, unfinished), *_describe_losses(now.losses)]))
+
+
+def _operate(
+    directory: Path, source: SynapseSource, work: Callable[[ImportOperator], Awaitable[T]]
+) -> T:
+    config, home = _config_of(source), Home.around(directory)
+    has_server = home.key_file.exists() and not _source_file(directory).exists()
+    if has_server or home.farewell_file.exists():
+        raise SetupError(
+            f"{home.path} holds a server. Give a cluster made with --standby as --dir."
+        )
+
+    async def run(access: Access) -> T:
+        try:
+            async with connect_database(config, source.database_url) as database:
+                return await work(ImportOperator(access, config, database))
+        except Refused as refusal:
+            raise SetupError(str(refusal)) from refusal
+        except MatrixError as refusal:
+            raise SetupError(refusal.message) from refusal
+
+    return with_access(directory, run)
+
+
+async def _require_running(access: Access) -> None:
+    if not any((await gather_reports(access)).values()):
+        raise SetupError("No node of the standby is running. Start it first.")
+
+
+def _config_of(source: SynapseSource) -> SynapseConfig:
+    return read_config(list(map(Path, source.config_paths)))
+
+
+def _source_file(directory: Path) -> Path:
+    return Home.around(directory).synapse_file
+
+
+def _check_names(accepted: Sequence[str]) -> None:
+    if unknown := set(accepted) - set(LOSS_NAMES):
+        raise click.UsageError(f"{min(unknown)!r} is not a loss. They are {', '.join(LOSS_NAMES)}.")
+
+
+def _answers(url: str) -> bool:
+    if not url.startswith(("http://", "https://")):
+        raise click.UsageError("--synapse-url must begin with http:// or https://.")
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with direct.open(f"{url.rstrip('/')}/_matrix/client/versions", timeout=ANSWER_TIMEOUT_S):
+            return True
+    except (OSError, ValueError, http.client.HTTPException):
+        return False
+
+
+async def _shares(access: Access) -> dict[str, float]:
+    """By the settings that a node runs with, or else by the file."""
+    running = next(filter(None, (await ask_every_node(access, node_profile)).values()), None)
+    tables = running.settings if running else load_settings(access.home.settings_file, [])
+    return own_shares(Settings(tables))
+
+
+def _describe_findings(found: Findings) -> list[str]:
+    lines = []
+    if found.accounts or found.events:
+        days = found.days_of_history
+        history = "all of its messages" if days is None else f"about {days:,} days of messages"
+        duration = format_timespan(max(60, round(found.hours * 60) * 60), max_units=2)
+        lines += [
+            f"{found.server_name} has {found.accounts:,} accounts, {found.events:,} events and "
+            f"{found.files:,} uploads of {format_size(found.file_bytes)}.",
+            f"The budget of {format_size(found.budget_bytes)} holds {history}.",
+            f"The copy would take about {duration}, with Synapse stopped.",
+        ]
+    lines += _describe_losses(found.losses)
+    if found.settings:
+        lines += [
+            "\nSettings for cairn.toml that match Synapse's:",
+            *map("  {}".format, found.settings),
+        ]
+    if found.blockers:
+        return [*lines, "\nThe move is blocked:", *map("  {}".format, found.blockers)]
+    step = "Stop Synapse, and then run" if found.is_running else "Run"
+    return [*lines, f"\nNothing blocks the move. {step} cairn move start."]
+
+
+def _describe_losses(losses: list[Loss]) -> list[str]:
+    heading = "\nLosses, each of which the cutover needs accepted with --accept NAME:"
+    return [heading, *map("  {}".format, losses)] if losses else []

@@ -1,0 +1,66 @@
+"""`homeserver.yaml` as people write and save it."""
+
+import pytest
+
+from cairn.cluster.deployment.home import SetupError
+from cairn.importing.synapse.config import read_config
+
+KEY, OLDER_KEY = f"ed25519 a_new {'A' * 43}", f"ed25519 a_old {'B' * 42}A"
+SETTINGS = """\
+# The café's server
+server_name: "example.org"
+database:
+  name: psycopg2
+  args: {user: synapse, database: matrix, cp_min: 5}
+password_config:
+  pepper: "poivré"
+old_signing_keys:
+"""
+
+
+@pytest.fixture
+def file(tmp_path):
+    (tmp_path / "example.org.signing.key").write_text(f"{KEY}\r\n{OLDER_KEY}\r\n")
+    return tmp_path / "homeserver.yaml"
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_any_usual_way_of_saving_is_read(file, encoding):
+    file.write_text(SETTINGS, encoding, newline="\r\n")
+    config = read_config([file])
+    assert (config.server_name, config.pepper) == ("example.org", "poivré")
+    assert config.connection == {"user": "synapse", "dbname": "matrix"}
+    assert (config.key.to_text(), list(config.old_keys)) == (KEY, ["ed25519:a_old"])
+    assert config.media_folders == [file.parent / "media_store"]
+
+
+def test_a_folder_of_further_files_replaces_whole_sections(file):
+    file.write_text(SETTINGS)
+    (folder := file.parent / "conf.d").mkdir()
+    (folder / "empty.yaml").touch()
+    (folder / "passwords.yaml").write_text("password_config: {enabled: false}")
+    config = read_config([file, folder])
+    assert (config.allows_passwords, config.pepper) == (False, "")
+
+
+@pytest.mark.parametrize(
+    ("content", "words"),
+    [
+        (None, "No such file"),
+        (b"", "server_name"),
+        (b"just text", "holds no settings"),
+        (b"a:\n\t- b", "not valid YAML"),
+        (SETTINGS.encode("latin-1"), "not valid YAML"),
+        (b"server_name: example.org", "synapse_port_db"),
+        (b"server_name: example.org\ndatabases: {main: {}}", "several databases"),
+        (b"server_name: not a name", "is not a server name"),
+        (SETTINGS.encode() + b"signing_key_path: elsewhere.key", "set signing_key_path"),
+        (SETTINGS.encode() + b"signing_key: ed25519 cut", "signing key is damaged"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_a_bad_file_gets_its_cause(file, content, words):
+    if content is not None:
+        file.write_bytes(content)
+    with pytest.raises(SetupError, match=words):
+        read_config([file])
