@@ -148,7 +148,10 @@ async def _announce(home: Home, welcome: str) -> None:
 def _welcome(charter: Charter, directory: Path, address: str, federation_port: int) -> str:
     program = "cairn" if shutil.which("cairn") == sys.argv[0] else sys.argv[0]
     if charter.is_standby and not Home(directory).key_file.exists():
-        return f"Standing by. Move in with: {program} move start --dir OLD --to {directory}"
+        return (
+            f"Standing by. Move in with: {program} move start --dir OLD --to {directory}\n"
+            f"From Synapse: {program} move check --dir {directory} --from-synapse homeserver.yaml"
+        )
     first_account = shlex.join([program, "user", "add", "alice", "--dir", str(directory)])
     return (
         f"Cairn is ready at http://{address}, and with TLS on port {federation_port}.\n"
