@@ -88,7 +88,7 @@ def test_a_partial_join_is_finished_and_rooms_need_no_history_of_their_current_s
     peer.gate.rule = lambda request: 404 if "/v1/state" in request.path else None
     ada.join(partial, peer)
     said = pat.say(partial)
-    need(until(lambda: synapse.sql("SELECT FROM events WHERE event_id = %s", said)), "a message")
+    need(until(lambda: synapse.sql("SELECT 1 FROM events WHERE event_id = %s", said)), "a message")
 
     kept, left = ada.room(), ada.room()
     censored = ada.say(kept, "regret")
