@@ -25,8 +25,6 @@ _SETTINGS = {
     "max_wal_size": "4GB",
     "jit": "off",
 }
-_PRIVATE_COPY = Path(__file__).resolve().parents[2] / ".tools" / "postgres"
-"""Where `scripts/install-postgres` puts one."""
 
 
 class Postgres:
@@ -85,18 +83,11 @@ class Postgres:
 
     def _program(self, name: str) -> list[str]:
         program = _find_initdb().with_name(name)
-        if not program.is_relative_to(root := _PRIVATE_COPY):
+        if not program.match("usr/lib/postgresql/*/bin/*"):
             return [str(program)]
-        if self._user and not all(folder.stat().st_mode & 1 for folder in program.parents):
-            root = self.directory.with_name("postgres-programs")  # The checkout is root's alone.
-            if not root.exists():
-                shutil.copytree(_PRIVATE_COPY, root, symlinks=True)
-        libraries = os.pathsep.join(map(str, root.glob("usr/lib/*-linux-*")))
-        return [
-            "env",
-            f"LD_LIBRARY_PATH={libraries}",
-            str(root / program.relative_to(_PRIVATE_COPY)),
-        ]
+        # Debian's may have been unpacked anywhere, together with its libraries.
+        libraries = os.pathsep.join(map(str, program.parents[3].glob("*-linux-*")))
+        return ["env", f"LD_LIBRARY_PATH={libraries}", str(program)]
 
 
 def _find_initdb() -> Path:
