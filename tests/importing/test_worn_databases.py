@@ -1,7 +1,6 @@
 """Rooms move whole from a database that tools have rewritten, or that Synapse left half done."""
 
 import asyncio
-import functools
 import random
 
 from sim.clients import Client
@@ -79,20 +78,32 @@ async def test_racing_rooms_with_compressed_state_move_in_small_windows(world, m
     assert not tracebacks(cairn)
 
 
-def test_a_partial_join_is_finished_and_rooms_need_no_history_of_their_current_state(world):
+def test_a_partial_join_blocks_the_move_until_it_is_left(world):
     synapse, peer = OldServer(world), world.gated(world.synapse())
     world.start()
-    ada, pat, quinn = Member(synapse, "ada"), Member(peer, "pat"), Member(peer, "quinn")
-    quinn.join(partial := pat.room(name="Named, so that no member is sent as a hero"))
-    pat.say(partial)
+    ada, pat = Member(synapse, "ada"), Member(peer, "pat")
+    room_id = pat.room(name="Named, so that no member is sent as a hero")
     peer.gate.rule = lambda request: 404 if "/v1/state" in request.path else None
-    ada.join(partial, peer)
-    said = pat.say(partial)
-    need(until(lambda: synapse.sql("SELECT 1 FROM events WHERE event_id = %s", said)), "a message")
+    ada.join(room_id, peer)
+    trial = synapse.standby(takes_ports=False)
+    code, said = trial.attempt("move", "check", "--from-synapse", synapse.config_file)
+    assert code == 1 and room_id in said
+    trial.stop()
 
+    ada.do(room_id, "leave")
+    need(until(lambda: pat.membership(room_id, ada.id) == "leave"), "the leave")
+    cairn = synapse.move()
+    peer.gate.open()
+    ada.join(room_id, peer)
+    assert ada.state_ids(room_id) == pat.state_ids(room_id)
+    cairn.must("verify")
+
+
+def test_rooms_need_no_history_of_their_current_state_and_no_censored_text(world):
+    ada = Member(synapse := OldServer(world).start(), "ada")
     kept, left = ada.room(), ada.room()
     censored = ada.say(kept, "regret")
-    ada.ok("PUT", f"/rooms/{q(kept)}/redact/{q(censored)}/1", {})
+    ada.ok("PUT", f"/rooms/{q(kept)}/redact/{q(censored)}/undo", {})
     ada.do(left, "leave")
     state = ada.state_ids(kept)
     synapse.retire()
@@ -101,16 +112,12 @@ def test_a_partial_join_is_finished_and_rooms_need_no_history_of_their_current_s
     synapse.sql("UPDATE redactions SET have_censored = true")
     synapse.sql("DELETE FROM current_state_delta_stream WHERE room_id = %s", kept)
     synapse.sql("DELETE FROM current_state_delta_stream WHERE prev_event_id IS NOT NULL")
-    peer.gate.open()
 
-    cairn = synapse.move("partial-joins")
-    assert set(ada.ok("GET", "/joined_rooms")["joined_rooms"]) == {partial, kept}
-    assert ada.ask("PUT", f"/rooms/{q(left)}/send/m.room.message/1", text("hi"))[0] == 403
+    cairn = synapse.move()
+    assert ada.ok("GET", "/joined_rooms")["joined_rooms"] == [kept]
+    assert ada.ask("PUT", f"/rooms/{q(left)}/send/m.room.message/late", text("hi"))[0] == 403
     assert ada.state_ids(kept) == state
     event = ada.ok("GET", f"/rooms/{q(kept)}/event/{q(censored)}")
     assert event["content"] == {} and event["unsigned"]["redacted_because"]
-    assert until(lambda: ada.state_ids(partial) == pat.state_ids(partial), 90)
-    for sender, reader in ((quinn, ada), (ada, quinn)):
-        assert until(functools.partial(reader.sees, partial, sender.say(partial)), 90)
     cairn.must("verify")
     assert not tracebacks(cairn)

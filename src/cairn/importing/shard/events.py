@@ -18,6 +18,7 @@ from cairn.importing.shard.states import (
     trace_group,
 )
 from cairn.protocol.identifiers import server_of
+from cairn.rooms.inbox import arrivals
 from cairn.rooms.intake.ingest import take_place
 from cairn.rooms.model import ACCEPTED, REJECTED, SOFT_FAILED, StateVersion
 from cairn.rooms.room import Room
@@ -119,6 +120,8 @@ def _commit(
     room: Room, cursor: RoomCursor, step: Placement, arrival: Arrival, outcome: Outcome
 ) -> None:
     copy, event, head = step.copy, arrival.event, room.head
+    if outcome.is_own and outcome.is_tip and event.membership == "join":
+        _note_entry(room, arrival)
     record = commit(room, arrival, outcome)
     _keep_word(room, event.event_id)
     if copy.redacted_by:
@@ -139,6 +142,15 @@ def _commit(
     if arrival.cursor is None:
         note_place(room.shard, room.prefix, head.last_slot, cursor.live, cursor.backfilled)
     ROOM_CURSORS.put(room.shard, room.room_id, value=cursor)
+
+
+def _note_entry(room: Room, arrival: Arrival) -> None:
+    """If the join brought this server into another's room, what lies before it is no gap."""
+    if room.joined_servers and not room.is_joined:
+        join, parents = arrival.event, arrival.event.prev_events
+        states = {parents[0]: arrival.before} if len(parents) == 1 else {}
+        entry = arrivals.Arrival(join.depth, states, join.sender)
+        arrivals.ARRIVALS.put(room.shard, room.room_id, value=entry)
 
 
 def _keep_word(room: Room, parent_id: str) -> None:

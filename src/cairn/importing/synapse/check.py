@@ -28,6 +28,9 @@ _SAME_SETTINGS = {
     "media.previews": ("url_preview_enabled",),
     "presence.enabled": ("presence", "enabled"),
 }
+_PARTIAL_JOINS = """
+SELECT DISTINCT room_id FROM partial_state_rooms JOIN local_current_membership USING (room_id)
+WHERE membership = 'join' ORDER BY 1"""
 
 
 class Findings(Struct):
@@ -97,6 +100,11 @@ async def _blockers(database: Database, config: SynapseConfig) -> list[str]:
     blockers = []
     if updates := await database.value("SELECT count(*) FROM background_updates"):
         blockers.append(f"Synapse has {updates} background updates left. Run it until they end.")
+    if partial := await database.column(_PARTIAL_JOINS):
+        blockers.append(
+            f"Synapse is still fetching the members of {', '.join(partial)}. "
+            "Run it until it has them, or else have its own members leave."
+        )
     if config.setting("matrix_authentication_service", "enabled") or config.setting(
         "experimental_features", "msc3861", "enabled"
     ):

@@ -73,10 +73,6 @@ _IN_DATABASE = {
         ('purge_history', 'purge_room', 'shutdown_and_purge_room', 'redact_all_events')""",
         "purges and mass redactions that Synapse has not finished. They stay as they are",
     ),
-    "partial-joins": (
-        "partial_state_rooms",
-        "rooms whose members Synapse was still fetching. Cairn asks a peer for their state again",
-    ),
     "room-versions": (
         "rooms WHERE room_version <> ALL(%(versions)s)",
         "rooms of experimental versions, which are dropped",

@@ -1,6 +1,5 @@
 """Copying what rooms have now: current state, extremities, receipts, aliases and reports."""
 
-from cairn.federation.fetch.shard.recheck_store import ask_to_recheck
 from cairn.importing.shard.model import StateChanges
 from cairn.importing.shard.rooms import (
     copy_receipts,
@@ -56,9 +55,8 @@ SELECT * FROM (
 
 async def _finish_room(copier: Copier, room_id: str) -> None:
     database, writer = copier.database, copier.writer
-    [(version, is_public, is_partial, deepest)] = await database.rows(
+    [(version, is_public, deepest)] = await database.rows(
         """SELECT coalesce(room_version, '1'), is_public,
-            room_id IN (SELECT room_id FROM partial_state_rooms),
             (SELECT max(topological_ordering) FROM events WHERE room_id = %(room)s)
         FROM rooms WHERE room_id = %(room)s""",
         room=room_id,
@@ -81,8 +79,6 @@ async def _finish_room(copier: Copier, room_id: str) -> None:
         await writer.write(copy_transactions, room_id, {row[0]: list(row[1:]) for row in rows})
     if is_public:
         await writer.write(set_published, room_id, True)
-    if is_partial:
-        await writer.write(ask_to_recheck, room_id)
 
 
 async def _match_current_state(copier: Copier, feed: RoomFeed) -> None:
