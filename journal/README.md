@@ -143,6 +143,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [what-a-restore-cannot-know](what-a-restore-cannot-know.md) | Ending sessions, closing registration, and encrypting backups |
 | [continuous-backup](continuous-backup.md) | An instant twice a second with no pause, and replies that wait for it |
 | [cheap-moves](cheap-moves.md) | Why a move on busy cores never ended, and what it costs now |
+| [moving-in](moving-in.md) | Taking a Synapse's word for its rooms, inside the budget and through crashes |
 | [cutover-holds-and-relays](cutover-holds-and-relays.md) | Open requests, the key, and an exhaustive search of the handover |
 | [refusing-a-slow-cutover](refusing-a-slow-cutover.md) | No hold before the seal, and an end to every wait |
 

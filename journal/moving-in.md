@@ -1,0 +1,41 @@
+# Moving in from Synapse
+
+**Problem.** A server's rooms, sessions and keys are in Synapse's database, which may be several times the budget. Members and other
+servers must notice nothing but an outage, and the two servers must never both sign. The [manual](../docs/moving-from-synapse.md) has the steps.
+
+## Choices
+
+| Question | Choice | Instead of, and why |
+|---|---|---|
+| Whose verdicts? | Synapse's, with its state at every event | Replaying through `Room.receive`. In a prototype that gave another state in 4 of 10 rooms: Synapse never corrects a state that it took across a gap, and a purged room cannot be replayed |
+| In what order? | All rooms together, by Synapse's stream | Room by room, which touched 2.6 pages an event against 0.16, and would fill the budget with one room's past |
+| Who remembers? | The shard. It commits a cursor with each event, and answers a step with the state group or auth events that it lacks | A reader that tracks what it has sent, whose memory would grow with the database and be lost in a crash (reasoned) |
+| What holds the budget? | The governor. Events keep Synapse's times, and the copy obeys the published pace | Planning a cut and copying only anchors before it. In the prototype that was 1.8 times as fast, but it is a second way to compact, and rests on an estimate |
+| What stops Synapse? | Raising `schema_compat_version` when the copy starts | Locking its role out, which needs a superuser. Sealing only at the cutover would let it run in between, and leave the copy stale |
+| Old sync tokens | Position zero | An error, which matrix-js-sdk retries for ever, or a first sync, which omits left rooms |
+| To-device messages | They keep Synapse's positions, in an era before the shard's first | A table from old positions to new |
+| Passwords | bcrypt stays, with the pepper encrypted beside each hash | Hashing again at sign-in, which would be a second writer of passwords |
+| A partial join | It blocks the move | Asking a peer for the state afterwards. That was built, and failed: such a state can name no other server to ask |
+
+The decision is a compare-and-swap on a row in Synapse's database, so only one of a cutover and an abort succeeds. The cluster gets the key after it.
+
+## Measurements
+
+One run each, of one node, with PostgreSQL 15 and the command on the same 4 cores of a busy shared machine. The rows were generated in Synapse's schema, and fitted in memory.
+
+| Source | Budget | Copy | `check` said | Notes |
+|---|---|---|---|---|
+| 150,500 events in 100 rooms, 366 MB | 20 GB | 32 s | 61 s | The shard worker took 27 s of CPU. The command took 11 s and 132 MB |
+| 5,000 accounts, 10,000 devices, 3,000 files of 100 kB | 20 GB | 56 s | 72 s | The command took 32 s of CPU |
+| 140 MB of messages that do not compress | 20 MB | About 5 minutes | | Disk use stayed near 13 MB. `check` does not allow for waiting on compaction |
+
+Each cutover took under 2 s. A cold disk, and a Synapse with workers, were not tried.
+
+## Towards a live copy
+
+This is reasoned, and none of it is built.
+
+- Everything but events is a `CopyPart`, which copies one subject by its key. Triggers can fill a queue of parts and keys. Each part must then also remove what its subject has lost.
+- Events follow from the stream's cursor. Those that change behind it, as when an outlier gets its place, need the queue too.
+- The reader keeps nothing about a room, so each node could run one for its own shards.
+- `fence.py` would seal at the cutover, and lock Synapse's role out. Its decision stays as it is.
