@@ -171,7 +171,7 @@ async def test_a_body_is_refused_only_at_its_deadline(serve, monkeypatch):
     assert await status_of(first) == 200
 
 
-async def offer_at_once(serve, monkeypatch, requests, waited_s=0):
+async def offer_at_once(serve, monkeypatch, requests, waited_s=0, credentials=None):
     """Each handler takes `us` on a made-up clock. Gives the requests as started, with the turn."""
     now_s, turn, started = 0.0, 0, []
     monkeypatch.setattr(eager, "monotonic_s", lambda: now_s)
@@ -189,8 +189,9 @@ async def offer_at_once(serve, monkeypatch, requests, waited_s=0):
     connect = serve(work)
     streams = [await connect(party) for party, _ in requests]
     await eventually(lambda: len(connect.server.connections) == len(requests))
-    for (_, writer), (_, line) in zip(streams, requests, strict=True):
-        writer.write(line + b" HTTP/1.1\r\n\r\n")
+    for n, ((_, writer), (_, line)) in enumerate(zip(streams, requests, strict=True)):
+        header = b"Authorization: %b\r\n" % credentials[n] if credentials else b""
+        writer.write(line + b" HTTP/1.1\r\n%b\r\n" % header)
     while len(started) < len(requests):
         turn += 1
         await asyncio.sleep(0)
@@ -232,3 +233,19 @@ async def test_one_partys_flood_does_not_queue_anothers_request(serve, monkeypat
     requests = [(2, b"PUT /x?us=1000")] * 200 + [(1, b"PUT /x?us=1000")]
     started = await offer_at_once(serve, monkeypatch, requests)
     assert [each.peer_address() for _, each in started].index("127.0.0.1") < 30
+
+
+BEARERS = b"Bearer flood", b"Bearer other"
+SERVERS = b'X-Matrix origin="flood",sig="%d"', b'X-Matrix origin="other",sig="%d"'
+
+
+@pytest.mark.parametrize(("party", "senders"), [(2, BEARERS), (1, BEARERS), (1, SERVERS)])
+async def test_a_flood_of_costly_requests_gets_half_the_time_even_at_the_same_address(
+    serve, monkeypatch, party, senders
+):
+    requests = [(party, b"PUT /x?later=true&us=20000")] * 100 + [(1, b"PUT /x?us=900")] * 100
+    credentials = [senders[n // 100].replace(b"%d", b"%d" % n) for n in range(200)]
+    started = await offer_at_once(serve, monkeypatch, requests, credentials=credentials)
+    costs = [each.count("us", 0) for _, each in started]
+    while_both_wait = costs[costs.index(900) : 200 - costs[::-1].index(900)]
+    assert 3 <= while_both_wait.count(20_000) <= 12

@@ -16,7 +16,7 @@ ORIGINS = {"lru", "collections", "functools", "cachetools"}
 BOUNDED_OTHERWISE = {
     "runtime/cache.py": "It is the mechanism.",
     "net/http/handshakes.py": "One entry for each connection, and one queue for each process.",
-    "net/http/admission_queue.py": "One entry for each connection.",
+    "net/http/turns.py": "One entry for each connection.",
     "services/accounts/authenticator.py": "It evicts by the limit of its own class.",
     "services/sync/shelf.py": "Each session has a reservation.",
     "rooms/ephemeral/receipts.py": "Writes that are waiting, which are flushed at a fixed count.",

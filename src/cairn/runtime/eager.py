@@ -1,7 +1,7 @@
 """A task that starts at once, and whose time is measured.
 
 An `asyncio.Task` first runs on the loop's next pass, and nobody learns what its steps cost. This
-runs the first step in the callback that made it, and charges every step to a `Meter`. Inside it
+runs the first step in the callback that made it, and charges every step to its meters. Inside it
 `asyncio.current_task()`, `asyncio.timeout` and context variables work as usual. It has no result
 and cannot be awaited, so the coroutine must handle its own errors.
 """
@@ -26,17 +26,17 @@ class EagerTask:
         "_cancellations",
         "_context",
         "_loop",
-        "_meter",
+        "_meters",
         "_must_cancel",
         "_work",
     )
 
     def __init__(
-        self, loop: asyncio.AbstractEventLoop, work: Coroutine[Any, Any, None], meter: Meter
+        self, loop: asyncio.AbstractEventLoop, work: Coroutine[Any, Any, None], *meters: Meter
     ) -> None:
         self._loop = loop
         self._work: Coroutine[Any, Any, None] | None = work
-        self._meter = meter
+        self._meters = meters
         self._context = contextvars.Context()
         self._awaited: asyncio.Future[Any] | None = None
         self._must_cancel = False
@@ -98,4 +98,6 @@ class EagerTask:
                 self._must_cancel = False
         finally:
             _leave_task(loop, task)
-            self._meter.used_s += monotonic_s() - began
+            took_s = monotonic_s() - began
+            for meter in self._meters:
+                meter.used_s += took_s

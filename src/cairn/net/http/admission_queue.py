@@ -3,7 +3,7 @@
 Time: a pass of the event loop would otherwise take up every request that has arrived. Leases,
 replies and pushes each cross the loop several times, so they would wait for seconds behind new
 work. Here a turn starts only a few milliseconds of it. Lanes share the time that their handlers
-are measured to take, and within a lane the peers take turns.
+are measured to take, and within a lane so do addresses and senders (`turns`).
 
 Bytes: a parsed body takes about ten times its size, so each lane has a window for the large bodies
 that are being worked on. The rest wait unparsed. Another server has one transaction in flight, so
@@ -11,13 +11,13 @@ waiting slows it down and loses nothing, where a refusal would make it back off 
 """
 
 import asyncio
-from collections import OrderedDict, deque
 from collections.abc import Callable, Sequence
 from operator import attrgetter
 from typing import Generic, TypeVar
 
 from cairn.net.http.connection import busy, party_of
 from cairn.net.http.request import HttpRequest, Window
+from cairn.net.http.turns import Turns
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass, Reservation
 
@@ -45,8 +45,7 @@ class Lane(Window):
         self.served_s = 0.0
         """What it has been charged, over its share. The lane with the least goes next."""
         self._typical_s = 0.0
-        self.waiting: OrderedDict[str, deque[HttpRequest]] = OrderedDict()
-        """By peer, and the next to be served first."""
+        self.waiting = Turns()
         self.inside: dict[HttpRequest, Reservation] = {}
         self._window = MemoryClass(f"bodies of {name}", WINDOW_BYTES)
         self._at_window: dict[HttpRequest, asyncio.Future[None]] = {}
@@ -115,10 +114,7 @@ class AdmissionQueue(Generic[R]):
         if not lane.waiting:
             # Idleness earns no credit, and time that nobody else wanted is no debt.
             lane.served_s = self._served_s
-        party = party_of(request.peer_address())
-        if (line := lane.waiting.get(party)) is None:
-            line = lane.waiting[party] = deque()
-        line.append(request)
+        lane.waiting.add(request)
         if not self.waiting:
             self._loop.call_soon(self._next_turn)
         self.waiting += 1
@@ -141,10 +137,7 @@ class AdmissionQueue(Generic[R]):
             while self.waiting and self._left_s > 0:
                 lane = min((lane for lane in self._lanes if lane.waiting), key=_SERVED)
                 self._served_s = lane.served_s
-                party, line = lane.waiting.popitem(last=False)
-                request = line.popleft()
-                if line:
-                    lane.waiting[party] = line
+                request = lane.waiting.take(now)
                 self.waiting -= 1
                 # A client that gave up will ask again, so working for it now would be wasted.
                 if request.connection.is_open:

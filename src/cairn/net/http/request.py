@@ -71,6 +71,8 @@ class HttpRequest:
     unread_bytes = 0
     task: EagerTask | None = None
     lane: Window
+    meters: tuple[Meter, ...] = ()
+    """Its address's and its sender's, if it had to wait."""
     _body: bytes | None = None
 
     def __init__(self, connection: Wire, target: bytes, headers: dict[bytes, bytes]):

@@ -104,7 +104,7 @@ class HttpServer(Generic[R]):
 
     def _start(self, request: R) -> None:
         self._running.add(request)
-        request.task = EagerTask(self._loop, self._handle(request), request.lane)
+        request.task = EagerTask(self._loop, self._handle(request), request.lane, *request.meters)
         request.task.start()
 
     async def _handle(self, request: R) -> None:
