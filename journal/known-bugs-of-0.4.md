@@ -38,7 +38,7 @@ A test in `tests/known_bugs/` is an expected failure, and has its line in the RE
 | K31 | Complement's failures | Not a bug | `tests/federation/test_what_complement_stops_short_of.py`; [complements-eleven-failures](bugs/complements-eleven-failures.md). Complement itself was not rerun |
 | K32 | A repeated leave | Not reproduced | 18,909 repeated leaves through eight kills of one of three nodes: all 200. `tests/actions/test_repeated_leave.py` holds the race that was fixed |
 | K33 | Overload lingers | Not reproduced | Three nodes at 7.5 times what they got through: all delivered, and limits held again; [overload-did-not-linger](bugs/overload-did-not-linger.md) |
-| K34 | A node was killed under abuse | Open, as `memory-bounds` | In one of two three-node runs of `sim scenario abuse` on four cores, a node's processes' peaks added up to 1,507 of its 1,500 MB, and the rig killed it: [bounds-ignore-the-memory-at-hand](bugs/bounds-ignore-the-memory-at-hand.md); `tests/known_bugs/limits/test_front_with_less_than_its_floors.py` |
+| K34 | A node was killed under abuse | Fixed above a stated amount of memory | In one of two three-node runs of `sim scenario abuse` on four cores, a node's processes' peaks added up to 1,507 of its 1,500 MB, and the rig killed it: [bounds-ignore-the-memory-at-hand](bugs/bounds-ignore-the-memory-at-hand.md); `tests/known_bugs/limits/test_front_with_less_than_its_floors.py` |
 | K35 | One stuck share blocks a server | A stuck room: fixed. To-device: open | `tests/federation/test_stranded_messages.py`; `tests/known_bugs/known/test_k35_full_to_device_share_blocks_server.py` |
 | K36 | A slow move | [Narrowed](bugs/a-starved-copy-never-catches-up.md) to a copy that is slower than the writes | `tests/known_bugs/move/test_starved_copy_never_catches_up.py` |
 | K37 | A dead machine at a start | Open | `tests/known_bugs/storage/test_dead_machine_keeps_the_cluster_down.py` |

@@ -17,10 +17,20 @@ So their limit no longer falls. Other classes can still be left at their floors 
 
 **Cost.** About 0.1 ms a look. With memory to spare, no limit changes.
 
-**What remains.** The floors add up to more than a very small machine has. Caches that are sized when they are made, the engines, and what lies outside the classes do not follow. Version 1 of control groups is not read.
-A front with 16 MiB to spare under `RLIMIT_DATA` is still ended by unread replies, and restarted: `tests/known_bugs/limits/test_front_with_less_than_its_floors.py`.
+**The second fix.** The floors of the 85 classes added up to 1,564 MiB in each worker. A full cache never shrank, 268 MiB of caches with a fixed size did not follow at all, and nor did connections. So no amount of memory was sure to be enough:
+caches could take all that was spare, and an engine or a class below its floor then took the margin.
+
+Now caches of all three kinds are halved while the margin is being used up, down to a sixteenth. The four that hold work under way keep 32 MiB. They are halved again only if the shortage gets worse, since the allocator keeps what they drop, and a rule that waited for it to return would empty them.
+Connections stop growing once half of the margin is gone. The floors, a worker at rest, the margin and an engine now come to about 0.75 GB, which is a sum of estimates and was not measured. A node's default number of workers follows from it.
+
+Refusing to start with less lost: a quiet server runs in a fraction of it, and an upgrade must not stop one. Version 1 of control groups is still not read.
 
 **K34 recurred once.** That was a node killed in a three-node `abuse` run. In one more run of `python -m sim scenario abuse`, the highest node took 1,046 MB of its 1,500. In another, on four cores of a busy machine, the rig killed a node after the move's copy:
 its processes' peaks added up to 1,507 MB, of which the front had 652 and the shard worker 510. The rig limits each process to the whole cap and adds up peaks that need not coincide, so no process saw a shortage. Under a control group they would have. That was not run.
 
 **Test.** `tests/node/test_a_front_with_little_memory.py`, which was seen to fail without the fix, and `tests/runtime/test_spare_memory.py`.
+
+## What no server can avoid
+
+A process must hold its code, and at least one largest request and reply, so below some amount of memory it cannot serve. Nor can it keep other programs from taking what it counted on.
+The best is to state the amount, to say when it is missing, and to lose nothing if a worker dies. `tests/node/test_workers_fit_in_memory.py` and `test_a_front_with_too_little_memory.py` assert that. The proof says that there is such an amount, and not that ours is the least possible.

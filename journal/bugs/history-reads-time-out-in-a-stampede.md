@@ -1,9 +1,9 @@
 # History reads time out in a stampede
 
-K42, first seen with 3,000 servers, and reproduced by a developer, a model. **It is open.**
+K42, first seen with 3,000 servers, and reproduced by a developer, a model. What is left of it is [a limit of capacity](#on-a-core-of-its-own).
 
 `python -m sim scenario stampede --with askers=600 --with per_process=150`, on four cores that other work shared, had 160 reads time out. Sends went on.
-It depends on the CPU at hand: of four more runs there, with 1,000 or 2,000 servers, only one had timeouts. So the test puts 1,000 and the server on one core.
+It depends on the CPU at hand: of four more runs there, with 1,000 or 2,000 servers, only one had timeouts. So the test put 1,000 and the server on one core.
 The askers share that core, so some of the wait is their own.
 
 **Cause.** One worker serves all of a room's history, and a front queued other servers' reads without end. But in two later runs, with 800 and 4,000 servers, no read can have waited its 60 s:
@@ -16,7 +16,7 @@ A connection that waits for its handshake cannot be told anything, and a streame
 In two runs with a front that logged its closes, it closed none that held a request. With the askers starved of CPU, it closed all 800 of their first connections, which had brought no request in 30 s.
 An asker that wakes and writes to such a connection would find it lost, so that is the likely cause, but it is not proved.
 
-**Tests.** `test_a_read_that_outlasts_its_patience_is_told_when_to_retry` in `tests/federation/test_abandoned_reads.py`, and for what is open `tests/known_bugs/limits/test_history_reads_time_out_in_a_stampede.py`.
+**Tests.** `test_a_read_that_outlasts_its_patience_is_told_when_to_retry` in `tests/federation/test_abandoned_reads.py`, `tests/scenarios/test_a_crowd_of_handshakes.py`, and `test_a_stampede_on_one_core.py`, which needs `--all-known-bugs`.
 
 ## Slow, but right
 
@@ -24,3 +24,18 @@ An asker that wakes and writes to such a connection would find it lost, so that 
 |---|---|---|
 | A late queue that closes a room of 100,000 took 157 s (K42) | `scenario late`, at its small size. It has five changes of power, and does not close the room | It drained in 5.4 s, to its twin's state. The slow case ended too, so it stays a figure in [Scenarios](../../docs/developers/scenarios.md) |
 | Abuse slowed bystanders to 1.3 s on twelve machines (K57) | `scenario abuse`, with three nodes | No wrong answer. The p99 to the reply was 124 ms when calm, 320 under abuse and 1,020 during the copy, so the limit of 250 was missed again. On shared cores that neither proves nor clears it |
+
+## On a core of its own
+
+The askers run at idle priority, so on the server's core they starved, and timed themselves out. `--cores 1` parts them. One run each, on a busy machine:
+
+| Servers | `tls.group` | Reads answered | Longest wait | Ingest p99 |
+|---|---|---|---|---|
+| 1,000 | The system's | 8,000 of 8,000 | 11.9 s | 99 ms |
+| 1,000 | P-256 | 8,000 of 8,000 | 4.0 s | 237 ms |
+| 2,000 | The system's | 15,001 of 16,000 | 16.6 s | 114 ms |
+
+So handshakes set the limit before reads do, and letting fronts keep answers would not have raised it. With 3,000 the scenario's set-up failed, as one server's key was not fetched in time. The server was not changed.
+
+**What no server can avoid.** Each new connection costs a key exchange and a signature, and its caller waits a fixed time. So for any processor there is a crowd of which some must time out, and a caller with no session cannot be told to wait.
+The best is to waste no work on those who have left, to keep other traffic going, and to tell those who are connected when to retry.

@@ -14,9 +14,9 @@ class ProcessSettings(Section, frozen=True):
     table = "processes"
 
     shard_workers: WorkerCount = 0
-    """For each storage node. 0 chooses from the number of cores."""
+    """For each storage node. 0 chooses from the cores and the memory."""
     fronts: WorkerCount = 0
-    """For each node. 0 chooses from the number of cores."""
+    """For each node. 0 chooses from the cores and the memory."""
     drain_timeout: Seconds = Seconds(20)
     """How long a stopping node waits for others to take over its shards."""
     tick_ms: Annotated[int, Meta(ge=0, le=50)] = 0
