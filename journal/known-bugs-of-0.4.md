@@ -38,7 +38,7 @@ A test in `tests/known_bugs/` is an expected failure, and has its line in the RE
 | K31 | Complement's failures | Not a bug | `tests/federation/test_what_complement_stops_short_of.py`; [complements-eleven-failures](bugs/complements-eleven-failures.md). Complement itself was not rerun |
 | K32 | A repeated leave | Not reproduced | 18,909 repeated leaves through eight kills of one of three nodes: all 200. `tests/actions/test_repeated_leave.py` holds the race that was fixed |
 | K33 | Overload lingers | Not reproduced | Three nodes at 7.5 times what they got through: all delivered, and limits held again; [overload-did-not-linger](bugs/overload-did-not-linger.md) |
-| K34 | A node was killed under abuse | Fixed above a stated amount of memory | In one of two three-node runs of `sim scenario abuse` on four cores, a node's processes' peaks added up to 1,507 of its 1,500 MB, and the rig killed it: [bounds-ignore-the-memory-at-hand](bugs/bounds-ignore-the-memory-at-hand.md); `tests/known_bugs/limits/test_front_with_less_than_its_floors.py` |
+| K34 | A node was killed under abuse | Fixed above a stated amount of memory | In one of two three-node runs of `sim scenario abuse` on four cores, a node's processes' peaks added up to 1,507 of its 1,500 MB, and the rig killed it: [bounds-ignore-the-memory-at-hand](bugs/bounds-ignore-the-memory-at-hand.md); `tests/node/test_a_front_with_too_little_memory.py` |
 | K35 | One stuck share blocks a server | A stuck room: fixed. To-device: open | `tests/federation/test_stranded_messages.py`; `tests/known_bugs/known/test_k35_full_to_device_share_blocks_server.py` |
 | K36 | A slow move | [Narrowed](bugs/a-starved-copy-never-catches-up.md) to a copy that is slower than the writes | `tests/known_bugs/move/test_starved_copy_never_catches_up.py` |
 | K37 | A dead machine at a start | Open | `tests/known_bugs/storage/test_dead_machine_keeps_the_cluster_down.py` |
@@ -46,7 +46,7 @@ A test in `tests/known_bugs/` is an expected failure, and has its line in the RE
 | K39 | A first sync of 10,000 rooms | Fixed: each retry goes on from the last | `tests/client/test_slow_syncs_go_on.py` |
 | K40 | A long outage stops sends | Open | `tests/known_bugs/storage/test_k40_sends_stop_in_a_long_outage.py` |
 | K41 | Five dead or mute nodes | Not reproduced on five nodes; twelve at 2,000/s not reached | Two of five killed at 600/s; two mute, then two killed, at 100/s; [overload-did-not-linger](bugs/overload-did-not-linger.md). The README keeps `overload-lingers` |
-| K42 | Slow late queues and stampedes | Open for history reads; the late queue that closes a room was not run | `tests/known_bugs/limits/test_history_reads_time_out_in_a_stampede.py` |
+| K42 | Slow late queues and stampedes | A limit of capacity for history reads; the late queue that closes a room was not run | `tests/scenarios/test_a_stampede_on_one_core.py` |
 | K43 | Stray tracebacks | Fixed | `tests/cluster/test_expected_faults_are_quiet.py` |
 | K44 | Vouched keys | Fixed, but open for the join's own answer | `tests/federation/test_keys_from_the_room.py`; `tests/known_bugs/limits/test_joins_server_forges_a_dead_servers_event.py` and `tests/known_bugs/limits/test_joins_server_outnumbers_a_witness.py` |
 | K45 | One member fills the budget | Fixed for our members; open for a remote one | `tests/budget/test_allowances.py`; `tests/known_bugs/known/test_k45_remote_member_fills_the_floor.py` and `tests/known_bugs/known/test_remote_messages_cost_another_room.py` |
@@ -55,7 +55,7 @@ A test in `tests/known_bugs/` is an expected failure, and has its line in the RE
 | K48 | Pushers reach private networks | Fixed | `tests/federation/test_private_networks.py` |
 | K49 | Guesses multiply by fronts | Fixed | `tests/accounts/test_guesses_are_counted_once.py` |
 | K50 | A banned user speaks or learns | The checkpoint: fixed. The gap: fixed | `tests/client/test_checkpoints_after_leaving.py`; `tests/rooms/test_bans_hold_across_gaps.py` |
-| K51 | Bounds on memory | Fixed down to 32 MiB a class; open below that | `tests/node/test_a_front_with_little_memory.py`; `tests/known_bugs/limits/test_front_with_less_than_its_floors.py` |
+| K51 | Bounds on memory | Fixed above a stated amount of memory | `tests/node/test_a_front_with_little_memory.py`; `tests/node/test_a_front_with_too_little_memory.py` |
 | K52 | Redacted text in etcd | Fixed | `tests/node/test_node_log_wiping.py` |
 | K53 | A cut just after the handover | Fixed for one direction; open for both | `tests/move/test_move_has_one_signer.py`; `tests/known_bugs/move/test_cut_after_handover_stops_service.py` |
 | K54 | Two signers after a restore | Fixed | `tests/backup/test_what_a_restore_lost.py`; a server restored beside the running one has a key that peers cannot fetch: `tests/backup/test_a_key_that_a_restore_lost.py` |
