@@ -149,6 +149,7 @@ async def peer(rig, monkeypatch):
     monkeypatch.setattr(Transmitter, "_attempt", lambda _, transaction: peer.take(transaction))
     monkeypatch.setattr(FederationClient, "call_raw", answer)
     monkeypatch.setattr(absences, "FIRST_REST_MS", 1)
+    monkeypatch.setattr(window, "RESEND_S", 3600)
     monkeypatch.setattr(window, "POLL", Backoff(0.005, 0.02))
     working = asyncio.create_task(peer.work())
     yield peer

@@ -4,13 +4,13 @@
 import asyncio
 from contextlib import contextmanager
 from functools import partial, wraps
-from itertools import count
+from itertools import count, cycle
 
 import orjson
 import pytest
 
 from cairn.federation.client import REQUESTS_AT_ONCE, FederationClient
-from cairn.federation.send.front import replay, window
+from cairn.federation.send.front import destination, window
 from cairn.federation.send.front.questions import Questions
 from cairn.federation.send.front.sender import Sender
 from cairn.federation.send.shard import absences, catch_up, refusals
@@ -130,8 +130,7 @@ async def test_a_short_debt_does_not_wait_for_a_turn_among_long_ones(rig, peer, 
         receive(room := new_room(shard, name="quiet"), Branch(room).member(f"@bob:{PEER}"))
         return say(room, "elsewhere")
 
-    monkeypatch.setattr(replay, "ROOMS_AT_ONCE", 1)
-    monkeypatch.setattr(window, "RESEND_S", 3600)
+    monkeypatch.setattr(destination, "LONG_REPLAYS", 1)
     monkeypatch.setattr(OutboundLog, "add_pdu", lambda *_: True)
     await miss(rig.local, peer)
     peer.is_working.clear()
@@ -199,15 +198,42 @@ async def test_a_server_that_cannot_reach_us_is_pushed_everything(rig, peer, sho
     assert await has_stored(rig, peer, BODIES[:40]) == BODIES[:40]
 
 
-async def test_so_it_is_for_one_live_event(rig, peer, short_silence):
-    [first] = await uncut(rig.local, ["first"], others=50)
+async def test_so_it_is_for_one_live_event(rig, peer, monkeypatch, short_silence):
+    """However many ancestors it lacks."""
+    monkeypatch.setattr(window, "MAX_ANCESTORS", 40)
+    monkeypatch.setattr(window, "TRIES", 2)
+    [first] = await uncut(rig.local, ["first"], others=100)
     peer.stored[first.event.event_id], peer.can_pull = {"content": {}}, False
     peer.start_sender()
     await say_live(rig.local, peer, ["live"], first.event.room_id)
     assert await has_stored(rig, peer, ["live"]) == ["live"]
 
 
-@pytest.mark.parametrize("status", [403, 404, 502])
+async def test_no_ancestor_from_before_its_join_is_pushed(rig):
+    """Its clients would take old messages for new ones."""
+    first, second = await uncut(rig.local, ["first", "second"])
+    names = first.event.room_id, PEER, [second.event.event_id]
+    ancestors = await rig.local.call(catch_up.ancestors_of, *names)
+    assert [pdu.number for pdu in ancestors] == [first.number]
+
+
+@pytest.mark.parametrize("outages", [[502], [404, None]])
+async def test_an_outage_of_its_answers_is_no_delivery(
+    rig, peer, short_silence, try_again, outages
+):
+    async def change(transaction):
+        peer.hidden_status = next(statuses)
+        peer.hidden = set(QUESTIONS) if peer.hidden_status else set()
+
+    statuses, peer.when_sent, peer.ignored = cycle(outages), change, ["a"]
+    await say_live(rig.local, peer, ["a"])
+    peer.start_sender()
+    await eventually(lambda: is_trimmed(rig))
+    statuses, peer.ignored = cycle([None]), ()
+    assert await try_again(peer, ["a"]) == ["a"]
+
+
+@pytest.mark.parametrize("status", [403, 404])
 async def test_a_synapse_that_refuses_all_questions_gets_each_page_twice(
     rig, peer, short_silence, status
 ):
@@ -306,8 +332,11 @@ async def test_a_burst_goes_to_other_software_with_no_question(rig, peer):
 
 
 @pytest.mark.parametrize("fault", [None, "a dead sender", "a cut", "a write-off"])
-async def test_what_others_bursts_make_it_drop_is_sent_again(rig, peer, short_silence, fault):
+async def test_what_others_bursts_make_it_drop_is_sent_again(
+    rig, peer, monkeypatch, short_silence, fault
+):
     """It stores the newest, so that one's presence proves nothing about the others."""
+    monkeypatch.setattr(window, "TRIES", 10_000)
     peer.most_queued, peer.can_pull, peer.needs_parents = 0, False, False
     peer.is_working.clear()
     front = peer.start_sender()

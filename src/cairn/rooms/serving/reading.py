@@ -91,13 +91,14 @@ class Viewer:
 
     def is_erased(self, entry: Entry) -> bool:
         """An erased member's event stays whole for the servers that it was sent to."""
+        return erasure_over(self._room, entry) is not None and not self.was_in_room_at(entry)
+
+    def was_in_room_at(self, entry: Entry) -> bool:
         room = self._room
-        if erasure_over(room, entry) is None:
-            return False
         if entry.state_before is None:
-            return True
+            return False
         state = PastState.at_event(room, entry.state_before, entry.number)
-        return all(state.membership(room, user) != "join" for user in self._users(state.version))
+        return any(state.membership(room, user) == "join" for user in self._users(state.version))
 
     def or_copy(self, event_id: str, found: Lookup) -> Lookup:
         """What is compacted may have been kept for the server while it was away."""

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from cairn.federation.send.front.parcels import Context, Parcel, mark_delivered
 from cairn.federation.send.front.questions import Questions
-from cairn.federation.send.front.replay import ROOMS_AT_ONCE, Replay
+from cairn.federation.send.front.replay import Replay
 from cairn.federation.send.front.transmitter import Transmitter, rest_after
 from cairn.federation.send.front.window import Window
 from cairn.federation.send.shard.absences import caught_up, owed_to, postpone, seal_updates
@@ -28,6 +28,8 @@ MAX_QUEUED = 10_000
 MAX_SIGNALS = 2000
 """Past this, more typing and presence are dropped. Receipts are not."""
 WRITE_OFF_INTERVAL_S = 1.0
+SHORT_REPLAYS, LONG_REPLAYS = 20, 4
+"""The rooms that may have a page on its way at once. Live events queue behind those pages."""
 
 
 class Destination:
@@ -52,7 +54,7 @@ class Destination:
         self._replays: dict[str, tuple[Replay, asyncio.Task[None]]] = {}
         self._windows: dict[str, tuple[Window, asyncio.Task[None]]] = {}
         self._questions = Questions(context.front, self.server)
-        self._turns = asyncio.Semaphore(ROOMS_AT_ONCE), asyncio.Semaphore(ROOMS_AT_ONCE)
+        self._turns = asyncio.Semaphore(SHORT_REPLAYS), asyncio.Semaphore(LONG_REPLAYS)
         self._settling, self._absence_version = asyncio.Lock(), 0
         self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
         self._has_begun = self._is_stopped = self._must_catch_up = False

@@ -23,16 +23,19 @@ class Questions:
         """Its 200 for a transaction counts as delivery, so it is asked nothing more."""
         self.turns = Semaphore(REQUESTS_AT_ONCE * 3 // 4)
         """So that members' joins and claims of keys do not queue behind the questions."""
-        self._identifying, self._is_silent = Lock(), False
+        self._identifying = Lock()
+        self.is_silent = False
+        """Its answers are failing. Until the next poll it is not asked, and shows nothing."""
         self._software: str | None = None
         """Empty if the server will not say."""
 
     async def are_needed(self) -> bool:
         """In the specification a 200 comes after processing. Only Synapse is known to differ."""
         async with self._identifying:
+            self.is_silent = False
             if self._software is None:
                 status, answer = await self._ask(endpoint("v1/version"))
-                self._is_silent = status == NO_ANSWER
+                self.is_silent = status == NO_ANSWER
                 match answer:
                     case {"server": {"name": str(name)}}:
                         self._software, self.is_trusted = name, "synapse" not in name.lower()
@@ -45,11 +48,13 @@ class Questions:
 
         Those after `/state` also count an event that it holds only as another's parent.
         """
-        if self._is_silent or self.is_trusted:
+        if self.is_silent or self.is_trusted:
             return self.is_trusted
         room_id, event_id, date = event.room_id, event.event_id, event.origin_server_ts
         query: Query = {"ts": date, "dir": "b"}
-        _, dated = await self._ask(endpoint("v1/timestamp_to_event/{}", room_id, query=query))
+        first_status, dated = await self._ask(
+            endpoint("v1/timestamp_to_event/{}", room_id, query=query)
+        )
         if dated.get("event_id") == event_id or dated.get("origin_server_ts", date) != date:
             return dated.get("event_id") == event_id
         for uri in (
@@ -69,8 +74,11 @@ class Questions:
             (endpoint("v1/get_missing_events/{}", room_id), walk),
         ):
             status, found = await self._ask(uri, body)
-            if status in (200, NO_ANSWER, 429):
+            if status == 200:
                 return bool(found.get("pdus") or found.get("events"))
+        if is_passing_status(first_status) or is_passing_status(status):
+            self.is_silent = True
+            return False
         if "event_id" not in dated and found.get("errcode") != "M_FORBIDDEN":
             self.is_trusted |= self._software == ""  # Nothing at all suggests a Synapse.
         return None
@@ -85,7 +93,7 @@ class Questions:
 
     async def _has_judged(self, event: Event) -> bool:
         """An event that it has rejected is given only by `/event`."""
-        if (is_shown := await self.shows(event)) or self._is_silent:
+        if (is_shown := await self.shows(event)) or self.is_silent:
             return bool(is_shown)
         uri = endpoint("v1/event_auth/{}/{}", event.room_id, event.event_id)
         return await self._holds(event.event_id) and await self._knows(uri, event.event_id) is False

@@ -12,9 +12,6 @@ from cairn.federation.send.shard.catch_up import missed_events
 from cairn.rooms.outbox.debts import pay
 from cairn.rooms.outbox.outbound_rows import Pdu
 
-ROOMS_AT_ONCE = 20
-"""That have a page on its way to one server, of short debts and again of long ones."""
-
 
 @dataclass
 class Replay:

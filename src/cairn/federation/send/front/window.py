@@ -7,6 +7,7 @@ or in its debt, until the server shows it. `journal/owed-until-shown.md` has the
 """
 
 import logging
+from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from itertools import count
@@ -25,6 +26,8 @@ POLL = Backoff(0.2, 1.0, factor=1.5)
 RESEND_S = 10.0
 TRIES, FEW_TRIES = 12, 2
 """Few do if the server refuses all questions, or has stored a later event and so is not stuck."""
+MAX_ANCESTORS = 512
+"""In memory at once."""
 
 
 @dataclass
@@ -67,17 +70,20 @@ class Window:
 
     async def _confirm(self, batch: list[Pdu]) -> list[Pdu]:
         """Gives those that the server does not show, though they have been sent again."""
-        lacking, tries = batch, 0
+        lacking, tries, blind_tries = batch, 0, 0
         while True:
-            is_shown = await self._wait_for(lacking[:PAGE_EVENTS][-1])
-            before, lacking = lacking, await self._questions.lacking(lacking)
-            tries = tries + 1 if lacking == before else 0
+            sent = lacking[:PAGE_EVENTS]
+            blind_tries = blind_tries + 1 if await self._wait_for(sent[-1]) is None else 0
+            dropped = await self._questions.lacking(sent)
+            lacking, tries = dropped + lacking[PAGE_EVENTS:], tries + 1 if dropped == sent else 0
             unshown = [pdu for pdu in batch if pdu in lacking]
-            if not unshown or (is_shown is None and tries >= FEW_TRIES):
+            if not unshown or blind_tries == FEW_TRIES:
                 return []
             if tries >= (TRIES if batch[-1] in unshown else FEW_TRIES):
                 return unshown
-            lacking = lacking if is_shown is None else await self._with_ancestors(lacking)
+            if dropped and not blind_tries:
+                lacking += [pdu for pdu in await self._ancestors(dropped) if pdu not in lacking]
+                lacking.sort(key=lambda pdu: pdu.event.depth)
             self._send(self._context.parcels(lacking[:PAGE_EVENTS]))
             await self._taken.wait()
 
@@ -94,13 +100,16 @@ class Window:
             self.is_late = True
         return True
 
-    async def _with_ancestors(self, pdus: list[Pdu]) -> list[Pdu]:
-        """The server may be unable to fetch the parents that it lacks."""
-        events, questions = [pdu.event for pdu in pdus], self._questions
-        wanted = {parent for event in events for parent in event.prev_events}
-        names = events[0].room_id, questions.server, [event.event_id for event in events]
-        for pdu in await self._context.call(ancestors_of, *names):
-            if pdu.event.event_id in wanted and await questions.shows(pdu.event) is False:
-                wanted.update(pdu.event.prev_events)
-                pdus = [pdu, *pdus]
-        return sorted(pdus, key=lambda pdu: pdu.event.depth)
+    async def _ancestors(self, children: list[Pdu]) -> deque[Pdu]:
+        """The oldest of those that the server lacks, as it may be unable to fetch them."""
+        lacking, questions = deque[Pdu](maxlen=MAX_ANCESTORS), self._questions
+        while events := [pdu.event for pdu in children]:
+            wanted, children = {parent for event in events for parent in event.prev_events}, []
+            names = events[0].room_id, questions.server, [event.event_id for event in events]
+            for pdu in await self._context.call(ancestors_of, *names):
+                is_new = pdu.event.event_id in wanted and pdu not in lacking
+                if is_new and await questions.shows(pdu.event) is False and not questions.is_silent:
+                    wanted.update(pdu.event.prev_events)
+                    children.append(pdu)
+            lacking += children
+        return lacking

@@ -19,7 +19,7 @@ from cairn.rooms.model import Entry, Found
 from cairn.rooms.outbox import debts, undelivered
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu, SentRow
-from cairn.rooms.registry import open_room
+from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import readable_up_to
 from cairn.rooms.serving.reading import Viewer, read_missing
@@ -104,11 +104,16 @@ def _readable_essentials(room: Room, server: str, after: int) -> Iterator[tuple[
 
 @operation("federation.ancestors_of")
 def ancestors_of(shard: Shard, room_id: str, server: str, event_ids: list[str]) -> list[Pdu]:
-    """What the server would be given if it asked for their parents, the newest first."""
+    """What the server would be given for their parents, if made since it joined. Newest first."""
+    pdus = []
     with suppress(MatrixError):
-        found = read_missing(shard, room_id, server, [], event_ids, PAGE_EVENTS, 0)
-        return [Pdu(event, found.version) for event in reversed(found.events)]
-    return []
+        given = read_missing(shard, room_id, server, [], event_ids, PAGE_EVENTS, 0)
+        viewer = Viewer(room := require_room(shard, room_id), server)
+        for event in reversed(given.events):
+            found = viewer.or_copy(event.event_id, room.lookup(event.event_id))
+            if isinstance(found, Found) and viewer.was_in_room_at(found.entry):
+                pdus.append(Pdu(event, given.version, number=found.entry.number))
+    return pdus
 
 
 async def owe_rows(front: Front, server: str, rows: Sequence[SentRow], are_refused: bool) -> None:
