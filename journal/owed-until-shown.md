@@ -39,8 +39,23 @@ Deleted: thinning, the shard's record of pulls, the probe of each replay, the ru
 - **Thinning, for a server that hides everything.** Its pulls would be evidence. But only a child that comes before its parent makes it pull, and a server that never pulls then has them out of order.
 - **Asking `/version` before the first transaction.** A server that hangs would delay its own write-off, and a room of 2,000 servers would open their connections outside the pacer.
 - **Asking about events while `/version` had no answer.** A scripted server that was revived in the middle of the questions got `/state_ids`.
+- **Taking a 502 for a blocked endpoint.** A Synapse that was killed got 502s from its proxy, and a model of that case lost an event. Only a refusal, twice in a row with an accepted transaction between, now counts.
+- **Pushing every ancestor that it lacks.** That included history from before its join, which its clients would show as new.
+- **Twenty long replays at once,** as before. With whole pages, another room's message waited 7.8 s behind 640 events. Four go now.
 
 ## What it costs
+
+One run each against Synapse 1.167.1, three or four at a time on four cores. None lost an event. The last five rows have its stock `rc_federation`, and the three servers' room has forks, state events and redactions.
+
+| Case | Lost before | Time now |
+|---|---|---|
+| A live burst of 300, with its pulls blocked | Some | 23 s, with the set-up |
+| Three servers in turns, 135 events, with its pulls blocked | 44 | |
+| Three servers, 408 events, of which 45 are live | 0 | 18 s after the last was sent |
+| The same, with `/event` and `/timestamp_to_event` hidden | 142 | 21 s |
+| The same, with its pulls blocked | 21 | 81 s |
+| The same, with a cut, and a sender and Synapse killed | 0 | 14 s |
+| Five servers send 100 live events each, and its log shows it pruning | Not run | 34 s |
 
 Synapse is asked about one question for each event, and two for an event that comes alone. Other servers get one request for `/version` from each new sender.
 Scripted servers do not call themselves Synapse, so **the simulator's figures leave the questions out.**
@@ -65,3 +80,7 @@ One that hides its name too gets each event once, since that pace would make any
 **A Synapse that is sent more events than it answers questions.** By default it delays an origin's requests by half a second once there are ten a second, and refuses them once 50 wait.
 Every endpoint that tells an event in its timeline from one that is held only as a parent speaks of one event. So above some rate a sender must do without that evidence, or fall behind without bound.
 Cairn then asks `/backfill` for a page and its parents (`test_when_questions_queue_one_does_for_a_page`). Any gap of two events or more shows there. A gap of exactly one does not, since Synapse fetched that event to cross the gap. It holds the event, but outside its timeline.
+
+**A Synapse that cannot reach our `/get_missing_events`.** It takes a pushed event only if every parent is in its timeline, and crosses a gap only for an event that it has pulled.
+So by induction a sender must push all the missing ancestors. A bounded disk cannot keep them all. Those from before its join would reach its clients as new messages, back to the room's start.
+Cairn pushes the rest (`test_so_it_is_for_one_live_event`), and keeps the event owed in case another server fills the gap.

@@ -433,7 +433,7 @@ async def test_another_event_of_the_same_date_is_no_proof(rig, peer, monkeypatch
     assert sorted(await has_stored(rig, peer, BODIES[:10])) == BODIES[:10]
 
 
-async def test_events_that_it_rejects_are_not_sent_again(rig, peer):
+async def test_events_that_it_rejects_are_not_sent_again(rig, peer, short_silence):
     with distinct_dates():
         await miss(rig.local, peer)
     peer.rejected = BODIES[::3]

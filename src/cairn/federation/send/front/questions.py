@@ -88,13 +88,14 @@ class Questions:
         is_busy = self.turns.locked() and len(pdus) > 1
         if self.is_trusted or (is_busy and await self._lists_with_parents(pdus)):
             return []
-        shown = await gather(*(self._has_judged(pdu.event) for pdu in pdus))
+        shown = await gather(*(self.has_judged(pdu.event) for pdu in pdus))
         return [pdu for pdu, is_shown in zip(pdus, shown, strict=True) if not is_shown]
 
-    async def _has_judged(self, event: Event) -> bool:
-        """An event that it has rejected is given only by `/event`."""
-        if (is_shown := await self.shows(event)) or self.is_silent:
-            return bool(is_shown)
+    async def has_judged(self, event: Event) -> bool | None:
+        """Whether the server shows the event or has rejected it, or None if it does not say."""
+        is_shown = await self.shows(event)
+        if is_shown is not False or self.is_silent:
+            return is_shown or None
         uri = endpoint("v1/event_auth/{}/{}", event.room_id, event.event_id)
         return await self._holds(event.event_id) and await self._knows(uri, event.event_id) is False
 

@@ -108,7 +108,7 @@ class Window:
             names = events[0].room_id, questions.server, [event.event_id for event in events]
             for pdu in await self._context.call(ancestors_of, *names):
                 is_new = pdu.event.event_id in wanted and pdu not in lacking
-                if is_new and await questions.shows(pdu.event) is False and not questions.is_silent:
+                if is_new and await questions.has_judged(pdu.event) is False:
                     wanted.update(pdu.event.prev_events)
                     children.append(pdu)
             lacking += children
