@@ -9,7 +9,7 @@ The tests are `test_silent_changes.py` and `test_joins_beside_handshakes.py` in 
 |---|---|---|
 | An unsettled decline barred a join of a room that was here. So did an unsettled join, and a decline that our copy lacked | The join is made here if a resolution must apply it after the decline, and it needs no invite that the decline uses up. `precedence.py` decides. The decline is then not sent again | Putting the decline into our copy: its parents are from before our join, and only the absent server has the state at them. Always joining: the decline could then undo an acknowledged join. Both reasoned |
 | A repeat was refused, and the first request was taken later | Every repeated join or knock is watched until it is seen to stand, or the member has joined. A template for a leave cites the member's current event, so asking changes nothing. A refused invite's withdrawal is sent again at each retry | A leave that cites the refused join: servers refuse a leave whose parent they lack. Reasoned |
-| A ban, or another moderator's kick, left our invite shown on a Synapse | The ended invite is a stray of the invitee's row, and its remedy is a withdrawal. That waits for the ban's delivery, so that a Cairn shows the ban | Making the withdrawal at once: the row's one signed event may be an open second invite |
+| A ban, or another moderator's kick, left our invite shown on a Synapse | The ended invite is a stray of the invitee's row, and its remedy is a withdrawal. A Cairn shows the ban, whichever comes first | Waiting for the ban's delivery: with a Synapse, which ignores the ban, the test took 30 s. Signing it in the ban's step: the row's one signed event may be an open second invite |
 | A Synapse told nobody that it had refused our member's knock | The knock is a doubt, about which the room's server is asked. So is one that waits when our last member leaves, or at the upgrade | |
 | An erased member's join was delivered with their name | A row is read without what has been erased. The redacted event has the same ID and signature, so it settles the row | Sending nothing more: a held first request would then still be new to the room, name and all |
 | A join by invitation that passed the allowance stayed listed for a day | A 403 is final, so the join is taken back at once | Keeping the invitation for retries that the client has been told will not come. No request gives a room's size before the join |
@@ -33,7 +33,7 @@ Of a join that had failed over an hour before it stopped, or a knock over two mi
 
 ## The source is still larger than in 0.5.0
 
-The aim was to be smaller. Counting every line of the files that the change to the machine touched, less the migrations and the shared task queue, 0.5.0 had 2,575. The machine made that 3,079, and these fixes about 3,350.
+The aim was to be smaller. Counting every line of the files that the change to the machine touched, less the migrations and the shared task queue, 0.5.0 had 2,575. The machine made that 3,079, and these fixes about 3,360.
 
 We looked for mechanisms that the machine makes needless, and found only one expiry job. The rest answer other questions than what became of a signed event:
 
@@ -44,7 +44,7 @@ We looked for mechanisms that the machine makes needless, and found only one exp
 | Withdrawals, both ways | 170 | Ended invites and knocks stay shown |
 | Waiting for a resident to catch up | 65 | A quick rejoin drops our last events |
 
-Deleting all four would leave about 2,890 lines, and bring those bugs back. This is by reading and counting: none was tried.
+Deleting all four would leave about 2,900 lines, and bring those bugs back. This is by reading and counting: none was tried.
 
 ## What no server can do better
 

@@ -36,7 +36,7 @@ async def local(tmp_path):
         yield cluster
 
 
-def about_ben(membership, sender, *cited):
+def about_ben(membership, sender, *cited, sent_ms=1):
     pdu = {
         "type": MEMBER,
         "room_id": ROOM,
@@ -46,7 +46,7 @@ def about_ben(membership, sender, *cited):
         "auth_events": [event.event_id for event in cited],
         "prev_events": ["$" + "a" * 43],
         "depth": 5,
-        "origin_server_ts": 1,
+        "origin_server_ts": sent_ms,
     }
     return finish_event(pdu, ROOM_VERSIONS["11"])
 
@@ -85,6 +85,18 @@ async def test_only_the_inviters_server_can_withdraw_an_invite(local, sender, ex
 
     await local.on_shard(0, withdraw)
     assert await bens(local) == expected
+
+
+@pytest.mark.parametrize("order", [1, -1])
+async def test_a_ban_is_shown_whether_it_comes_before_or_after_its_withdrawal(local, order):
+    def end(shard):
+        invite = invited(shard, about_ben("invite", BOB))
+        ban = about_ben("ban", "@admin:far.test", invite, sent_ms=2)
+        for event in [about_ben("leave", BOB, invite), ban][::order]:
+            receive_events(shard, 0, "far.test", [event])
+
+    await local.on_shard(0, end)
+    assert await bens(local) == "ban"
 
 
 async def test_a_withdrawal_outlives_the_join_that_it_was_kept_for(local):

@@ -269,10 +269,10 @@ def end_pending(shard: Shard, user_id: str, event: Event) -> None:
     """Take a leave or ban for an invite or knock in a room that this server is not in.
 
     Without the room's state, only the inviter's server can be believed to have taken one back.
-    So it is asked about any other's word.
+    So it is asked about any other's word. A ban or kick replaces the withdrawal that overtook it.
     """
     known = MEMBERSHIPS.get(shard, user_id, event.room_id)
-    if known is None or known.membership not in PENDING or known.event_id not in event.auth_events:
+    if known is None or not (_ends(event, known) or _was_overtaken(event, known)):
         return
     if known.membership == "knock" or server_of(event.sender) == server_of(known.sender):
         # Without a payer, a server could leave any number of rows by withdrawing each invite.
@@ -281,6 +281,19 @@ def end_pending(shard: Shard, user_id: str, event: Event) -> None:
     elif server_of(known.sender) != shard.server_name:
         doubt = Doubt(event.room_id, known.event_id, event.event_id, now_ms())
         offer_task(shard, user_id, CHECK_INVITE, msgspec.msgpack.encode(doubt))
+
+
+def _ends(event: Event, known: Membership) -> bool:
+    return known.membership in PENDING and known.event_id in event.auth_events
+
+
+def _was_overtaken(event: Event, known: Membership) -> bool:
+    return (
+        (known.membership, known.room_position) == ("leave", 0)
+        and server_of(known.sender) == server_of(event.sender)
+        and known.sent_ms < event.origin_server_ts
+        and any(invite_id in event.auth_events for invite_id in known.past_invites[-1:])
+    )
 
 
 @operation("accounts.memberships.end_early_knock", is_postable=True)

@@ -195,13 +195,10 @@ def settle_invite(shard: Shard, room_id: str, event: Event, outcome: Outcome) ->
 
 
 def _draft_withdrawal(room: Room, invitee: str, row: machine.Row) -> None:
-    """It follows the event that ended the invite, which says more to a server that believes it."""
-    if is_owed(room.shard, room.room_id, server := server_of(invitee)):
-        return
     seen: machine.Observation = machine.NoRemedy(row.turn, "leave")
     found = room.lookup(row.strays[0])
     if isinstance(found, Found) and (leave := withdrawal_of(room, found.entry.event)):
-        signed = Signed(leave, room.version.identifier, server, is_repeated=True)
+        signed = Signed(leave, room.version.identifier, server_of(invitee), is_repeated=True)
         seen = machine.Drafted(row.turn, signed, is_remedy=True)
     rows.advance(room.shard, room.room_id, invitee, seen)
 
