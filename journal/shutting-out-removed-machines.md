@@ -33,6 +33,13 @@ The signing key is rotated last, and not during a move, as the pairing secret wo
 **Cost.** Every internal connection is closed once, and each member of etcd is out for a few seconds in turn. Prometheus's token changes. Directories that are not nodes, but for the one that gave the command, must be copied again.
 The roster grows by about 500 bytes a node. A test that creates four nodes, removes one under sends and tries every port took 45 s on four shared cores.
 
+## What the promise checker showed
+
+A first run of `erase-twice` on three hosts failed, for two reasons.
+
+- The status said that a node could be lost just before the members began to rejoin. The checker erased one, and sends waited 14 s. The cluster is now not ready, and promises no spare, until the round has ended.
+- The checker knew only the first signing key. It now also takes the keys that are published at the end, but only if the trial removed or replaced a machine.
+
 ## What no cluster can do
 
 **Tell two holders of the same files apart.** An old disk of a remaining node, or a laptop's copy, may have exactly the bytes that the removed machine has. Whatever one can say, so can the other. So both are refused, and the status says which files to copy.

@@ -185,6 +185,7 @@ def resize(rig: Rig) -> None:
             rig.cluster.run("node", "add")
     _erase(rig, "erase minority", rig.minority())
     with rig.fault("remove two nodes", leaving):
+        rig.note("removal")
         rig.cluster.run("node", "remove", *(node.name for node in leaving))
     _erase(rig, "erase minority", rig.minority())
 

@@ -146,6 +146,7 @@ class Rig:
     def replace(self, *nodes: Node) -> None:
         for node in nodes:
             if isinstance(self.cluster, HostedCairn):
+                self.note("removal")
                 self.cluster.replace(node)
             else:
                 self.cluster.run("node", "replace", node.name, "--no-wait")

@@ -162,6 +162,7 @@ class Session:
                 world.note("retries", counts=self.doors.retries)
             if afterwards:
                 await world.guarded(afterwards(world, await self._add_server()))
+            world.note("last_keys", keys=await world.published_keys())
 
     async def _add_server(self) -> RemoteServer:
         return await self._federation.add_server(next(self._names))

@@ -19,6 +19,7 @@ from sim.promises.peers import GrudgingRoom, Peer
 from sim.promises.record import Recorder, now
 from sim.remote import hosting
 from sim.remote.federation import Federation
+from sim.remote.keyring import keys_in
 from sim.remote.room import Room
 from sim.remote.server import RemoteServer
 
@@ -150,14 +151,18 @@ class World:
             self._recorded.add(event.id)
             self.note("event", room=graph.id, id=event.id, pdu=event.fragment, **marks)
 
+    async def published_keys(self) -> dict[str, str]:
+        answer = await self.doors.client("", "GET", "/_matrix/key/v2/server")
+        keys = keys_in(answer.json, self.doors.server_name)
+        return {name: encode_base64(key) for name, key in keys.items()}
+
     async def populate(self, rooms: int, peer_names: Sequence[str]) -> None:
         for name in peer_names:
             self._add_peer(await self.federation.add_server(name))
-        keys = await self.federation.commons.keyring.keys(self.doors.server_name)
         self.note(
             "world",
             server_name=self.doors.server_name,
-            keys={name: encode_base64(key) for name, key in keys.items()},
+            keys=await self.published_keys(),
             peers=[peer.server.name for peer in self.peers],
         )
         self.members = await asyncio.gather(*(self.register() for _ in range(rooms + 4)))

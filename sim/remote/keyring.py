@@ -2,7 +2,7 @@
 
 import asyncio
 
-from sim.matrix.signing import PublicKeys, Signer, decode_base64, is_signed_by
+from sim.matrix.signing import Json, PublicKeys, Signer, decode_base64, is_signed_by
 from sim.target import Target
 from sim.wire.retry import persist
 
@@ -41,8 +41,12 @@ async def _fetch(target: Target) -> PublicKeys:
         document = (await persist(lambda: http.request("GET", "/_matrix/key/v2/server"), 30)).ok()
     finally:
         http.close()
+    return keys_in(document, target.server_name)
+
+
+def keys_in(document: Json, server_name: str) -> PublicKeys:
     keys = {name: decode_base64(entry["key"]) for name, entry in document["verify_keys"].items()}
-    if not is_signed_by(document, target.server_name, keys):
-        raise ValueError(f"the keys of {target.server_name} are not signed by it")
+    if not is_signed_by(document, server_name, keys):
+        raise ValueError(f"the keys of {server_name} are not signed by it")
     old = document.get("old_verify_keys", {})
     return {name: decode_base64(entry["key"]) for name, entry in old.items()} | keys

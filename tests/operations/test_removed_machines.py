@@ -5,7 +5,11 @@ import shutil
 from asyncio import to_thread
 
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.health import Health
 from cairn.cluster.deployment.home import Home
+from cairn.cluster.deployment.reports import NodeReport
+from cairn.cluster.directory import View
+from cairn.cluster.roster import NodeEntry, Revocation, Roster, Trust
 from tests.operations.old_secrets import assert_shut_out, is_answered
 from tests.rigs.basics import until
 from tests.rigs.machines import Machines, Visitor
@@ -71,3 +75,13 @@ async def test_a_revocation_waits_for_a_node_that_is_down_and_survives_a_power_c
     shutil.copy(cluster.home("a") / "cluster.json", old_disk)
     cluster.start("old-disk", name="f")
     cluster.wait()
+
+
+def test_no_spare_is_promised_while_members_of_the_log_are_due_to_rejoin():
+    nodes = [NodeEntry(name, name, 1, 2, 3) for name in "abc"]
+    report = NodeReport(1, "", "", {}, 1 << 40, True, "voting", [], [], True, voter_count=3)
+    for is_shut_out in (False, True):
+        roster = Roster(2, nodes, revocation=Revocation(["d"], Trust("new"), is_shut_out))
+        health = Health(roster, dict.fromkeys("abc", report), View(), unrepaired=0)
+        assert health.spare_nodes() == is_shut_out
+        assert any("new keys" in each for each in health.obstacles()) != is_shut_out

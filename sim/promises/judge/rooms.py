@@ -19,7 +19,10 @@ class RoomJudge:
         self._require = findings.require
         world = record["world"][0]
         self._name = world["server_name"]
-        self._keys = {name: decode_base64(key) for name, key in world["keys"].items()}
+        keys = world["keys"]
+        for last in record["last_keys"] if record["removal"] else ():
+            keys = last["keys"] | keys  # Only a node's removal may bring a new key.
+        self._keys = {name: decode_base64(key) for name, key in keys.items()}
         self._checkpoints = Checkpoints(self._name, self._keys, findings)
 
     def judge(self) -> None:

@@ -203,7 +203,7 @@ async def wait_until_revoked(access: Access, progress: Progress) -> list[str]:
         standing = Standing.parse(view.departure, view.arrival) if view else None
         if revocation.is_shut_out and standing and is_moving(access.charter, standing):
             return found
-        progress(found[0])
+        progress("Rotating the signing key." if revocation.is_shut_out else "Taking up new keys.")
         await asyncio.sleep(POLL_S)
 
 

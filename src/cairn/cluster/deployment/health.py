@@ -185,7 +185,12 @@ class Health:
             ]
         if awaited := ", ".join(self.revocation_awaits()):
             return [f"{machine} keeps its access until these are running, or removed: {awaited}."]
-        return [f"{machine} is being shut out."]
+        return []
+
+    def _is_renewing_keys(self) -> bool:
+        """A member of the log may then leave at any moment, to join again."""
+        revocation = self.roster.revocation
+        return bool(revocation and not (revocation.is_shut_out or self.revocation_awaits()))
 
     def down(self) -> list[str]:
         return [name for name, report in self.reports.items() if report is None]
@@ -201,7 +206,7 @@ class Health:
         in_log = voting - max([len(self.roster.storage()), *seats]) // 2 - 1
         # Ledgers and fragments are both kept on the nodes that stay.
         in_vault = spares(len(self.roster.staying())) - len(self.absent())
-        is_known = self.unrepaired == 0 and not self.unreadable
+        is_known = self.unrepaired == 0 and not (self.unreadable or self._is_renewing_keys())
         return max(0, min(in_log, in_vault)) if is_known else 0
 
     def repair_obstacles(self) -> list[str]:
@@ -256,6 +261,8 @@ class Health:
                 )
         if self.unrepaired and not (found or self.absent()):
             found += self.repair_obstacles()
+        if self._is_renewing_keys():
+            found.append("The nodes are taking up new keys, to shut a removed machine out.")
         return found
 
 
