@@ -12,7 +12,7 @@ They ran at 9d28b31, at a load average of up to 355. Their controls, which leave
 | `known/k35_full_to_device_share_blocks_server` | `full-share-blocks-peer` |
 | `known/k45_remote_member_fills_the_floor` | `one-member-fills-budget` |
 | `known/k47_removed_machine_gets_rotated_key` | `removed-machine` |
-| `storage/k40_sends_stop_in_a_long_outage` | `long-outage` |
+| `storage/k40_sends_stop_in_a_long_outage` | [Since fixed](bugs/sends-stop-in-a-long-outage.md) |
 | `move/standby_node_remove_loses_data` | Its first `cairn move start`, before the trigger, did not end on starved cores (`slow-move`). It then behaved twice in two runs |
 | `known/k52_redacted_text_stays_in_etcd` | A node that it restarts under libfaketime did not come up, also in a second run. In 3 of 16 shortened runs the same happened. In the one whose output was read, `time.sleep` failed with EINVAL under that library, and the node exited at its check of etcd's version. So it looks like the script's fault. It behaved at cefe824 |
 

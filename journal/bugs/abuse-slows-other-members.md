@@ -15,7 +15,8 @@ In the next run, 1,741 messages were kept where the calm trial kept 1,944. That 
 | With them | 126 | 2,292 | 254 |
 | With them, and turns by measured time | 138 | 2,270 | 239 |
 
-So the wait in a failover is not the abusers' doing.
+Another run of the last row had 257 and 371, but shared its cores with a run that had been left going. That one had not ended its copy after about a minute, for a reason that was not found.
+The wait in a failover is not the abusers' doing.
 
 **Turns by measured time.** A front's queue gave addresses turns by the request, and was first come, first served within an address. In a test with made-up costs, 100 cheap requests waited for 58 of 20 ms from another address, and for all 100 from their own.
 Now addresses, and the senders at each, share the time (`net/http/turns.py`), and they wait for at most 12. That did not move the scenario, whose abusers have few requests open at a time.

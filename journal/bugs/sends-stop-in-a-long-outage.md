@@ -44,7 +44,7 @@ A tester, a model, gave each node its own directory, and found that a returning 
 
 Two nodes would keep no spare, so one of three is never evicted. Nor is any if the higher parity would cut history, as from twelve to eleven at a full budget.
 
-**How it showed.** Messages alone never stopped three nodes, since the unused shares covered the narrow stripes. With the share for uploads nearly full, three nodes at the least budget held 276 MB of data in a space of 300, and refused sends with a 429 for as long as the client tried. The same run now takes all 1,200 sends, and uses both steps below.
+**How it showed.** Messages alone never stopped three nodes, since the unused shares covered the narrow stripes. With the share for uploads nearly full, three nodes at the least budget held 276 MB of data in a space of 300, and refused sends with a 429 for as long as the client tried. The same run now takes all 1,200 sends, and uses both steps below. With the default `eviction.after` and the first node killed, the longest of 1,600 sends waited 26 s.
 
 **Fix.** `services/budget/outage.py` takes two steps, each only once the room before it is spent. First the dead disk ceases to count. Then the cost at which the vault's bytes are charged rises by 6% at a time, and the governor cuts to fit.
 Both are stored beside the count of the absence, and end with it. Each needs a shortage that has lasted for four settling times. The second cannot pass the true cost of a narrow stripe, so garbage cannot drive it far.

@@ -24,6 +24,8 @@ async def test_a_member_whose_state_is_at_the_bound_can_add_none_in_any_way(star
     server.run("budget", "set", "20MB", "--yes")
     server.stop()
     server.start()
+    http, bearer = Target.of(server).connect(0), f"Bearer {eve.access_token}"
+    target = b'{"user_id":"%b"}' % ada.user_id.encode()
     for method, ending, body in (
         ("PUT", f"{path}/state/y", {}),
         ("POST", "/createRoom", {}),
@@ -35,6 +37,9 @@ async def test_a_member_whose_state_is_at_the_bound_can_add_none_in_any_way(star
         reply = await eve.request(method, ending, body)
         assert (reply.status, "one member may" in reply.json()["error"]) == (403, True)
     await ada.create_room()
+    for verb in "kick", "leave":  # At most they wait for the allowance that is regained.
+        reply = await http.request("POST", f"/_matrix/client/v3{path}/{verb}", target, bearer)
+        assert reply.status in (200, 429)
 
 
 async def test_a_join_is_charged_once_however_often_it_is_tried(tmp_path):
