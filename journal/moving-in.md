@@ -26,10 +26,12 @@ One run each, of one node, with PostgreSQL 15 and the command on the same 4 core
 | Source | Budget | Copy | `check` said | Notes |
 |---|---|---|---|---|
 | 150,500 events in 100 rooms, 366 MB | 20 GB | 32 s | 61 s | The shard worker took 27 s of CPU. The command took 11 s and 132 MB |
+| A room of 120,000 members, of whom 110,000 came with our join | 20 GB | 41 s | 47 s | The command took 167 MB, and holds all of a join's state keys at once |
 | 5,000 accounts, 10,000 devices, 3,000 files of 100 kB | 20 GB | 56 s | 72 s | The command took 32 s of CPU |
 | 140 MB of messages that do not compress | 20 MB | About 5 minutes | | Disk use stayed near 13 MB. `check` does not allow for waiting on compaction |
 
-Each cutover took under 2 s. A cold disk, and a Synapse with workers, were not tried.
+Each cutover took under 2 s. A cold disk was not tried.
+The tests of rooms, peers, keys and real clients also passed once with two event persisters and two federation senders. The suite leaves that out, as it would need Redis.
 
 ## Towards a live copy
 

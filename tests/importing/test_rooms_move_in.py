@@ -53,6 +53,13 @@ class AwkwardRoom:
     def build(self, *event, **options):
         return self.room.build(self.remote.signer, *event, **options)
 
+    def build_early(self, sender, kind, content, key=None):
+        """On a parent from before the ban."""
+        state = self.room.state_before(self.regret.id)
+        cited = self.room.auth_events(sender, kind, content, key)
+        auth = [state[event.state_key] for event in cited]
+        return self.build(sender, kind, content, state_key=key, parents=[self.regret], auth=auth)
+
     async def push(self, *events):
         await self.link.send(events)
         await asyncio.to_thread(self.synapse.await_no_rows, "federation_inbound_events_staging")
@@ -116,17 +123,8 @@ async def test_awkward_histories_keep_synapses_word(world):
 
         for each in made:
             # Its parent is from before the ban, so only the current state can hide it.
-            evading = each.build(
-                remote.user("spammer"),
-                MESSAGE,
-                text("evading"),
-                parents=[each.regret],
-                auth=[
-                    each.room.state_before(each.regret.id)[cited.state_key]
-                    for cited in each.room.auth_events(remote.user("spammer"), MESSAGE, {}, None)
-                ],
-            )
-            late = each.build(remote.user("quiet"), MESSAGE, text("late"), parents=[each.regret])
+            evading = each.build_early(remote.user("spammer"), MESSAGE, text("evading"))
+            late = each.build_early(remote.user("quiet"), MESSAGE, text("late"))
             await link.send([evading, late])
             await ada.wait_for_event(each.room.id, late.id)
             await each.delivered(ada.send(each.room.id, text("on Cairn")))
