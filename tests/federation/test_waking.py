@@ -99,3 +99,11 @@ async def test_a_cluster_that_may_not_sign_wakes_nobody(rig):
     rig.may_sign = False
     rig.waker.note_failure(signed_by("b.test"))
     assert await woken(rig) == []
+
+
+async def test_a_standby_that_has_no_signing_key_yet_notes_a_failure_too(rig, tmp_path):
+    front = rig.waker._front
+    front.key_file = tmp_path / "absent"
+    front._services.clear()
+    rig.waker.note_failure(signed_by("b.test"))
+    assert await woken(rig) == ["b.test"]

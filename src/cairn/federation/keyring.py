@@ -77,13 +77,17 @@ class Keyring:
         self._front = front
         self._settings = front.settings.of(FederationSettings)
         self.notaries = self._settings.notaries_of(front.server_name)
-        self._signer = front.service(Signer)
         self._keys: Cache[str, Keys] = Cache(SERVER_KEYS)
         self._silent: Cache[str, bool] = Cache(SERVER_KEYS)
         self._loads = SharedWork[None]()
         self._fetches = PacedWork(BETWEEN_FETCHES)
         self._notary_queries = PacedWork(BETWEEN_FETCHES)
         self._fetch_slots = asyncio.Semaphore(MAX_FETCHES)
+
+    @property
+    def _signer(self) -> Signer:
+        """A standby has no key until it takes over."""
+        return self._front.service(Signer)
 
     def cached(self, server: str, key_id: str, valid_at_ms: int) -> bytes | None:
         if server != self._front.server_name:
