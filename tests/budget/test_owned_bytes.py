@@ -1,13 +1,16 @@
 """What a shard says that it owns follows its live rows, and nothing else."""
 
 import base64
+import itertools
 import random
+import time
 
 import pytest
 
 from cairn.accounts import backups
 from cairn.cluster.sealed import settle, upkeep
 from cairn.rooms.compaction.operations import compact_room
+from cairn.runtime.errors import Unavailable
 from cairn.services.budget import owned, recounting
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import new_room, say
@@ -51,3 +54,33 @@ async def test_rows_count_only_while_they_live(tmp_path, monkeypatch):
 
     async with LocalCluster(tmp_path, shards=1) as local:
         assert await local.on_shard(0, work) == pytest.approx([200_000, 200_000, 0], abs=5000)
+
+
+async def test_a_count_that_ended_without_a_lease_is_made_again(tmp_path):
+    """Or the governor could survey nothing, and no cutover would be allowed."""
+    leases = []
+
+    @recounting.recounted
+    def count(shard):
+        shard.host.has_lease = lambda: leases.append(None) or len(leases) > 1
+        return 1
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        with pytest.raises(Unavailable):
+            await local.on_shard(0, count)
+        assert await local.on_shard(0, count) == 1
+
+
+async def test_a_pause_of_the_process_does_not_put_off_the_next_count(tmp_path, monkeypatch):
+    counts = itertools.count()
+
+    @recounting.recounted
+    def count(shard):
+        shard.busy_s += 300
+        return next(counts)
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        assert await local.on_shard(0, count) == 0
+        await local.on_shard(0, new_room)
+        monkeypatch.setattr(recounting, "monotonic_s", lambda: time.monotonic() + 1000)
+        assert await local.on_shard(0, count) == 1

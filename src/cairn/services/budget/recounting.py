@@ -6,7 +6,7 @@ from functools import partial
 from typing import TypeVar
 
 from cairn.cluster.shard.shard import Shard
-from cairn.runtime.clock import monotonic_s
+from cairn.runtime.clock import cpu_s, monotonic_s
 
 T = TypeVar("T")
 
@@ -26,11 +26,12 @@ def recounted(count: Callable[[Shard], T]) -> Callable[[Shard], T]:
             self.writes, self.ended_at, self.rest_s = -1, 0.0, 0.0
 
     def run(shard: Shard, last: Last) -> T:
-        busy_s, writes = shard.busy_s, shard.store.write_count
+        busy_s, used_s, writes = shard.busy_s, cpu_s(), shard.store.write_count
         with shard.in_background():
             value = count(shard)
         last.writes, last.ended_at = writes, monotonic_s()
-        last.rest_s = REST_FACTOR * (shard.busy_s - busy_s)
+        # The shard's figure includes any time for which the process was paused.
+        last.rest_s = REST_FACTOR * min(shard.busy_s - busy_s, cpu_s() - used_s)
         return value
 
     def read(shard: Shard) -> T:
@@ -41,7 +42,7 @@ def recounted(count: Callable[[Shard], T]) -> Callable[[Shard], T]:
         is_due = (
             writes and (monotonic_s() - last.ended_at) * (HURRY if is_hurried else 1) >= last.rest_s
         )
-        if last.result is None or (is_due and last.result.done()):
+        if last.result is None or (last.result.done() and (is_due or last.result.exception())):
             last.result = shard.run(partial(run, shard, last))
             # A shard that closes fails its waiters before they have read the error.
             last.result.add_done_callback(asyncio.Future.exception)
