@@ -24,4 +24,6 @@ A few modules in `front/` still declare a shard operation that only they call.
 - **Tasks** are the old errands, in `cluster/tasks`. One that raised an unexpected error used to wait until its front restarted. It is now tried again, and an admin can list it.
   The back-off is not stored, so that a new front tries at once. No task needs a due time yet, so there is none.
 - **Duties** replace the three loops by which tasks, pushers and the gap filler adopted shards.
+  A duty can be cancelled in the middle of a follow, which the old loops never were. The pushers' first version then ignored the late snapshot, and started no pusher when the shard came back.
+  A run of the promises lost a push just after fronts returned. That cause is inferred from the timing, and a test shows it.
 - **No change stream was built.** Its two planned readers do not exist yet, and their designs use messages between shards and filters beside the sealed runs.

@@ -8,6 +8,8 @@ from cairn.cluster.tasks import runner
 from cairn.cluster.tasks.queue import Task, add_task, pending_tasks
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.tasks import Tasks
+from cairn.services.push.notifier import Notifier
+from cairn.services.push.pushers import PUSHERS
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
 
@@ -57,3 +59,26 @@ async def test_a_duty_follows_the_shards_of_which_its_front_is_in_charge():
     ours ^= {0, 2}
     await eventually(lambda: running == {1, 2})
     front.tasks.cancel()
+
+
+async def test_a_front_that_lost_a_shard_while_following_it_starts_its_pushers_later(
+    tmp_path, monkeypatch
+):
+    snapshots = []
+
+    def on_users(self, key, users, is_first):
+        snapshots.append(key in self._running and bool(users))
+
+    monkeypatch.setattr(Notifier, "_on_users", on_users)
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, lambda shard: PUSHERS.put(shard, "@ada:cairn.test", value=[]))
+        front = SimpleNamespace(cluster=local.cluster, feeds=local.feeds, service=lambda _: set())
+        notifier = Notifier(front)
+        duty = asyncio.create_task(notifier._follow(0))
+        await asyncio.sleep(0)
+        duty.cancel()
+        await eventually(lambda: len(snapshots) == 2)
+        assert not any(snapshots)
+        duty = asyncio.create_task(notifier._follow(0))
+        await eventually(lambda: any(snapshots))
+        duty.cancel()

@@ -80,6 +80,7 @@ class Notifier:
 
     async def _follow(self, index: int) -> None:
         self._running[key := self._keys[index]] = {}
+        self._feed.drop(key)  # A follow that outlived the last duty has had its snapshot ignored.
         try:
             while True:
                 with suppress(Unavailable, MatrixError):  # Pushers outlast a failover.
