@@ -34,7 +34,7 @@ To refuse it would repeat events and room keys for every device that was long aw
 A ledger that is put back with its memory keeps its boot, so it passed for one that forgot nothing. Any two such answers ended a takeover's wait. With the one ledger that lagged, that hid a committed record.
 
 **Fix.** A takeover hears every ledger whose node has heartbeats, unless that node has found its own link bad, when nobody may be able to reach it. A cut link to one of them would then hold the shard for as long as it lasts, so after 0.25 s of silence the fence is also relayed through a node that has answered.
-**Cost.** A takeover waits for the slowest living ledger, and for a dead one until its workers are expelled. A supervisor that hangs held takeovers for the 15 s until its workers left. Their heartbeats now report its first unanswered call, which takes about 3 s.
+**Cost.** A takeover waits for the slowest living ledger, and for a dead one until its workers are expelled. A supervisor that hangs held takeovers for the 15 s until its workers left. Their heartbeats now report its first unanswered call, which takes about 3 s. With one of five supervisors paused and another node killed, every shard served again after 3.7 s, in one run.
 
 **Test.** `tests/cluster/test_takeover_hears_living_ledgers.py`.
 
