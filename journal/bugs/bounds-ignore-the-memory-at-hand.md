@@ -30,7 +30,10 @@ its processes' peaks added up to 1,507 MB, of which the front had 652 and the sh
 
 **Test.** `tests/node/test_a_front_with_little_memory.py`, which was seen to fail without the fix, and `tests/runtime/test_spare_memory.py`.
 
-## What no server can avoid
+## Why it stays open
 
 A process must hold its code, and at least one largest request and reply, so below some amount of memory it cannot serve. Nor can it keep other programs from taking what it counted on.
 The best is to state the amount, to say when it is missing, and to lose nothing if a worker dies. `tests/node/test_workers_fit_in_memory.py` and `test_a_front_with_too_little_memory.py` assert that. The proof says that there is such an amount, and not that ours is the least possible.
+
+A second reader, a model, rejected that as a proof that the bug is inherent. A front with 16 MiB to spare has room for a reply of 6 MB, and another server could refuse the third such request, or stream it. Ours dies, because its bound stops falling at 32 MiB: three runs of three after the second fix.
+So `memory-bounds` is open, with its expected failure unchanged, in `tests/known_bugs/limits/test_front_with_less_than_its_floors.py`.

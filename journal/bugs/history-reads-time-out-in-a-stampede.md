@@ -1,6 +1,6 @@
 # History reads time out in a stampede
 
-K42, first seen with 3,000 servers, and reproduced by a developer, a model. What is left of it is [a limit of capacity](#on-a-core-of-its-own).
+K42, first seen with 3,000 servers, and reproduced by a developer, a model. **It is open**, as `heavy-requests`.
 
 `python -m sim scenario stampede --with askers=600 --with per_process=150`, on four cores that other work shared, had 160 reads time out. Sends went on.
 It depends on the CPU at hand: of four more runs there, with 1,000 or 2,000 servers, only one had timeouts. So the test put 1,000 and the server on one core.
@@ -37,5 +37,8 @@ The askers run at idle priority, so on the server's core they starved, and timed
 
 So handshakes set the limit before reads do, and letting fronts keep answers would not have raised it. With 3,000 the scenario's set-up failed, as one server's key was not fetched in time. The server was not changed.
 
-**What no server can avoid.** Each new connection costs a key exchange and a signature, and its caller waits a fixed time. So for any processor there is a crowd of which some must time out, and a caller with no session cannot be told to wait.
+**An argument that it is inherent.** Each new connection costs a key exchange and a signature, and its caller waits a fixed time. So for any processor there is a crowd of which some must time out, and a caller with no session cannot be told to wait.
 The best is to waste no work on those who have left, to keep other traffic going, and to tell those who are connected when to retry.
+
+A second reader, a model, rejected that argument. It shows that some crowd is too large, and not that this one is: one setting cut the wait to a third, and one worker still serves all of a room's history.
+The run with 800 servers on other cores is an easier workload, so it replaces nothing. The expected failure stays unchanged, in `tests/known_bugs/limits/test_history_reads_time_out_in_a_stampede.py`.
