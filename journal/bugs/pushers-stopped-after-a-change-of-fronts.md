@@ -5,6 +5,6 @@
 **Cause.** A front gives a shard's pushers up when the list of fronts changes. If it had just asked for their list, that still came, and was ignored, but the feed counted the key as followed.
 When the duty came back, the feed had nothing to ask, so no pusher started. No release has this: 0.5.0 waited for the list before it gave anything up.
 
-It was found by reading, and the run's logs could not confirm it. `tests/client/test_pushers_change_fronts.py` stages that order, and failed first.
+It was found by reading, and the run's logs could not confirm it. `tests/cluster/test_tasks.py` stages that order.
 
-**Fix.** The notifier drops a key whose list it does not want, as the feeds of rooms and accounts do. It costs nothing.
+**Fix.** The notifier drops the key whenever it takes a shard up, so the list always comes again. It costs nothing.

@@ -93,7 +93,6 @@ class Notifier:
 
     def _on_users(self, key: str, users: dict[str, list[PusherId]], is_first: bool) -> None:
         if (running := self._running.get(key)) is None:
-            self._feed.drop(key)  # Or the list would not come again with the duty.
             return
         if is_first:
             users = {user_id: [] for user_id in running} | users
