@@ -57,6 +57,13 @@ One run each against Synapse 1.167.1, three or four at a time on four cores. Non
 | The same, with a cut, and a sender and Synapse killed | 0 | 14 s |
 | Five servers send 100 live events each, and its log shows it pruning | Not run | 34 s |
 
+After the last fixes the last four rows were run again, five tests at a time. They lost nothing, and took 26, 93, 9 and 46 s.
+A backlog of 1,320 events in 24 rooms took 47 s with twenty replays at once, and 79 s with four. Another room's message waited at most 7.8 s and 1.9 s.
+
+The promise checker's seed 301, with `--hosts --everyday 50`, was run twice on four cores that other tests were using. Both runs delivered every event in order, to servers that pull nothing.
+Neither held every promise. The first failed `answers`, with a cutover of 207 s. The second failed `state`, in a dead server's room whose moderator's key came late. The cause of neither was traced.
+The old design passed this seed once on quieter cores. Why it once left 12 events unsent is not known. Scripted servers share their rooms, so one may have shown an event that only another had taken.
+
 Synapse is asked about one question for each event, and two for an event that comes alone. Other servers get one request for `/version` from each new sender.
 Scripted servers do not call themselves Synapse, so **the simulator's figures leave the questions out.**
 A row stays in the outbound log until every Synapse shows its event, so a failover can repeat more to a Synapse that is behind.
@@ -67,7 +74,7 @@ A row stays in the outbound log until every Synapse shows its event, so a failov
 |---|---|---|---|
 | 0.5.0 | 2,533 | 2,533 | 38 |
 | Letting the peer pull | 2,602 | 2,519 | 31 |
-| This design | 2,723 | 2,640 | 31 |
+| This design | 2,744 | 2,661 | 31 |
 
 ## What no server can avoid
 
