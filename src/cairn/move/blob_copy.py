@@ -14,7 +14,8 @@ from cairn.storage.vault.striped import StripedVault
 HURRIED_REST_S, CALM_REST_S = 0.25, 0.85
 """Between rounds, with and without a cutover near. A round with news costs the new cluster a
 commit, however few records it brings."""
-COPIES_PER_LANE = 4
+BULK_COPIES, NEEDED_COPIES = 4, 16
+"""At once. A small blob takes about seven round trips, and a busy shard makes several a second."""
 NAMES_PER_COMPARISON = 1000
 THROTTLE_POLL_S = 0.05
 MOST_SLOWING = 5
@@ -42,9 +43,9 @@ class Pipe:
         self.vault = vault
         self.space = space
         self.carried_bytes = 0
-        self.needed_lane = asyncio.Semaphore(COPIES_PER_LANE)
+        self.needed_lane = asyncio.Semaphore(NEEDED_COPIES)
         """For blobs that a proof waits for, so that they never queue behind a snapshot."""
-        self.bulk_lane = asyncio.Semaphore(COPIES_PER_LANE)
+        self.bulk_lane = asyncio.Semaphore(BULK_COPIES)
         self._bytes_per_s = bytes_per_s
         self._paid_until = 0.0
         self._late_until = 0.0
@@ -138,7 +139,7 @@ class Shelf:
         failures: list[Unavailable] = []
 
         async def work() -> None:
-            while queue and len(failures) < COPIES_PER_LANE:
+            while queue and len(failures) < NEEDED_COPIES:
                 name = queue.pop()
                 try:
                     async with lane:
@@ -149,7 +150,7 @@ class Shelf:
                 except Unavailable as error:
                     failures.append(error)
 
-        await asyncio.gather(*[work() for _ in range(min(len(queue), COPIES_PER_LANE))])
+        await asyncio.gather(*[work() for _ in range(min(len(queue), NEEDED_COPIES))])
         if failures:
             raise failures[0]
 

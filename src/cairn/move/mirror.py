@@ -312,7 +312,8 @@ class Mirror:
 
     async def _copy_owed(self) -> None:
         applied_at, names = self._applied_at, set(self._owed)
-        await self._shelf.fetch(names, self._pipe.needed_lane)
+        lane = self._pipe.bulk_lane if self._shelf.gives_way else self._pipe.needed_lane
+        await self._shelf.fetch(names, lane)
         self._owed -= names & self._shelf.sizes.keys()
         if applied_at is not None and applied_at != self._whole_at:
             self._round_s = monotonic_s() - applied_at
