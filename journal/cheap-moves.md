@@ -18,3 +18,32 @@ These were not measured apart.
 
 **Options that lost,** all reasoned. A lower CPU priority for the standby: an unprivileged process cannot raise it again at the handover. Stopping the copy while requests are late: an overloaded cluster could then never move to a larger one.
 Having owners push records: a worker's calls in one round already share a frame, and a pull needs no flow control.
+
+## Figures
+
+All on four cores of a busy machine. First, the cores that a caught-up move adds to three nodes and an idle standby of three, with 48 shards. Each was run twice, and one pair overlapped for a while.
+
+| | Before | Now |
+|---|---|---|
+| Idle | 0.21 and 0.28 | -0.02 and 0.09 |
+| 100 sends a second | 0.31 and 0.28 | 0.06 and 0.14 |
+
+Then `python -m sim.promises local --seed 605 --scale 0.01 --rate 20 --no-write-off --fault move+kill-minority`, once each. The cores were full in every run.
+
+| Nodes a side, `--everyday` | Before | Now |
+|---|---|---|
+| 5, 100 | Moved. `start` took 28 s, and the longest wait at the cutover was 26 s | Moved, in 37 s and with 26 s. All promises held |
+| 5, 250 | Not run | All shards verified, and `start` returned. The copy stayed 13 to 55 s behind, and the run was stopped during its first cutover. That led to copying 16 blobs at once instead of 4 |
+| 7, 400 | `start` had not ended after 300 s | 34 of 48 shards verified after a minute, where before it was 32 after two. Stopped, with no verdict |
+| 3, 300, with `--press` and a continuous backup, after `kill-minority`, `erase` and `kill-all` | Not run | Moved 125 MB at the first cutover. The median send took 0.3 to 0.9 s during the copy, and 0.4 to 0.5 s just before. **Failed `answers`:** events of the load that were due during `kill-all`, before the move, waited up to 327 s. **Failed `timelines`,** with examples from one room whose pushes were a minute late. Neither cause was found |
+
+So no run here shows a move that ends now and did not before, and twelve to twelve has yet to be run.
+At 250/s and over, the old cluster and the load nearly filled the cores by themselves. Linux also gives each session an equal share, so the whole standby got under one core, most of which its heartbeats and probes take.
+
+**The cutover of 92.9 s** in [an earlier run](runs-under-faults.md) was four idle long-polls of the load. They were opened 108 s before that cutover, and ended about 30 s after a storm of kills had. The longest other wait was 20 s.
+The record does not show attempts, but by reading, the load repeated each with its whole timeout after every kill, and the checker excused only one timeout.
+
+## What no design avoids
+
+The new cluster must store every write that the old one acknowledges, which takes CPU. If both run on cores that serving already fills, each moment of that is taken from serving, and a copy that takes none never ends.
+The best is to take little, less still while requests are late, and to refuse a cutover meanwhile. `tests/move/test_copy_gives_way.py` and `tests/move/test_a_slow_cutover_is_refused.py` assert that.

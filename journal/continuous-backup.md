@@ -32,7 +32,13 @@ The wait is at the front, after the whole request. In the shard's operation it w
 The first design released a request once the saved marker passed the front's own. But markers start from zero after a restart, so a paused backup could have released requests that it did not have.
 Now the backup fetches a ticket from the worker, and returns it after an instant that it began later.
 
-**Cost.** When the backup dies, such replies wait for up to 15 s.
+**Cost.** Such a reply waits for one more instant, and for up to 15 s when the backup dies.
+
+## Under load
+
+Three nodes on four full cores took `everyday` at 300/s while the governor cut, through a kill and an erasure of one node, a kill of all, and the copy of a move. An encrypted backup was killed every 33 s, checked by opening every shard, and started again.
+It was whole all twelve times. Its last instant was 0.1 to 0.8 s before the kill, and once 1.5 s. It took a fifth of a core, starts included, and up to 260 MB of memory. Its directory stayed under 170 MB, for 125 MB of data.
+A first copy that takes hours has not been tried.
 
 ## What no backup avoids
 

@@ -39,6 +39,8 @@ A worker's shards now follow in step and share reads and commits, the copy appli
 A test of `copy-slows-serving` put a single node and a standby of three on one core, under an open load. It could not tell a move from none, and was not kept.
 At 35% of the measured capacity nothing waited. At 50% sends waited 6 and 7 s with a move, and 4 and 7 s without. At 70% they waited 46 and 64 s, and 32 and 47 s.
 
+[Cheap moves](cheap-moves.md) has what was done next.
+
 ## What no design avoids
 
 The new cluster may serve only once it has every acknowledged write. If the old one acknowledges `w` bytes a second and the new one can take in `c < w`, the rest grows without end, and so does the pause that would drain it.

@@ -155,7 +155,7 @@ async def test_the_future_that_a_server_has_lost_stays_in_its_own_backup(start_c
 async def test_it_ends_when_the_server_moves(start_cairn, tmp_path):
     old, new = await start_pair(start_cairn, {"shards": 2})
     follower = await Follower(old, tmp_path / "backups").says()
-    await move(old, "start", "--to", new.data)
+    assert "--follow" in " ".join((await move(old, "start", "--to", new.data))["differences"])
     await move(old, "cutover")
     await follower.says("on the new cluster")
     assert await in_thread(follower.process.wait) == 1

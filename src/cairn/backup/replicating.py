@@ -25,8 +25,8 @@ from cairn.move import source
 from cairn.move.inspection import Excerpt
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import BlobMissing
+from cairn.storage.vault.placement import DISK_BLOCK_BYTES
 
-MOST_INCREMENTS = 256
 IDLE_INCREMENT_MS = 10_000
 """One with no records is written this often, so that a restore can say how new its backup is."""
 GROWTH_SHARE, LEAST_GROWTH_BYTES, MOST_GROWTH_BYTES = 0.1, 4 << 20, 64 << 20
@@ -174,7 +174,7 @@ class Replicator:
 
     def _has_outgrown_point(self) -> bool:
         most_bytes = min(max(GROWTH_SHARE * self._size, LEAST_GROWTH_BYTES), MOST_GROWTH_BYTES)
-        return self._added_bytes > most_bytes or self._increments >= MOST_INCREMENTS
+        return self._added_bytes > most_bytes
 
     async def _store_records(self, snapshots: dict[int, Manifest]) -> None:
         async def store(index: int, copy: GrowingCopy) -> None:
@@ -197,6 +197,7 @@ class Replicator:
             increment = Increment(instant.taken_ms, rotations, self._unsaved)
             await asyncio.to_thread(self._store.extend, self._point, self._increments, increment)
             self._unsaved, self._increments = [], self._increments + 1
+            self._added_bytes += DISK_BLOCK_BYTES
             return
         shards = [self._copies[index].stored() for index in sorted(self._copies)]
         epoch = max(shard.head.epoch for shard in shards)

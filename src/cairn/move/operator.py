@@ -28,6 +28,7 @@ from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.storage.engine import Row
+from cairn.storage.log import read_key
 
 T = TypeVar("T")
 
@@ -40,6 +41,10 @@ VERIFYING_PATIENCE_S = 60.0
 """How long a cutover waits for a copy that is not yet within reach."""
 READING_PATIENCE_S, SLOWEST_READ_BYTES_PER_S = 60.0, 2_000_000
 """The new cluster has that long to read its copy, and what the copy's size takes at that rate."""
+_BACKUP_STAYS = (
+    "The continuous backup does not move. After the cutover, run cairn backup --follow on the new "
+    "cluster."
+)
 
 
 async def _promptly(step: Awaitable[T]) -> T:
@@ -195,7 +200,8 @@ class Operator:
             for node, profile in theirs.items()
             if profile is None
         ]
-        return Comparison([*found.hazards, *unknown], found.differences)
+        backup = [_BACKUP_STAYS] if await read_key(self._log, directory.BACKUP_KEY) else []
+        return Comparison([*found.hazards, *unknown], [*found.differences, *backup])
 
     async def await_erasure(self) -> list[str]:
         """Each old node erases the key when it sees the handover. Gives those not seen to."""
