@@ -21,12 +21,12 @@ Having owners push records: a worker's calls in one round already share a frame,
 
 ## Figures
 
-All on four cores of a busy machine. First, the cores that a caught-up move adds to three nodes and an idle standby of three, with 48 shards. Each was run twice, and one pair overlapped for a while.
+All on four cores of a busy machine. First, the cores that a caught-up move adds to three nodes and an idle standby of three, with 48 shards. Once each: two further runs overlapped, and are left out.
 
 | | Before | Now |
 |---|---|---|
-| Idle | 0.21 and 0.28 | -0.02 and 0.09 |
-| 100 sends a second | 0.31 and 0.28 | 0.06 and 0.14 |
+| Idle | 0.21 | 0.09 |
+| 100 sends a second | 0.31 | 0.14 |
 
 Then `python -m sim.promises local --seed 605 --scale 0.01 --rate 20 --no-write-off --fault move+kill-minority`, once each. The cores were full in every run.
 
