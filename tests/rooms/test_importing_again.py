@@ -1,15 +1,22 @@
 """What the answer to a join does to a room that we have been in before."""
 
+from contextlib import suppress
+
 import pytest
 
 from cairn.federation.receive.shard.receiving import receive_events
+from cairn.federation.verify.shard.late_state import Point
+from cairn.federation.verify.shard.left_out_store import LeftOut, keep_left_out, settle_left_out
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.inbox.inbox import Inbox
+from cairn.rooms.membership import intents
 from cairn.rooms.membership.intents import intend_join
 from cairn.rooms.model import Verdict
+from cairn.rooms.unverified.precautions import subjects_of
 from cairn.services.membership.shard import joining
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say, state_ids
+from tests.rooms.test_closing_gaps import signed
 
 BOB, MEMBER, TOPIC = "@bob:peer.test", "m.room.member", "m.room.topic"
 
@@ -93,5 +100,35 @@ def test_an_answer_brings_in_what_a_false_state_had_rejected(on_shard, is_cut):
         for _ in range(2):
             assert verify_room(shard, room.room_id).problems == []
             compact_room(shard, room.room_id, 0)
+
+    on_shard(check)
+
+
+@pytest.mark.parametrize("is_listed", [True, False])
+def test_a_join_whose_lock_lapses_is_not_stored_without_its_precautions(
+    on_shard, monkeypatch, is_listed
+):
+    monkeypatch.setattr(intents, "LIFE_MS", -1)
+
+    def check(shard):
+        room = new_room(shard)
+        receive(room, Branch(room).member(BOB))
+        with room.writing():
+            room.send(ADA, MEMBER, {"membership": "leave"}, ADA)
+        resident, room_id = Branch(room), room.room_id
+        secret = Branch(room).event(BOB, "m.room.encryption", {}, "")
+        answer, join = list(resident.state.values()), resident.member(ADA)
+        if is_listed:
+            intend_join(shard, room_id, join.event_id, "12", "peer.test")
+        joining.begin_import(shard, room_id, "12", join.event_id)
+        joining.import_events(shard, room_id, "12", join.event_id, [], answer)
+        row = LeftOut(
+            secret.event_id, signed(secret), "peer.test", "peer.test", True, True, point=Point()
+        )
+        keep_left_out(shard, room_id, [row])
+        settle_left_out(shard, room_id, [], [])
+        with suppress(MatrixError):
+            joining.finish_import(shard, room_id, "12", join, [])
+        assert room.is_joined == is_listed == (subjects_of(room) == ["encryption"])
 
     on_shard(check)

@@ -25,7 +25,7 @@ from cairn.protocol.names import MEMBER, StateKey
 from cairn.protocol.parsing import parse_pdu
 from cairn.rooms.inbox.inbox import NO_ORIGIN, Inbox
 from cairn.rooms.inbox.quotas import class_for
-from cairn.rooms.membership.intents import join_under_way
+from cairn.rooms.membership.intents import JOINS
 from cairn.rooms.model import StateVersion
 from cairn.rooms.registry import OpenRooms, open_room
 from cairn.rooms.room import Room
@@ -111,7 +111,7 @@ def settle_left_out(shard: Shard, room_id: str, sound: list[Event], hopeless: li
         return False
     with room.writing():
         if not room.is_joined:
-            if not join_under_way(shard, room_id):
+            if not any(JOINS.under(shard, room_id)):  # One that has lapsed may yet be renewed.
                 forget_left_out(room)
             return False
         room.add_outliers(sound)
@@ -193,7 +193,13 @@ def restore(room: Room, event_ids: Iterable[str]) -> bool:
 
 
 def forget_left_out(room: Room) -> None:
-    """For a room that we have left, or whose operator has given up. Needs `writing()`."""
+    """For a room that we have left, or whose operator has given up. Needs `writing()`.
+
+    An unfinished join must then start again, or it would be stored without its precautions.
+    """
+    if not room.is_joined and room.head.importing:
+        room.head.importing = None
+        room.save_head()
     for _, each in LEFT_OUT.under(room.shard, room.room_id):
         _delete(room, each, is_genuine=not room.is_joined)
         room.shard.pause()
