@@ -53,7 +53,10 @@ The old rule took any message of the user's that was over ten minutes old for th
 So each room now keeps where a user's devices last spoke. That costs one small read and write for each local send, and also ends the 1,000 events that such phones were sent. The read is not measured.
 0.5.0 kept no such row, so a device that spoke before the upgrade and has not synced since gets no parts.
 
-Two cases stay, and the first reader's remedy is not open to either. Their proof has no second reader yet.
+Two cases stay, and the first reader's remedy is not open to either.
 
-- **A named `limit`.** The specification says that a timeline which is limited has the most recent events. A client that names a limit has asked to skip the rest. With 10, a gap of 50,000 would take 5,000 round trips.
+- **A named `limit`.** The specification has `limited` true whenever the filter's limit has cut the timeline short. So a part of that size would have to be marked as a gap, which is what the SDK mishandles.
 - **`timeout=0`.** It must show every acknowledged write, so it ends at the newest event, and a reply's size is bounded. Past that size it is `limited`.
+
+**Checked** by a second reader, a model. Both hold, the second only for a server that keeps Cairn's promise about `timeout=0`. The first had argued from the number of round trips, which is a cost and no proof.
+A gap of 3,400 events was read through state changes, redactions, a cut, a kick and a failover. That showed one fault: each part had a stand-in for every redaction in the later parts, so the same stand-in came up to three times. A part now tells only of redactions up to its own end.

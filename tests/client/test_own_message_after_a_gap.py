@@ -103,3 +103,19 @@ async def test_long_polls_bring_a_large_gap_in_order(ada, bob):
         events += told["timeline"]["events"]
     assert len(events) == len({event["event_id"] for event in events}) == 2204
     assert [events[at]["content"]["topic"] for at in (1100, 2201)] == ["first", "second"]
+
+
+async def test_a_redaction_in_a_later_part_comes_once(ada, bob):
+    await bob.join(room := await ada.create_room())
+    target = await ada.send(room, {"msgtype": "m.text", "body": "regretted"})
+    since = (await bob.now())["next_batch"]
+    await asyncio.gather(*[ada.say(room, *["x"] * 55) for _ in range(20)])
+    redaction = await ada.call("PUT", "rooms", room, "redact", target, "1", body={})
+    await bob.say(room, "own")
+    await bob.now()  # So that the front has heard of everything.
+    bob.since, events = since, []
+    while not events or events[-1]["content"].get("body") != "own":
+        told = section(await bob.until(lambda reply: section(reply, room)), room)
+        events += told["timeline"]["events"]
+    told = [event["event_id"] for event in events if event["type"] == "m.room.redaction"]
+    assert told == [redaction["event_id"]]

@@ -207,7 +207,8 @@ def _joined(
             stretch.add_heroes(news.summary)
         shown = stretch.shown_redactions()
     if owed := _owed(question, want, start):
-        add_missed(room, news, owed, through, shown, MAX_STAND_INS)
+        end = news.stops_at[0] if news.stops_at else through
+        add_missed(room, news, owed, end, shown, MAX_STAND_INS)
     known_to = None if question.since is None else since or 0
     # One who gets the room whole may have had it before, and been told of typists.
     if (typing := typists.since(room.room_id, known_to)) is not None:
