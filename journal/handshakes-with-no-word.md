@@ -55,12 +55,30 @@ The order is by cited power levels and then date, or in version 1 by depth, so a
 **A Synapse's user keeps a refused knock, or a third server's invite.** Outside a room, Synapse ignores every event but a leave that cites a current invite and has that invite's sender. We cannot sign for a third server's user, and a knock is no invite.
 Inviting the user only to withdraw it would end the knock, but would first tell them that they had been let in.
 
-**A Synapse's ban leaves our member's invite shown.** It sends us nothing, and outside the room we can only ask for templates. A 403 to those is also what it answers while a valid invite is not yet stored, or while an ACL or its own settings shut us out; only the prose differs.
-Ending an invite on that alone would lose valid ones, and for good, since Synapse makes no new event for the same invite. The stale one admits nobody, and a decline ends it. So Cairn ends an invite on a 403 only with a signed event that says the same.
-A knock is different. It is known to have been stored, and ending it wrongly loses nothing, as the invite that answers it is shown in any case.
-
 **Two late copies hide a new invite.** A refused invite that may be shown has to be withdrawn, and neither request can be called back. Synapse shows whichever invite came last, and no request tells us which that is.
 
 **Half an hour, and 30 days.** A change that is not announced can only be asked for. Any interval leaves a delay, and without an end the rows have no bound.
 
 **A request that left before an erasure** cannot be called back. If it arrives before its redacted repeat, that server has the name, as it has every earlier event.
+
+## Checked by a second reader, a model
+
+The five proofs above hold. The first is a little wider than it need be: a join also waits where the decline's unknown auth events might have ranked lower, but no server can know that they do.
+
+A sixth did not hold. It said that a Synapse's ban must leave our member's invite shown, since a 403 to a template may also mean an ACL or an invite that is not stored yet, and ending the invite would lose it for good.
+But we hold the invite, and need not end it. `silent_ends.py` hides it while the answer is 403, and shows it again if a template cites it. Meanwhile the member could not have used it at that server.
+
+| Left open | Fix | Options that lost |
+|---|---|---|
+| That ban, and knocks that were imported from a Synapse | One round every half hour over the unanswered invites and knocks. It stores no schedule, so it does not matter how they came | A doubt for each invite: strangers could then make rows, and each way of arriving needs its own hook. Reasoned |
+| Invites that a ban ended before the upgrade | Migration 58 follows each outside user's bans and unbans back to the invite | |
+| A join by invitation whose answer passes the scratch space stayed listed for a day | It is taken back at once. The status is still 429, as a larger budget helps | Doing so for a budget that is only full: that passes, and the invitation would be lost for nothing |
+| One join waited 79 s in a fault trial | A join lapses once it has missed a renewal and the cluster no longer lists its front. After a kill of the front, the client's retry took 20.2 s before and 5.3 s after, in one run each | A shorter life for every lock: a shard's failover would then displace living joins. Reasoned |
+
+The cause of the 79 s is inferred from the trial's record, which has no word of the lock. Such a join takes 8.3 s, for a dead server's keys. Nodes died 2, 27 and 53 s after it began.
+If each was the join's front, the locks lapsed at 20, 45 and 70 s, and the fourth try ended at 78.3 s. The record has 78.8.
+
+A round reads every local membership once, and costs a request for each waiting invite, or up to three for a knock. It also runs when a front takes charge of a shard. It asks one server at a time, so many mute servers lengthen it.
+An invite that returns has lost its preview, as no redaction would reach a hidden copy. The migration reads every room's members once.
+
+Random runs on three nodes, with a kill, a pause, more kills, and late and unanswered requests, ended in agreement with a Synapse and with a Cairn.

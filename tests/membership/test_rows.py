@@ -2,13 +2,14 @@
 
 from contextlib import suppress
 from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import msgspec
 import pytest
 
+from cairn.accounts.hidden_invites import list_unanswered
 from cairn.accounts.joins import begin_join
-from cairn.accounts.memberships import record_remote, reject_remote
+from cairn.accounts.memberships import membership_in, record_remote, reject_remote
 from cairn.cluster.shard.tables import key_of
 from cairn.cluster.tasks.queue import (
     MAX_OPTIONAL,
@@ -21,13 +22,15 @@ from cairn.federation.receive.shard.receiving import version_of
 from cairn.federation.receive.shard.removals import is_withdrawal
 from cairn.migrations import m40_handshakes as old
 from cairn.protocol.errors import MatrixError
+from cairn.protocol.identifiers import server_of
 from cairn.rooms.actions.members import change_other_membership
 from cairn.rooms.compaction.operations import compact_room
-from cairn.rooms.membership import rows
+from cairn.rooms.membership import intents, rows
 from cairn.rooms.membership.machine import Draft, Outcome, Remedy, Row, Signed, Wish, next_move
 from cairn.services.membership.front import requests
 from cairn.services.membership.front.invites import prepare_invite, settle_invite, unsettled_invite
 from cairn.services.membership.front.retries import look_for_watched, note_doubt
+from cairn.services.membership.front.silent_ends import SilentEnds
 from cairn.services.membership.shard.admission import admit, make_template
 from cairn.services.membership.shard.store import look
 from tests.federation.test_crossed_handshakes import BOB, ROOM, about_ben, invited
@@ -337,3 +340,53 @@ async def test_a_knock_that_0_5_left_waiting_is_asked_about(local):
     await note_doubt(SimpleNamespace(cluster=local.cluster), await local.on_shard(0, write))
     row, _ = await local.cluster.call(look, ROOM, BEN)
     assert (row.doubt.invite_id, row.doubt.server) == (knock.event_id, "far.test")
+
+
+async def test_so_is_a_knock_that_was_imported(local):
+    """It has no row, and came after the migrations had run."""
+    rule = {"type": "m.room.join_rules", "state_key": "", "sender": BOB, "content": {}}
+    call, knock = local.cluster.call, about_ben("knock", BEN)
+    await call(record_remote, BEN, knock, "11", [rule])
+    [(_, _, held)], _ = await call(list_unanswered, 0, b"")
+    front = Mock(cluster=local.cluster, server_name=server_of(BEN), is_local=BEN.__eq__)
+    for cited, expected in (None, "leave"), ((), "leave"), ([knock.event_id], "knock"):
+        with patch.object(requests, "cited_by", return_value=cited) as ask:
+            await SilentEnds(front)._check(BEN, ROOM, held, set())
+        assert ask.call_args.args[1] == "far.test"
+        assert (await call(membership_in, BEN, ROOM)).membership == expected
+
+
+@pytest.mark.parametrize(
+    ("ends", "is_withdrawn"), [("ban", True), ("ban leave ban", True), ("leave ban", False)]
+)
+async def test_an_invite_that_a_ban_ended_under_0_5_is_withdrawn(local, ends, is_withdrawn):
+    def check(shard):
+        room = new_room(shard, "11")
+        settle(room, sent := invite(room))
+        for membership in ends.split():
+            room.send(ADA, MEMBER, {"membership": membership}, DAN)
+        rows.save(shard, room.room_id, DAN, Row())
+        migrate_again(58)(shard)
+        withdrawal = unsettled(room)
+        assert bool(withdrawal and sent.event_id in withdrawal.auth_events) == is_withdrawn
+
+    await local.on_shard(0, check)
+
+
+async def test_a_dead_fronts_join_holds_up_others_only_until_it_misses_a_renewal(local):
+    def check(shard):
+        def is_held(at_ms, *living):
+            clock.return_value = start_ms + at_ms
+            intents.end_orphaned_joins(shard, ROOM, list(living))
+            return bool(intents.joins_under_way(shard, ROOM))
+
+        with patch.object(intents, "now_ms", return_value=(start_ms := intents.now_ms())) as clock:
+            intents.intend_join(shard, ROOM, "$join", "11", "far.test", "first")
+            assert intents.take_lock(shard, ROOM, "$join")
+            assert is_held(intents.RENEWAL_MS - 1, "second")
+            assert is_held(intents.RENEWAL_MS + 1, "first", "second")
+            assert not is_held(intents.RENEWAL_MS + 1, "second")
+            intents.renew_join(shard, ROOM, "$join", "11", True, "first")
+            assert is_held(intents.RENEWAL_MS + 2, "second")
+
+    await local.on_shard(0, check)

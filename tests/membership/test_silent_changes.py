@@ -187,3 +187,12 @@ def test_a_knock_that_outlasts_our_stay_in_the_room_ends_when_it_is_refused(home
     agree(ada, fay, room, "knock")
     fay.do(room, "kick", ada.id)
     agree(ada, fay, room, "leave")
+
+
+def test_a_join_by_invitation_whose_answer_can_never_fit_is_taken_back(world, servers):
+    ada, fay = members(world.cairn(budget="100MB").start(), servers["cairn"])
+    room = invited(fay, ada)
+    for key in range(150):
+        fay.put_state(room, "org.example.ballast", {"text": "x" * 60_000}, str(key))
+    assert post(ada, room, "join") == 429
+    agree(ada, fay, room, "leave")

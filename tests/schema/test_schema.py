@@ -13,9 +13,7 @@ RELEASED = {
     "format-5.txt": "43df031ddba57acd014923a0544ee5468b844c4a3f0f6a0e0e39eadbedf61030",
 }
 
-EXCUSED = {
-    "table 00149 joins under way": "Its last two fields are unused, and decoding skips them.",
-}
+EXCUSED = {}
 """Released entries that are gone or changed, each with what now handles the data that was stored.
 
 A table is never removed: its declaration moves to the migration that empties it.

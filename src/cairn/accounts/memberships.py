@@ -84,10 +84,12 @@ class Membership(msgspec.Struct, array_like=True, gc=False):
     """The last that this row has replaced. Their sender may repeat a request for one."""
     place: Place | None = None
     """Of a leave by handshake, which a room that comes here later may lack."""
+    hidden: bytes = b""
+    """The encoded row of an invite or knock that this leave hides, and that may be shown again."""
 
     @property
     def size(self) -> int:
-        return ROW_BYTES + len(self.shown)
+        return ROW_BYTES + len(self.shown) + len(self.hidden)
 
     def servers_besides(self, ours: str, *first: str) -> list[str]:
         """A knock leaves no other trace of who is in the room than the senders of its preview."""
@@ -202,7 +204,8 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
 
 def _has_declined(user_id: str, known: Membership, pending: Membership) -> bool:
     """Another member's join can bring a state that the user's decline has yet to reach."""
-    if (known.membership, known.sender, known.room_position) != ("leave", user_id, 0):
+    is_own_leave = (known.membership, known.sender, known.room_position) == ("leave", user_id, 0)
+    if known.hidden or not is_own_leave:
         return False
     is_past = pending.event_id in known.past_invites[-1:]
     return pending.membership in PENDING and (
@@ -327,7 +330,7 @@ def reject_remote(shard: Shard, user_id: str, room_id: str, pending_id: str, ts:
     """End an invite or knock for the user alone, when no server in the room takes a leave."""
     known = MEMBERSHIPS.get(shard, user_id, room_id)
     if known is not None and known.membership in PENDING and known.event_id == pending_id:
-        record(shard, user_id, room_id, _declined(user_id, known, ts))
+        record(shard, user_id, room_id, as_declined(user_id, known, ts))
 
 
 def as_shown(user_id: str, held: Membership, ignored: frozenset[str]) -> Membership:
@@ -337,7 +340,7 @@ def as_shown(user_id: str, held: Membership, ignored: frozenset[str]) -> Members
     """
     if not (held.is_from_outside and held.sender in ignored):
         return held
-    declined = _declined(user_id, held, held.recorded_ms)
+    declined = as_declined(user_id, held, held.recorded_ms)
     return msgspec.structs.replace(declined, position=held.position, is_forgotten=True)
 
 
@@ -346,7 +349,7 @@ def declined_id(pending_id: str) -> str:
     return f"$declined-{pending_id[1:]}"
 
 
-def _declined(user_id: str, pending: Membership, ts: int) -> Membership:
+def as_declined(user_id: str, pending: Membership, ts: int) -> Membership:
     event_id = declined_id(pending.event_id)
     leave = {
         "content": {"membership": "leave"},
@@ -386,7 +389,7 @@ def _expire_invites(budget_class: BudgetClass, shard: Shard, owner: str, before_
         ):
             known = MEMBERSHIPS.get(shard, user_id, room_id)
             if known is not None:
-                record(shard, user_id, room_id, _declined(user_id, known, now_ms()))
+                record(shard, user_id, room_id, as_declined(user_id, known, now_ms()))
                 EXPIRED.put(shard, user_id, room_id, value=shard.position)
         shard.pause()
 

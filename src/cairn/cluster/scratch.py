@@ -11,11 +11,15 @@ from typing import IO
 from cairn.cluster.directory import Pressure
 from cairn.cluster.front import Front
 from cairn.cluster.site import Site
-from cairn.protocol.errors import retry_later
+from cairn.protocol.errors import MatrixError, retry_later
 
 BUDGET_SHARE = 0.05
 """For all of a front's files. It fits in the margin above the use at which uploads stop."""
 RETRY_MS = 30_000
+
+
+class NeverFits(MatrixError):
+    """The file alone passes the share, so only a larger budget would help."""
 
 
 class Scratch:
@@ -34,8 +38,11 @@ class Scratch:
 
     def write(self, file: IO[bytes], data: bytes) -> None:
         view = self._front.cluster.view
-        is_too_much = sum(self._sizes.values()) + len(data) > BUDGET_SHARE * view.budget_bytes
-        if is_too_much or view.pressure >= Pressure.NO_UPLOADS:
+        most = BUDGET_SHARE * view.budget_bytes - len(data)
+        if self._sizes[Path(file.name)] > most:
+            reason = "That room's state is too large for the disk budget"
+            raise NeverFits(429, "M_LIMIT_EXCEEDED", reason, {"retry_after_ms": RETRY_MS})
+        if sum(self._sizes.values()) > most or view.pressure >= Pressure.NO_UPLOADS:
             raise retry_later("The disk budget has no space for that room's state", RETRY_MS)
         self._sizes[Path(file.name)] += file.write(data)
 

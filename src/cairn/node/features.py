@@ -63,6 +63,7 @@ FEATURES = {
         "api.federation.handshakes",
         "services.membership.shard.overdue_invites",
         "services.membership.front.retries",
+        "services.membership.front.silent_ends",
     ),
     "budget and compaction": (
         "api.admin.budget",
@@ -110,6 +111,7 @@ FEATURES = {
         "migrations.m45_directory_words",
         "migrations.m46_erasures",
         "migrations.m57_waiting_knocks",
+        "migrations.m58_ended_invites",
         "migrations.m69_read_marks",
         "migrations.m61_gap_verdicts",
     ),

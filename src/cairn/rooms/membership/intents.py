@@ -15,6 +15,7 @@ from cairn.runtime.clock import now_ms
 
 LIFE_MS = 20_000
 """After this long with no word from it, a handshake's front is taken for dead."""
+RENEWAL_MS = LIFE_MS // 4
 LOCK = ""
 """In place of a server's name, for the join whose answer is being stored."""
 
@@ -23,6 +24,10 @@ class Intent(msgspec.Struct, array_like=True, gc=False):
     event_id: str
     version: str
     expires_ms: int
+    knocker: tuple[str, str] | None = None
+    joiner: str = ""
+    """These two are unused. Rows of format 5 have them."""
+    front: str = ""
 
 
 _LIFETIME = Lifetime(LIFE_MS, lambda intent: intent.expires_ms)
@@ -31,8 +36,10 @@ JOINS = Records(149, "joins under way", Intent, _BRIEF)
 """By room and the server that is asked. The lock is by room alone."""
 
 
-def intend_join(shard: Shard, room_id: str, event_id: str, version: str, server: str) -> None:
-    intent = Intent(event_id, version, now_ms() + LIFE_MS)
+def intend_join(
+    shard: Shard, room_id: str, event_id: str, version: str, server: str, front: str = ""
+) -> None:
+    intent = Intent(event_id, version, now_ms() + LIFE_MS, front=front)
     JOINS.put(shard, *_key(room_id, server), value=intent)
 
 
@@ -41,19 +48,33 @@ def take_lock(shard: Shard, room_id: str, event_id: str) -> bool:
     for _, intent in _listed(shard, room_id):
         if intent.event_id == event_id:
             JOINS.delete_under(shard, room_id)
-            intend_join(shard, room_id, event_id, intent.version, LOCK)
+            intend_join(shard, room_id, event_id, intent.version, LOCK, intent.front)
             return True
     return False
 
 
 @operation("federation.renew_join")
-def renew_join(shard: Shard, room_id: str, event_id: str, version: str, has_lock: bool) -> None:
+def renew_join(
+    shard: Shard, room_id: str, event_id: str, version: str, has_lock: bool, front: str
+) -> None:
     """A lock that has lapsed, as in a long failover, is taken again if it is free."""
     for server, intent in _listed(shard, room_id):
         if intent.event_id == event_id:
-            intend_join(shard, room_id, event_id, version, server)
+            intend_join(shard, room_id, event_id, version, server, front)
     if has_lock and not join_under_way(shard, room_id):
-        intend_join(shard, room_id, event_id, version, LOCK)
+        intend_join(shard, room_id, event_id, version, LOCK, front)
+
+
+@operation("federation.end_orphaned_joins")
+def end_orphaned_joins(shard: Shard, room_id: str, living_fronts: list[str]) -> None:
+    """A join lapses early if it has missed a renewal, and the cluster no longer lists its front."""
+    for server, intent in joins_under_way(shard, room_id).items():
+        if (
+            intent.front not in living_fronts
+            and now_ms() > intent.expires_ms - LIFE_MS + RENEWAL_MS
+        ):
+            intent.expires_ms = now_ms()
+            JOINS.put(shard, *_key(room_id, server), value=intent)
 
 
 @operation("federation.end_join")

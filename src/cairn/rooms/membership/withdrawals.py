@@ -29,21 +29,28 @@ def pass_on_withdrawal(shard: Shard, event: Event) -> None:
 
 
 def note_ended_invites(room: Room, changes: list[StateChange]) -> None:
-    """Outside a room, Synapse believes only the inviter's kick. Other ends need a withdrawal."""
     ours = room.shard.server_name
     for change in changes:
         if change.old_membership != "invite" or change.new_membership in ("invite", "join"):
             continue
-        invitee, server = change.key[1], server_of(change.key[1])
+        server = server_of(change.key[1])
         if server == ours or server in room.joined_servers or is_importing(room.shard):
             continue
-        invite = room.event(change.old)
         end = room.event(change.new) if change.new_membership == "leave" else None
-        is_plain = (
-            end and invite.event_id in end.auth_events and end.sender in (invite.sender, invitee)
-        )
-        if server_of(invite.sender) == ours and not is_plain:
-            advance(room.shard, room.room_id, invitee, Ended(invite.event_id))
+        withdraw_unless_believed(room, room.event(change.old), end)
+
+
+def withdraw_unless_believed(room: Room, invite: Event, end: Event | None) -> None:
+    """Outside a room, Synapse believes only the inviter's kick. Other ends need a withdrawal."""
+    invitee = invite.key[1]
+    is_believed = (
+        end is not None
+        and end.membership == "leave"
+        and invite.event_id in end.auth_events
+        and end.sender in (invite.sender, invitee)
+    )
+    if server_of(invite.sender) == room.shard.server_name and not is_believed:
+        advance(room.shard, room.room_id, invitee, Ended(invite.event_id))
 
 
 def doubt_knocks(room: Room, changes: list[StateChange]) -> None:

@@ -15,6 +15,7 @@ from cairn.federation.verify.front.reserving import NoSpace
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError, forbidden, not_found
 from cairn.rooms.membership import machine
+from cairn.rooms.membership.intents import end_orphaned_joins
 from cairn.rooms.membership.machine import Draft, Drafted, Heard, Outcome, Row, Signed, Wish
 from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.shared_work import SharedWork
@@ -160,6 +161,7 @@ class Driver:
             if self._may_race(row) and list(joins) == [server] and not self._has_passed_over:
                 self._has_passed_over = True
                 raise _Silent
+            await self._call(end_orphaned_joins, self._room_id, self._front.cluster.view.fronts())
             await asyncio.sleep(POLL_S)
             return self._number is not None
         try:
@@ -229,9 +231,9 @@ class Driver:
         raise RemoteError(HTTPStatus.TOO_MANY_REQUESTS, "M_LIMIT_EXCEEDED", reason, retry)
 
     async def _sign(self, row: Row, draft: Drafted) -> bool:
-        may_race = self._may_race(row)
+        may_race, name = self._may_race(row), self._front.name
         try:
-            return await self._call(store.sign, self._room_id, self._user_id, draft, may_race)
+            return await self._call(store.sign, self._room_id, self._user_id, draft, may_race, name)
         except MatrixError as error:
             if error.errcode != "M_INCOMPATIBLE_ROOM_VERSION":
                 raise

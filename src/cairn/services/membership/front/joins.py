@@ -5,6 +5,7 @@ from collections.abc import Collection, Sequence
 from http import HTTPStatus
 
 from cairn.cluster.front import Front
+from cairn.cluster.scratch import NeverFits
 from cairn.federation.client import endpoint
 from cairn.federation.errors import RemoteError, Unreachable
 from cairn.federation.verify.front import large_answers
@@ -21,7 +22,7 @@ from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import JOIN_AUTHORISER
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.compaction.growth import MEMBER_BYTES, floor_bytes, packed_size
-from cairn.rooms.membership.intents import LIFE_MS, end_join, renew_join
+from cairn.rooms.membership.intents import RENEWAL_MS, end_join, renew_join
 from cairn.rooms.membership.machine import Heard, Outcome, Signed
 from cairn.runtime.tasks import Tasks
 from cairn.services.accounts.allowance import Allowances
@@ -64,8 +65,9 @@ class Join:
         room_id, event, answer, has_lock = self._room_id, self._event, None, False
 
         async def renew() -> None:
-            await asyncio.sleep(LIFE_MS / 4000)
-            await self._call(renew_join, room_id, event.event_id, self._signed.version, has_lock)
+            await asyncio.sleep(RENEWAL_MS / 1000)
+            version, front = self._signed.version, self._front.name
+            await self._call(renew_join, room_id, event.event_id, version, has_lock, front)
 
         renewal = Tasks()
         renewal.repeat(renew, 0)
@@ -78,7 +80,7 @@ class Join:
             join = await self._countersigned(answer)
             await (self._add(join) if is_resident else self._import(join, answer))
         except MatrixError as error:
-            if error.status == HTTPStatus.FORBIDDEN:
+            if error.status == HTTPStatus.FORBIDDEN or isinstance(error, NeverFits):
                 needs_invite = False  # The refusal is final, so no retry is worth keeping it for.
             elif answer is not None:
                 is_public = await large_answers.claims_public(answer)

@@ -1,5 +1,6 @@
 """The requests of a handshake, and what their answers prove."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -59,6 +60,17 @@ async def draft(
         return Signed(finish_event(pdu, version), version.identifier, server)
     except MatrixError as error:
         raise Unreachable(server, f"Its template is invalid: {error.message}") from None
+
+
+async def cited_by(front: Front, server: str, room_id: str, user_id: str) -> Sequence[str] | None:
+    """A template for a leave cites the user's current event. None if they have nothing to leave."""
+    try:
+        leave = await draft(front, server, room_id, user_id, {"membership": "leave"})
+    except Refused as refusal:
+        if refusal.is_passing:
+            raise
+        return None if (refusal.remote_status, refusal.errcode) == (403, "M_FORBIDDEN") else ()
+    return leave.event.auth_events
 
 
 async def put(front: Front, server: str, uri: str, body: JsonObject | bytes) -> JsonObject:

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
 from contextlib import suppress
 
 import msgspec
@@ -12,7 +11,7 @@ from cairn.cluster.front import Front
 from cairn.cluster.shard.budget_classes import DAY_MS
 from cairn.cluster.tasks.queue import CHECK_INVITE, RETRY_HANDSHAKE, Task
 from cairn.cluster.tasks.runner import runs
-from cairn.federation.errors import Refused, RemoteError
+from cairn.federation.errors import RemoteError
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.membership.machine import UNKNOWN_ID, Doubted, Row, Standing
@@ -69,7 +68,7 @@ async def look_for_watched(front: Front, room_id: str, user_id: str, row: Row) -
     call = front.cluster.call
     for server in row.servers if row.watched and row.is_settled else ():
         with suppress(RemoteError):
-            if not (cited := await _cited_by(front, server, room_id, user_id)):
+            if not (cited := await requests.cited_by(front, server, room_id, user_id)):
                 continue
             standing = tuple({*cited} & {*row.watched})
             if UNKNOWN_ID in row.watched and await call(is_member, room_id, user_id) is None:
@@ -85,19 +84,9 @@ async def _ask_about(front: Front, user_id: str, doubt: Doubt) -> None:
     call, room_id, has_ended = front.cluster.call, doubt.room_id, False
     held = await call(membership_in, user_id, room_id)
     if held and held.event_id == doubt.invite_id:
-        cited = await _cited_by(front, doubt.server or server_of(held.sender), room_id, user_id)
+        server = doubt.server or server_of(held.sender)
+        cited = await requests.cited_by(front, server, room_id, user_id)
         has_ended = cited is None or doubt.ending_id in cited
         if not has_ended and (held.membership == "knock" or now_ms() - doubt.heard_ms < DAY_MS):
             return
     await call(store.observe, room_id, user_id, Doubted(doubt, True, has_ended))
-
-
-async def _cited_by(front: Front, server: str, room_id: str, user_id: str) -> Sequence[str] | None:
-    """A template for a leave cites the user's current event. None if they have nothing to leave."""
-    try:
-        leave = await requests.draft(front, server, room_id, user_id, {"membership": "leave"})
-    except Refused as refusal:
-        if refusal.is_passing:
-            raise
-        return None if (refusal.remote_status, refusal.errcode) == (403, "M_FORBIDDEN") else ()
-    return leave.event.auth_events

@@ -33,7 +33,9 @@ class Lag(enum.Enum):
     UNJUDGED_AND_BARRING = "the same, so it names no authoriser where the join needs one"
 
 
-def begin_join(shard: Shard, room_id: str, join_id: str, version: str, server: str) -> None:
+def begin_join(
+    shard: Shard, room_id: str, join_id: str, version: str, server: str, front: str = ""
+) -> None:
     """It displaces the joins whose fronts are dead, or whose servers named another version."""
     if is_known := open_room(shard, room_id) is not None:
         room_for_import(shard, room_id, room_version(version))
@@ -42,7 +44,7 @@ def begin_join(shard: Shard, room_id: str, join_id: str, version: str, server: s
     if not is_known:
         # This drops what came for a join that failed, read in the version that its server named.
         sort_trays(shard, room_id)
-    intend_join(shard, room_id, join_id, version, server)
+    intend_join(shard, room_id, join_id, version, server, front)
 
 
 @operation("federation.lag_of")

@@ -66,7 +66,9 @@ def look(shard: Shard, room_id: str, user_id: str) -> tuple[Row, dict[str, str]]
 
 
 @operation("membership.sign")
-def sign(shard: Shard, room_id: str, user_id: str, draft: Drafted, may_race: bool) -> bool:
+def sign(
+    shard: Shard, room_id: str, user_id: str, draft: Drafted, may_race: bool, front: str
+) -> bool:
     """Whether the event may be signed. With `may_race`, a join waits for no other server."""
     event, server = draft.signed.event, draft.signed.server
     with holding(shard, room_id):
@@ -79,7 +81,7 @@ def sign(shard: Shard, room_id: str, user_id: str, draft: Drafted, may_race: boo
             refuse_if_blocked(shard, room_id)
             if is_held_up(joins, server, may_race):
                 return False
-            joining.begin_join(shard, room_id, event.event_id, draft.signed.version, server)
+            joining.begin_join(shard, room_id, event.event_id, draft.signed.version, server, front)
         rows.advance(shard, room_id, user_id, draft)
         return rows.read(shard, room_id, user_id).has_signed(event.event_id)
 
