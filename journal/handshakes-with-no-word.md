@@ -82,3 +82,6 @@ A round reads every local membership once, and costs a request for each waiting 
 An invite that returns has lost its preview, as no redaction would reach a hidden copy. The migration reads every room's members once.
 
 Random runs on three nodes, with a kill, a pause, more kills, and late and unanswered requests, ended in agreement with a Synapse and with a Cairn.
+A run with a Synapse's bans and a round every half second then showed a fault of the new code. A knock got a 200 and was not shown, if an older invite had been hidden during its handshake.
+A ban that was delivered late did the same. Both are fixed, in `record_remote`.
+Another run killed a front before its knock was signed. The wish stayed open for a day, and meanwhile nothing was asked about that member. It no longer holds up a round, and lapses after half an hour.

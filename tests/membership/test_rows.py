@@ -7,9 +7,9 @@ from unittest.mock import Mock, patch
 import msgspec
 import pytest
 
-from cairn.accounts.hidden_invites import list_unanswered
+from cairn.accounts.hidden_invites import list_unanswered, show_unanswered
 from cairn.accounts.joins import begin_join
-from cairn.accounts.memberships import membership_in, record_remote, reject_remote
+from cairn.accounts.memberships import end_pending, membership_in, record_remote, reject_remote
 from cairn.cluster.shard.tables import key_of
 from cairn.cluster.tasks.queue import (
     MAX_OPTIONAL,
@@ -30,12 +30,13 @@ from cairn.rooms.membership.machine import Draft, Outcome, Remedy, Row, Signed, 
 from cairn.services.membership.front import requests
 from cairn.services.membership.front.invites import prepare_invite, settle_invite, unsettled_invite
 from cairn.services.membership.front.retries import look_for_watched, note_doubt
-from cairn.services.membership.front.silent_ends import SilentEnds
+from cairn.services.membership.front.silent_ends import SilentEnds, last_known_servers
 from cairn.services.membership.shard.admission import admit, make_template
 from cairn.services.membership.shard.store import look
 from tests.federation.test_crossed_handshakes import BOB, ROOM, about_ben, invited
 from tests.rigs.local import LocalCluster
 from tests.rigs.migrations import migrate_again
+from tests.rigs.time_passing import pass_time
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import ADA, BEN, Branch, new_room, receive, say
 
@@ -390,3 +391,33 @@ async def test_a_dead_fronts_join_holds_up_others_only_until_it_misses_a_renewal
             assert is_held(intents.RENEWAL_MS + 2, "second")
 
     await local.on_shard(0, check)
+
+
+@pytest.mark.parametrize("is_announced", [False, True])
+async def test_a_knock_is_shown_though_an_older_invite_ended_meanwhile(local, is_announced):
+    def knock(shard):
+        old = invited(shard, about_ben("invite", BOB))
+        if is_announced:
+            end_pending(shard, BEN, about_ben("ban", BOB, old, sent_ms=2))
+        else:
+            show_unanswered(shard, BEN, ROOM, old.event_id, False)
+        assert membership_in(shard, BEN, ROOM).membership != "invite"
+        record_remote(shard, BEN, about_ben("knock", BEN, sent_ms=4), "11", [], old.event_id)
+        return membership_in(shard, BEN, ROOM).membership
+
+    assert await local.on_shard(0, knock) == "knock"
+
+
+async def test_a_wish_whose_front_has_died_stops_no_questions(local, monkeypatch):
+    row = Row(1, Wish("knock"), is_awaited=True, watched=("$join",))
+    await local.on_shard(0, lambda shard: rows.save(shard, ROOM, BEN, row))
+    assert await local.cluster.call(last_known_servers, ROOM, BEN) == []
+    pass_time(monkeypatch, 1801)
+
+    def retry(shard):
+        rows.retry_now(shard, ROOM)
+        rows.offer_retries(shard)
+        return rows.read(shard, ROOM, BEN)
+
+    row = await local.on_shard(0, retry)
+    assert (row.is_settled, row.watched) == (True, ("$join",))

@@ -259,12 +259,24 @@ def record_remote(
     known = MEMBERSHIPS.get(shard, user_id, event.room_id)
     if event.membership == "leave" and (known is None or known.membership not in PENDING):
         return  # It takes back a join that the user never had, or repeats their own leave.
-    if known is None or (
-        known.membership != "join" and known.event_id in (began_from, *event.auth_events)
-    ):
+    if known is None or _follows(event, known, began_from):
         own = remote_membership(event, room_version, stripped)
         own.place = place_of(event) if event.membership == "leave" else None
         record(shard, user_id, event.room_id, own)
+
+
+def _follows(own: Event, known: Membership, began_from: str) -> bool:
+    """The row may have changed by the late news that an older invite had ended."""
+    if known.event_id in (began_from, *own.auth_events):
+        return known.membership != "join"
+    if known.hidden:
+        return known.event_id == declined_id(began_from)
+    return (
+        known.membership in ("leave", "ban")
+        and known.sender != own.sender
+        and began_from in known.past_invites[-1:]
+        and 0 < known.sent_ms < own.origin_server_ts
+    )
 
 
 @operation("accounts.memberships.end_pending", is_postable=True)

@@ -25,6 +25,8 @@ logger = logging.getLogger(__name__)
 MIGRATION = 40
 LIFETIME_MS = 30 * DAY_MS
 RETRY = Backoff(1.0, 1800.0, jitter=0.25)
+ORPHAN_MS = 1_800_000
+"""By then a wish that has signed nothing has lost its front. It would stop the row's questions."""
 MAX_SENDER_BYTES = 1 << 20
 """Of one member's signed events that await an outcome, or are watched, on a shard."""
 WATCHED_BYTES = 500
@@ -132,12 +134,13 @@ def offer_retries(shard: Shard) -> None:
         shard.pause()
         if (stored := HANDSHAKES.get(shard, *key)) is None:
             continue
-        (room_id, member), since_ms = key, stored[1]
+        (room_id, member), (row, since_ms) = key, stored
+        is_only_wished = row.is_awaited and not (row.signed or row.strays)
         if since_ms < ago_ms(shard, LIFETIME_MS):
-            if not stored[0].is_settled:
+            if not row.is_settled:
                 logger.warning("No server has settled the handshake of %s in %s", member, room_id)
             save(shard, room_id, member, Row())
-        elif since_ms < ago_ms(shard, DAY_MS):
+        elif since_ms < ago_ms(shard, ORPHAN_MS if is_only_wished else DAY_MS):
             advance(shard, room_id, member, Aged())
         row = read(shard, room_id, member)
         has_move = next_move(row, None) or (row.is_settled and not row.is_empty)

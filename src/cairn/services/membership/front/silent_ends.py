@@ -32,7 +32,7 @@ MAX_SERVERS = 3
 def last_known_servers(shard: Shard, room_id: str, user_id: str) -> list[str] | None:
     """None if our copy of the room, or the member's handshake, will tell of the membership."""
     room, row = open_room(shard, room_id), rows.read(shard, room_id, user_id)
-    if (room and room.is_joined) or row.doubt or not row.is_settled:
+    if (room and room.is_joined) or row.doubt or row.signed or row.strays:
         return None
     return other_servers(room) if room else []
 
