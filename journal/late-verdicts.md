@@ -47,9 +47,35 @@ In one run each on a loaded machine, the migration took 3 s for a room of 100,00
 
 **An event that a cut frees while it is soft-failed.** Until the gap closes, the missing parent may descend from our extremity or not. In the second case the soft failure is right, so the event cannot be shown yet.
 To show it later takes its body. A banned user's server can send such events without end and never give the parent, so a bounded disk must drop some.
-For the same reason no pardon may change the extremities: a room that had dropped the event would have another state than one that had not.
+
+**A state event that is pardoned.** The specification keeps a soft-failed event out of the extremities, and lets it count once another event cites it. So this is the state of any server that follows the specification and got the events in our order.
+
+**A parent that is written late, in room versions 1 and 2.** Senders choose IDs there, and may cite a parent without its hash, as Cairn does. A parent that was written before a ban and one that was written after it can be the same, byte for byte. Hiding the second loses the first.
 
 **Links past the horizon.** Whether a late event is an ancestor of a shown one depends on every link between the two. The sender chooses how many there are, and how long the parent is withheld. So some links must go.
 They go with the anchors, without which their IDs name nothing. What an earlier release freed is on no disk.
 
 **A gap of 0.5.0 at which no server gives the state.** 0.5.0 stored the same rows whether or not the peer's state named the unverified event. Only a peer can tell the two apart.
+
+## A second reading
+
+A second reader, a model, let a silenced user's server make any graph of ten events, and give it in any order, with true or false states, between cuts (`tests/rooms/test_lifts_keep_users_silenced.py`).
+The user was heard, or the room lost the muting, in 20 of 800 rooms, and about as often for a ban. The seeded comparisons had missed this: they never cut a room in which a peer had lied and a gap was open.
+
+| Fault | Fix | Cost |
+|---|---|---|
+| **A ban left the room's state.** A late parent goes ahead of the cut if its compacted child was refused or stranded. Its false state was corrected, but not that child's, and the extremity with the ban went | A word on which a compacted event rests is never corrected (`Given.is_fixed`). The true parent counts as a fork | As for a false state behind the cut |
+| During a long correction, a new descendant of the false state replaced the extremity with the ban, until the correction reached that descendant | The child lists those extremities only at the end (`Given.behind`) | None |
+| An event that descended from all that we knew was judged by its own state, even a false one | Descent counts only through states that agree with their parents' (`gaps/disputes.py`) | None |
+| A gap counted from an earlier moment by way of a disputed state, which made that moment's ban look stale | `Given.trusted_from` | None |
+| A moment left out parked extremities, and took the present parked ones for them. A merge or a rejected event then removed the ban from the test | The event must also pass by all the present extremities | Beside over 64 forks, an event stays soft-failed if its sender has since left or been silenced |
+| The upgrade believed the false states that 0.5.0 had been unable to correct. That let in muted users, outsiders, and users whom a demoted moderator had unbanned | It compares each event with its late parents first | It reads the records back to the anchor horizon, in rooms that have had a gap |
+
+Afterwards, no room failed among 1,500 with parked extremities, 2,000 with long corrections, 1,500 that only the upgrade judged, and 1,000 of version 2.
+The upgrade of the directory from 0.5.0 ended the same when it was interrupted 286 times, at ever later pauses.
+
+The cost beside 64 forks is a choice, and is not proved to be needed. A row for each extremity that was ever parked would remove it. The soft failure that stands is the specification's.
+One rule for all six lost: lift nothing that the present state forbids. It hides honest messages whose senders have left, and does not keep the ban in the state.
+
+The proofs about freed events, links and the gaps of 0.5.0 hold. The first proof about state events did not: it said that a cut may free them, but their bodies are kept. The specification's rule has replaced it.
+That shows the state to be right, and not that no server could apply the event sooner.

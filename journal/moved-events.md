@@ -59,7 +59,19 @@ An event's record has a bit, set unless it is ours or one of its parents came si
 If none of our members speaks for 100 such events, one sends an empty event, once for each gap. Where senders choose IDs, the date still decides, as nothing dated later is moved there.
 
 Cost: after a gap, remote events are served by the shard and recorded for each device, until the room's servers cite an event of ours. The same holds once after the upgrade, in each room with a gap.
-The first gap of a room costs nothing for the descendants of its child. A room in which none of our members may send anything stays that way until one of them joins again or changes their profile.
+The first gap of a room costs nothing for the descendants of its child. Where none of our members may send an empty event, one repeats their join, which stays in the room's state history.
+
+The server's CPU for each event, in milliseconds, with 40 readers and 40 remote messages a second on a loaded machine:
+
+| Room | First 100 events | From the 200th |
+|---|---|---|
+| No gap | 14, 11, 12 | 14, 10, 11 |
+| Two gaps that stay open | 30, 19, 16 | 14, 12, 10 |
+| The same, and no member of ours may send | 33, 17, 16 | **35**, 10, 9 |
+
+The first run of the three was before a member would repeat a join. Every reader got each message once and in order.
+
+`everyday` does not pay: its withheld parents are fetched before their children are judged. Of 5,253 events at 150 a second, none opened a gap or could move.
 
 Two cheaper designs lost. A front's session knows what it has shown, but is lost with the front. Recording the syncs that *missed* the event, once it has moved, loses it for a device whose earlier sync was `limited`.
 

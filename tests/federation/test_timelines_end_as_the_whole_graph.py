@@ -7,6 +7,7 @@ from its inbox, and restarts. In the end everything arrives.
 
 from collections import Counter, deque
 from functools import partial
+from itertools import count
 
 import pytest
 
@@ -24,7 +25,7 @@ from cairn.rooms.write import moments
 from tests.oracle import graphs
 from tests.oracle.graphs import LEVELS, MEMBER, Author
 from tests.rigs.local import LocalCluster
-from tests.rooms.room_rig import facts, room_of, state_ids, whole_timeline
+from tests.rooms.room_rig import crash_at_pause, facts, room_of, state_ids, whole_timeline
 from tests.rooms.test_gaps_end_as_the_whole_graph import Story, contested_graph
 
 RELAY = "relay.test"
@@ -250,6 +251,20 @@ async def test_also_past_a_stale_extremity_or_a_freed_link(tmp_path, monkeypatch
 
 async def test_also_if_only_the_upgrade_lifts_soft_failures(tmp_path, monkeypatch):
     await run_upgraded(tmp_path, monkeypatch, "10", [2083, 2087, 2163, 2167])
+
+
+async def test_also_if_the_owner_dies_again_and_again_during_the_upgrade(tmp_path, monkeypatch):
+    judge_again, crashes = old_verdicts.judge_again, []
+
+    def interrupted(room):
+        for pause in count(step=3):
+            if crash_at_pause(pause, lambda _: judge_again(room), room.shard):
+                break
+            crashes.append(pause)
+
+    monkeypatch.setattr(old_verdicts, "judge_again", interrupted)
+    await run_upgraded(tmp_path, monkeypatch, "10", [2083, 2087, 2163, 2167])
+    assert len(crashes) > 100
 
 
 async def run_upgraded(tmp_path, monkeypatch, version, seeds):

@@ -14,8 +14,8 @@ MOD, EVE, TROLL = "@mod:peer.test", "@eve:evil.test", "@troll:evil.test"
 TOPIC, LEVELS = "m.room.topic", "m.room.power_levels"
 
 
-def peopled(shard, version="10"):
-    room = new_room(shard, version)
+def peopled(shard, version="10", name="a"):
+    room = new_room(shard, version, name)
     branch = Branch(room)
     receive(room, *map(branch.member, (MOD, EVE, TROLL)))
     with room.writing():

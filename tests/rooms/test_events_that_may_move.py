@@ -3,9 +3,11 @@
 import random
 from types import SimpleNamespace
 
+import pytest
+
 from cairn.rooms import upkeep
-from tests.rooms.room_rig import Branch, receive, say
-from tests.rooms.test_closing_gaps import EVE, across, peopled
+from tests.rooms.room_rig import ADA, Branch, receive, say
+from tests.rooms.test_closing_gaps import EVE, LEVELS, across, peopled
 
 NOBODY = "@nobody:evil.test"
 
@@ -35,7 +37,8 @@ def test_no_event_moves_unannounced(on_shard):
     on_shard(check)
 
 
-def test_a_gap_that_stays_open_does_not_make_the_room_suspect_for_ever(on_shard, monkeypatch):
+@pytest.mark.parametrize("kind", [upkeep.MERGE_EVENT, "m.room.member"])
+def test_a_gap_that_stays_open_does_not_make_the_room_suspect_for_ever(on_shard, monkeypatch, kind):
     """Nothing descends from a rejected event, and none of our members speaks."""
     monkeypatch.setattr(upkeep, "MAX_MOVABLE", 3)
 
@@ -43,16 +46,18 @@ def test_a_gap_that_stays_open_does_not_make_the_room_suspect_for_ever(on_shard,
         room = peopled(shard)
         start = say(room)
         with room.writing():
+            if kind != upkeep.MERGE_EVENT:
+                start = room.send(ADA, LEVELS, {"users": {EVE: 50}, "events_default": 50}, "")
             (aside := Branch(room, start)).say(EVE, "lost")
             across(room, aside.say(NOBODY), room.current)
             branch = Branch(room, start)
             suspects = receive(room, *(branch.say(EVE) for _ in range(4)))
             assert all(may_move(room, each.number) for each in suspects)
             upkeep.merge_extremities(shard)
-        assert room.event(room.last_number).type == upkeep.MERGE_EVENT
+        assert room.event(room.last_number).type == kind
         later, *_ = receive(room, Branch(room).say(EVE), *(branch.say(EVE) for _ in range(5)))
         assert not may_move(room, later.number)
         upkeep.merge_extremities(shard)
-        assert room.event(room.last_number).type != upkeep.MERGE_EVENT
+        assert room.event(room.last_number).type != kind
 
     on_shard(check)

@@ -8,9 +8,9 @@ from cairn.rooms.gaps.soft_failures import FAILURES
 from cairn.rooms.intake import stranded
 from cairn.rooms.model import Verdict
 from cairn.rooms.store.schema import LINKS
-from cairn.rooms.write import unjudged
+from cairn.rooms.write import parking, unjudged
 from cairn.rooms.write.moments import MOMENTS
-from tests.rooms.room_rig import ADA, Branch, facts, receive, say
+from tests.rooms.room_rig import ADA, Branch, facts, receive, say, state_ids
 from tests.rooms.test_closing_gaps import EVE, LEVELS, TROLL, across, fill, peopled
 
 NOBODY, NEW = "@nobody:evil.test", "@new:peer.test"
@@ -82,9 +82,9 @@ def test_a_late_parent_is_not_hidden_by_its_senders_leave(on_shard, are_neighbou
     on_shard(check)
 
 
-def hidden_by_a_stale_extremity(room):
+def hidden_by_a_stale_extremity(room, branch=None):
     """A user joins, and the room is closed. Resolved with the old extremity, the join is lost."""
-    branch = Branch(room)
+    branch = branch or Branch(room)
     gap = [branch.member(NEW), branch.event(ADA, "m.room.join_rules", {"join_rule": "invite"}, "")]
     with room.writing():
         room.add_outliers(gap)
@@ -119,6 +119,52 @@ def test_but_not_if_a_cut_has_freed_it_first(on_shard):
         fill(room, "pushed", *gap)
         assert verdicts(room, freed) == {Verdict.SOFT_FAILED}
         assert verdicts(room, kept) == {Verdict.ACCEPTED}
+
+    on_shard(check)
+
+
+def test_a_lifted_state_event_takes_effect_once_it_is_cited(on_shard):
+    def check(shard):
+        gap, _ = hidden_by_a_stale_extremity(room := peopled(shard))
+        receive(room, renaming := (branch := Branch(room)).member(NEW, displayname="New"))
+        assert verdicts(room, renaming) == {Verdict.SOFT_FAILED}
+        fill(room, "pushed", *gap)
+        assert verdicts(room, renaming) == {Verdict.ACCEPTED}
+        assert renaming.event_id not in room.extremities
+        receive(room, branch.say(TROLL))
+        assert state_ids(room)[renaming.key] == renaming.event_id
+
+    on_shard(check)
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+def test_beside_parked_extremities_the_present_state_must_allow_it_too(on_shard, has_left):
+    def check(shard):
+        start = say(room := peopled(shard))
+        crowd = [Branch(room, start).say(EVE, str(n)) for n in range(parking.MAX_TIPS + 1)]
+        receive(room, *crowd)
+        branch = Branch(room, start)
+        merges = [branch.say(EVE, also=[each.event_id]) for each in crowd]
+        gap, hidden = hidden_by_a_stale_extremity(room, branch)
+        if has_left:
+            receive(room, branch.member(NEW, "leave"), branch.say(TROLL))
+        fill(room, "scrollback", *merges, *gap)
+        assert verdicts(room, *hidden) == {Verdict.SOFT_FAILED if has_left else Verdict.ACCEPTED}
+
+    on_shard(check)
+
+
+def test_where_senders_choose_ids_a_gap_from_before_a_ban_lets_in_only_its_parent(on_shard):
+    """Nothing shows whether that parent was written before the ban."""
+
+    def check(shard):
+        branch = Branch(room := peopled(shard, "2"))
+        parent, child, later = (branch.say(TROLL) for _ in range(3))
+        across(room, child, room.current)
+        receive(room, Branch(room).member(TROLL, "ban", ADA))
+        receive(room, later, parent)
+        assert verdicts(room, parent) == {Verdict.ACCEPTED}
+        assert verdicts(room, later) == {Verdict.SOFT_FAILED}
 
     on_shard(check)
 

@@ -1,7 +1,7 @@
 """Background work on open rooms: merging extremities, and letting go of what is no longer used."""
 
 from contextlib import suppress
-from itertools import islice
+from itertools import islice, product
 
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.operations import job
@@ -56,14 +56,27 @@ def merge_extremities(shard: Shard) -> None:
 
 
 def _speak_after_gap(room: Room) -> None:
-    """No gap can move an event that descends from a later one of ours."""
+    """No gap can move an event that descends from a later one of ours.
+
+    Where no member may send an empty event, one repeats their join.
+    """
     with room.writing():
-        for user_id, _ in _senders(room):
+        for type, (user_id, number) in product((MERGE_EVENT, MEMBER), _senders(room)):
+            if room.head.movable_count is None:
+                break
             with suppress(MatrixError):
-                if room.head.movable_count is not None:
-                    room.send(user_id, MERGE_EVENT, {})
-        room.head.movable_count = None
-        room.save_head()
+                if type == MEMBER:
+                    room.send(user_id, type, _same_join(room, number), user_id)
+                else:
+                    room.send(user_id, type, {})
+        if room.head.movable_count:  # The refusal may pass, as when the room is frozen.
+            room.head.movable_count = 0
+            room.save_head()
+
+
+def _same_join(room: Room, number: int) -> JsonObject:
+    content = room.event(number).content
+    return {key: value for key, value in content.items() if key != JOIN_AUTHORISER}
 
 
 def _senders(room: Room) -> list[tuple[str, int]]:
@@ -91,9 +104,7 @@ def _try_senders(room: Room) -> None:
         return
     if _is_costly(room) and len(parking.citable(room, MAX_CITED_PARENTS)) == MAX_CITED_PARENTS:
         for user_id, number in members:
-            content = room.event(number).content
-            content = {key: value for key, value in content.items() if key != JOIN_AUTHORISER}
-            if _cite_all(room, user_id, MEMBER, content, user_id):
+            if _cite_all(room, user_id, MEMBER, _same_join(room, number), user_id):
                 return
 
 

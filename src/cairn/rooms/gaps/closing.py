@@ -5,8 +5,9 @@ that a peer gave for the gap is compared with the one that we can now work out:
 
 - They agree. The extremities behind the parent go, as the child's state stands for them.
 - They differ. The child and its descendants are judged again, and then those extremities go.
-- They differ, but ours rests on a later word of some peer, or the child has been compacted. The
-  parent is treated as a fork of its own, so that a false state cannot take away what it holds.
+- They differ, but ours rests on a later word of some peer, or the child or a descendant has been
+  compacted. The parent is treated as a fork of its own, so that a false state cannot take away what
+  it holds.
 - They differ, and very many events have come since. The parent is such a fork only until
   `long_corrections` has judged them all again.
 
@@ -15,11 +16,12 @@ A better word for the state, in place of the first, is compared in the same way.
 Every step is harmless to repeat, so whoever next writes to the room finishes the work.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from functools import partial
 
 from cairn.protocol.versions import EventIds
-from cairn.rooms.gaps import latecomers, long_corrections, restating, soft_failures
-from cairn.rooms.model import ACCEPTED, StateVersion
+from cairn.rooms.gaps import disputes, latecomers, long_corrections, restating, soft_failures
+from cairn.rooms.model import ACCEPTED
 from cairn.rooms.past.amended_states import amended_after
 from cairn.rooms.store.head import Tip
 from cairn.rooms.store.record import PLACED, Record
@@ -42,15 +44,18 @@ def check_next(room: StoredRoom) -> None:
     else:
         if since := latecomers.overtaken_at(room, number):
             for each in latecomers.pardon_ancestors(room, since, arrived.values()):
-                soft_failures.note(room, since - 1, each)
+                soft_failures.note_past(room, since - 1, each)
         _compare(room, number, given, arrived)
 
 
 def _compare(room: StoredRoom, number: int, given: Given, arrived: dict[str, Record]) -> None:
     cursor, has_begun = room.order.cursor_of(number), room.head.is_restating
+    is_fixed = _is_fixed(room, number, given)
     if given.word is Word.JOIN or _agrees(room, number, given, arrived):
+        if is_fixed and given.word is not Word.JOIN:
+            fix_states(room, arrived.values())
         _join_up(room, arrived, restating.Restated())
-    elif room.order.is_behind_cut(cursor) and not has_begun:
+    elif is_fixed and not has_begun:
         _keep_apart(room, number, given, arrived, None)
     elif arrived and (obstacle := _later_word(room, number, given)):
         _keep_apart(room, number, given, arrived, obstacle)
@@ -58,9 +63,19 @@ def _compare(room: StoredRoom, number: int, given: Given, arrived: dict[str, Rec
         _join_up(room, arrived, restating.restate(room, number, arrived))
     else:
         covered = provisional.covered_by(room, arrived.values())
-        long_corrections.begin(room, cursor, sorted(covered) if given.counts else [])
-        provisional.add_behind(room, number, covered)
+        long_corrections.begin(room, cursor)
+        given.behind = sorted(covered.union(given.behind))
         _keep_apart(room, number, given, arrived, None)
+
+
+def fix_states(room: StoredRoom, parents: Iterable[Record]) -> None:
+    """For an event that takes its state from these parents, and cannot be judged again. Pauses."""
+    provisional.fix_words_behind(room, parents)
+    long_corrections.keep_forks(room)
+
+
+def _is_fixed(room: StoredRoom, number: int, given: Given) -> bool:
+    return given.is_fixed or room.order.is_behind_cut(room.order.cursor_of(number))
 
 
 def skip_next(room: StoredRoom) -> None:
@@ -70,15 +85,13 @@ def skip_next(room: StoredRoom) -> None:
 
 
 def _agrees(room: StoredRoom, number: int, given: Given, arrived: dict[str, Record]) -> bool:
-    def are_equal(one: StateVersion, other: StateVersion) -> bool:
-        return one == other or not any(room.history.turnover(one, other))
-
+    are_equal = partial(disputes.are_equal, room)
     if room.head.is_restating:
         return False  # The child may be right by now, and its descendants not.
     record = room.events.record(number)
     if record is None:
         return all(are_equal(given.states[k], amended_after(room, v)) for k, v in arrived.items())
-    before = restating.state_from_parents(room, record, given.parents, given, arrived)
+    before = disputes.state_from_parents(room, record, given.parents, given, arrived)
     return are_equal(record.before, before)
 
 
@@ -118,7 +131,8 @@ def _later_word(room: StoredRoom, number: int, given: Given) -> int:
                 provisional.save(
                     room, record.number, provisional.awaiting(room, record.number, parent)
                 )
-        if (other := provisional.given_for(room, record.number)) and other.word is not Word.JOIN:
+        other = provisional.given_for(room, record.number)
+        if other and other.states and other.word is not Word.JOIN:
             return record.number
     return 0
 
@@ -137,9 +151,10 @@ def _join_up(room: StoredRoom, arrived: dict[str, Record], restated: restating.R
         raise RuntimeError(f"{room.room_id} has lost what it was told of event {number}")
     if given.counts or number in counting:
         counting = counting | covered
-    if room.head.is_restating or not room.order.is_behind_cut(room.order.cursor_of(number)):
+    if room.head.is_restating or not _is_fixed(room, number, given):
         DISPUTED.delete(room.shard, room.events.key(number))
-    soft_failures.follow_closing(room, number, arrived.values())
+    corrected = {tip.number for tip in restated.tips}
+    soft_failures.follow_closing(room, number, arrived.values(), corrected)
 
     def finish() -> None:
         provisional.list_behind(room, number, covered)

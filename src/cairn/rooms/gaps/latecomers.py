@@ -15,6 +15,7 @@ from collections.abc import Iterable, Mapping
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER, StateKey
+from cairn.rooms.gaps.disputes import is_unfounded
 from cairn.rooms.model import EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
 from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import DISPLACED, PLACED, VERDICT, Record
@@ -131,7 +132,8 @@ def pardon_ancestors(room: StoredRoom, since: int, parents: Iterable[Record]) ->
         record = room.events.kept_record(number)
         if overtaken_at(room, number) > since:
             provisional.note_counted_earlier(room, number, since)
-        if record.before == then or not informed.isdisjoint(parent_numbers):
+        inherits = not (informed.isdisjoint(parent_numbers) or is_unfounded(room, number))
+        if inherits or record.before == then:
             informed.add(number)  # It follows all that we knew then, so its own state is the newer.
         entry = room.entry(number) if record.verdict is SOFT_FAILED else None
         if then is not None and entry and came_after(room, number, since):

@@ -9,7 +9,7 @@ Events that the false state refused are shown at the end. Unlike in `restating`,
 extremity: after so long, one that nothing descends from has been left behind by the room.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from itertools import islice
 
 from msgspec import Struct
@@ -22,15 +22,13 @@ from cairn.rooms.store.head import Tip
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import extremities, provisional
-from cairn.rooms.write.provisional import Word
+from cairn.rooms.write.provisional import GIVEN, Given, Word
 
 SLICE_EVENTS = 1000
 
 
 class Correction(Struct, array_like=True):
     next: Cursor
-    apart: list[int]
-    """The parents that are extremities only until the end."""
 
 
 _UNTIL_DONE = Retention(Keep.COMPACTED, "Until the correction has reached the room's last event.")
@@ -40,10 +38,9 @@ REFUSED = Records(182, "events refused on a false state", bool, _UNTIL_DONE)
 """By room and event number."""
 
 
-def begin(room: StoredRoom, start: Cursor, apart: list[int]) -> None:
-    old = CORRECTIONS.get(room.shard, room.room_id) or Correction(start, [])
-    new = Correction(min(start, old.next), sorted({*old.apart, *apart}))
-    CORRECTIONS.put(room.shard, room.room_id, value=new)
+def begin(room: StoredRoom, start: Cursor) -> None:
+    old = CORRECTIONS.get(room.shard, room.room_id) or Correction(start)
+    CORRECTIONS.put(room.shard, room.room_id, value=Correction(min(start, old.next)))
 
 
 def next_slot(room: StoredRoom) -> int:
@@ -55,7 +52,14 @@ def next_slot(room: StoredRoom) -> int:
 def note_move(room: StoredRoom, place: Cursor) -> None:
     """An event that moves back into a gap may have yet to be corrected."""
     if place >= room.cut and CORRECTIONS.get(room.shard, room.room_id) is not None:
-        begin(room, place, [])
+        begin(room, place)
+
+
+def keep_forks(room: StoredRoom) -> None:
+    """A compacted event has taken a state that may be false, and will not be corrected. Pauses."""
+    for number, given in _children(room) if next_slot(room) else ():
+        given.behind = []
+        provisional.save(room, number, given)
 
 
 def advance(room: StoredRoom, settle: Callable[[StoredRoom], None]) -> None:
@@ -63,26 +67,47 @@ def advance(room: StoredRoom, settle: Callable[[StoredRoom], None]) -> None:
     if (correction := CORRECTIONS.get(room.shard, room.room_id)) is None:
         return
     if correction.next < room.cut:  # A cut was under way when the parent came.
-        correction = Correction(room.cut, [])
+        correction = Correction(room.cut)
     entries = list(islice(restating.entries_from(room, correction.next), SLICE_EVENTS))
     restating.forget_cached_states(room)
     tips = [tip for entry in entries if (tip := _correct(room, entry))]
     restating.forget_cached_states(room)
     is_at_end = len(entries) < SLICE_EVENTS
-    rest = Correction(
-        (entries[-1].cursor or b"") + b"\0" if entries else correction.next,
-        [] if is_at_end else correction.apart,
-    )
-    gone = set(correction.apart).difference(rest.apart)
-    extremities.replace(
-        room,
-        gone,
-        [tip for tip in tips if tip.number not in gone],
-        lambda: CORRECTIONS.put(room.shard, room.room_id, value=rest),
-    )
+    rest = Correction((entries[-1].cursor or b"") + b"\0" if entries else correction.next)
+    children = dict(_children(room)) if is_at_end else {}
+    gone = _stale(room, children)
+
+    def finish() -> None:
+        CORRECTIONS.put(room.shard, room.room_id, value=rest)
+        for number, given in children.items():
+            provisional.add_behind(room, number, given.behind)
+            given.behind = []
+            provisional.save(room, number, given)
+        provisional.note_counting(room, gone, 0)
+        room.save_head()
+
+    extremities.replace(room, gone, [tip for tip in tips if tip.number not in gone], finish)
     settle(room)
     if is_at_end and not _show_some_refused(room):
         CORRECTIONS.delete(room.shard, room.room_id)
+
+
+def _children(room: StoredRoom) -> Iterator[tuple[int, Given]]:
+    """The events whose false states began this correction. Pauses."""
+    for key, given in GIVEN.under(room.shard, room.room_id):
+        if given.behind:
+            yield parts_of(key, int)[0], given
+        room.shard.pause()
+
+
+def _stale(room: StoredRoom, children: dict[int, Given]) -> set[int]:
+    """What lies behind those that count. One child can lie behind another."""
+    found, pending = set[int](), [number for number, given in children.items() if given.counts]
+    while pending:
+        behind = filter(None, map(room.events.record, children[pending.pop()].behind))
+        found |= (new := provisional.covered_by(room, behind) - found)
+        pending += new & children.keys()
+    return found
 
 
 def _correct(room: StoredRoom, entry: Entry) -> Tip | None:

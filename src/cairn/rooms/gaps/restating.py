@@ -5,11 +5,12 @@ after all, if the corrected current state allows it. One that it wrongly allowed
 and stays so, but leaves the state as it was.
 """
 
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Container, Iterator
 
 from msgspec import Struct
 
 from cairn.rooms.gaps import latecomers
+from cairn.rooms.gaps.disputes import state_from_parents
 from cairn.rooms.model import ACCEPTED, END, REJECTED, SOFT_FAILED, Cursor, Entry, StateVersion
 from cairn.rooms.past.amended_states import amended_after
 from cairn.rooms.store.head import Tip
@@ -50,28 +51,6 @@ def forget_cached_states(room: StoredRoom) -> None:
     room.save_head()
     room.resolvers.forget()
     room.order.insertions += 1
-
-
-def state_from_parents(
-    room: StoredRoom,
-    record: Record,
-    parents: Sequence[str],
-    given: Given | None,
-    arrived: Container[str] = (),
-) -> StateVersion:
-    """A peer's word holds for the parents that it has yet to be compared with, but `arrived`."""
-    said = {k: state for k, state in given.states.items() if k not in arrived} if given else {}
-    if given and said and given.word is Word.EVENT:
-        return record.before
-    if given and said and given.word is Word.REVISED:
-        return next(iter(said.values()))
-    states = set(said.values())
-    for event_id in parents:
-        if event_id not in said:
-            parent = room.events.find(event_id)
-            is_known = parent is not None and parent.flags & PLACED
-            states.add(amended_after(room, parent) if parent and is_known else record.before)
-    return state_before(room, states)
 
 
 def restate(room: StoredRoom, number: int, arrived: Container[str]) -> Restated:

@@ -5,6 +5,9 @@ back state that they replaced. So each soft failure is noted with the moment who
 the event. When a gap closes, the event is tested again by that moment's extremities, less those
 that have proved to be ancestors of the event or of each other.
 
+A moment does not list parked extremities. If it had any, the present ones stand in for them: the
+event must also pass as if it came now.
+
 An event that passes is shown, but becomes no extremity: the state must not depend on whether a cut
 has freed it first.
 """
@@ -15,11 +18,10 @@ from functools import partial
 from msgspec import Struct
 
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
-from cairn.rooms.gaps import latecomers
-from cairn.rooms.model import SOFT_FAILED
+from cairn.rooms.gaps import disputes, latecomers
+from cairn.rooms.model import SOFT_FAILED, StateVersion
 from cairn.rooms.past.amended_states import amended_after
 from cairn.rooms.store.record import Record
-from cairn.rooms.store.schema import DISPUTED
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import links, moments, parking, provisional
 from cairn.rooms.write.arrival import Arrival, check_auth_events, state_before
@@ -42,9 +44,29 @@ FAILURES = Records(
 """By room, moment and event number."""
 
 
+class Closing(Struct):
+    """What a gap that is being closed has yet to change."""
+
+    child: int = 0
+    """The event that no longer rests on a peer's word."""
+    stale: set[int] = set()
+    corrected: set[int] = set()
+    """The extremities whose records have truer states than the head."""
+
+
 def note(room: StoredRoom, at: int, number: int, followed: Collection[int] = ()) -> None:
     if moments.note(room, at):
         FAILURES.put(room.shard, room.room_id, at, number, value=Failure(list(followed)))
+
+
+def note_past(room: StoredRoom, at: int, number: int) -> None:
+    """For a moment that may be from format 5, whose state alone shows what was parked. Pauses."""
+    is_new = MOMENTS.get(room.shard, room.room_id, at) is None
+    if is_new and (moment := moments.recall(room, at)):
+        listed = state_before(room, _states_after(room, moment.tips) or {moment.state})
+        moment.has_parked |= not disputes.are_equal(room, listed, moment.state)
+        MOMENTS.put(room.shard, room.room_id, at, value=moment)
+    note(room, at, number)
 
 
 def noted(room: StoredRoom) -> Iterator[tuple[int, int]]:
@@ -54,11 +76,20 @@ def noted(room: StoredRoom) -> Iterator[tuple[int, int]]:
         room.shard.pause()
 
 
-def follow_closing(room: StoredRoom, child: int, parents: Collection[Record]) -> None:
+def follow_closing(
+    room: StoredRoom, child: int, parents: Collection[Record], corrected: set[int]
+) -> None:
     """For a child whose state stands for these parents, which have arrived. Pauses."""
-    shard, since = room.shard, latecomers.overtaken_at(room, child)
-    walk = links.late_ancestors(room, parents, since or room.head.last, partial(_is_disputed, room))
+    shard, since = room.shard, _trusted_from(room, child)
+    walk = links.late_ancestors(
+        room, parents, since or room.head.last, partial(disputes.is_disputed, room)
+    )
     behind = {parent.number for parent in parents}.union(*walk.values())
+    for number in behind if since else ():
+        if other := provisional.given_for(room, number):
+            other.trusted_from = min(_trusted_from(room, number) or since, since)
+            provisional.save(room, number, other)
+        shard.pause()
     first, touched = min([*behind, (since or room.head.last) - 1]), set[int]()
     is_parked = bool(room.head.parked and parking.parked_among(room, behind))
     for key, moment in MOMENTS.under(shard, room.room_id, start=(first,)):
@@ -79,62 +110,75 @@ def follow_closing(room: StoredRoom, child: int, parents: Collection[Record]) ->
     place = room.order.cursor_of(child)
     given = provisional.given_for(room, child)
     is_closed = given is None or len(given.states) <= len(parents)
-    retry(room, [each for each in noted(room) if is_due(*each)], behind, child if is_closed else 0)
+    due = [each for each in noted(room) if is_due(*each)]
+    retry(room, due, Closing(child if is_closed else 0, behind if since else set(), corrected))
 
 
-def retry(
-    room: StoredRoom, failures: list[tuple[int, int]], stale: set[int], closed: int = 0
-) -> None:
-    """Show those that pass now. Pauses.
+def _trusted_from(room: StoredRoom, child: int) -> int:
+    """The event number from which some extremity's state has rested on the child's, or 0."""
+    given = provisional.given_for(room, child)
+    return (given and given.trusted_from) or latecomers.overtaken_at(room, child)
 
-    A gap that is being closed has yet to lose its `stale` extremities, and its child's word.
-    """
+
+def retry(room: StoredRoom, failures: list[tuple[int, int]], closing: Closing) -> None:
+    """Show those that pass now. Pauses."""
     shard, tips_behind = room.shard, dict[int, set[int]]()
     known = {at: MOMENTS.get(shard, room.room_id, at) for at, _ in failures}
     watched = {number for moment in known.values() if moment for number in moment.tips}
+    watched.update(tip.number for tip in room.head.tips)
 
     def stops_at(number: int) -> bool:
         # The walk for an earlier moment has gone further back, so its results can be used.
-        if number in tips_behind or _is_disputed(room, number):
-            return True
-        given = None if number == closed else provisional.given_for(room, number)
-        return bool(given and given.states)
+        is_in_doubt = disputes.is_disputed if number == closing.child else disputes.is_unfounded
+        return number in tips_behind or is_in_doubt(room, number)
 
     for at, number in failures:
         record, moment = room.events.record(number), known[at]
         failure = FAILURES.get(shard, room.room_id, at, number)
         if record and moment and failure and record.verdict is SOFT_FAILED:
             for each, parents in links.late_ancestors(room, [record], at, stops_at).items():
+                watched.update(parking.parked_among(room, parents) if room.head.parked else ())
                 inherited = (tips_behind.get(parent, ()) for parent in parents)
                 tips_behind[each] = watched.intersection(parents).union(*inherited)
-            forks = set(moment.tips).difference(tips_behind.get(number, ()))
+            forks = set(moment.tips) - (own := tips_behind.get(number, set()))
             had_stale = moment.had_stale or set(moment.tips).difference(forks, failure.followed)
             if had_stale and (moment.has_parked or failure.forks_tried != len(forks)):
-                if _passes(room, record, moment, forks, stale):
+                is_barred = moment.has_parked and not _passes_now(room, record, own, closing)
+                if not is_barred and _passes(room, record, moment, forks):
                     shard.atomically(latecomers.show, room, number)
                 failure.forks_tried = len(forks)
                 FAILURES.put(shard, room.room_id, at, number, value=failure)
         shard.pause()
 
 
-def _is_disputed(room: StoredRoom, number: int) -> bool:
-    return DISPUTED.get(room.shard, room.events.key(number)) is not None
+def _states_after(room: StoredRoom, numbers: Collection[int]) -> set[StateVersion] | None:
+    """None if one of the events has expired."""
+    records = list(map(room.events.record, numbers))
+    return None if None in records else {amended_after(room, each) for each in records if each}
 
 
-def _passes(
-    room: StoredRoom, record: Record, moment: Moment, tips: set[int], stale: set[int]
-) -> bool:
+def _passes(room: StoredRoom, record: Record, moment: Moment, tips: set[int]) -> bool:
     """The test is the one for an event across a gap, so a sender gains nothing new by a gap."""
-    forks = list(map(room.events.record, tips))
-    if None in forks or (entry := room.entry(record.number)) is None:
+    if (forks := _states_after(room, tips)) is None or (entry := room.entry(record.number)) is None:
         return False
     arrival = Arrival(event := entry.event, b"", record)
     if check_auth_events(room, arrival) or latecomers.ignores_removal(room, arrival, moment.state):
         return False
-    states = {record.before, *(amended_after(room, fork) for fork in forks if fork)}
-    states.update(parking.states_without(room, stale) if moment.has_parked else ())
-    then = state_before(room, states)
+    then = state_before(room, {record.before, *forks})
     return latecomers.allows(room, event, then) and latecomers.is_excused(room, event, record, then)
+
+
+def _passes_now(room: StoredRoom, record: Record, behind: set[int], closing: Closing) -> bool:
+    """By the present extremities, less those `behind` the event."""
+    stale = closing.stale | behind
+    listed = closing.corrected.union(tip.number for tip in room.head.tips) - stale
+    if (states := _states_after(room, listed)) is None or not (entry := room.entry(record.number)):
+        return False
+    arrival = Arrival(entry.event, b"", record)
+    if check_auth_events(room, arrival) or latecomers.ignores_removal(room, arrival, room.current):
+        return False
+    states.update(parking.states_without(room, stale | closing.corrected))
+    return latecomers.allows(room, entry.event, state_before(room, {record.before, *states}))
 
 
 def forget_compacted(room: StoredRoom) -> None:

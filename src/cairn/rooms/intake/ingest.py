@@ -8,7 +8,14 @@ from cairn.protocol.building import MAX_PREV_EVENTS, TOO_MANY_PARENTS
 from cairn.protocol.events import Event
 from cairn.protocol.names import ALIASES
 from cairn.protocol.visibility import visible
-from cairn.rooms.gaps import expired, latecomers, long_corrections, restating, soft_failures
+from cairn.rooms.gaps import (
+    closing,
+    expired,
+    latecomers,
+    long_corrections,
+    restating,
+    soft_failures,
+)
 from cairn.rooms.gaps.passed_over import note_passed_over
 from cairn.rooms.intake.settling import settle
 from cairn.rooms.model import (
@@ -111,7 +118,9 @@ def _admit_shown(room: StoredRoom, arrival: Arrival, record: Record, is_pushed: 
     setting = precautions.visibility_in(room, PastState(record.before), record.number)
     is_open = visible(setting, None, joined_later=True)
     arrival.has_new_readers = not is_open and arrival.before != record.before
-    is_tip = is_pushed and not room.order.is_behind_cut(cursor)
+    if is_compacted := room.order.is_behind_cut(cursor):
+        closing.fix_states(room, arrival.parents)
+    is_tip = is_pushed and not is_compacted
     admit(room, arrival, is_tip and not (room.is_unmergeable and _is_surplus_fork(room, arrival)))
     return Received(arrival.verdict, record.number, arrival.reason)
 

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 from cairn.protocol.identifiers import server_of
 from cairn.rooms import upkeep
-from cairn.rooms.gaps import restating
+from cairn.rooms.gaps import disputes
 from cairn.rooms.model import ACCEPTED, END, Entry
 from cairn.rooms.room import Room
 from cairn.rooms.store.event_store import LIVE
@@ -72,7 +72,7 @@ def _has_true_state(room: Room, entry: Entry) -> bool:
         record, given = room.events.record(entry.number), provisional.given_for(room, entry.number)
         if record is None or (given and given.states):
             return False
-        before = restating.state_from_parents(room, record, parents, given)
+        before = disputes.state_from_parents(room, record, parents, given)
         return not any(room.history.turnover(record.before, before))
 
 

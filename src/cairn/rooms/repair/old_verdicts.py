@@ -9,7 +9,7 @@ from functools import partial, reduce
 from operator import or_
 
 from cairn.protocol.events import Event
-from cairn.rooms.gaps import latecomers, soft_failures
+from cairn.rooms.gaps import disputes, latecomers, soft_failures
 from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.intake import stranded
 from cairn.rooms.intake.ingest import oldest_first
@@ -18,9 +18,9 @@ from cairn.rooms.model import ACCEPTED, END, SOFT_FAILED, START, Cursor
 from cairn.rooms.room import Room
 from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import DISPLACED, KIND, MARK, PLACED, Record, decode_record
-from cairn.rooms.store.schema import NUMBER_BYTES, PINNED, PLACES, RECORDS
+from cairn.rooms.store.schema import DISPUTED, NUMBER_BYTES, PINNED, PLACES, RECORDS
 from cairn.rooms.store.timeline import MAX_PAGE, GapFiller
-from cairn.rooms.write import extremities, links, moments, unjudged
+from cairn.rooms.write import extremities, links, moments, provisional, unjudged
 from cairn.rooms.write.arrival import Arrival
 from cairn.rooms.write.revising import announce
 from cairn.rooms.write.storing import commit_withdrawal
@@ -30,6 +30,8 @@ def judge_again(room: Room) -> None:
     if room.head.gaps:
         room.order.doubt_before(room.head.last + 1)
         room.save_head()
+    if has_had_gap := room.head.gap_depth or room.head.gap_opened_ms:
+        _mark_disputed(room)
     shown, hidden, buried = list[int](), list[int](), list[int]()
     for record in _uncompacted(room):
         if record.is_stranded:
@@ -43,10 +45,24 @@ def judge_again(room: Room) -> None:
         _unbury(room, buried)
     if shown:
         _check_shown(room, shown)
-    if hidden and (room.head.gap_depth or room.head.gap_opened_ms):
+    if hidden and has_had_gap:
         _check_hidden(room, hidden)
     room.head.has_old_verdicts = False
     room.save_head()
+
+
+def _mark_disputed(room: Room) -> None:
+    """Format 5 kept no mark of a false state that a late parent could not correct."""
+    end = room.events.key(room.head.last)
+    for key, row in RECORDS.under(room.shard, room.prefix, room.events.key(room.head.horizon + 1)):
+        if key > end:
+            break
+        if row[0] & PLACED and not decode_record(number := int.from_bytes(key[-8:]), row).reach:
+            with room.writing():
+                record = room.events.record(number)
+                if record and disputes.is_contradicted(room, record):
+                    DISPUTED.put(room.shard, key, b"\1")
+        room.shard.pause()
 
 
 def _uncompacted(room: Room) -> Iterator[Record]:
@@ -101,6 +117,7 @@ def _put_in_front(room: Room, event: Event, number: int) -> None:
     room.events.save(record)
     if missing := stranded.parents_without_place(room, event):
         order.open_gap(number, event.depth, cursor, missing)
+    provisional.fix_word(room, number)
     announce(room, record)
 
 
@@ -162,7 +179,8 @@ def _check_hidden(room: Room, numbers: list[int]) -> None:
         for tip in moment.tips if moment else ():
             tip_of[tip] = tip_of.get(tip, 0) | bits[at]
     low = min(map(room.order.cursor_of, tip_of), default=END)
-    walk = _from_descendants(room, low, lambda record: tip_of.get(record.number, 0), or_)
+    stops_at = partial(disputes.is_unfounded, room)
+    walk = _from_descendants(room, low, lambda each: tip_of.get(each.number, 0), or_, stops_at)
     stale_at = {record.number: found for record, found in walk if record.number in tip_of}
     for at in known:
         with room.writing():
@@ -172,7 +190,7 @@ def _check_hidden(room: Room, numbers: list[int]) -> None:
                 moments.MOMENTS.put(room.shard, room.room_id, at, value=moment)
         room.shard.pause()
     with room.writing():
-        soft_failures.retry(room, sorted(failures), set())
+        soft_failures.retry(room, sorted(failures), soft_failures.Closing())
 
 
 def _note_failure(room: Room, number: int, since: int) -> list[tuple[int, int]]:
@@ -185,7 +203,7 @@ def _note_failure(room: Room, number: int, since: int) -> list[tuple[int, int]]:
         if then is not None and latecomers.is_excused(room, entry.event, record, then):
             room.shard.atomically(latecomers.show, room, number)
             return []
-    soft_failures.note(room, at, number)
+    soft_failures.note_past(room, at, number)
     return [(at, number)]
 
 
@@ -201,7 +219,11 @@ def _counted_from(room: Room, record: Record) -> int:
 
 
 def _from_descendants(
-    room: Room, low: Cursor, value_of: Callable[[Record], int], merge: Callable[[int, int], int]
+    room: Room,
+    low: Cursor,
+    value_of: Callable[[Record], int],
+    merge: Callable[[int, int], int],
+    stops_at: Callable[[int], bool] = lambda _: False,
 ) -> Iterator[tuple[Record, int]]:
     """The judged events from `low` on, and their parents, each with its descendants' values.
 
@@ -214,7 +236,8 @@ def _from_descendants(
             if record.flags & PLACED:
                 yield record, (above := inherited.pop(record.number, 0))
                 values = list(filter(None, (above, value_of(record))))
-                for parent in links.parents_of(room, record) if values else ():
+                goes_on = values and not stops_at(record.number)
+                for parent in links.parents_of(room, record) if goes_on else ():
                     held = inherited.get(parent.number, values[0])
                     inherited[parent.number] = reduce(merge, values, held)
         high = rows[-1][0]

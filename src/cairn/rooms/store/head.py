@@ -152,6 +152,8 @@ class Head(Struct, array_like=True):
     """No later event's record has `may_move`."""
     movable_count: int | None = None
     """How many such events have come since a gap. None once an event of ours has followed it."""
+    unparked_at: int = 0
+    """The last event number when an extremity last ceased to be parked."""
 
     def tip_states(self) -> set[StateVersion]:
         """The states whose resolution is the current one."""

@@ -17,7 +17,7 @@ class Moment(Struct, array_like=True):
     state: StateVersion
     """What was current."""
     has_parked: bool
-    """The room had more extremities than it lists."""
+    """The room may have had more extremities than it lists."""
     had_stale: bool = False
 
 
@@ -34,11 +34,16 @@ def note(room: StoredRoom, at: int) -> bool:
     """Whether the moment has a row now. One that a cut has passed can no longer get one."""
     if MOMENTS.get(room.shard, room.room_id, at) is not None:
         return True
+    if moment := recall(room, at):
+        MOMENTS.put(room.shard, room.room_id, at, value=moment)
+    return moment is not None
+
+
+def recall(room: StoredRoom, at: int) -> Moment | None:
     if at < room.head.cut or not (state := room.events.current_at(at)):
-        return False
+        return None
     tips = list(filter(None, extremities_at(room, at)))
-    MOMENTS.put(room.shard, room.room_id, at, value=Moment(tips, state, bool(room.head.parked)))
-    return True
+    return Moment(tips, state, bool(room.head.parked) or at <= room.head.unparked_at)
 
 
 def extremities_at(room: StoredRoom, at: int) -> list[int]:

@@ -91,6 +91,7 @@ def remove(room: StoredRoom, covered: set[int]) -> None:
     taken = parked_among(room, covered)
     for number in taken:
         PARKED.delete(room.shard, room.events.key(number))
+        room.head.unparked_at = room.head.last
     counts = Counter(taken.values())
     for group in room.head.parked:
         group.count -= counts[group.id]

@@ -48,6 +48,12 @@ class Given(Struct, array_like=True):
     """Descendants that cannot be corrected while this event's own state is a peer's word."""
     counts_from: int = 0
     """If it counts, the event number from which it has. Zero before format 6."""
+    is_fixed: bool = False
+    """A compacted descendant rests on the word, so no correction could reach all who do."""
+    trusted_from: int = 0
+    """Like `counts_from`, but not by way of a disputed state. Zero if the two are the same."""
+    behind: list[int] = []
+    """What lies behind its parents, and must count until a long correction has ended."""
 
 
 GIVEN = Records(
@@ -67,7 +73,7 @@ def save(room: StoredRoom, number: int, given: Given) -> None:
     """The caller saves the head."""
     if not given.states:
         room.head.heirs.pop(number, None)
-    if given.states or given.word is Word.JOIN:
+    if given.states or given.behind or given.word is Word.JOIN:
         GIVEN.put(room.shard, room.room_id, number, value=given)
     else:
         GIVEN.delete(room.shard, room.room_id, number)
@@ -86,6 +92,25 @@ def awaiting(room: StoredRoom, number: int, parent_id: str) -> Given:
             given.word = Word.JOIN if is_ours else Word.PARENTS
     given.states[parent_id] = room.current if record is None else record.before
     return given
+
+
+def fix_words_behind(room: StoredRoom, parents: Iterable[Record]) -> None:
+    """Those of these events and their ancestors, as far back as the cut. Pauses."""
+    pending, seen = list(parents), set[int]()
+    while pending:
+        number = pending.pop().number
+        if number not in seen and not room.order.is_behind_cut(room.order.cursor_of(number)):
+            seen.add(number)
+            fix_word(room, number)
+            cited = entry.event.prev_events if (entry := room.entry(number)) else ()
+            pending += (each for each in map(room.events.find, cited) if each and each.has_place)
+        room.shard.pause()
+
+
+def fix_word(room: StoredRoom, number: int) -> None:
+    if given := given_for(room, number):
+        given.is_fixed = True
+        save(room, number, given)
 
 
 def judged(room: StoredRoom, children: Iterable[int]) -> list[int]:
@@ -159,6 +184,7 @@ def note_counting(
 
 def note_counted_earlier(room: StoredRoom, number: int, since: int) -> None:
     if (given := given_for(room, number)) is not None:
+        given.trusted_from = given.trusted_from or given.counts_from or number
         given.counts_from = since
         save(room, number, given)
 

@@ -275,11 +275,10 @@ def _move_tips(
     head.tips, head.target = tips, outcome.target
     if head.parked:
         parking.remove(room, outcome.covered)
-    if head.gaps:
-        for parent in arrival.parents:
-            if head.heirs or parent.flags & (VERDICT | DISPLACED):
-                provisional.note_counting(room, outcome.covered, number)
-                break
+    for parent in arrival.parents:
+        if parent.flags & (VERDICT | DISPLACED) or (head.gaps and head.heirs):
+            provisional.note_counting(room, outcome.covered, number)
+            break
     if outcome.equal:
         current.repoint_tips(room, outcome.equal)
         if outcome.after in outcome.equal:
