@@ -90,6 +90,35 @@ def document_of(key):
     )
 
 
+async def test_a_slow_read_of_stored_keys_does_not_erase_a_key_that_was_fetched_meanwhile():
+    """An event whose key is missing after its owner has answered is refused as a forgery."""
+    key, others = SigningKey.generate("owner.test"), []
+    has_read, may_reply = asyncio.Event(), asyncio.Event()
+
+    def find():
+        return keyring.find("owner.test", [key.key_id], 1)
+
+    async def ask(*request):
+        if others:
+            raise Unreachable("owner.test", "It is down")
+        others.append(asyncio.create_task(find()))
+        await has_read.wait()
+        return document_of(key)
+
+    async def call(operation, server, keys=None):
+        if others and keys is None:
+            has_read.set()
+            await may_reply.wait()
+        return keys or {}
+
+    keyring = keyring_of("cairn.test", [], ask)
+    keyring._front.cluster.call = call
+    assert await find()
+    may_reply.set()
+    await others[0]
+    assert keyring.cached("owner.test", key.key_id, 1) == key.public_key
+
+
 def keyring_of(name, listed, ask):
     stored = {}
 

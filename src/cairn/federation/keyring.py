@@ -192,7 +192,11 @@ class Keyring:
         return await self._front.cluster.call(note_silence, server)
 
     async def _load(self, server: str) -> None:
-        self._keys[server] = await self._front.cluster.call(stored_keys, server)
+        before = self._keys.get(server)
+        stored = await self._front.cluster.call(stored_keys, server)
+        # What a fetch has brought meanwhile is newer.
+        since = self._keys.get(server)
+        self._keys[server] = stored if since is before else merge_keys(stored, since or {})
 
     async def _ask_directly(self, server: str) -> None:
         try:

@@ -143,9 +143,11 @@ class Verifier:
             return [need for need in wanted if need in self._needs(latest[need])]
 
         async def ask_owner(need: _Need) -> bool:
+            """Whether the owner denies the key. One that later leaves the cache was not denied."""
             _, server, key_ids = need
             at_ms = latest[need].key_valid_at_ms
-            return await self._keyring.find(server, key_ids, at_ms, self._patience_s)
+            is_settled = await self._keyring.find(server, key_ids, at_ms, self._patience_s)
+            return is_settled and need in self._needs(latest[need])
 
         latest = {need: max(events, key=_VALID_AT) for need, events in wanted.items()}
         witnesses, provenance = self._front.service(Witnesses), self._provenance
