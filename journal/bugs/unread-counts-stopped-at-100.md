@@ -67,3 +67,15 @@ Those replies stay read, as the member last saw them, and that line no longer mo
 **Cost.** Two small rows for each such mark, and one read for each thread with replies past the member's last unthreaded receipt. Not timed.
 
 **Test.** `tests/rooms/test_counts_in_many_threads.py`. Its first three cases were seen to fail.
+
+**Checked** by a second reader, a model, who upgraded a running 0.5.0 with four rooms of 200 to 300 threads, and read the counts from `/sync`:
+
+| The member's marks | True | 0.5.0 | Upgraded |
+|---|---|---|---|
+| Replies | 186 | 49 | 186 |
+| Replies and receipts | 196 | 69 | 196 |
+| Receipts in over 200 threads | 179 | 88 | 147 |
+| Replies, of which they redacted some | 112 | 43 | 138 |
+
+The proof for the third row holds. The fourth was a bug: a redaction erases a reply's thread, so the migration missed it. The tallies still name the thread of each message that notified, and it is now taken from them.
+A redacted event that never notified has left its thread nowhere, so the proof for receipts covers it.

@@ -30,6 +30,7 @@ class Forum:
         link = {"m.relates_to": {"rel_type": "m.thread", "event_id": thread}}
         sent = send(self.room, sender, "m.room.encrypted", {} if thread == "main" else link)
         self.unread[thread] = [] if sender == BEN else [*self.unread[thread], sent.event.event_id]
+        return sent.event.event_id
 
     def read_one(self, thread):
         add_receipt(self.shard, ROOM, BEN, "m.read", self.unread[thread].pop(0), thread)
@@ -91,6 +92,22 @@ def test_the_upgrade_finds_again_where_a_member_spoke_and_gives_no_count_meanwhi
         shard.local(migrating._read_record).finished.remove(70)
         assert count_unread(shard, 0, Viewer(BEN), [ROOM])[ROOM].unjudged
         migrating.finish_migration(shard, 70)
+        assert counted(shard) == forum.total()
+
+    on_shard(check)
+
+
+def test_the_upgrade_finds_the_threads_of_replies_that_their_sender_has_deleted(on_shard):
+    def check(shard):
+        forum = Forum(shard, 150)
+        for thread in forum.unread:
+            forum.reply(ADA, thread)
+            send(forum.room, BEN, "m.room.redaction", {"redacts": forum.reply(BEN, thread)})
+            forum.reply(ADA, thread)
+        assert counted(shard) == forum.total()
+        for table, key in earlier_rows(shard):
+            table.delete(shard, key)
+        migrate_again(70)(shard)
         assert counted(shard) == forum.total()
 
     on_shard(check)

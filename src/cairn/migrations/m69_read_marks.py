@@ -11,6 +11,7 @@ from cairn.rooms.ephemeral.receipts import MAX_PER_USER, RECEIPTS, own_receipts
 from cairn.rooms.notifications import read_marks
 from cairn.rooms.notifications.earlier_marks import keep_mark
 from cairn.rooms.notifications.recent import live_alert
+from cairn.rooms.notifications.tallies import tallied_thread
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.room import Room
 from cairn.rooms.views.updates import MAIN_THREAD
@@ -58,5 +59,15 @@ def recover_where_members_spoke(shard: Shard, progress: Progress) -> None:
 def _recover_in(room: Room, members: set[str]) -> None:
     for number in range(room.last_number, room.head.cut, -1):
         alert = live_alert(room, number)
-        if alert and alert.sender in members and alert.is_speech and alert.thread != MAIN_THREAD:
+        if alert is None:
+            _recover_redacted(room, members, number)
+        elif alert.sender in members and alert.is_speech and alert.thread != MAIN_THREAD:
             keep_mark(room, alert.sender, alert.thread, alert.position)
+
+
+def _recover_redacted(room: Room, members: set[str], number: int) -> None:
+    entry = room.entry(number)
+    if entry is None or not entry.redacted_by or entry.event.sender not in members:
+        return
+    if (thread := tallied_thread(room, number)) != MAIN_THREAD:
+        keep_mark(room, entry.event.sender, thread, entry.position)

@@ -99,6 +99,16 @@ def is_tallied(room: Room, number: int, thread: str) -> bool:
     return TALLIES.get(room.shard, key) is not None
 
 
+def tallied_thread(room: Room, number: int) -> str:
+    """The thread in which an event notified. Unlike its content, this outlasts a redaction."""
+    block, offset = divmod(number, BLOCK_EVENTS)
+    stem = _key(room, True, block)
+    for key, stored in TALLIES.under(room.shard, stem):
+        if any(_decode(stored).whose[offset : offset + 1]):
+            return key[len(stem) :].decode()
+    return MAIN_THREAD
+
+
 def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
     block, offset = divmod(target.number, BLOCK_EVENTS)
     for is_threads in (False, True):
