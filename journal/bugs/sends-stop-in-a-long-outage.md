@@ -63,3 +63,12 @@ An eviction that would have cut history then cuts none, and begins by its usual 
 Nothing on a silent node can be deleted, and it may return at any time or never. Each new byte on the others must have a spare, or one more loss would lose it, and with fewer nodes a spare costs more: on two, a whole copy.
 So a server that goes on taking sends must at some point hold more on the living disks than the budget leaves beside the dead one, unless it gives up history for a disk that may be scrap, and it must in the end hold fewer messages in the same bytes.
 With a floor and uploads of over half the space, even giving up all history is not enough. The best is to do each as late as possible, to say so, and to be back inside the budget soon after a return. `tests/budget/test_long_outage.py` asserts that.
+
+## A second reading
+
+A second reader, a model, accepts that proof for a server that goes on taking sends. One that stopped them could keep both the budget and its history, so this is a choice between promises.
+
+History did not pay as late as possible. With the default `eviction.after`, three full nodes under a flood raised the cost two minutes after a kill, with no warning, and room for history fell from 156 to 150 MB before the node was back.
+Now every dead node must have been down for a day, and the status and the log warn first. The price is that sends can wait for the rest of that day. One node's `eviction.after` cannot shorten it, since that setting deleted nothing in 0.5.0.
+
+In two such runs, the written-off node returned after 150 s. Sends flowed again within 20 s, and the total on all three disks, at most 751 MB against 689 before the write-off, was back under 660 within 11 s.

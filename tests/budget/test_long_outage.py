@@ -55,6 +55,7 @@ async def test_so_they_do_on_a_full_cluster_of_three_which_cannot_evict(start_ca
     await talk(40)
     server.kill(dead := server.nodes()[-1])
     await status_when(server, lambda status: status["ready"] and says("is down")(status))
+    await status_when(server, says("old messages may be dropped"))
     for each in others * 7:
         files.append(await upload(server, each, 3_800_000))
     await talk(300)

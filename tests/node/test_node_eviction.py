@@ -12,7 +12,12 @@ from cairn.cluster.deployment.reports import Absences
 from cairn.cluster.deployment.roster_edits import edit_roster
 from cairn.cluster.roster import NodeEntry, Roster
 from cairn.node.eviction import is_due, obstacle_to, with_evictions
-from cairn.services.budget.outage import counted_on, with_more_room
+from cairn.services.budget.outage import (
+    counted_on,
+    wait_before_cutting_s,
+    with_more_room,
+    with_warning,
+)
 from cairn.services.budget.policy import Gauge
 from tests.node.notes import Notes, healthy, says, status_when
 
@@ -100,9 +105,27 @@ def test_it_does_not_begin_where_it_could_do_harm(free_bytes, findings, reason):
 
 
 def test_a_disk_is_written_off_before_history_pays_and_both_end_with_the_absence():
-    absences = with_more_room(Absences({"a": 60, "b": 20}), 60, 5)
+    absences = with_more_room(Absences({"a": 60, "b": 20}), 60, 20, 5)
     assert (absences.written_off, absences.parity_cost) == (["a"], 0)
-    costs = [(absences := with_more_room(absences, DAY_S, 5)).parity_cost for _ in range(5)]
+    costs = [(absences := with_more_room(absences, DAY_S, 20, 5)).parity_cost for _ in range(5)]
     assert costs == pytest.approx([1.77, 1.87, 1.99, 2, 2], abs=0.01)
     assert counted_on(absences, ["a"], 2) == Absences({"a": 62}, "", ["a"], 2)
     assert counted_on(absences, ["b"], 2) == Absences({"b": 22})
+
+
+@pytest.mark.parametrize("eviction_after_s", [600, DAY_S])
+@pytest.mark.parametrize("min_age_s", [DAY_S, 90 * DAY_S])
+def test_history_pays_only_after_a_day_and_a_warning(eviction_after_s, min_age_s):
+    wait_s = wait_before_cutting_s(eviction_after_s, min_age_s)
+
+    def is_cut(**seconds):
+        return with_more_room(Absences(seconds, "", list(seconds)), 60, wait_s, 5).parity_cost > 0
+
+    def is_warned(seconds, written_off):
+        absences = with_warning(Absences({"a": seconds}, "", written_off), wait_s)
+        return absences.cut_after_s == DAY_S
+
+    assert [is_cut(a=DAY_S - 2), is_cut(a=DAY_S, b=120), is_cut(a=DAY_S)] == [False, False, True]
+    assert not is_warned(120, [])
+    assert is_warned(120, ["a"])
+    assert is_warned(DAY_S / 2, [])

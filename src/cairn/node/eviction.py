@@ -22,9 +22,16 @@ from cairn.cluster.site import Site
 from cairn.node.changes import await_departure
 from cairn.node.settings import EvictionSettings
 from cairn.runtime.clock import monotonic_s
+from cairn.services.budget.freeing import history_of
 from cairn.services.budget.governor import Throttle
 from cairn.services.budget.loss import loss_at
-from cairn.services.budget.outage import counted_on, is_room_spent, with_more_room
+from cairn.services.budget.outage import (
+    counted_on,
+    is_room_spent,
+    wait_before_cutting_s,
+    with_more_room,
+    with_warning,
+)
 from cairn.services.budget.policy import Gauge
 from cairn.storage.log import Change
 
@@ -126,12 +133,16 @@ class Evictor:
         elif monotonic_s() > self._retry_at:
             self._retry_at = monotonic_s() + RETRY_S
             now = replace(now, obstacle=await self._begin(roster, absent))
+        if now.cut_after_s and not before.cut_after_s:
+            logger.warning("%s", now.warning_of_cuts())
         if now != before:
             await log.commit([Change(put=[(ABSENCES_KEY, encode(now))])])
         self._has_absences = bool(absent)
 
     def _find_room(self, roster: Roster, absences: Absences) -> Absences:
         gauge, view = self._meter.gauge(), self._front.cluster.view
+        cut_after_s = wait_before_cutting_s(self._after_s, history_of(self._front).min_age)
+        absences = with_warning(absences, float(cut_after_s) if self._after_s else 0.0)
         # A sealed cluster takes no sends, and cuts nothing.
         is_short = self._after_s and absences.seconds and not view.seal and is_room_spent(gauge)
         self._short_s = self._short_s + INTERVAL_S if is_short else 0.0
@@ -139,7 +150,8 @@ class Evictor:
             return absences
         # A node that returns after a write-off passes the budget, so only a stop hastens one.
         least_s = LEAST_ABSENCE_S if view.pressure is Pressure.NO_WRITES else self._after_s
-        after = with_more_room(absences, min(self._after_s, least_s), len(roster.staying()))
+        patience_s = min(self._after_s, least_s)
+        after = with_more_room(absences, patience_s, cut_after_s, len(roster.staying()))
         if after != absences:
             self._short_s = 0.0
         return after

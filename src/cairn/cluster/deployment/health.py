@@ -165,6 +165,8 @@ class Health:
             )
         if self.absences.parity_cost:
             found.append(f"Data takes more space without {names}, so fewer messages are kept.")
+        elif self.absences.cut_after_s:
+            found.append(self.absences.warning_of_cuts())
         return found
 
     def revocation_awaits(self) -> list[str]:

@@ -4,6 +4,7 @@ import asyncio
 from typing import Any, ParamSpec, Protocol, TypeVar
 
 import msgspec
+from humanfriendly import format_timespan
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.directory import decode
@@ -34,6 +35,15 @@ class Absences(msgspec.Struct, frozen=True):
     """Those whose disks no longer count in the budget, as sends would have stopped."""
     parity_cost: float = 0.0
     """What a byte in the vault is charged while they are down, if the usual cost is too little."""
+    cut_after_s: float = 0.0
+    """The absence from which history may be cut. Zero until that is worth a warning."""
+
+    def warning_of_cuts(self) -> str:
+        return (
+            f"After {format_timespan(self.cut_after_s)} without {', '.join(self.seconds)}, old "
+            "messages may be dropped for good, if nothing else keeps sends going. To keep them, "
+            "start or replace what is down, or raise the budget."
+        )
 
 
 class NodeReport(msgspec.Struct, frozen=True):
