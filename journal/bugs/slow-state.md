@@ -36,3 +36,15 @@ Any byte of state that it accepts is a byte that a later member or upload cannot
 What can be promised is a bound on each room's and each member's part that does not grow with time. Enough members, each within such a bound, exceed any disk, and remote names cost nothing, so a flood in all rooms cannot be told from their honest growth.
 
 **Tests.** `tests/budget/test_sharing.py`, of which seven cases were seen to fail, `test_state_allowance.py` and `test_frozen_rooms.py`.
+
+## A second reading
+
+A second reader, a model, accepts the proof that lent space never returns. The sizes of the bounds are choices. Three things hurt honest use, and are mended:
+
+| Fault | Now |
+|---|---|
+| A room that grew slowly was frozen with no warning, though the disk had space | The governor also applies its rules to floors that have grown by a quarter more, and the status names those rooms |
+| Leaving flooded rooms, or a lowered budget, could take a member past twice the bound, and they could then never ban again | Kicks and bans have their own count. The sum of the two bounds is as before |
+| Only a larger budget, or no rate limits at all, helped one honest bot | `cairn budget member ID --reset` |
+
+A bot whose state took a quarter of a 0.5.0 server's budget was neither frozen nor refused after the upgrade, as both counts begin there.

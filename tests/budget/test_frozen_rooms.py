@@ -8,6 +8,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.members import change_own_membership
 from cairn.rooms.compaction import growth
 from cairn.rooms.registry import require_room
+from cairn.services.budget.freeing import read_nearly_frozen, save_nearly_frozen
 from cairn.services.budget.weights import weights_on
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, new_room, say
@@ -92,3 +93,14 @@ async def test_a_frozen_room_takes_nothing_fetched_and_cannot_be_joined_afresh(t
 
     async with LocalCluster(tmp_path, shards=1) as local:
         await local.on_shard(0, work)
+
+
+async def test_a_warning_of_a_freeze_outlasts_a_failover_and_ends_with_the_danger(tmp_path):
+    async with LocalCluster(tmp_path, shards=1) as local:
+        room_id = await local.on_shard(0, lambda shard: new_room(shard).room_id)
+        await save_nearly_frozen(local, {room_id, "!a", "!b"})
+        await save_nearly_frozen(local, {room_id, "!a"})
+        await local.reopen(0)
+        assert await read_nearly_frozen(local) == {room_id, "!a"}
+        await local.call(growth.thaw, room_id)
+        assert await read_nearly_frozen(local) == {"!a"}

@@ -156,3 +156,18 @@ def test_the_only_room_is_frozen_before_its_state_stops_every_other_write():
 def test_the_large_rooms_of_many_members_may_together_grow_further_than_one():
     large = [room(f"!{number}", new_floor=8) for number in range(40)]
     assert not share([*large, room("!quiet")], {"!quiet": 160}, uploads=200).frozen()
+
+
+@pytest.mark.parametrize("uploads", [0, 200])
+@pytest.mark.parametrize(("count", "weight"), [(1, 0.01), (1, 1), (1, 400), (8, 1 / 8), (40, 0.2)])
+def test_a_room_is_named_well_before_its_state_freezes_it(count, weight, uploads):
+    names = [f"!{number}" for number in range(count)]
+
+    def at(size):
+        rooms = [room("!quiet", old=1), *(room(name, new_floor=size / count) for name in names)]
+        return share(rooms, dict.fromkeys(names, weight) | {"!quiet": 40}, uploads=uploads)
+
+    size = next(size for size in range(1, 1000) if at(size).frozen())
+    assert all(at(earlier).nearly_frozen() for earlier in range(int(0.85 * size), size))
+    assert at(size).frozen() <= at(size - 1).nearly_frozen()
+    assert not at(size // 2).nearly_frozen()

@@ -16,6 +16,7 @@ from cairn.rooms.compaction.auditing import rooms_on
 from cairn.rooms.compaction.growth import thaw
 from cairn.rooms.compaction.retention import RoomRule, list_rules, read_rule, set_rule
 from cairn.runtime.clock import now_ms
+from cairn.services.accounts.state_allowance import reset_state_use, state_use
 from cairn.services.budget.by_hand import ByHand
 from cairn.services.budget.freeing import history_of, time_ago
 from cairn.services.budget.holdings import class_reports, free_owner
@@ -74,6 +75,17 @@ async def get_owners(request: Request) -> Reply:
 async def post_free(request: Request) -> Reply:
     wish = await request.json(_Freeing)
     return await free_owner(request.front, wish.owner, wish.classes, wish.dry_run)
+
+
+@route("GET", ADMIN + "/budget/members/{user_id}", for_admins)
+async def get_state_use(request: Request, user_id: str) -> Reply:
+    return await request.front.cluster.call(state_use, user_id)
+
+
+@route("DELETE", ADMIN + "/budget/members/{user_id}", for_admins)
+async def delete_state_use(request: Request, user_id: str) -> Reply:
+    await request.front.cluster.call(reset_state_use, user_id)
+    return {}
 
 
 @route("GET", ADMIN + "/rooms", for_admins)

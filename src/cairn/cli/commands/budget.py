@@ -3,6 +3,7 @@
 from functools import partial
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 import click
 from humanfriendly import format_size, format_timespan
@@ -95,6 +96,22 @@ def room(
     elif keep is not None or exempt or reset:
         present = client.call("PUT", room_path(room_id, "retention"), rule)
     click.echo(f"{room_id} {_describe(present)}.")
+
+
+@command.command()
+@click.argument("user_id", metavar="USER_ID")
+@click.option("--reset", is_flag=True, help="Count from zero, so that they may add as much again.")
+@options.directory_option
+def member(user_id: str, reset: bool, directory: Path) -> None:
+    """Show how much room state a member has added, and how much they may."""
+    client, path = AdminClient(directory), f"{ADMIN}/budget/members/{quote(user_id, safe='')}"
+    if reset:
+        client.call("DELETE", path)
+    use = {name: format_size(size) for name, size in client.call("GET", path).items()}
+    click.echo(
+        f"{user_id} has added {use['state_bytes']} of state, and {use['removal_bytes']} of kicks "
+        f"and bans. Each may reach {use['allowance_bytes']}."
+    )
 
 
 @command.command()

@@ -5,7 +5,7 @@ from msgspec import Struct
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.room import Room
 from cairn.rooms.store.frozen import FrozenRooms, save_frozen
@@ -30,6 +30,9 @@ class Baseline(Struct, array_like=True):
 
 
 BASELINES = Records(170, "old floors of rooms", Baseline, Retention(Keep.FLOOR, "A row a room."))
+NEARLY_FROZEN = Records(
+    555, "nearly frozen rooms", bool, Retention(Keep.FLOOR, "Until the room is out of danger.")
+)
 
 
 def packed_size(json_bytes: int, events: int) -> int:
@@ -105,8 +108,22 @@ def thaw(shard: Shard, room_id: str) -> None:
     """The operator accepts the room's floor as it is, so all rooms now pay for it."""
     _accept_floor(require_room(shard, room_id))
     save_frozen(shard, room_id, False)
+    NEARLY_FROZEN.delete(shard, room_id)
 
 
 @operation("compaction.frozen_rooms")
 def frozen_rooms(shard: Shard, index: int) -> list[str]:
     return sorted(shard.local(FrozenRooms))
+
+
+@operation("compaction.set_nearly_frozen")
+def set_nearly_frozen(shard: Shard, room_id: str, is_near: bool) -> None:
+    if is_near:
+        NEARLY_FROZEN.put(shard, room_id, value=True)
+    else:
+        NEARLY_FROZEN.delete(shard, room_id)
+
+
+@operation("compaction.nearly_frozen_rooms")
+def nearly_frozen_rooms(shard: Shard, index: int) -> list[str]:
+    return [parts_of(key, str)[0] for key, _ in NEARLY_FROZEN.table.under(shard)]

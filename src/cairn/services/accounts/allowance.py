@@ -26,7 +26,7 @@ EVENT_BYTES = 300
 LUMP_BYTES = 16_000
 _TOO_MUCH_STATE = (
     "With this, your rooms and state events would take more of this server's disk than one member "
-    "may. Ask the operator to raise the budget"
+    "may. Ask the operator to allow you more, with cairn budget member"
 )
 
 SPENT = Records(208, "members' allowances", tuple[int, int], Retention(Keep.FLOOR, "One a user."))

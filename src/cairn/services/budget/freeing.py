@@ -10,7 +10,12 @@ from cairn.cluster.shard.ages import read_aged_ms
 from cairn.cluster.site import Site
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.causes import note_cut_for_space
-from cairn.rooms.compaction.growth import MEMBER_BYTES, set_frozen
+from cairn.rooms.compaction.growth import (
+    MEMBER_BYTES,
+    nearly_frozen_rooms,
+    set_frozen,
+    set_nearly_frozen,
+)
 from cairn.rooms.compaction.operations import expire_anchors, reclaim_anchors
 from cairn.rooms.compaction.retention import compact_unless_exempt
 from cairn.rooms.compaction.settings import HistorySettings, agreed_history
@@ -57,6 +62,15 @@ async def freeze_only(front: Front, rooms: list[Ages], frozen: set[str]) -> None
         if room.is_frozen != (is_frozen := room.room_id in frozen):
             logger.warning("%s is %s", room.room_id, "frozen" if is_frozen else "thawed")
             await front.cluster.call(set_frozen, room.room_id, is_frozen)
+
+
+async def read_nearly_frozen(front: Front) -> set[str]:
+    return set().union(*await front.cluster.call_all(nearly_frozen_rooms))
+
+
+async def save_nearly_frozen(front: Front, room_ids: set[str]) -> None:
+    for room_id in room_ids ^ await read_nearly_frozen(front):
+        await front.cluster.call(set_nearly_frozen, room_id, room_id in room_ids)
 
 
 async def cut_history(front: Front, cut: Cut) -> bool:

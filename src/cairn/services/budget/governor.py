@@ -13,6 +13,7 @@ from cairn.services.budget.freeing import (
     evict_cache,
     free_anchors,
     freeze_only,
+    save_nearly_frozen,
     weigh_rooms,
 )
 from cairn.services.budget.meter import MIN_SETTLING_S, Meter, floor_of
@@ -111,6 +112,7 @@ class Governor:
             if not await cut_history(front, sharing.cut()):
                 await free_anchors(front, rooms)
             await self._survey()
+        await save_nearly_frozen(front, sharing.nearly_frozen())
 
     def _is_weighing_due(self, now: Gauge) -> bool:
         """With space to spare too, as a floor that has run away can never be freed."""

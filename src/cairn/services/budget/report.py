@@ -15,6 +15,7 @@ from cairn.rooms.compaction.surveying import newest_cut_ms
 from cairn.runtime.clock import now_ms
 from cairn.services.budget import forecast
 from cairn.services.budget.declaring import disagreements, share_setting
+from cairn.services.budget.freeing import read_nearly_frozen
 from cairn.services.budget.holdings import ClassReport, class_reports
 from cairn.services.budget.loss import least_budget
 from cairn.services.budget.meter import Meter, floor_of
@@ -106,12 +107,16 @@ async def budget_report(front: Front) -> BudgetReport:
             "same with --yes."
         )
     if names := report.frozen_rooms:
-        more = f" and {len(names) - NAMED_ROOMS} more" if names[NAMED_ROOMS:] else ""
         report.warnings.append(
-            f"Frozen for growing too much for the budget: {', '.join(names[:NAMED_ROOMS])}{more}. "
+            f"Frozen for growing too much for the budget: {_some_of(names)}. "
             "Such a room takes only leaves, bans and redactions. Ban whoever floods it. It thaws "
             "when its messages can be compacted, or the budget is raised. To let all rooms pay "
             "for its state instead, run cairn budget room ID --thaw."
+        )
+    if names := sorted(await read_nearly_frozen(front) - set(report.frozen_rooms)):
+        report.warnings.append(
+            f"Close to being frozen for growing too much: {_some_of(names)}. Raise the budget. "
+            "Or, to let all rooms pay for such a room's state, run cairn budget room ID --thaw."
         )
     drops = await front.cluster.call_all(dropped_messages)
     if max(each.last_ms for each in drops) > now_ms() - DAY_MS:
@@ -127,6 +132,11 @@ async def budget_report(front: Front) -> BudgetReport:
         report.warnings.append(f"What must be kept, {kept}, leaves no room for messages.")
     report.warnings += _early_warnings(report, is_floor_full=left < 0)
     return report
+
+
+def _some_of(room_ids: list[str]) -> str:
+    more = f" and {len(room_ids) - NAMED_ROOMS} more" if room_ids[NAMED_ROOMS:] else ""
+    return ", ".join(room_ids[:NAMED_ROOMS]) + more
 
 
 def _waiting_shares(meter: Meter) -> list[str]:

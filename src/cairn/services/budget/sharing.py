@@ -6,9 +6,10 @@ can take: all floor since our join, and messages under age. Growth beyond its sh
 *overdraft*. No rule depends on how fast a floor has grown.
 """
 
+import copy
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 from math import inf, isclose
 
@@ -34,6 +35,8 @@ LENT_TO_ONE = 2 / 3
 """Of what can be excused: the most that the floor of one room, or of one member's rooms, takes."""
 LEAST_LENDABLE = 0.05
 """Of the space, so that classes which are full for a moment freeze no room with a small debt."""
+WARNING_GROWTH = 0.25
+"""Of what floors have grown by. The operator is warned if so much more would freeze a room."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,6 +56,11 @@ class _Room:
     @property
     def cuttable(self) -> float:
         return self.steps[-1][1] if self.steps else 0
+
+    def grown_by(self, floor: float) -> "_Room":
+        if not floor:
+            return self
+        return replace(self, growth=self.growth + floor, floor_growth=self.floor_growth + floor)
 
 
 class Sharing:
@@ -93,7 +101,6 @@ class Sharing:
             )
         self._weight = sum(room.weight for room in self._rooms)
         self._shared = max(0, self._capacity - fixed)
-        self._runaways = [room for room in self._rooms if room.growth > RUNAWAY * self._share(room)]
 
     def excused(self) -> int:
         overdrawn = list(filter(self._overdraft, self._rooms))
@@ -125,6 +132,12 @@ class Sharing:
             frozen += self._beyond_one_loan(rooms)
         return {room.room_id for room in frozen}
 
+    def nearly_frozen(self) -> set[str]:
+        """The rooms that would be frozen if all floors grew further, as they have so far."""
+        later = copy.copy(self)
+        later._rooms = [room.grown_by(WARNING_GROWTH * room.floor_growth) for room in self._rooms]
+        return later.frozen()
+
     def _beyond_one_loan(self, rooms: list[_Room]) -> Iterator[_Room]:
         """The largest go first. Each leaves less for the rest, so that the sum has a bound."""
         gauge, left = self._gauge, sum(map(self._floor_overdraft, rooms))
@@ -140,7 +153,8 @@ class Sharing:
         """For a flood of young messages, or one in the rooms of many members."""
         overdrawn = [r for r in self._rooms if r.is_frozen and self._overdraft(r)]
         frozen = overdrawn if self._is_last_resort(overdrawn, THAW_AT) else []
-        rising = sorted((r for r in self._runaways if not r.is_frozen), key=self._overdraft)
+        runaways = [room for room in self._rooms if room.growth > RUNAWAY * self._share(room)]
+        rising = sorted((r for r in runaways if not r.is_frozen), key=self._overdraft)
         if self._is_last_resort(suspects := overdrawn + rising, 1):
             frozen, tolerated = overdrawn, TOLERATED * self._others_part(suspects)
             stopped, left = (sum(map(self._overdraft, rooms)) for rooms in (frozen, rising))
