@@ -43,9 +43,13 @@ def check_name(shard: Shard, user_id: str) -> Restore | None:
     """Refuses a name that is known to be taken. Gives the last restore, which may hide more."""
     if (restore := last_restore(shard)) and ACCOUNTS.get(shard, user_id) is None:
         refuse_if_lost(shard, user_id)
+    _refuse_if_taken(shard, user_id)
+    return restore
+
+
+def _refuse_if_taken(shard: Shard, user_id: str) -> None:
     if ACCOUNTS.get(shard, user_id) is not None or SPELLINGS.get(shard, user_id):
         raise user_in_use()
-    return restore
 
 
 @command("accounts.create_account")
@@ -59,8 +63,7 @@ def create_account(
 ) -> None:
     if not is_by_admin and (restore := check_name(shard, user_id)):
         account.taken_after_ms = restore.restored_ms
-    if ACCOUNTS.get(shard, user_id) is not None:
-        raise user_in_use()
+    _refuse_if_taken(shard, user_id)
     put_profile(shard, user_id, {"displayname": display_name})
     ACCOUNTS.put(shard, user_id, value=account)
     if device is not None:

@@ -13,6 +13,7 @@ import uvloop
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
+from cairn.move.state import read_standing
 from cairn.node.directories import NodeDirectory
 from cairn.node.ports import is_loopback
 from cairn.node.revocation import follow_revocation
@@ -48,6 +49,12 @@ async def _follow_own_removal(access: Access) -> None:
         await follow_revocation(access)
 
 
+async def is_standing_by(access: Access) -> bool:
+    """False once the cluster has taken a server over."""
+    standing = await read_standing(access.log)
+    return access.charter.is_standby and (standing.arrival is None or standing.is_arriving)
+
+
 class AdminClient:
     """Calls the HTTP API of a node on this machine, as the operator."""
 
@@ -80,6 +87,7 @@ class AdminClient:
     ) -> tuple[int, Any]:
         headers = {"Authorization": f"Bearer {self.home.admin_secret()}"}
         connection = http.client.HTTPConnection(*self.address(), timeout=timeout_s)
+        self._refuse_on_standby()
         try:
             with contextlib.closing(connection):
                 connection.request(
@@ -99,6 +107,12 @@ class AdminClient:
                 self._has_been_running = True
                 return node.host if is_loopback(node.host) else "127.0.0.1", node.port
         raise NoAnswer(f"No node of {self.home.path} is running on this machine. Start one first.")
+
+    def _refuse_on_standby(self) -> None:
+        """A standby would hold the request, or pass it to the cluster that is moving in."""
+        has_no_key = self.charter.is_standby and not self.home.key_file.exists()
+        if has_no_key and with_access(self.home.path, is_standing_by):
+            raise SetupError("This cluster is a standby. Run this command after the cutover.")
 
 
 def _accepted(status: int, reply: Any) -> Any:
