@@ -12,6 +12,7 @@ servers must notice nothing but an outage, and the two servers must never both s
 | Who remembers? | The shard. It commits a cursor with each event, and answers a step with the state group or auth events that it lacks | A reader that tracks what it has sent, whose memory would grow with the database and be lost in a crash (reasoned) |
 | What holds the budget? | The governor. Events keep Synapse's times, and the copy obeys the published pace | Planning a cut and copying only anchors before it. In the prototype that was 1.8 times as fast, but it is a second way to compact, and rests on an estimate |
 | What stops Synapse? | Raising `schema_compat_version` when the copy starts | Locking its role out, which needs a superuser. Sealing only at the cutover would let it run in between, and leave the copy stale |
+| And one that never stopped? | A trigger on each of its tables, which refuses every write | The version alone, which Synapse reads only as it starts. One that was paused while its connections ended looked stopped, woke after the copy, and acknowledged a message that the cutover lost. Comparing stream positions at the cutover would miss later writes, and those with no stream. With triggers on every table, a peer's transaction gets a 500 |
 | Old sync tokens | Position zero | An error, which matrix-js-sdk retries for ever, or a first sync, which omits left rooms |
 | To-device messages | They keep Synapse's positions, in an era before the shard's first | A table from old positions to new |
 | Passwords | bcrypt stays, with the pepper encrypted beside each hash | Hashing again at sign-in, which would be a second writer of passwords |

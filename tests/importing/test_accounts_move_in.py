@@ -80,6 +80,7 @@ def test_sessions_and_passwords_work_and_sanctions_hold(world):
         assert sign_in(cairn, name, password)[0] == 403
     for name in ("elder", "closed"):
         assert call(cairn.port, "GET", f"/register/available?username={name}")[0] == 400
+    assert cairn.attempt("user", "add", "elder")[0] == 1
     ada.ok("POST", "/account/password", {"auth": ada.proof, "new_password": "a new one"})
     assert [sign_in(cairn, "ada", each)[0] for each in ("a new one", long_password)] == [200, 403]
 

@@ -1,13 +1,14 @@
 """What `check` finds, what each command refuses, and that only one server can ever run."""
 
 import os
+import time
 
 import pytest
 
 from cairn.importing.synapse.tables import KNOWN_TABLES
 from sim.servers.processes import LaunchError
-from tests.rigs.basics import b64
-from tests.rigs.members import Member
+from tests.rigs.basics import b64, q, until
+from tests.rigs.members import Member, text
 from tests.rigs.moving_in import OldServer
 from tests.rigs.web import call
 
@@ -18,6 +19,10 @@ def everything_in(synapse):
         f"SELECT '{name}', array_agg(t::text ORDER BY t::text) FROM {name} t" for (name,) in tables
     )
     return dict(synapse.sql(" UNION ALL ".join(parts)))
+
+
+def routines_in(synapse):
+    return synapse.sql("SELECT tgname FROM pg_trigger UNION SELECT proname FROM pg_proc ORDER BY 1")
 
 
 def refusal(cairn, *argv):
@@ -32,7 +37,7 @@ def assert_refuses_to_start(synapse):
 
 
 def test_check_names_blockers_and_losses_and_changes_nothing(world):
-    synapse = OldServer(world, max_upload_size="70M").start()
+    synapse = OldServer(world, max_upload_size="70M", block_non_admin_invites=True).start()
     ada, source = Member(synapse, "ada"), ("--from-synapse", synapse.config_file)
     room = ada.room()
     topic = ada.put_state(room, "m.room.topic", {"topic": "lost"})
@@ -45,7 +50,10 @@ def test_check_names_blockers_and_losses_and_changes_nothing(world):
     assert set(before) == KNOWN_TABLES
     said = cairn.must("move", "check", *source)
     assert "holds all of its messages" in said and 'media.max_size = "70MiB"' in said
-    assert "Losses" not in said
+    assert "Losses" not in said and "block_non_admin_invites" in said
+    for name in ("test", "other"):
+        (wrong := world.root / "wrong.yaml").write_text(f"signing_key: ed25519 {name} {'A' * 43}")
+        assert "did not sign" in refusal(cairn, "check", *source, "--from-synapse", wrong)
     assert everything_in(synapse) == before
     assert cairn.json("move", "status", *source)["phase"] == "standing by"
 
@@ -99,13 +107,16 @@ def test_only_one_server_can_run_and_an_abort_leaves_synapse_as_it_was(world):
     synapse.retire()
     assert "has begun" in refusal(first, "cutover", *source)
 
-    before = everything_in(synapse)
+    before = everything_in(synapse), routines_in(synapse)
     first.must("move", "start", *source)
     assert_refuses_to_start(synapse)
     assert first.json("move", "status")["phase"] == "copied"
     assert "standby" in first.must("status")
+    for standby, argv in ((first, ["verify"]), (second, ["user", "add", "bob"])):
+        code, said = standby.attempt(*argv, timeout=60)
+        assert code and "is a standby" in said
     first.must("move", "abort")
-    assert everything_in(synapse) == before
+    assert (everything_in(synapse), routines_in(synapse)) == before
     synapse.start()
     since_the_abort = ada.say(room)
     synapse.retire()
@@ -130,3 +141,27 @@ def test_only_one_server_can_run_and_an_abort_leaves_synapse_as_it_was(world):
     second.must("backup", "--to", world.backups)
     restored = world.restored(second)
     assert Member(restored, "ada", login=True).sees(room, since_the_abort)
+
+
+def test_a_synapse_that_was_only_cut_off_from_its_database_acknowledges_nothing(world):
+    synapse, peer = world.gated(OldServer(world)), world.synapse()
+    world.start()
+    ada, pat = Member(synapse, "ada"), Member(peer, "pat")
+    pat.join(room := ada.room(), synapse)
+    cairn = synapse.standby(takes_ports=False)
+    synapse.await_no_rows("background_updates")
+
+    [process], sessions = synapse.programs.living(), "pg_stat_activity WHERE usename = 'homeserver'"
+    process.suspend()
+    assert until(lambda: not synapse.sql(f"SELECT pg_terminate_backend(pid) FROM {sessions}"))
+    cairn.must("move", "start", "--from-synapse", synapse.config_file)
+    process.resume()
+
+    for n in range(20):  # The first few only use up the broken connections.
+        assert ada.ask("PUT", f"/rooms/{q(room)}/send/m.room.message/late{n}", text("hi"))[0] == 500
+    assert ada.ask("POST", "/logout", {})[0] == 500
+    began = time.time()
+    pat.say(room)
+    assert until(lambda: synapse.gate.sends(began))
+    assert {each.status for each in synapse.gate.sends(began)} == {500}
+    assert "Synapse is running" in refusal(cairn, "cutover")

@@ -41,6 +41,9 @@ def test_a_folder_of_further_files_replaces_whole_sections(file):
     (folder / "passwords.yaml").write_text("password_config: {enabled: false}")
     config = read_config([file, folder])
     assert (config.allows_passwords, config.pepper) == (False, "")
+    assert not read_config([file, folder / "passwords.yaml"]).allows_passwords
+    with pytest.raises(SetupError, match=r"conf\.d has more"):
+        read_config([file])
 
 
 @pytest.mark.parametrize(
@@ -53,6 +56,8 @@ def test_a_folder_of_further_files_replaces_whole_sections(file):
         (SETTINGS.encode("latin-1"), "not valid YAML"),
         (b"server_name: example.org", "synapse_port_db"),
         (b"server_name: example.org\ndatabases: {main: {}}", "several databases"),
+        (SETTINGS.replace("psycopg2", "postgres").encode(), "database.name"),
+        (SETTINGS.encode() + b"modules: 5", "modules"),
         (b"server_name: not a name", "is not a server name"),
         (SETTINGS.encode() + b"signing_key_path: elsewhere.key", "set signing_key_path"),
         (SETTINGS.encode() + b"signing_key: ed25519 cut", "signing key is damaged"),

@@ -212,8 +212,13 @@ def _describe_findings(found: Findings) -> list[str]:
     lines += _describe_losses(found.losses)
     if found.settings:
         lines += [
-            "\nSettings for cairn.toml that match Synapse's:",
+            "\nSettings for the top of cairn.toml, which match Synapse's:",
             *map("  {}".format, found.settings),
+        ]
+    if found.settings_left_behind:
+        lines += [
+            "\nThese settings of Synapse's do not come along. docs/settings.md has Cairn's:",
+            f"  {', '.join(found.settings_left_behind)}",
         ]
     if found.blockers:
         return [*lines, "\nThe move is blocked:", *map("  {}".format, found.blockers)]

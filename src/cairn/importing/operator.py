@@ -30,6 +30,7 @@ from cairn.importing.synapse.fence import (
     exclude_other_commands,
     hand_over_synapse,
     read_seal,
+    refuse_if_running,
     seal_synapse,
 )
 from cairn.importing.synapse.losses import UNKNOWN_TABLES, Loss
@@ -123,6 +124,8 @@ class ImportOperator:
         if not progress.is_copied:
             raise SetupError("The copy is not finished. Run cairn move start again.")
         _refuse(progress.unaccepted(), accepted)
+        if not seal.is_handed_over:
+            await refuse_if_running(self._database, self._config)
         progress.accepted.update(accepted)
         await self._save(progress)
         await _patiently(lambda: pairing.adopt_terms(self.access))

@@ -1,7 +1,5 @@
 """`cairn move check`: what would block a move, what it would lose, and what would fit."""
 
-import json
-
 from humanfriendly import format_size
 from msgspec import Struct
 from psycopg.sql import Identifier
@@ -9,7 +7,7 @@ from psycopg.sql import Identifier
 from cairn.cluster.deployment.home import Charter
 from cairn.cluster.shard.budget_classes import UPLOADS
 from cairn.importing.synapse.config import SynapseConfig, missing_media_folder
-from cairn.importing.synapse.database import Database
+from cairn.importing.synapse.database import Database, server_in
 from cairn.importing.synapse.fence import (
     HANDED_OVER_ALREADY,
     SEAL_TABLE,
@@ -17,17 +15,21 @@ from cairn.importing.synapse.fence import (
     read_seal,
 )
 from cairn.importing.synapse.losses import MISSING_FILES, UNKNOWN_TABLES, Loss, count_losses
+from cairn.importing.synapse.settings import matching_settings, settings_left_behind
 from cairn.importing.synapse.sizes import fit_in_budget, measure_source
 from cairn.importing.synapse.tables import KNOWN_TABLES, TESTED_RELEASE, TESTED_SCHEMA
+from cairn.protocol.canonical import decode_object
+from cairn.protocol.errors import MatrixError
+from cairn.protocol.hashes import reference_bytes
 from cairn.protocol.identifiers import server_of
+from cairn.protocol.signing import signatures_by, verify_signature
+from cairn.protocol.versions import ROOM_VERSIONS
 
-_SAME_SETTINGS = {
-    "client.base_url": ("public_baseurl",),
-    "devices.share_names": ("allow_device_name_lookup_over_federation",),
-    "directory.public": ("allow_public_rooms_over_federation",),
-    "media.previews": ("url_preview_enabled",),
-    "presence.enabled": ("presence", "enabled"),
-}
+_NEWEST_OWN_EVENT = f"""
+SELECT json, coalesce(room_version, '1') FROM (
+    SELECT event_id FROM events WHERE {server_in("sender")} = %(server)s
+    ORDER BY stream_ordering DESC LIMIT 1
+) newest JOIN event_json USING (event_id) JOIN rooms USING (room_id)"""
 _PARTIAL_JOINS = """
 SELECT DISTINCT room_id FROM partial_state_rooms JOIN local_current_membership USING (room_id)
 WHERE membership = 'join' ORDER BY 1"""
@@ -48,6 +50,7 @@ class Findings(Struct):
     hours: float = 0.0
     settings: list[str] = []
     """Lines for `cairn.toml` that match Synapse's settings."""
+    settings_left_behind: list[str] = []
 
 
 async def check_source(
@@ -83,7 +86,8 @@ async def check_source(
     found.events, found.accounts = size.events, size.accounts
     found.files, found.file_bytes = size.files, size.file_bytes
     found.days_of_history, found.hours = fit.days, round(size.hours(), 3)
-    found.settings = _matching_settings(config)
+    found.settings = matching_settings(config)
+    found.settings_left_behind = settings_left_behind(config)
     return found
 
 
@@ -116,7 +120,29 @@ async def _blockers(database: Database, config: SynapseConfig) -> list[str]:
         blockers.append(HANDED_OVER_ALREADY)
     if missing := missing_media_folder(config):
         blockers.append(missing)
+    if wrong_key := await _wrong_key(database, config):
+        blockers.append(wrong_key)
     return blockers
+
+
+async def _wrong_key(database: Database, config: SynapseConfig) -> str | None:
+    """Other servers would reject all that is signed by another key of the same ID."""
+    keys = {key_id: public_key for key_id, (public_key, _) in config.old_keys.items()}
+    keys[config.key.key_id] = config.key.public_key
+    for text, version in await database.rows(_NEWEST_OWN_EVENT, server=config.server_name):
+        try:
+            pdu = decode_object(text.encode())
+            signed = reference_bytes(pdu, ROOM_VERSIONS[version])
+        except (MatrixError, KeyError):  # It is damaged, or its room's version is unknown.
+            return None
+        signatures = signatures_by(pdu, config.server_name)
+        if not any(verify_signature(keys[each], signed, signatures.get(each)) for each in keys):
+            return (
+                f"The key {config.key.key_id} that was given did not sign Synapse's newest event, "
+                f"which names {', '.join(signatures)}. Check signing_key_path. "
+                "If the key has just been changed, send a message on Synapse first."
+            )
+    return None
 
 
 async def _unknown_tables(database: Database) -> list[str]:
@@ -129,14 +155,3 @@ async def _unknown_tables(database: Database) -> list[str]:
         for table in sorted(set(tables) - KNOWN_TABLES - {SEAL_TABLE})
         if await database.rows(f"SELECT 1 FROM {Identifier(table).as_string()} LIMIT 1")
     ]
-
-
-def _matching_settings(config: SynapseConfig) -> list[str]:
-    values = {ours: config.setting(*theirs) for ours, theirs in _SAME_SETTINGS.items()}
-    if version := config.setting("default_room_version"):
-        values["rooms.default_version"] = str(version)
-    if largest := config.setting("max_upload_size"):
-        values["media.max_size"] = f"{largest}B" if str(largest).isdigit() else f"{largest}iB"
-    if isinstance(values["presence.enabled"], str):
-        values["presence.enabled"] = False  # "untracked"
-    return [f"{name} = {json.dumps(value)}" for name, value in values.items() if value is not None]

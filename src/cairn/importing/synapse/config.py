@@ -46,6 +46,9 @@ class _File(Struct):
     password_config: _Passwords | None = None
     media_store_path: str = "media_store"
     media_storage_providers: list[_Provider] | None = None
+    app_service_config_files: list[Any] | None = None
+    modules: list[Any] | None = None
+    password_providers: list[Any] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,6 +81,7 @@ def read_config(paths: list[Path]) -> SynapseConfig:
     files = [
         f for path in paths for f in (sorted(path.glob("*.yaml")) if path.is_dir() else [path])
     ]
+    _refuse_forgotten_folder(files)
     settings = {name: value for file in files for name, value in _load(file).items()}
     try:
         parsed = msgspec.convert(settings, _File)
@@ -114,6 +118,19 @@ def missing_media_folder(config: SynapseConfig) -> str | None:
     return f"Synapse's media folder {folder} cannot be read. {_OVERRIDE.format('media_store_path')}"
 
 
+def _refuse_forgotten_folder(files: list[Path]) -> None:
+    """Debian's Synapse reads `conf.d` too. If the pepper is there, no password would work."""
+    if not files:
+        return
+    folder = files[0].parent / "conf.d"
+    others = {each.resolve() for each in folder.glob("*.yaml")}
+    if others and others.isdisjoint(each.resolve() for each in files):
+        raise SetupError(
+            f"{folder} has more of Synapse's settings. Add --from-synapse {folder}, "
+            "or rename that folder if Synapse does not read it."
+        )
+
+
 def _load(file: Path) -> dict[str, Any]:
     try:
         with file.open("rb") as stream:
@@ -130,10 +147,12 @@ def _load(file: Path) -> dict[str, Any]:
 def _connection(parsed: _File, settings: dict[str, Any]) -> dict[str, Any]:
     if settings.get("databases"):
         raise SetupError("Synapse's data is split over several databases. Merge them first.")
-    if parsed.database is None or not parsed.database.name.startswith("psycopg"):
+    if parsed.database is None or parsed.database.name == "sqlite3":
         raise SetupError(
             "This Synapse uses SQLite. Move it to PostgreSQL first, with its own synapse_port_db."
         )
+    if not parsed.database.name.startswith("psycopg"):
+        raise SetupError(f"Synapse's database.name is {parsed.database.name!r}, not psycopg2.")
     return {
         "dbname" if name == "database" else name: value
         for name, value in parsed.database.args.items()

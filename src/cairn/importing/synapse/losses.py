@@ -89,8 +89,11 @@ _IN_SETTINGS: dict[str, tuple[Callable[[SynapseConfig], int], str]] = {
         "modules, such as spam checkers, which stop",
     ),
     "password-providers": (
-        lambda config: len(config.setting("password_providers") or ()),
-        "password providers, such as LDAP. Their members need a password next time",
+        lambda config: (
+            len(config.setting("password_providers") or ())
+            + bool(config.setting("jwt_config", "enabled"))
+        ),
+        "other ways to sign in, such as LDAP or JWT. Their members need a password next time",
     ),
     "federation-allow-list": (
         lambda config: int(config.setting("federation_domain_whitelist") is not None),
