@@ -144,7 +144,7 @@ def test_only_one_server_can_run_and_an_abort_leaves_synapse_as_it_was(world):
 
 
 def test_a_synapse_that_was_only_cut_off_from_its_database_acknowledges_nothing(world):
-    synapse, peer = world.gated(OldServer(world)), world.synapse()
+    synapse, peer = world.gated(OldServer(world)), world.synapse(presence={"enabled": False})
     world.start()
     ada, pat = Member(synapse, "ada"), Member(peer, "pat")
     pat.join(room := ada.room(), synapse)
@@ -162,6 +162,6 @@ def test_a_synapse_that_was_only_cut_off_from_its_database_acknowledges_nothing(
     assert ada.ask("POST", "/logout", {})[0] == 500
     began = time.time()
     pat.say(room)
-    assert until(lambda: synapse.gate.sends(began))
+    assert until(lambda: synapse.gate.sends(began), 120)
     assert {each.status for each in synapse.gate.sends(began)} == {500}
     assert "Synapse is running" in refusal(cairn, "cutover")

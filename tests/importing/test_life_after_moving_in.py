@@ -1,6 +1,7 @@
 """A server that has moved in can be compacted, rotated, moved on and restored like any other."""
 
 import asyncio
+import shutil
 
 from sim.clients import Client
 from sim.remote.federation import Federation
@@ -16,7 +17,13 @@ from tests.rigs.waiting import eventually
 def test_passwords_and_rooms_outlast_a_rotation_a_move_and_a_restore(world):
     ada = Member(synapse := OldServer(world).start(), "ada")
     said = ada.say(room_id := ada.room())
-    first = synapse.move()
+    synapse.retire()
+    first, elsewhere = synapse.standby(), world.blank()
+    first.must("move", "start", "--from-synapse", synapse.config_file)
+    shutil.copytree(first.data, elsewhere.data, ignore=shutil.ignore_patterns("nodes", "run"))
+    elsewhere.must("move", "cutover")
+    assert ada.sees(room_id, said)
+    synapse.postgres.stop()
     first.must("key", "rotate")
 
     second = synapse.standby("--engine", "rocksdb", "--budget", "5GB", takes_ports=False)

@@ -110,10 +110,7 @@ def cut_over(
         await operator.cut_over(accepted, is_rehearsal)
         return await operator.status()
 
-    now = _operate(directory, source, work)
-    if not is_rehearsal:
-        _source_file(directory).unlink(missing_ok=True)
-    return now
+    return _operate(directory, source, work)
 
 
 def abort(source: SynapseSource) -> None:
@@ -143,8 +140,7 @@ def _operate(
     directory: Path, source: SynapseSource, work: Callable[[ImportOperator], Awaitable[T]]
 ) -> T:
     config, home = _config_of(source), Home.around(directory)
-    has_server = home.key_file.exists() and not _source_file(directory).exists()
-    if has_server or home.farewell_file.exists():
+    if home.key_file.exists() or home.farewell_file.exists():
         raise SetupError(
             f"{home.path} holds a server. Give a cluster made with --standby as --dir."
         )

@@ -65,6 +65,7 @@ def install(home: Home, arrival: Arrival) -> bytes | None:
         aside = home.secrets / f"stray-{blake2b(found, digest_size=4).hexdigest()}.key"
         write_whole(aside, found)
         logger.warning("%s was not the server's key. It is now %s.", home.key_file, aside.name)
+    home.synapse_file.unlink(missing_ok=True)  # Or `cairn move` would still be about Synapse.
     write_whole(home.key_file, key)
     return key
 

@@ -79,7 +79,10 @@ def _is_from_synapse(directory: Path, configs: Sequence[Path], *only_for_that: o
     if configs or Home.around(directory).synapse_file.exists():
         return True
     if any(only_for_that):
-        raise click.UsageError("--database, --synapse-url and --accept go with --from-synapse.")
+        raise click.UsageError(
+            "No move from Synapse is under way here. See cairn move status. "
+            "--database and --accept go with --from-synapse."
+        )
     return False
 
 
