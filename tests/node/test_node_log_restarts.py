@@ -56,7 +56,7 @@ async def test_a_seat_that_was_given_up_is_known_from_the_files(start_cairn):
         await eventually(lambda: read_copy(data, entries).summary.placeholders == [seat])
         earlier = set(data.glob("member/snap/*.snap"))
         while len(set(data.glob("member/snap/*.snap")) - earlier) < 2:
-            await control._keys.Put(rpc.PutRequest(key=b"t"))
+            await control._channel.stubs.keys.Put(rpc.PutRequest(key=b"t"))
         assert read_copy(data, entries).summary.placeholders == [seat], "from a snapshot"
         assert read_copy(data, entries[:2]).summary.placeholders == [], (
             "a node that left may run on"

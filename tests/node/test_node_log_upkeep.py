@@ -49,11 +49,13 @@ async def test_a_log_that_was_filled_far_past_its_allowance_shrinks(start_cairn)
         control = Control(access.entry().log_address, access.credentials)
 
         def put(key, value):
-            return control._keys.Put(rpc.PutRequest(key=key, value=value), timeout=60)
+            return control._channel.stubs.keys.Put(rpc.PutRequest(key=key, value=value), timeout=60)
 
         for number in range(2 * allowances(access.charter).log // (4 << 20)):
             await put(b"t%d" % number, bytes(4 << 20))
-        await control._keys.DeleteRange(rpc.DeleteRangeRequest(key=b"t", range_end=b"u"))
+        await control._channel.stubs.keys.DeleteRange(
+            rpc.DeleteRangeRequest(key=b"t", range_end=b"u")
+        )
         async with asyncio.timeout(120):
             while not await is_well(control):
                 await asyncio.sleep(0.5)
