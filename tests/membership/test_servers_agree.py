@@ -149,6 +149,7 @@ def test_a_kick_cancels_an_open_invite_and_the_next_waits_for_the_withdrawal(hom
 def test_a_withdrawal_waits_until_its_server_knows_that_it_is_out_of_the_room(home, far):
     ada, dan = members(home, far)
     dan.join(room := invited(ada, dan), home)
+    dan.state(room)  # As in the next test.
     time_out(far, "/")
     ada.do(room, "kick", dan.id)
     assert post(ada, room, "invite", user_id=dan.id) == 502
@@ -166,6 +167,7 @@ def test_a_withdrawal_waits_until_its_server_knows_that_it_is_out_of_the_room(ho
 def test_an_open_invite_that_the_room_overtakes_is_withdrawn(home, far, version, meanwhile):
     ada, dan = members(home, far)
     dan.join(room := invited(ada, dan, version=version), home)
+    dan.state(room)  # Waits for the whole state. See `synapse-syncs-a-stale-join.md`.
     ada.do(room, "kick", dan.id)
     agree(dan, ada, room, "leave")
     ada.do(room, "invite", dan.id)

@@ -1,0 +1,9 @@
+# A Synapse's sync kept a room after a kick that it had stored
+
+`test_an_open_invite_that_the_room_overtakes_is_withdrawn` failed now and then while it set its scene: a Synapse's user joined and was kicked at once, and their sync still had the room a minute later.
+In a loop on busy cores, 2 of 17 runs failed. Another 853 bare joins and kicks did not, so the window is narrow.
+
+**Cause.** Both times, by Synapse's log, it began to handle the kick in the 10 to 20 ms before it cleared the room's partial-state flag. It then stored the kick, and logged that it was no longer in the room.
+So the kick was delivered and accepted, and the stale sync is Synapse's own. We did not trace it further. Our first guess, that the kick had been lost, was wrong.
+
+**Fix.** The test now lets Synapse fetch the whole state before that first kick. Its assertions are unchanged. The loop then passed 62 of 62 runs.
