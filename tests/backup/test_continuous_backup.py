@@ -7,8 +7,10 @@ import os
 from msgspec.structs import replace
 
 from cairn.backup.following import DIVERGED
-from cairn.backup.store import SERIES_SPACING_MS, Store
+from cairn.backup.growing import open_backup
+from cairn.backup.store import SERIES_SPACING_MS, Growth, Increment, ShardCopy, Store
 from cairn.cli.connect import AdminClient
+from cairn.cluster.directory import Head, Manifest
 from sim.servers.processes import allocated_bytes
 from tests.backup.backup_rig import Follower, back_up, refusal, restored
 from tests.backup.test_backups_stay_true import points_at
@@ -167,3 +169,19 @@ def test_a_point_a_day_is_kept_beside_the_newest(tmp_path):
         store.add(replace(point, series="a"))
         store.thin_out(3)
     assert [store.choose(name).taken_ms // hour_ms for name in store.point_names()] == [48, 72, 80]
+
+
+async def test_a_restore_to_a_day_holds_nothing_of_the_next(tmp_path):
+    store, midnight_ms = Store(tmp_path), SERIES_SPACING_MS
+    (point,) = points_at(midnight_ms - 2000)
+    store.add(point := replace(point, shards=[ShardCopy(Head(1, 0, 0), Manifest())]))
+    for number, taken_ms in enumerate([midnight_ms - 1000, midnight_ms + 1000]):
+        growth = Growth(0, Head(1, number + 1, number), [b"a record"], {})
+        store.extend(point, number, Increment(taken_ms, None, [growth]))
+
+    async def opened(wanted):
+        found, _ = await open_backup(store, wanted)
+        return found.name, found.instant_ms, found.shards[0].head.sequence
+
+    assert await opened("1970-01-01") == ("1970-01-01T235959.000Z", midnight_ms - 1000, 1)
+    assert await opened(None) == await opened(point.name) == (point.name, midnight_ms + 1000, 2)

@@ -3,7 +3,15 @@
 from msgspec.structs import replace
 
 from cairn.backup.shards import add_segment
-from cairn.backup.store import BlobFiles, Growth, Point, ShardCopy, Store, UnwrittenBlobs
+from cairn.backup.store import (
+    BlobFiles,
+    Growth,
+    Point,
+    ShardCopy,
+    Store,
+    UnwrittenBlobs,
+    name_of_instant,
+)
 from cairn.cluster.commit.records import decode_record, decode_segment
 from cairn.cluster.commit.replica import extend_digest
 from cairn.cluster.directory import Head, Manifest
@@ -65,11 +73,19 @@ async def end_of(manifest: Manifest, files: BlobFiles) -> Head:
 
 
 async def open_backup(store: Store, wanted: str | None) -> tuple[Point, UnwrittenBlobs]:
-    """The newest backup whose name starts as given, at its last instant. Nothing is written."""
+    """The newest backup whose name starts as given, at its last instant. Nothing is written.
+
+    Given only the start of a name, such as a day, a backup that runs on past it is cut there, and
+    named for the instant at which it then ends.
+    """
     point = store.choose(wanted)
     files = store.blobs_of(point.cluster_id).with_writes_in_memory()
     copies = [GrowingCopy(index, copy) for index, copy in enumerate(point.shards)]
+    period = wanted if wanted and wanted != point.name else ""
     for increment in store.increments(point):
+        if name_of_instant(increment.taken_ms)[: len(period)] > period:
+            point = replace(point, taken_ms=point.instant_ms, series="")
+            break
         for growth in increment.growths:
             copies[growth.index].grow(growth)
         point = replace(point, extended_ms=increment.taken_ms, rotations=increment.rotations)

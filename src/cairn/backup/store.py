@@ -49,6 +49,11 @@ _FOREIGN_NAMES = {"lost+found"}
 """What a new file system starts with."""
 
 
+def name_of_instant(instant_ms: int) -> str:
+    instant = datetime.fromtimestamp(instant_ms // 1000, UTC)
+    return f"{instant:%Y-%m-%dT%H%M%S}.{instant_ms % 1000:03d}Z"
+
+
 class ShardCopy(msgspec.Struct, frozen=True):
     """All of a shard's records are in the manifest's blobs, so it needs no log."""
 
@@ -86,8 +91,7 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def name(self) -> str:
-        taken = datetime.fromtimestamp(self.taken_ms // 1000, UTC)
-        return f"{taken:%Y-%m-%dT%H%M%S}.{self.taken_ms % 1000:03d}Z"
+        return name_of_instant(self.taken_ms)
 
     def blobs(self) -> set[str]:
         return set[str]().union(*(shard.blobs() for shard in self.shards))

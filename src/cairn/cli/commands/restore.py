@@ -101,7 +101,9 @@ def command(
             _check_empty(home, nodes, engine)
         with show_progress() as tell:
             uvloop.run(check_backup(point, files, None, tell))
-        summary = f"Backup {point.name} of {point.server_name} is whole."
+        instant = f"{datetime.fromtimestamp(point.instant_ms // 1000, UTC):%Y-%m-%d %H:%M:%S} UTC"
+        reach = f" It runs until {instant}." if point.extended_ms else ""
+        summary = f"Backup {point.name} of {point.server_name} is whole.{reach}"
         if not dry_run:
             if not home.charter_file.exists():
                 with explaining_a_full_disk(home.path):
@@ -112,12 +114,9 @@ def command(
             confirm_side_effect(yes, lambda: loss_on_restore(point, charter), remedy)
             with show_progress() as tell, explaining_a_full_disk(home.path):
                 next_step = uvloop.run(_fill(home, point, files, budget_bytes, keep_sessions, tell))
-            summary = f"Restored backup {point.name}. {next_step}"
+            summary = f"Restored backup {point.name}.{reach} {next_step}"
         kept = store.point_names()
-    undone = PASSWORDS
-    if point.series and point.name == kept[-1]:
-        instant = datetime.fromtimestamp(point.instant_ms // 1000, UTC)
-        undone = FOLLOWED.format(f"{instant:%Y-%m-%d %H:%M:%S} UTC")
+    undone = FOLLOWED.format(instant) if point.series and point.name == kept[-1] else PASSWORDS
     warnings = [] if dry_run else [undone, KEPT if keep_sessions else ENDED, REGISTRATION]
     if as_json:
         facts = {
