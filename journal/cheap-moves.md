@@ -47,3 +47,16 @@ The record does not show attempts, but by reading, the load repeated each with i
 
 The new cluster must store every write that the old one acknowledges, which takes CPU. If both run on cores that serving already fills, each moment of that is taken from serving, and a copy that takes none never ends.
 The best is to take little, less still while requests are late, and to refuse a cutover meanwhile. `tests/move/test_copy_gives_way.py` and `tests/move/test_a_slow_cutover_is_refused.py` assert that.
+
+**A second reader, a model, checked this.** It proves that a copy costs something, and not that this one takes little. So the limit stays, and `copy-slows-serving` is a known issue again.
+Three nodes and a standby of three shared one core of a busy machine, with 160 MB to copy and 1,200 writers who each wait for their reply. Once each:
+
+| | Sends a second, before and during | Longest send during it | `start` ended after |
+|---|---|---|---|
+| No move | 165, 224 | 22 s | |
+| As built, beside that run | 171, 72 | 63 s | 97 s |
+| As built, earlier | 126, 52 | 78 s | 115 s |
+| With no giving way, beside that run | 106, 47 | 94 s | 99 s |
+
+The copy did note lateness, and ended, but these runs show no gain from giving way beyond the noise. On single nodes with 300 writers, sends took up to 5 s and no lateness was noted at all:
+the signal times a call to a worker, and not the members' requests. Giving way also leaves alone the standby's work of loading its engines, which was not measured apart.

@@ -40,6 +40,22 @@ Three nodes on four full cores took `everyday` at 300/s while the governor cut, 
 It was whole all twelve times. Its last instant was 0.1 to 0.8 s before the kill, and once 1.5 s. It took a fifth of a core, starts included, and up to 260 MB of memory. Its directory stayed under 170 MB, for 125 MB of data.
 A first copy that takes hours has not been tried.
 
+A second tester, a model, ran sends, uploads, sign-outs, password changes, key backups, and invites, joins and kicks between shards, at up to 50 sends a second.
+Each run killed the backup and restored from it, and compared the result with what clients had been told. None lacked a confirmed credential, members' syncs agreed with the rooms' state, and `cairn verify` passed.
+
+| Before the restore | Messages lost, when all nodes were killed with the backup |
+|---|---|
+| Encrypted. Each of three nodes paused, for 3, 8 and 20 s. A second follower refused, and an ordinary backup beside it | The last 0.04 s |
+| Five partitions of 2 to 12 s, one of them one-way, with the backup reaching both sides. Destroyed during the last | 0.08 s |
+| A move through pauses of 6 and 10 s, and then following the new cluster in the same directory | None before the backup's kill |
+| A move through those partitions. No shard was rebuilt or copied again | Not killed under load. The move lost none |
+| A first copy of 100 MB at 1 MB a second, which took 110 s | 0.03 s |
+
+A directory that filled ended the command with the cause, was whole, and was followed again once the server had deleted the uploads.
+
+**`--at` could restore the next day.** A point is named for its first instant, and a quiet server adds increments to it for hours. So a restore to the day before a mistake could hold the mistake.
+It now stops at the end of the period that was asked for. A whole name still gives the whole backup, since operators copy that from `--dry-run`, and the command says until when it runs.
+
 ## What no backup avoids
 
 Take two pasts that are the same until the backup's last instant. In one, Zoe then changes her password. In the other she does not. Passwords, admin rights and the closing of an account that is in no shared room reach no other server,
@@ -52,3 +68,7 @@ It is off because a dead backup would otherwise stop every new device from uploa
 Refusing to *make* the change would be worse than either: a stolen token would stay valid.
 
 `tests/backup/test_credentials_after_a_restore.py` asserts each of these.
+
+**A second reader, a model, checked this.** It holds for an ordinary backup, and for a continuous one that is dead or cut off. It does not cover one that is in reach and merely behind:
+a design that saved records ahead of uploads, or credentials apart from whole instants, would have the change. That is the known issue `backup-behind-uploads`, with a test.
+Answering 503 while a live backup is behind would close it, but storage that is too slow would then stop registration and new devices by default.
