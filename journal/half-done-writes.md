@@ -51,3 +51,14 @@ share one, and only then is a body read.
 `tests/federation/test_any_content_is_safe.py` replaces one or two values in 23 kinds of real content, and reads the result in every way.
 Its first two seeds passed, and ten found that upgrading a room failed on a malformed level. It found another fault by accident, as its first version went on building on
 events that had been rejected: `/event_auth` for an event that cites a rejected one gave a 500, on which Synapse backs off from us.
+
+## Not every write was counted
+
+A tester, a model, planted a failing indexer in the other kinds of change. Only an event's own commit was counted. So an indexer's bug in a cut, in moving an ancestor, or in a copy that brought an event's content closed the shard at every retry, without end.
+
+**Fix.** `failures.guarded` counts and refuses any write, and now covers those, stranded messages and the corrections after a long gap. The count lasts half an hour, so such a bug costs two reopenings in that time.
+**Cost.** A room whose cut or correction is refused is passed over meanwhile, and the log says so.
+
+No real trigger is known: 11,760 events with odd content, state keys and timestamps, in five room versions and with cuts between, closed no shard.
+
+**Test.** `test_no_other_change_keeps_closing_the_shard`. All three cases failed without the fix.

@@ -1,5 +1,6 @@
 """A write that fails half way commits nothing, and no event can keep closing its shard."""
 
+from contextlib import suppress
 from functools import partial
 
 import pytest
@@ -8,7 +9,8 @@ from cairn.accounts.device_lists import device_changed
 from cairn.cluster.shard import shard as shards
 from cairn.federation.receive.shard.receiving import receive_events
 from cairn.protocol.errors import MatrixError, forbidden
-from cairn.rooms.compaction.operations import verify_room
+from cairn.protocol.events import redact_event
+from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.ephemeral import companions
 from cairn.rooms.intake import ingest
 from cairn.rooms.model import Unknown, Verdict
@@ -159,3 +161,47 @@ async def test_any_event_that_closes_the_shard_is_refused_in_the_end(
             assert not shard.is_open
         errors = await local.on_shard(0, lambda s: receive_events(s, 0, "far.test", [bad]))
         assert errors == {bad.event_id: failures.REASON}
+
+
+def a_cut(room):
+    say(room)
+    return lambda shard: compact_room(shard, room.room_id)
+
+
+def a_copy_with_its_content(room):
+    whole = Branch(room).say()
+    receive(room, redact_event(whole, room.version))
+    return lambda shard: receive_events(shard, 0, "far.test", [whole])
+
+
+def a_link_that_moves_an_ancestor(room):
+    branch, state = Branch(room), room.current
+    first, link, last = (branch.say(body=body) for body in "abc")
+    with room.writing():
+        room.receive(last, {link.event_id: state})
+        room.receive(first)
+    return lambda shard: receive_events(shard, 0, "far.test", [link])
+
+
+@pytest.mark.parametrize(
+    ("change", "prepare"),
+    [
+        ("cut", a_cut),
+        ("redacted", a_copy_with_its_content),
+        ("moved", a_link_that_moves_an_ancestor),
+    ],
+)
+async def test_no_other_change_keeps_closing_the_shard(
+    tmp_path, plant, monkeypatch, change, prepare
+):
+    async with LocalCluster(tmp_path, shards=1) as local:
+        room = await local.on_shard(0, new_room)
+        work = await local.on_shard(0, lambda _: prepare(room))
+        monkeypatch.setattr(getattr(INDEXERS, change), "indexers", [lambda *_: {}["bug"]])
+        for attempt in range(failures.ATTEMPTS + 1):
+            shard = await local.on_shard(0, lambda shard: shard)
+            with suppress(Unavailable, KeyError, MatrixError):
+                await shard.run(partial(work, shard))
+            assert shard.is_open == (attempt == failures.ATTEMPTS)
+        await local.on_shard(0, lambda shard: say(open_room(shard, room.room_id), "good"))
+        assert (await local.call(verify_room, room.room_id)).problems == []

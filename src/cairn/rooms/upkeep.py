@@ -18,7 +18,7 @@ from cairn.rooms.registry import OpenRooms, require_room
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import save_head
 from cairn.rooms.store.schema import ORIGINALS, PREFIX_BYTES, STAGED
-from cairn.rooms.write import parking
+from cairn.rooms.write import failures, parking
 from cairn.runtime.clock import now_ms
 from cairn.storage.engine import prefix_end
 
@@ -131,7 +131,8 @@ def correct_false_states(shard: Shard) -> None:
     while keys := [key for key, _ in CORRECTIONS.under(shard) if key not in put_off]:
         for key in keys:
             try:
-                with (room := require_room(shard, parts_of(key, str)[0])).writing():
+                room = require_room(shard, parts_of(key, str)[0])
+                with room.writing(), failures.guarded(shard, (room.room_id, "correction")):
                     advance(room, settle)
             except MatrixError:  # A room that takes no writes just now must not hold up the rest.
                 put_off.add(key)

@@ -19,6 +19,7 @@ from cairn.rooms.model import Checkpoint
 from cairn.rooms.registry import OpenRooms, require_room
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints, schema
+from cairn.rooms.write import failures
 
 MAX_ROWS = 1000
 MAX_PROBLEMS = 20
@@ -69,7 +70,8 @@ def compact_room(
         cut = cutting.choose_cut(room, keep_newest, before_ms)
         report = Compaction(room_id, cut - room.head.cut, cutting.freed_bytes(room, cut), None)
         if report.events and not dry_run:
-            report.checkpoint = cutting.make_cut(room, cut)
+            with failures.guarded(shard, (room_id, "cut")):
+                report.checkpoint = cutting.make_cut(room, cut)
     return report
 
 

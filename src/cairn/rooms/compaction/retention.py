@@ -1,5 +1,7 @@
 """The operator's rules for single rooms: keep only so long, or never compact for space."""
 
+from contextlib import suppress
+
 from msgspec import Struct
 
 from cairn.cluster.budget.agreed import cluster_of
@@ -7,6 +9,7 @@ from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.causes import SINGLED_OUT, compact_one_room
 from cairn.rooms.compaction.operations import Compaction, compact_room
 from cairn.rooms.compaction.settings import agreed_history
@@ -70,5 +73,6 @@ def apply_rules(shard: Shard) -> None:
             last = room.checkpoint
             if last is None or now_ms() > last.created_ts + min(DAY_MS, rule.max_age_ms):
                 age_ms = max(rule.max_age_ms, grace_ms)
-                compact_one_room(shard, room_id, None, aged_ms(shard) - age_ms, False)
+                with suppress(MatrixError):  # A room that refuses must not hold up the rest.
+                    compact_one_room(shard, room_id, None, aged_ms(shard) - age_ms, False)
         shard.pause()

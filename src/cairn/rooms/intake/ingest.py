@@ -213,7 +213,8 @@ def _add_outlier(room: StoredRoom, event: Event) -> Received | Missing:
     if arrival is None:
         return Received(REJECTED, 0, _FOREIGN)
     if room.head.importing and arrival.record and arrival.record.verdict is REJECTED:
-        restating.reinstate(room, arrival, arrival.record)
+        with failures.guarded(room.shard, failures.write_of(event)):
+            restating.reinstate(room, arrival, arrival.record)
     if arrival.record is not None:
         return Received(arrival.record.verdict, arrival.record.number, None, True)
     if failures.failures and failures.is_hopeless(failures.write_of(event)):
@@ -344,7 +345,8 @@ def take_place(
             long_corrections.note_move(room, planned[:NUMBER_BYTES])
             filler.pull(number, planned)
             if (entry := room.entry(number)) is not None:
-                INDEXERS.moved.run(room, entry)
+                with failures.guarded(room.shard, failures.write_of(arrival.event)):
+                    INDEXERS.moved.run(room, entry)
             room.shard.pause()
 
 

@@ -9,7 +9,6 @@ from collections.abc import Iterator
 from itertools import islice
 
 from cairn.cluster.shard.tables import key_of, parts_of
-from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import StateKey
 from cairn.rooms.gaps import closing
 from cairn.rooms.model import StateVersion
@@ -20,7 +19,6 @@ from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import after_restore, current, extremities, failures, parking, provisional
 from cairn.rooms.write.arrival import check_auth_events, find_parents, identify
 from cairn.rooms.write.storing import Outcome, commit
-from cairn.runtime.errors import Unavailable
 
 _Change = tuple[StateKey, int, str]
 """A key, with its new event's number and ID."""
@@ -80,19 +78,13 @@ def _close_gap(room: StoredRoom) -> None:
 
 def _reach(room: StoredRoom, target: StateVersion) -> None:
     head = room.head
-    write = room.room_id, target, head.importing
-    if failures.is_hopeless(write):
-        raise MatrixError(500, "M_UNKNOWN", failures.REASON)
-    try:
+    with failures.guarded(room.shard, (room.room_id, target, head.importing)):
         if target == IMPORTED:
             apply_in_slices(room, towards_import(room))
             parking.clear(room)
             room.shard.atomically(_place_join, room)
         else:
             _move_to(room, target)
-    except Unavailable as failure:
-        failures.note(write, failure)
-        raise
 
 
 def _move_to(room: StoredRoom, target: StateVersion) -> None:

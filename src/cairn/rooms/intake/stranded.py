@@ -190,7 +190,8 @@ def show(waiting: Waiting, candidate: Candidate) -> bool | None:
     if _would_be_soft_failed(room, candidate, later):
         return False
     if withdrawn:  # By the upgrade, when it did not yet meet these conditions.
-        room.shard.atomically(latecomers.show, room, withdrawn.number)
+        with failures.guarded(room.shard, failures.write_of(event)):
+            room.shard.atomically(latecomers.show, room, withdrawn.number)
         return True
     arrival.before = _state_when_sent(room, event)
     arrival.absent_parents = parents_without_place(room, event)
@@ -216,7 +217,8 @@ def withdraw_if_unfounded(room: StoredRoom, event: Event) -> None:
     if any(each.flags & KIND != AUTH for each in cited):
         record = room.events.find(event.event_id)
         if record and record.is_stranded and record.verdict is ACCEPTED:
-            room.shard.atomically(commit_withdrawal, room, record.number)
+            with failures.guarded(room.shard, failures.write_of(event)):
+                room.shard.atomically(commit_withdrawal, room, record.number)
 
 
 def _can_be_stored(room: StoredRoom, candidate: Candidate) -> bool:

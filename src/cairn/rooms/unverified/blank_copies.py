@@ -12,6 +12,7 @@ from cairn.protocol.versions import RoomVersion
 from cairn.rooms.model import EMPTY_STATE
 from cairn.rooms.store.record import KEPT, REDACTED, Record
 from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import failures
 from cairn.rooms.write.arrival import Arrival, identify
 from cairn.rooms.write.provisional import GIVEN, Word
 from cairn.rooms.write.revising import announce
@@ -49,7 +50,9 @@ def keep_the_better(room: StoredRoom, arrival: Arrival) -> None:
     elif (record.flags & KEPT or record.has_place) and not is_blank(event, room.version):
         if record.flags & KEPT and _may_be_redacted(room, record, event):
             return
-        room.shard.atomically(_replace, room, record, event)
+        if not failures.is_hopeless(write := failures.write_of(event)):
+            with failures.guarded(room.shard, write):
+                room.shard.atomically(_replace, room, record, event)
 
 
 def _may_be_redacted(room: StoredRoom, record: Record, event: Event) -> bool:

@@ -4,10 +4,12 @@ Only a bug gets an event here. The record is the process's own, as the shard's w
 """
 
 import logging
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterator
+from contextlib import contextmanager
 
-from cairn.cluster.shard.shard import PASSING_FAULTS
+from cairn.cluster.shard.shard import PASSING_FAULTS, Shard
 from cairn.protocol.canonical import encode_canonical
+from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.runtime.cache import FixedCache, fixed_cache
 from cairn.runtime.memory import MIB, MemoryClass
@@ -32,6 +34,19 @@ def note(write: Hashable, failure: BaseException) -> None:
 
 def is_hopeless(write: Hashable) -> bool:
     return failures.get(write, 0) >= ATTEMPTS
+
+
+@contextmanager
+def guarded(shard: Shard, write: Hashable) -> Iterator[None]:
+    """Refuse the write if it is hopeless, and note it if it closes the shard."""
+    if is_hopeless(write):
+        raise MatrixError(500, "M_UNKNOWN", REASON)
+    try:
+        yield
+    except Exception as failure:
+        if not shard.is_open:
+            note(write, failure)
+        raise
 
 
 def write_of(event: Event) -> Hashable:
