@@ -71,6 +71,15 @@ def end_history_silently(record):
     first(record, "history", lambda entry: entry["compacted"])["compacted"] = None
 
 
+def drop_the_first_key(record):
+    first(record, "last_keys")["keys"] = {}
+
+
+def use_the_next_key_before_the_removal(record):
+    first(record, "world")["keys"] = {}
+    record["removal"].append({"at": first(record, "audit_began")["at"]})
+
+
 def number_two_checkpoints_alike(record):
     twin = copy.deepcopy(last_compacted_lookup(record))
     twin["compacted"]["checkpoint"]["created_ts"] += 1
@@ -371,7 +380,12 @@ DOCTORINGS = {
         expired_with(synced=["$old", "$late"]),
         expired_with(history=["$old", "$late"]),
     ],
-    "one_signer": [number_two_checkpoints_alike, answer_a_repeat_anew],
+    "one_signer": [
+        number_two_checkpoints_alike,
+        answer_a_repeat_anew,
+        drop_the_first_key,
+        use_the_next_key_before_the_removal,
+    ],
     "fresh": [
         read_an_old_value,
         honour_a_dead_token,

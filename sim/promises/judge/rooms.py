@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from itertools import pairwise
+from math import inf
 
 from sim.matrix.events import is_authentic, is_intact, server_of
 from sim.matrix.signing import Json, decode_base64, is_signed_by
@@ -23,6 +24,8 @@ class RoomJudge:
         for last in record["last_keys"] if record["removal"] else ():
             keys = last["keys"] | keys  # Only a node's removal may bring a new key.
         self._keys = {name: decode_base64(key) for name, key in keys.items()}
+        self._first_keys = {name: self._keys[name] for name in world["keys"]}
+        self._removed_at = min((entry["at"] for entry in record["removal"]), default=inf)
         self._checkpoints = Checkpoints(self._name, self._keys, findings)
 
     def judge(self) -> None:
@@ -31,6 +34,7 @@ class RoomJudge:
         self._state()
         self._short_lists()
         self._delivery()
+        self._published_keys()
         for entry in self._record["chain"]:
             self._checkpoints.judge_chain(self._graphs[entry["room"]], entry["checkpoints"])
         for entries in by_field(self._record["sent"], "name").values():
@@ -140,12 +144,20 @@ class RoomJudge:
     def _is_ours(self, graph: Graph, event_id: str) -> bool:
         return bool(server_of(graph.entries[event_id]["pdu"]["sender"]) == self._name)
 
+    def _published_keys(self) -> None:
+        first = self._record["world"][0]["keys"]
+        for last in self._record["last_keys"]:
+            is_kept = first.items() <= last["keys"].items()
+            self._require("one_signer", is_kept, "a key was dropped or changed", first, last)
+
     def _one_signer(self, graph: Graph) -> None:
         ours = [each for each in graph.entries if self._is_ours(graph, each)]
         by_transaction = defaultdict(list)
         for event_id in ours:
             pdu = graph.entries[event_id]["pdu"]
-            sound = is_authentic(pdu, graph.version, self._keys) and is_intact(pdu)
+            is_early = graph.entries[event_id]["at"] < self._removed_at
+            keys = self._first_keys if is_early else self._keys
+            sound = is_authentic(pdu, graph.version, keys) and is_intact(pdu)
             self._require("one_signer", sound, "a bad signature or hash", event_id)
             if text := pdu["content"].get("body") or pdu["content"].get("ciphertext"):
                 by_transaction[text.split()[0]].append(event_id)
