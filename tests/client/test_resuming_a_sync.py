@@ -6,6 +6,8 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.accounts.memberships import Membership
+from cairn.cluster.shard.eras import LOST_ERA
+from cairn.cluster.shard.position_tags import is_tag_lost
 from cairn.rooms.sync.catch_up import Answer
 from cairn.rooms.views.news import News, View
 from cairn.services.sync import rooms
@@ -95,3 +97,25 @@ async def test_a_strict_sync_waits_for_a_room_whose_feed_is_lost_meanwhile(sessi
     watcher.notice(lost)
     watcher.hub.tails.mending.add(0)
     assert {excerpt.news.room_id for excerpt in (await strict).joined} == {"!quick", "!slow"}
+
+
+async def test_a_session_that_outlives_a_worker_has_its_tags_judged_again(session):
+    cluster, eras = session._watcher.hub.front.cluster, []
+
+    async def call(operation, shard, *arguments, catch_up=cluster.call):
+        if operation is is_tag_lost:
+            return True
+        eras.append(arguments[0].era)
+        return await catch_up(operation, shard, *arguments)
+
+    cluster.call, cluster.tags = call, {1: [(1, 7)]}
+    session.resume(Token(shards={1: 1}, eras={1: 99}, tags={1: (1, 7)}), full_state=False)
+    await harvested(session)
+    assert sorted(eras) == [0, 99]
+    cluster.tags, cluster.tag_losses = {1: [(1, 8)]}, 1
+    await session.recheck_tags()
+    assert parse_token(session.token_for_client(), 2).tags == {1: (1, 7)}
+    session.send_whole("!slow")
+    await session.harvest(is_strict=False)
+    await asyncio.gather(*session._asking.values())
+    assert eras[2:] == [LOST_ERA]

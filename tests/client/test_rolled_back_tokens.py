@@ -1,12 +1,28 @@
 """A token from a future that was rolled back is noticed, however far the server has gone since."""
 
+import asyncio
+import itertools
 import shutil
 
 import msgspec
 import pytest
 
+from cairn.cluster.shard.operations import shard_of
 from cairn.services.sync_tokens import PREFIX, parse_token, to_text
 from tests.client.readers import SLIDING, bodies, section, timeline
+from tests.move.moving_rig import patched_program
+
+STALL = """
+import os
+from cairn.cluster.shard.shard import Shard, Unavailable
+
+def start(shard, call, real=Shard.start):
+    if shard.index == 1 and os.path.exists(%r):
+        raise Unavailable("The shard is away")
+    real(shard, call)
+
+Shard.start = start
+"""
 
 
 async def message(sender, recipient, text):
@@ -137,6 +153,39 @@ async def test_a_restart_is_not_taken_for_a_rollback(start_cairn, enrol):
     assert bodies(timeline(reply, room)) == ["after"]
     assert not section(reply, room)["timeline"]["limited"]
     assert "to_device" not in reply
+
+
+async def test_a_shard_that_cannot_vouch_for_its_tag_holds_up_only_its_rooms(
+    start_cairn, enrol, tmp_path
+):
+    stall = tmp_path / "stall"
+    server = start_cairn(shards=2, program=patched_program(tmp_path / "bin", STALL % str(stall)))
+    names = (f"u{number}" for number in itertools.count())
+    while shard_of((bob := await enrol(server, next(names))).user_id, 2):
+        pass
+    rooms = {}
+    while len(rooms) < 2:
+        room = await bob.create_room(name=next(names), preset="public_chat")
+        rooms[shard_of(room, 2)] = room
+    ada = await enrol(server, "ada")
+    await ada.join(rooms[1])
+    await ada.say(rooms[1], "missed")
+    await bob.now()
+    token = parse_token(bob.since, 2)
+    token.tags[1] = token.tags[1][0], token.tags[1][1] ^ 1
+    bob.since = token.text()
+
+    stall.touch()
+    await bob.say(rooms[0], "quick")
+    async with asyncio.timeout(30):
+        assert bodies(timeline(await bob.sync(), rooms[0])) == ["quick"]
+    assert parse_token(bob.since, 2).tags[1] == token.tags[1]
+    stall.unlink()
+    reply = await bob.sync()
+    assert section(reply, rooms[1])["timeline"]["limited"]
+    assert bodies(timeline(reply, rooms[1])) == ["missed"]
+    await ada.say(rooms[1], "next")
+    assert bodies(timeline(await bob.sync(), rooms[1])) == ["next"]
 
 
 def test_a_token_from_before_eras_were_kept_is_read_as_era_zero():

@@ -8,6 +8,7 @@ from cairn.cluster.shard.eras import era_of, is_in_history
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.position_tags import TAGS, forget_old_tags, is_tag_lost
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.worker import Worker
 from tests.rigs.local import LocalCluster
 
 
@@ -48,3 +49,12 @@ async def test_a_lost_future_is_known_after_the_shard_has_passed_it(tmp_path, mo
         kept = await local.on_shard(0, lambda shard: dict(TAGS.under(shard)))
         assert int.from_bytes(min(kept)) > new[0][1]
         assert not any(await verdicts()), "A token that is too old to judge is believed"
+
+
+async def test_a_cluster_that_shrinks_to_one_node_begins_to_draw_tags(tmp_path, monkeypatch):
+    monkeypatch.setattr(Worker, "storage_nodes", 2)
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.call(take_positions, 0, 1)
+        monkeypatch.setattr(Worker, "storage_nodes", 1)
+        await local.on_shard(0, forget_old_tags)
+        await advance(local, 1)

@@ -8,14 +8,13 @@ era (see `cluster.shard.eras`), by which a token from a future that was rolled b
 import asyncio
 import re
 from binascii import a2b_base64, b2a_base64
-from itertools import starmap
 from typing import Annotated, Any
 
 import msgspec
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.shard.eras import LOST_ERA
-from cairn.cluster.shard.position_tags import Tag, is_tag_lost
+from cairn.cluster.shard.position_tags import is_tag_lost
 from cairn.protocol.errors import invalid_param
 
 PREFIX = "s1"
@@ -72,21 +71,24 @@ class Token(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     def text(self) -> str:
         return PREFIX + to_text(self)
 
+    def unheard_tags(self, cluster: Cluster) -> set[int]:
+        """The shards whose tags this front cannot vouch for."""
+        return {shard for shard, tag in self.tags.items() if tag not in cluster.tags.get(shard, ())}
+
+    async def check_tag(self, cluster: Cluster, shard: int) -> bool:
+        """Whether the tag is sound. If not, its era becomes one that no shard has had."""
+        era, position = self.eras.get(shard, 0), self.shards.get(shard, 0)
+        if is_lost := await cluster.call(is_tag_lost, shard, era, position, self.tags[shard]):
+            self.eras[shard] = LOST_ERA
+        if heard := cluster.tags.get(shard):
+            self.tags[shard] = heard[-1]
+        else:  # The server has moved to a cluster.
+            del self.tags[shard]
+        return not is_lost
+
     async def check_tags(self, cluster: Cluster) -> bool:
-        """Whether all are sound. The eras of the others become one that no shard has had."""
-
-        async def is_sound(shard: int, tag: Tag) -> bool:
-            era, position = self.eras.get(shard, 0), self.shards.get(shard, 0)
-            if is_lost := await cluster.call(is_tag_lost, shard, era, position, tag):
-                self.eras[shard] = LOST_ERA
-            if heard := cluster.tags.get(shard):
-                self.tags[shard] = heard[-1]
-            else:  # The server has moved to a cluster.
-                del self.tags[shard]
-            return not is_lost
-
-        unheard = [(s, tag) for s, tag in self.tags.items() if tag not in cluster.tags.get(s, ())]
-        return all(await asyncio.gather(*starmap(is_sound, unheard)))
+        checks = [self.check_tag(cluster, shard) for shard in self.unheard_tags(cluster)]
+        return all(await asyncio.gather(*checks))
 
     def note_era(self, shard: int, era: int) -> None:
         """After taking a position from a shard whose history has the token's other positions."""

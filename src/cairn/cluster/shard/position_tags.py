@@ -39,8 +39,11 @@ class PositionTags:
         self._latest: Tag | None = None
         """Of those that are committed."""
         self._told: WeakKeyDictionary[Connection, Tag] = WeakKeyDictionary()
-        if shard.host.storage_nodes == 1:
-            shard.before_cut = self._draw
+        self.begin_if_alone()
+
+    def begin_if_alone(self) -> None:
+        if self._shard.host.storage_nodes == 1:
+            self._shard.before_cut = self._draw
 
     def tell(self, caller: Connection) -> None:
         """Call this ahead of whatever gives the caller a position."""
@@ -70,6 +73,7 @@ def is_tag_lost(shard: Shard, index: int, era: int, position: int, tag: Tag) -> 
 
 @job(30.0, follows_writes=True)
 def forget_old_tags(shard: Shard) -> None:
+    shard.local(PositionTags).begin_if_alone()  # A cluster can shrink to one node.
     host = shard.host
     kept = min(host.budget_bytes // host.shard_count // BUDGET_BYTES_PER_POSITION, MOST_POSITIONS)
     for key, _ in TAGS.under(shard, page_rows=1):

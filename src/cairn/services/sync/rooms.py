@@ -79,25 +79,43 @@ class RoomReader:
         self._patient_until = 0.0
         self._is_strict = False
         self._tag_losses = watcher.hub.front.cluster.tag_losses
+        self._doubted: set[int] = set()
+        """Shards that must judge the token's tag before any of their rooms is read."""
 
     async def recheck_tags(self) -> None:
-        """A session on a front-only node outlives a rollback of the storage node."""
+        """Waits only for the user's own shard. Each of the others is checked when it is asked.
+
+        A session on a front-only node outlives a rollback of the storage node.
+        """
+        watcher = self._watcher
+        if watcher.hub.front.cluster.tag_losses != self._tag_losses:
+            watcher.moved.update(self._asking)
+            self.stop()
+            self._doubt_tags()
+        if self._doubted and watcher.reader.home in self._doubted:
+            await self._check_tag(watcher.reader.home)
+
+    def _doubt_tags(self) -> None:
         cluster = self._watcher.hub.front.cluster
-        if (losses := cluster.tag_losses) != self._tag_losses:
-            await self.token.check_tags(cluster)
-            self._tag_losses = losses
+        self._tag_losses, self._doubted = cluster.tag_losses, self.token.unheard_tags(cluster)
+
+    async def _check_tag(self, shard: int) -> None:
+        await self.token.check_tag(self._watcher.hub.front.cluster, shard)
+        self._doubted.discard(shard)
 
     def token_for_client(self) -> str:
         """With the latest tags, unless those that it has are in doubt."""
         token, cluster = self.token, self._watcher.hub.front.cluster
         if cluster.tag_losses == self._tag_losses and (heard := cluster.tags):
-            token.tags |= {shard: heard[shard][-1] for shard in token.eras if shard in heard}
+            sound = token.eras.keys() - self._doubted
+            token.tags |= {shard: heard[shard][-1] for shard in sound if shard in heard}
         return token.text()
 
     def resume(self, token: Token | None, full_state: bool) -> None:
         """Start again from a token that is not the last one given out."""
         self.stop()
         self.token, self.is_first, self.full_state = token or Token(), token is None, full_state
+        self._doubt_tags()
         self._patient_until = monotonic_s() + RESUMING_GRACE_S
         watcher, reader = self._watcher, self._watcher.reader
         watcher.changed.clear()
@@ -215,7 +233,7 @@ class RoomReader:
     def _can_use(self, tail: Tail | None) -> bool:
         """A token from an era that the tail does not know must first be judged by the shard."""
         token = self.token
-        if tail is None or tail.room_id in token.owed:
+        if tail is None or tail.room_id in token.owed or tail.shard in self._doubted:
             return False
         if (era := token.eras.get(tail.shard, 0)) == tail.lineage.current:
             return True
@@ -415,6 +433,10 @@ class RoomReader:
                 fetched.answer.era = ANY_ERA
                 return fetched
             try:
+                if shard in self._doubted:
+                    await self._check_tag(shard)
+                    question.era = self.token.eras.get(shard, 0)
+                    continue
                 fetched.tails = await hub.follow_rooms(reader, joined)
                 fetched.redactions = _redactions(fetched.tails)
                 if await self._is_in_tails(shard, question, fetched):

@@ -22,7 +22,7 @@ from cairn.services.sync.reply import Reply, Style
 from cairn.services.sync.rooms import RoomReader
 from cairn.services.sync.shelf import Session, Shelf
 from cairn.services.sync.watcher import Watcher
-from cairn.services.sync_tokens import ISSUER, Token, checked_token
+from cairn.services.sync_tokens import ISSUER, Token, parse_token
 
 DEFAULT_TIMELINE_LIMIT = 10
 MAX_TIMEOUT_S = 300.0
@@ -176,7 +176,7 @@ class _Session(Session):
     async def _start(self, request: SyncRequest, *, is_known: bool, is_strict: bool) -> None:
         hub, reader = self._hub, self._watcher.reader
         since = None if is_known else request.since
-        token = None if since is None else await checked_token(since, hub.front.cluster)
+        token = None if since is None else parse_token(since, hub.front.cluster.shard_count)
         # A token from another front can be ahead of what has been pushed to this one.
         if is_strict or (token is not None and token.memberships > reader.position):
             await hub.front.feeds.flush([reader.home, *reader.memberships])

@@ -33,7 +33,7 @@ from cairn.services.sync.sliding.account import AccountExtensions
 from cairn.services.sync.sliding.lists import Selection, reorder, select
 from cairn.services.sync.sliding.request import Body, covers
 from cairn.services.sync.watcher import Watcher
-from cairn.services.sync_tokens import BEGINNING, WINDOW_STREAM, Token, checked_token
+from cairn.services.sync_tokens import BEGINNING, WINDOW_STREAM, Token, parse_token
 
 
 @dataclass(slots=True)
@@ -153,7 +153,7 @@ class _Connection(Session):
         token, window = None, Window()
         if pos is not None:
             try:
-                token = await checked_token(pos, self._hub.front.cluster)
+                token = parse_token(pos, self._hub.front.cluster.shard_count)
             except MatrixError:
                 raise _unknown_pos() from None
             window = await self._load(token)
