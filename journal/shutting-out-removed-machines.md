@@ -47,3 +47,20 @@ A first run of `erase-twice` on three hosts failed, for two reasons.
 **Undo what a member does.** Until it is shut out, the machine is a member, and its writes cannot be told from a sound node's. It could have added a node or an admin.
 
 **Take back what the machine knows.** Other servers must accept our history under the keys that signed it, and an event states its own date. So an old key can sign backdated events for ever, in room versions before 5 even new ones, and a peer that has cached it believes it until that copy expires. The disk also keeps its share of the data.
+
+A second reader, a model, checked these three, and they hold. The first rests on the server not knowing what the operator has copied. The manual had left out the old room versions.
+
+## What a tester saw
+
+The tester, a model, had a member and a user of Synapse talk throughout.
+
+| Run | Result |
+|---|---|
+| Four nodes to three, with another node killed before the new keys, during etcd's round and before the rotation, under a continuous backup | All 240 messages reached both servers, a sync and a restore. The longest send took 6 s |
+| A node removed from each cluster during a move, then the cutover | All 149 reached both. The new cluster then rotated the key |
+| A cluster of 0.5.0, upgraded, then five changes of nodes and a power cut | All 785 were kept. The 54 tracebacks in two nodes' logs all came from the test's own empty greeting |
+| A continuous backup on a machine that is no node | It stopped, `cairn status` said so, and it went on 4 s after the files were copied. Its own log has only gRPC's TLS errors |
+
+The checker had come to accept a later key on any event of such a trial. It now wants a first key on events that it saw before the first removal, and the first keys still published at the end.
+
+**Left open: `pairing-outlives-removal`.** The two clusters of a move know each other only by one secret, so closing its ports would also cut off clients whose DNS still leads to the other. That is not inherent: the clusters could exchange lists of machines' keys, as nodes do.

@@ -70,6 +70,7 @@ In 100 zeroed pages and 100 flipped bits for each of the busy logs of 0.4.0 and 
 **What cannot be known.** Take a server that is killed just after a checkpoint, and whose database something then opens and closes, as a failed start does. That deletes the write-ahead file, and nothing is lost.
 Take another that commits more after the checkpoint, is killed before any flush or trim, and loses the file. Those commits touched no other file, so the two directories are the same, and the first must open.
 Likewise, before 0.5.0 a row such as the budget had no checksum, and with a flipped bit it is a row that the operator could have set.
+A second reader, a model, checked this, and it holds. Release 0.5.0 locked the database exclusively, so no `-shm` file is left to tell the two directories apart.
 
 **Cost.** Two more readings of the log and an opening of each engine, once.
 

@@ -22,12 +22,23 @@ A token whose tag the shard lacks is treated like one from a lost era. A session
 | Random numbers kept by each front, in memory or in a file | A crash loses the newest, so good tokens would look lost |
 | Tags in a cluster too | A rollback of any minority loses nothing there, and a majority is beyond every promise |
 
-**Cost.** On one node: a row of 15 bytes in each commit that takes a position, about 10 bytes a shard in a token, and up to a call a shard when a session is resumed. Its CPU was not measured. A token now changes when its shards do, even with no news for the device.
+**Cost.** On one node: a row of 15 bytes in each commit that takes a position, about 10 bytes a shard in a token, and up to a call a shard when a session is resumed. At 100 messages a second to four syncing members each, on shared cores, alternate runs took 4.23, 4.53 and 4.66 ms of CPU a message with tags, and 4.62, 4.65 and 4.46 ms without, so the cost is within the noise of about 5%. A token grew from 96 characters to 157. A token now changes when its shards do, even with no news for the device.
 
 **What stays.** Tags grow with the commits, and a token may come after any time, so a bounded disk must forget some. Two pasts that differ only in a forgotten commit then leave the same disk, and the token is good in one and lost in the other.
 To refuse it would repeat events and room keys for every device that was long away, so it is believed if its era allows. The tags also rest on the kernel giving a restored machine fresh random numbers.
 
 **Tests.** `tests/cluster/test_position_tags.py` sets a running shard back, and `tests/client/test_rolled_back_tokens.py` gives a server tokens with other tags. No real snapshot was tried.
+
+## What a tester found
+
+The tester, a model, took tokens from 0.5.0 through the upgrade, a kill under load, an absence of 6,000 messages at a small budget, two moves, and a change to one node and back. None was taken for a lost one.
+
+| Fault | Fix |
+|---|---|
+| A resumed sync waited for every shard to judge its tag, so one shard that was down held up all of a member's rooms | Only the member's own shard is awaited. Each other judges its tag when it is asked for news, and the token keeps the old tag until then |
+| After a cluster shrank to one node, the shards that had stayed open drew no tags | They begin within 30 s |
+
+**Left open: `rolled-back-cluster`.** Nodes that share one virtual machine are all rolled back by its snapshot. That is not inherent, as tags would show it. But a front forgets all its tags when any worker goes, so each failover would add a call for every session and shard. That needs measuring at scale first.
 
 ## In a cluster it could lose a record
 
@@ -43,3 +54,5 @@ A ledger that is put back with its memory keeps its boot, so it passed for one t
 Let a and b acknowledge a write while c lags. Then b is put back with its memory, and a is silent. What b and c now hold and hear is exactly what they would if the write had never been made and a had died.
 In that case they must serve, as only one node of three has failed. So they serve in this one too. The argument is the same for ledgers and for etcd's members, and for any majority of nodes that lack the write.
 It takes one rolled-back node and every other holder silent, which is a majority. A holder that answers is heard by a takeover, and in etcd it has passed the write on while b was away.
+
+A second reader, a model, checked this and "What stays". Both hold: this one assumes nothing about the protocol, so it covers etcd. The other shows that some tags must be forgotten. How many are kept is a choice.
