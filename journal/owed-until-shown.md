@@ -35,7 +35,7 @@ Deleted: thinning, the shard's record of pulls, the probe of each replay, the ru
 - **A descendant as evidence.** It would cost one question for a page. But Synapse keeps exactly the newest event when it prunes, and crosses the gap behind it, so a descendant is what a loss leaves.
 - **Checking only bursts.** Other servers' events fill the same queue, and a missing parent needs no burst at all.
 - **Asking every server.** That adds a request for each event and server, where one transaction carries up to 50. The earlier design refused `/version` because a proxy or a fork could defeat it. A proxy now only causes checks. A fork that renames itself is not checked.
-- **`/backfill` alone.** It lists a page in one request, but also lists an event that is in no timeline. It is kept for when questions queue.
+- **`/backfill` alone.** It lists a page in one request, but also lists an event that is in no timeline. It was used when questions queued, until [a second reading](#a-second-reading).
 - **Thinning, for a server that hides everything.** Its pulls would be evidence. But only a child that comes before its parent makes it pull, and a server that never pulls then has them out of order.
 - **Asking `/version` before the first transaction.** A server that hangs would delay its own write-off, and a room of 2,000 servers would open their connections outside the pacer.
 - **Asking about events while `/version` had no answer.** A scripted server that was revived in the middle of the questions got `/state_ids`.
@@ -64,7 +64,7 @@ The promise checker's seed 301, with `--hosts --everyday 50`, was run twice on f
 Neither held every promise. The first failed `answers`, with a cutover of 207 s. The second failed `state`, in a dead server's room whose moderator's key came late. The cause of neither was traced.
 The old design passed this seed once on quieter cores. Why it once left 12 events unsent is not known. Scripted servers share their rooms, so one may have shown an event that only another had taken.
 
-Synapse is asked about one question for each event, and two for an event that comes alone. Other servers get one request for `/version` from each new sender.
+Synapse is asked about one question for each event. Other servers get one request for `/version` from each new sender.
 Scripted servers do not call themselves Synapse, so **the simulator's figures leave the questions out.**
 A row stays in the outbound log until every Synapse shows its event, so a failover can repeat more to a Synapse that is behind.
 
@@ -76,17 +76,45 @@ A row stays in the outbound log until every Synapse shows its event, so a failov
 | Letting the peer pull | 2,602 | 2,519 | 31 |
 | This design | 2,744 | 2,661 | 31 |
 
+## A second reading
+
+A model that had not written this code tested it against Synapse 1.167.1 with its stock `rc_federation`, and read it. Each fault below has a test, most in `test_events_never_shown.py`.
+
+| Fault | Fix | Cost |
+|---|---|---|
+| A message that crossed the leave of Synapse's last member was pushed 12 times, with over 300 questions, and stayed a debt. So did all that we said under an ACL | Events are given up once that server's 403 and our own copy of the room agree that we have parted | They are not pushed if the ACL is lifted later, as in 0.5.0 |
+| A Synapse that hid `/version` and every question was trusted | Its answer to a transaction lists the events, which no proxy hides. Such a server is paced | So is other software that lists them and hides as much |
+| A proxy's 403 with `M_FORBIDDEN` counted as "shown" | Only Synapse's own words count | If Synapse rewords them, our last events in a room go twice |
+| A Synapse that had yet to store our join seemed to refuse all questions | One auth event that it holds proves that `/event` works | |
+| A replay could erase what a second sender had set aside | That part of a debt has a version too, and the shard decides what is left. The sender's lock and flag are gone | |
+| Giving up a room's oldest event after 30 days erased its newest too | Only old events are given up | An event can be tried for up to 60 days |
+| One unshown event held a room for two minutes, though later ones were shown. So did each page of a retry | Any later event ends the tries. A retry has two, and live events go with each of its pages | |
+| An event that was set aside made a rejoin wait, for up to 30 days | Only unsent events do | |
+| `/backfill` stood in for exact questions whenever 12 were open, and missed an outlier | Deleted | A stock Synapse confirms only about 25 events a second |
+
+Soft-failed messages, a ban of our last member, our last member's leave and a kick of its last were each pushed once, with `joined` visibility.
+Three nodes were killed in turn and the server then moved, with talk in rooms of versions 1, 6 and 12. Synapse stored every event, in order.
+
+Live messages, for 12 s at each rate, unevenly over 12 rooms. One run each, side by side on four cores that other tests were using. Times are from an event's date to Synapse's storing it. None was lost.
+
+| Events/s | 0.5.0: median, longest | Now | Questions for each event | A claim of keys: 0.5.0, now |
+|---|---|---|---|---|
+| 1 | 39 ms, 56 ms | 35 ms, 51 ms | 1.0, where it was 2.0 | 0.01 s, 0.01 s |
+| 5 | 33 ms, 80 ms | 37 ms, 77 ms | 1.0, where it was 1.9 | 0.02 s, 0.03 s |
+| 15 | 28 ms, 60 ms | 29 ms, 111 ms | 1.0, where it was 1.3 | 0.01 s, 0.52 s |
+| 40 | 345 ms, 6.2 s | 344 ms, 12.1 s | 1.0 | 0.02 s, 0.52 s |
+
+The same reader checked three proofs. The first below holds, but did not justify trusting a nameless Synapse.
+The second holds for compacted ancestors. For those from before its join it is a dilemma: the only other course shows old messages as new, and needs the room's whole history.
+A third claimed that a sender which outruns Synapse's questions must accept weaker evidence. It did not hold, since a sender can fall behind instead, and a debt takes no space until a cut.
+
 ## What no server can avoid
 
 **A server that answers no question about a room.** Take two that answer 200 to every transaction. One stores at once, and the other is a Synapse that is stuck for a time T behind a proxy.
 While events come in order, neither asks for a parent before something has been dropped, so a sender sees the same from both. Any pace that ever sends a hundredth event overruns the second, for some T.
 A later pull may go to any server of the room, so it need not tell us. Only sending everything for ever is safe, and that needs every event for ever.
-So a sender can only lower the odds. A server that calls itself Synapse gets each page twice, 10 s apart (`test_a_synapse_that_refuses_all_questions_gets_each_page_twice`).
-One that hides its name too gets each event once, since that pace would make any other server miss most of a busy room (`test_a_server_that_hides_even_its_name_gets_each_event_once`).
-
-**A Synapse that is sent more events than it answers questions.** By default it delays an origin's requests by half a second once there are ten a second, and refuses them once 50 wait.
-Every endpoint that tells an event in its timeline from one that is held only as a parent speaks of one event. So above some rate a sender must do without that evidence, or fall behind without bound.
-Cairn then asks `/backfill` for a page and its parents (`test_when_questions_queue_one_does_for_a_page`). Any gap of two events or more shows there. A gap of exactly one does not, since Synapse fetched that event to cross the gap. It holds the event, but outside its timeline.
+So a sender can only lower the odds. A server that may be a Synapse gets each page twice, 10 s apart (`test_a_server_that_refuses_all_questions_gets_each_page_twice`).
+Likewise, if it answers only the questions that count an outlier, an event in its timeline and one outside look alike.
 
 **A Synapse that cannot reach our `/get_missing_events`.** It takes a pushed event only if every parent is in its timeline, and crosses a gap only for an event that it has pulled.
 So by induction a sender must push all the missing ancestors. A bounded disk cannot keep them all. Those from before its join would reach its clients as new messages, back to the room's start.

@@ -34,8 +34,10 @@ class Peer:
         self.software, self.is_silent = "Synapse", False
         self.hidden, self.hidden_status = set(), 404
         """The endpoints that its proxy blocks, and with what."""
-        self.outliers = set()
-        """They are shown at `/event`, but are in no timeline."""
+        self.outliers = {}
+        """By ID. They are shown at `/event` and `/backfill`, but are in no timeline."""
+        self.forbids = ""
+        """The reason with which it refuses all questions about a room."""
         self.ignored = ()
         """The bodies of messages that it acknowledges and does not queue."""
         self.rejected = ()
@@ -73,10 +75,13 @@ class Peer:
             self.asked += endpoint != "version"
             raise Unreachable(PEER, "It is silent")
         if endpoint in self.hidden:
-            raise Refused(PEER, self.hidden_status, {"errcode": "M_NOT_FOUND", "error": "Proxy"})
+            errcode = "M_FORBIDDEN" if self.hidden_status == 403 else "M_NOT_FOUND"
+            raise Refused(PEER, self.hidden_status, {"errcode": errcode, "error": "Proxy"})
         if endpoint == "version":
             return {"server": {"name": self.software}}
         self.asked, query = self.asked + 1, parse_qs(query)
+        if self.forbids and endpoint != "event":
+            raise Refused(PEER, 403, {"errcode": "M_FORBIDDEN", "error": self.forbids})
         accepted = {
             name: pdu
             for name, pdu in self.stored.items()
@@ -87,7 +92,8 @@ class Peer:
             date, name = max((d for d in dated if d[0] <= int(query["ts"][0])), default=(0, "$0"))
             return {"event_id": name, "origin_server_ts": date}
         if endpoint == "backfill":
-            return {"pdus": [accepted[name] for name in query["v"] if name in accepted]}
+            held = accepted | self.outliers
+            return {"pdus": [held[name] for name in query["v"] if name in held]}
         if endpoint == "get_missing_events":
             return {"events": [{} for name in body["latest_events"] if name in accepted]}
         name = query.get("event_id", segments)[-1]
@@ -145,8 +151,12 @@ async def peer(rig, monkeypatch):
         await asyncio.sleep(0)
         return orjson.dumps(peer.answer(uri, body))
 
+    def attempt(self, transaction):
+        self.names_events = peer.software == "Synapse"
+        return peer.take(transaction)
+
     peer = Peer(rig)
-    monkeypatch.setattr(Transmitter, "_attempt", lambda _, transaction: peer.take(transaction))
+    monkeypatch.setattr(Transmitter, "_attempt", attempt)
     monkeypatch.setattr(FederationClient, "call_raw", answer)
     monkeypatch.setattr(absences, "FIRST_REST_MS", 1)
     monkeypatch.setattr(window, "RESEND_S", 3600)

@@ -5,6 +5,7 @@ import asyncio
 from contextlib import contextmanager
 from functools import partial, wraps
 from itertools import count, cycle
+from types import SimpleNamespace
 
 import orjson
 import pytest
@@ -160,8 +161,8 @@ async def test_of_what_other_senders_gave_it_only_the_outliers_are_pushed(
             entries.append(await rig.local.on_shard(0, talk))
     peer.has_joined(entries[0].event)
     peer.stored |= {each.event.event_id: orjson.loads(each.event.json) for each in entries}
-    peer.outliers, peer.when_sent = {entries[5].event.event_id}, drop_once
-    del peer.stored[entries[5].event.event_id]
+    outlier = entries[5].event.event_id
+    peer.outliers, peer.when_sent = {outlier: peer.stored.pop(outlier)}, drop_once
     peer.hidden = hidden
     await write_off(rig.local, entries[0])
     peer.start_sender()
@@ -233,22 +234,22 @@ async def test_an_outage_of_its_answers_is_no_delivery(
     assert await try_again(peer, ["a"]) == ["a"]
 
 
-@pytest.mark.parametrize("status", [403, 404])
-async def test_a_synapse_that_refuses_all_questions_gets_each_page_twice(
-    rig, peer, short_silence, status
+@pytest.mark.parametrize(("status", "also"), [(403, []), (404, []), (404, ["version"])])
+async def test_a_server_that_refuses_all_questions_gets_each_page_twice(
+    rig, peer, short_silence, status, also
 ):
     await miss(rig.local, peer)
     peer.can_pull = peer.needs_parents = False
-    peer.hidden, peer.hidden_status = set(QUESTIONS), status
+    peer.hidden, peer.hidden_status = {*QUESTIONS, *also}, status
     peer.start_sender()
     assert await has_stored(rig, peer, BODIES) == BODIES
     assert peer.pushed == 2 * len(BODIES)
 
 
-async def test_a_server_that_hides_even_its_name_gets_each_event_once(rig, peer):
+async def test_a_nameless_server_whose_answers_are_not_synapses_gets_each_event_once(rig, peer):
     await miss(rig.local, peer)
     peer.can_pull = peer.needs_parents = False
-    peer.hidden = {"version", *QUESTIONS}
+    peer.hidden, peer.software = {"version", *QUESTIONS}, "Other"
     peer.start_sender()
     assert await has_stored(rig, peer, BODIES) == BODIES
     assert peer.pushed == len(BODIES)
@@ -399,7 +400,7 @@ async def test_an_event_that_it_will_not_store_holds_up_no_other(
     assert await try_again(peer, BODIES) == BODIES[1:] + BODIES[:1]
 
 
-@pytest.mark.parametrize("just_before", [debts.settle, absences.caught_up])
+@pytest.mark.parametrize("just_before", [debts.end_replay, absences.caught_up])
 async def test_the_end_of_a_replay_erases_no_newer_debt(rig, peer, monkeypatch, just_before):
     """While lanes change hands, a second sender can write the server off."""
 
@@ -442,25 +443,28 @@ async def test_events_that_it_rejects_are_not_sent_again(rig, peer, short_silenc
     assert peer.pushed == len(BODIES)
 
 
-async def test_when_questions_queue_one_does_for_a_page(rig, peer):
-    """But not for a page of which the server lacks an event, or an event's parent."""
-
-    async def lacking_and_questions():
-        peer.asked = 0
-        return await questions.lacking(pdus), peer.asked
-
+async def test_an_outlier_is_noticed_though_questions_queue(rig, peer):
     entries = await uncut(rig.local, BODIES[:9])
     peer.stored |= {each.event.event_id: orjson.loads(each.event.json) for each in entries}
+    peer.has_joined(entries[0].event)
+    outlier = entries[4].event.event_id
+    peer.outliers = {outlier: peer.stored.pop(outlier)}
     pdus = [Pdu(each.event, "12", number=each.number) for each in entries[1:]]
     questions = Questions(peer.start_sender(), PEER)
     questions.turns.locked = partial(next, iter([True]), False)
-    assert await lacking_and_questions() == ([], 1)
-    for gone, lacking in (entries[0], []), (entries[4], [pdus[3]]):
-        kept = peer.stored.pop(gone.event.event_id)
-        questions.turns.locked = partial(next, iter([True]), False)
-        found, asked = await lacking_and_questions()
-        assert (found, asked > len(pdus)) == (lacking, True)
-        peer.stored[gone.event.event_id] = kept
+    assert await questions.lacking(pdus) == [pdus[3]]
+
+
+async def test_an_event_costs_one_question(rig, peer, monkeypatch):
+    async def until_stored(polls):
+        await eventually(lambda: not peer.queue)
+
+    monkeypatch.setattr(window, "POLL", SimpleNamespace(wait=until_stored))
+    with distinct_dates():
+        await say_live(rig.local, peer, ["a"])
+    peer.start_sender()
+    await eventually(lambda: is_trimmed(rig))
+    assert (peer.bodies(), peer.asked) == (["a"], 1)
 
 
 async def test_questions_leave_room_for_members_requests(rig, peer, monkeypatch, short_silence):

@@ -72,6 +72,15 @@ async def test_one_connection_carries_transactions_until_the_peer_closes_it(netw
     assert (peer.taken, len(peer.connections), peer.hosts) == ([*range(6)], 2, {server})
 
 
+async def test_an_answer_that_lists_events_is_noted(network):
+    async def answer(request):
+        return web.json_response({"pdus": {each: {} for each in (await request.json())["pdus"]}})
+
+    sending = to(network, await network.serve("a.test", answer))
+    assert await sending.deliver([b"1"], [], 0) and not sending.names_events
+    assert await sending.deliver([], [b'"$a"'], 0) and sending.names_events
+
+
 async def test_the_certificate_must_name_the_server_and_not_its_srv_target(network):
     peer = Peer()
     port = (await network.serve("target.test", peer, certified="a.test")).split(":")[1]
@@ -159,6 +168,7 @@ def queue_for(deliver):
         tasks=Tasks(),
     )
     sending = SimpleNamespace(server="b", is_connected=True, deliver=deliver, refused=set())
+    sending.names_events = False
     queue = Destination(context, sending)
     queue._questions.is_trusted = True
     return queue

@@ -8,14 +8,15 @@ from tests.rooms.room_rig import ADA, BEN, Branch, new_room, receive
 
 
 @pytest.mark.parametrize(
-    ("rule", "is_owed", "expected"),
+    ("rule", "debt", "expected"),
     [
-        ("restricted", False, Lag.UNJUDGED_AND_BARRING),
-        ("restricted", True, Lag.UNDELIVERED),
-        ("public", True, Lag.UNJUDGED),
+        ("restricted", None, Lag.UNJUDGED_AND_BARRING),
+        ("restricted", "unsent", Lag.UNDELIVERED),
+        ("restricted", "set aside", Lag.UNJUDGED_AND_BARRING),
+        ("public", "unsent", Lag.UNJUDGED),
     ],
 )
-def test_a_template_that_cites_the_old_join(on_shard, rule, is_owed, expected):
+def test_a_template_that_cites_the_old_join(on_shard, rule, debt, expected):
     def check(shard):
         room = new_room(shard)
         receive(room, Branch(room).member(BEN))
@@ -23,8 +24,8 @@ def test_a_template_that_cites_the_old_join(on_shard, rule, is_owed, expected):
             room.send(ADA, "m.room.join_rules", {"join_rule": rule}, "")
         join = Branch(room).member(BEN)
         receive(room, Branch(room).member(BEN, "leave"))
-        if is_owed:
-            owe(shard, 0, "b.test", {room.room_id: room.last_number})
+        if debt:
+            owe(shard, 0, "b.test", {room.room_id: room.last_number}, debt == "set aside")
         assert lag_of(shard, room.room_id, "b.test", join) is expected
         assert lag_of(shard, room.room_id, "b.test", Branch(room).member(BEN)) is Lag.NONE
 

@@ -6,6 +6,7 @@ still hear of a redaction of something that it holds, and that it was put out. S
 two kinds, and keeps them through cuts while any server may be owed them.
 """
 
+import enum
 from collections.abc import Iterator
 
 from msgspec import Struct
@@ -25,6 +26,21 @@ class Essential(Struct, array_like=True, gc=False):
     sent_ms: int
     server: str
     """Whose user the event removes. Empty for a redaction, which is for every server."""
+
+
+class Versions(Struct, array_like=True, frozen=True, gc=False):
+    """Of a debt. A sender may erase only a part that has not changed since the sender read it."""
+
+    replay: int = 0
+    set_aside: int = 0
+
+
+class Left(enum.Enum):
+    """What remains of a debt after a replay."""
+
+    NOTHING = "nothing"
+    SET_ASIDE = "events that were set aside meanwhile"
+    REPLAY = "more to replay"
 
 
 ESSENTIALS = Records(
@@ -49,8 +65,7 @@ RETURNS = Records(
 )
 """By room and server: where its debt began, and when it last took some. A stock server answers
 first, and only later asks for the parents of what it took."""
-VERSIONS = Records(470, "versions of debts", int, _WITH_THE_DEBT)
-"""Changes whenever more is to be replayed. Only a sender that has read the debt since may pay."""
+VERSIONS = Records(470, "versions of debts", Versions, _WITH_THE_DEBT)
 
 
 @operation("federation.owe")
@@ -60,8 +75,9 @@ def owe(
     for room_id, number in first_missed.items():
         starts = replay_start(shard, room_id, server), 0 if was_sent else max(number, 1)
         REPLAYS.put(shard, room_id, server, value=min(filter(None, starts), default=0))
-        if not was_sent:
-            VERSIONS.put(shard, room_id, server, value=shard.next_position())
+        old, now = versions_of(shard, room_id, server), shard.next_position()
+        new = Versions(old.replay, now) if was_sent else Versions(now, old.set_aside)
+        VERSIONS.put(shard, room_id, server, value=new)
         if (known := DEBTS.get(shard, room_id, server)) is None or number < known:
             DEBTS.put(shard, room_id, server, value=number)
 
@@ -71,35 +87,41 @@ def replay_start(shard: Shard, room_id: str, server: str) -> int:
     return (DEBTS.get(shard, room_id, server) or 0) if start is None else start
 
 
+def versions_of(shard: Shard, room_id: str, server: str) -> Versions:
+    return VERSIONS.get(shard, room_id, server) or Versions()
+
+
 @operation("federation.pay")
-def pay(
-    shard: Shard, room_id: str, server: str, version: int, through: int, is_whole: bool
-) -> None:
-    """So that a replay which fails need not start again. `is_whole` says that none was refused."""
-    is_current = version == (VERSIONS.get(shard, room_id, server) or 0)
-    if not (is_current and 0 < replay_start(shard, room_id, server) <= through):
+def pay(shard: Shard, room_id: str, server: str, read: Versions, through: int) -> None:
+    """So that a replay which fails need not start again."""
+    current = versions_of(shard, room_id, server)
+    if not (read.replay == current.replay and 0 < replay_start(shard, room_id, server) <= through):
         return
     REPLAYS.put(shard, room_id, server, value=through + 1)
     first_missed = DEBTS.get(shard, room_id, server)
-    if is_whole and first_missed is not None and first_missed <= through:
+    if read == current and first_missed is not None and first_missed <= through:
         _note_return(shard, room_id, server)
         DEBTS.put(shard, room_id, server, value=through + 1)
 
 
+@operation("debts.end_replay")
+def end_replay(shard: Shard, room_id: str, server: str, read: Versions) -> Left:
+    if (current := versions_of(shard, room_id, server)).replay != read.replay:
+        return Left.REPLAY
+    REPLAYS.put(shard, room_id, server, value=0)
+    if current != read:
+        return Left.SET_ASIDE
+    settle(shard, room_id, server)
+    return Left.NOTHING
+
+
 @operation("rooms.debts.settle", is_postable=True)
-def settle(
-    shard: Shard, room_id: str, server: str, is_whole: bool = True, version: int = 0
-) -> bool:
-    if version != (VERSIONS.get(shard, room_id, server) or 0):
-        return False
-    VERSIONS.delete(shard, room_id, server)
-    if is_whole:
+def settle(shard: Shard, room_id: str, server: str) -> None:
+    """Erase the debt, unless some of it has yet to be replayed."""
+    if not replay_start(shard, room_id, server):
         _note_return(shard, room_id, server)
-        DEBTS.delete(shard, room_id, server)
-        REPLAYS.delete(shard, room_id, server)
-    else:  # The debt stays, for the events that were set aside.
-        REPLAYS.put(shard, room_id, server, value=0)
-    return True
+        for table in DEBTS, REPLAYS, VERSIONS:
+            table.delete(shard, room_id, server)
 
 
 @operation("debts.list_unshown")

@@ -105,6 +105,14 @@ def owed_to(shard: Shard, room_id: str, server: str, after: int) -> Iterator[Ent
                 yield copy.entry
 
 
+def first_recent(room: StoredRoom) -> int | None:
+    """The number of the oldest event, cut or not, that is young enough to be owed."""
+    for _, copy in COPIES.under(room.shard, room.room_id):
+        return copy.entry.number
+    too_old = room.events.last_at_time(ago_ms(room.shard, OWED_FOR_MS) // 1000)
+    return too_old + 1 if too_old < room.head.last else None
+
+
 def copy_for(room: StoredRoom, server: str, event_id: str) -> Entry | None:
     """Only for a server that is being caught up, or lately was."""
     shard, room_id = room.shard, room.room_id

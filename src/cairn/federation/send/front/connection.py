@@ -47,6 +47,8 @@ class Connection(asyncio.Protocol):
     def __init__(self, route: Route) -> None:
         self.route = route
         self.is_open = False
+        self.names_events = False
+        """An answer has held an event ID."""
         self._is_wanted = True
         self._host = route.host_header.encode()
         self._loop = asyncio.get_running_loop()
@@ -120,6 +122,9 @@ class Connection(asyncio.Protocol):
     def on_headers_complete(self) -> None:
         status = self._parser.get_status_code()
         self._status = status if status >= 200 else 0
+
+    def on_body(self, body: bytes) -> None:
+        self.names_events |= b"$" in body
 
     def on_message_complete(self) -> None:
         if self._status:

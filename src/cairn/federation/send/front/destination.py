@@ -4,7 +4,8 @@ import asyncio
 import logging
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
-from itertools import chain, compress
+from functools import partial
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -18,7 +19,7 @@ from cairn.federation.send.shard.catch_up import owe_rows
 from cairn.federation.send.shard.key_updates import KeyBatch, close_batch
 from cairn.federation.send.shard.refusals import set_aside
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, how_many_fit, pack_signals
-from cairn.rooms.outbox.debts import list_unshown, settle
+from cairn.rooms.outbox.debts import Left, end_replay, list_unshown
 from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu, SentRow
 from cairn.runtime.clock import monotonic_s
 
@@ -55,7 +56,7 @@ class Destination:
         self._windows: dict[str, tuple[Window, asyncio.Task[None]]] = {}
         self._questions = Questions(context.front, self.server)
         self._turns = asyncio.Semaphore(SHORT_REPLAYS), asyncio.Semaphore(LONG_REPLAYS)
-        self._settling, self._absence_version = asyncio.Lock(), 0
+        self._absence_version = 0
         self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
         self._has_begun = self._is_stopped = self._must_catch_up = False
         self._is_present = False
@@ -134,11 +135,15 @@ class Destination:
 
     def _queue(self, parcels: list[Parcel], room_id: str) -> None:
         if room_id not in self._windows:
-            window = Window(self._context, self._questions, self._enqueue, self._owe_unshown)
+            hooks = self._enqueue, self._owe_unshown, partial(self._is_retrying, room_id)
+            window = Window(self._context, self._questions, *hooks)
             self._windows[room_id] = window, self._context.tasks.spawn(self._watch(room_id))
         (window := self._windows[room_id][0]).add(parcels)
         if len(window.parcels) > MAX_QUEUED:
             self.write_off_soon("too much is waiting for it")
+
+    def _is_retrying(self, room_id: str) -> bool:
+        return room_id in self._replays and self._replays[room_id][0].is_retry
 
     async def _watch(self, room_id: str) -> None:
         await (running := self._windows[room_id])[0].run()
@@ -271,6 +276,8 @@ class Destination:
             # The cancellation was lost in a race with a failure, which is then not the server's.
             raise asyncio.CancelledError
         self._is_present = is_taken
+        if is_taken and pdus:
+            self._questions.note_answer(self._transmitter.names_events)
         if is_taken and (refused := self._transmitter.refused):
             await self._set_aside([parcel.row for parcel in pdus + edus if parcel.json in refused])
         elif not (is_taken or self._must_write_off):
@@ -321,11 +328,7 @@ class Destination:
         await owe_rows(self._context.front, self.server, [p.row for p in parcels], False)
 
     async def _set_aside(self, rows: Sequence[SentRow]) -> None:
-        async with self._settling:
-            await owe_rows(self._context.front, self.server, rows, True)
-            for row in rows:
-                if isinstance(row, Pdu) and row.event.room_id in self._replays:
-                    self._replays[row.event.room_id][0].is_whole = False
+        await owe_rows(self._context.front, self.server, rows, True)
 
     async def _owe_unshown(self, pdus: list[Pdu]) -> None:
         await self._context.call(list_unshown, pdus[0].event.room_id, [p.number for p in pdus])
@@ -376,11 +379,10 @@ class Destination:
     async def _settle(self, room_ids: list[str]) -> None:
         """A debt that has been added to since its last page was read stays, and is replayed."""
         call, server = self._context.call, self.server
-        ended = {room_id: self._replays[room_id][0] for room_id in room_ids}
-        async with self._settling:
-            calls = [call(settle, r, server, ended[r].is_whole, ended[r].version) for r in ended]
-            settled = list(compress(ended, await asyncio.gather(*calls)))
-        if incomplete := [room_id for room_id in settled if not ended[room_id].is_whole]:
+        calls = [call(end_replay, r, server, self._replays[r][0].versions) for r in room_ids]
+        ended = dict(zip(room_ids, await asyncio.gather(*calls), strict=True))
+        settled = [room_id for room_id in ended if ended[room_id] is not Left.REPLAY]
+        if incomplete := [room_id for room_id in ended if ended[room_id] is Left.SET_ASIDE]:
             await call(set_aside, server, incomplete, [])  # Their next try may have fallen due.
         await call(caught_up, server, settled, [], self._absence_version)
         self._replays = {r: each for r, each in self._replays.items() if r not in ended}

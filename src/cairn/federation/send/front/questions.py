@@ -1,19 +1,18 @@
 """Asking one server which events it has stored."""
 
 from asyncio import Lock, Semaphore, gather
-from contextlib import suppress
 
 from cairn.cluster.front import Front
 from cairn.federation.client import REQUESTS_AT_ONCE, Body, Query, endpoint
 from cairn.federation.errors import Refused, Unreachable, is_passing_status
 from cairn.federation.outside import remote
-from cairn.protocol.canonical import JsonObject, encode_canonical
-from cairn.protocol.errors import MatrixError
-from cairn.protocol.events import Event, compute_event_id
-from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.events import Event
 from cairn.rooms.outbox.outbound_rows import Pdu
 
 NO_ANSWER = 408
+NOT_IN_ROOM, BANNED = "not in room", "banned from room"
+"""Words of Synapse's own 403s. A proxy's may have the same error code."""
 
 
 class Questions:
@@ -28,6 +27,13 @@ class Questions:
         """Its answers are failing. Until the next poll it is not asked, and shows nothing."""
         self._software: str | None = None
         """Empty if the server will not say."""
+        self._is_unlike_synapse = False
+
+    def note_answer(self, names_events: bool) -> None:
+        """Of a transaction with events. Synapse's answer lists them, whatever its proxy hides."""
+        self._is_unlike_synapse = not names_events
+        if names_events and not self._software:
+            self.is_trusted = False
 
     async def are_needed(self) -> bool:
         """In the specification a 200 comes after processing. Only Synapse is known to differ."""
@@ -66,8 +72,9 @@ class Questions:
                 return is_known
         if await self._holds(event_id):
             return True
-        if all([await self._holds(each) for each in event.auth_events]):
-            return False
+        for auth_id in event.auth_events:
+            if await self._holds(auth_id):  # So no proxy blocks `/event`.
+                return False
         walk = {"earliest_events": [], "latest_events": [event_id], "limit": 1}
         for uri, body in (
             (endpoint("v1/backfill/{}", room_id, query={"v": event_id, "limit": 1}), None),
@@ -80,14 +87,10 @@ class Questions:
             self.is_silent = True
             return False
         if "event_id" not in dated and found.get("errcode") != "M_FORBIDDEN":
-            self.is_trusted |= self._software == ""  # Nothing at all suggests a Synapse.
+            self.is_trusted |= self._software == "" and self._is_unlike_synapse
         return None
 
     async def lacking(self, pdus: list[Pdu]) -> list[Pdu]:
-        """Synapse answers some 25 questions a second, so when others wait one must do for all."""
-        is_busy = self.turns.locked() and len(pdus) > 1
-        if self.is_trusted or (is_busy and await self._lists_with_parents(pdus)):
-            return []
         shown = await gather(*(self.has_judged(pdu.event) for pdu in pdus))
         return [pdu for pdu, is_shown in zip(pdus, shown, strict=True) if not is_shown]
 
@@ -99,14 +102,13 @@ class Questions:
         uri = endpoint("v1/event_auth/{}/{}", event.room_id, event.event_id)
         return await self._holds(event.event_id) and await self._knows(uri, event.event_id) is False
 
-    async def _lists_with_parents(self, pdus: list[Pdu]) -> bool:
-        wanted = {each for pdu in pdus for each in (pdu.event.event_id, *pdu.event.prev_events)}
-        first, version = pdus[0], ROOM_VERSIONS[pdus[0].version]
-        query: Query = {"v": [*wanted], "limit": len(wanted) + abs(pdus[-1].number - first.number)}
-        _, found = await self._ask(endpoint("v1/backfill/{}", first.event.room_id, query=query))
-        with suppress(MatrixError, LookupError, TypeError, ValueError):
-            wanted -= {compute_event_id(encode_canonical(pdu), version) for pdu in found["pdus"]}
-        return not wanted
+    async def denies_sharing(self, event: Event) -> bool:
+        """Whether the server says that one of us is out of the event's room, or shut out."""
+        _, answer = await self._ask(endpoint("v1/event_auth/{}/{}", event.room_id, event.event_id))
+        return any(words in str(answer.get("error")) for words in (NOT_IN_ROOM, BANNED))
+
+    async def holds_auth_of(self, event: Event) -> bool:
+        return all([await self._holds(each) for each in event.auth_events])
 
     async def _knows(self, uri: str, event_id: str) -> bool | None:
         """Synapse's own 404 names the event, and a proxy's does not."""
@@ -116,7 +118,7 @@ class Questions:
     async def _holds(self, event_id: str) -> bool:
         """Once we have left the room, Synapse forbids us the events that it has."""
         status, answer = await self._ask(endpoint("v1/event/{}", event_id))
-        return status == 200 or answer.get("errcode") == "M_FORBIDDEN"
+        return status == 200 or NOT_IN_ROOM in str(answer.get("error"))
 
     async def _ask(self, uri: str, body: Body = None) -> tuple[int, JsonObject]:
         call, method = remote(self._front).call, "POST" if body else "GET"

@@ -2,14 +2,14 @@
 
 from asyncio import Semaphore
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import count
 
 from cairn.federation.send.front.parcels import Context, Parcel, in_order, tracked
 from cairn.federation.send.front.questions import Questions
 from cairn.federation.send.front.transmitter import rest_after
 from cairn.federation.send.shard.catch_up import missed_events
-from cairn.rooms.outbox.debts import pay
+from cairn.rooms.outbox.debts import Versions, pay
 from cairn.rooms.outbox.outbound_rows import Pdu
 
 
@@ -22,9 +22,10 @@ class Replay:
     _queue: Callable[[list[Parcel], str], None]
     held: list[Parcel]
     """Live events of the room that the pages may lack."""
-    is_whole: bool = True
-    """None of the room's events has been set aside."""
-    version: int = 0
+    is_retry: bool = False
+    """The pages hold only events that were set aside."""
+    versions: Versions = field(default_factory=Versions)
+    """That of the replay at the newest page, and that of what is set aside at the first."""
     _start: int = 0
     _paid: int = 0
     _is_long = _is_live = _will_read_again = False
@@ -47,8 +48,11 @@ class Replay:
 
     async def _take_turn(self) -> None:
         context, questions, self._will_read_again = self._context, self._questions, False
-        names = self._room_id, questions.server
-        page = await context.call(missed_events, *names, self._start, self._paid, self.version)
+        names, known = (self._room_id, questions.server), self.versions
+        page = await context.call(missed_events, *names, self._start, self._paid, known.replay)
+        at_first = known if self._paid else page.versions
+        versions = Versions(page.versions.replay, at_first.set_aside)
+        self.is_retry = not page.start
         if page.has_more and not self._is_long:
             self._is_long = True
             return
@@ -61,12 +65,14 @@ class Replay:
             pdus = await questions.lacking(pdus)
         parcels = context.parcels(pdus + page.tips)
         if page.has_more:
+            if self.is_retry:  # Live events have overtaken these already.
+                parcels, self.held = self.held + parcels, []
             await self._push(parcels)
-            await context.call(pay, *names, page.version, page.through, self.is_whole)
+            await context.call(pay, *names, versions, page.through)
         else:
             parcels, self.held, self._is_live = in_order(parcels + self.held), [], True
             await self._push(parcels)
-        self._start, self._paid, self.version = page.start, page.through, page.version
+        self._start, self._paid, self.versions = page.start, page.through, versions
 
     async def _push(self, parcels: list[Parcel]) -> None:
         if parcels:

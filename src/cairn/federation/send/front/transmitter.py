@@ -64,6 +64,8 @@ class Transmitter:
         self.refused: set[bytes] = set()
         """The parts of the last delivery that the server will not take. The caller keeps them."""
         self.is_catching_up = False
+        self.names_events = False
+        """The server's answers list the events that it was sent, as Synapse's do."""
         self._equipment = equipment
         self._make = equipment.transactions.make
         self._connection: Connection | None = None
@@ -103,6 +105,7 @@ class Transmitter:
             elif not self._is_abandoned:
                 self.conduct.note_unreached()
             if status == 200:
+                self.names_events |= bool(self._connection and self._connection.names_events)
                 return True
             is_suspect = status in MALFORMED or (self.is_catching_up and status not in PASSING)
             if is_suspect and await self._attempt(self._make((), (), PROBE_BYTES)) == 200:

@@ -15,7 +15,7 @@ from itertools import count
 from cairn.federation.send.front.parcels import Context, Parcel, mark_delivered, tracked
 from cairn.federation.send.front.questions import Questions
 from cairn.federation.send.front.transmitter import rest_after
-from cairn.federation.send.shard.catch_up import PAGE_EVENTS, ancestors_of
+from cairn.federation.send.shard.catch_up import PAGE_EVENTS, ancestors_of, who_is_out
 from cairn.rooms.outbox.outbound_rows import Pdu
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
@@ -25,7 +25,8 @@ logger = logging.getLogger(__name__)
 POLL = Backoff(0.2, 1.0, factor=1.5)
 RESEND_S = 10.0
 TRIES, FEW_TRIES = 12, 2
-"""Few do if the server refuses all questions, or has stored a later event and so is not stuck."""
+"""Few do if the server refuses all questions, has stored a later event and so is not stuck, or
+has had all its tries of these events before."""
 MAX_ANCESTORS = 512
 """In memory at once."""
 
@@ -36,6 +37,7 @@ class Window:
     _questions: Questions
     _enqueue: Callable[[list[Parcel]], None]
     _set_aside: Callable[[list[Pdu]], Awaitable[None]]
+    _is_retry: Callable[[], bool]
     parcels: list[Parcel] = field(default_factory=list)
     is_late: bool = False
     _sent: int = 0
@@ -73,19 +75,44 @@ class Window:
         lacking, tries, blind_tries = batch, 0, 0
         while True:
             sent = lacking[:PAGE_EVENTS]
-            blind_tries = blind_tries + 1 if await self._wait_for(sent[-1]) is None else 0
-            dropped = await self._questions.lacking(sent)
+            is_shown = await self._wait_for(sent[-1])
+            if not is_shown and await self._has_parted(lacking):
+                return []
+            blind_tries = blind_tries + 1 if is_shown is None else 0
+            dropped = await self._questions.lacking(sent[:-1] if is_shown else sent)
             lacking, tries = dropped + lacking[PAGE_EVENTS:], tries + 1 if dropped == sent else 0
             unshown = [pdu for pdu in batch if pdu in lacking]
             if not unshown or blind_tries == FEW_TRIES:
                 return []
-            if tries >= (TRIES if batch[-1] in unshown else FEW_TRIES):
+            if tries >= TRIES or (tries >= FEW_TRIES and not await self._may_be_stuck(unshown)):
                 return unshown
             if dropped and not blind_tries:
                 lacking += [pdu for pdu in await self._ancestors(dropped) if pdu not in lacking]
                 lacking.sort(key=lambda pdu: pdu.event.depth)
             self._send(self._context.parcels(lacking[:PAGE_EVENTS]))
             await self._taken.wait()
+
+    async def _has_parted(self, unshown: list[Pdu]) -> bool:
+        """Whether both servers know that none of its members can be shown these events.
+
+        A server ignores a room that it has left and a sender that the ACL denies, and soft-fails
+        the events of one that has left. But it may just have yet to store our member's join.
+        """
+        questions, event = self._questions, unshown[0].event
+        if questions.is_silent:
+            return False
+        names = event.room_id, questions.server
+        must_ignore, have_left = await self._context.call(who_is_out, *names)
+        if have_left and not must_ignore:
+            has_join = any(pdu.event.membership == "join" for pdu in unshown)
+            must_ignore = not has_join and await questions.holds_auth_of(event)
+        return must_ignore and await questions.denies_sharing(event)
+
+    async def _may_be_stuck(self, unshown: list[Pdu]) -> bool:
+        newest = self.parcels[self._sent - 1].row
+        if self._is_retry() or not isinstance(newest, Pdu):
+            return False
+        return newest in unshown or not await self._questions.has_judged(newest.event)
 
     async def _wait_for(self, pdu: Pdu) -> bool | None:
         """Rooms in which more waits for the answer have the first claim on questions."""

@@ -21,7 +21,7 @@ from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu, SentRow
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.room import Room
-from cairn.rooms.servers import readable_up_to
+from cairn.rooms.servers import is_allowed, readable_up_to
 from cairn.rooms.serving.reading import Viewer, read_missing
 
 PAGE_EVENTS = 32
@@ -36,7 +36,7 @@ class Page(Struct, array_like=True):
     """The number from which all our events are owed, or 0 if only refused ones are."""
     through: int = 0
     has_more: bool = False
-    version: int = 0
+    versions: debts.Versions = debts.Versions()
     tips: list[Pdu] = []
     """With the last page, the newest extremities. From them the server pulls others' events."""
 
@@ -46,12 +46,12 @@ def missed_events(
     shard: Shard, room_id: str, server: str, start: int, after: int, known: int = 0
 ) -> Page:
     """`start` and `known`, a version, are those of the caller's earlier pages."""
-    if (room := open_room(shard, room_id)) is None:
-        return Page()
+    room, current = open_room(shard, room_id), debts.versions_of(shard, room_id, server)
+    if room is None:
+        return Page(versions=current)
     viewer, version, pdus = Viewer(room, server), room.version.identifier, []
     owed_from, cut = debts.replay_start(shard, room_id, server), -1
-    current = debts.VERSIONS.get(shard, room_id, server) or 0
-    if owed_from and not (start and known == current):
+    if owed_from and not (start and known == current.replay):
         start, after = owed_from, 0
     while cut != room.head.cut:  # What a cut takes while this pauses is then among the copies.
         cut, newest = room.head.cut, room.last_number
@@ -114,6 +114,15 @@ def ancestors_of(shard: Shard, room_id: str, server: str, event_ids: list[str]) 
             if isinstance(found, Found) and viewer.was_in_room_at(found.entry):
                 pdus.append(Pdu(event, given.version, number=found.entry.number))
     return pdus
+
+
+@operation("federation.who_is_out")
+def who_is_out(shard: Shard, room_id: str, server: str) -> tuple[bool, bool]:
+    """By our copy of the room: whether the server must ignore us, and whether we have left."""
+    if (room := open_room(shard, room_id)) is None:
+        return False, True
+    is_heard = server in room.joined_servers and is_allowed(room, shard.server_name)
+    return not is_heard, not room.is_joined
 
 
 async def owe_rows(front: Front, server: str, rows: Sequence[SentRow], are_refused: bool) -> None:

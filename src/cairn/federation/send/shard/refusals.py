@@ -27,8 +27,10 @@ from cairn.federation.send.shard.absences import (
     PARKED_SUBJECTS,
 )
 from cairn.protocol.canonical import decode_object
-from cairn.rooms.outbox.debts import OWED_FOR_MS, settle
+from cairn.rooms.outbox.debts import DEBTS, OWED_FOR_MS, replay_start, settle
 from cairn.rooms.outbox.outbound_rows import DurableEdu
+from cairn.rooms.outbox.undelivered import first_recent
+from cairn.rooms.registry import open_room
 
 logger = logging.getLogger(__name__)
 
@@ -86,7 +88,9 @@ def _follow_up(shard: Shard, server: str, name: str, row: Refused) -> None:
             return
     elif row.since_ms < ago_ms(shard, OWED_FOR_MS):
         logger.warning("%s has refused an item for 30 days, so it is dropped", server)
-        _give_up(shard, server, name, row)
+        _forget(shard, server, name, row)
+        if row.edu is None:
+            post(shard, give_up_old_events, name, server)
         return
     elif row.edu is None:
         absences.write_off(shard, server, {name: None}, [])
@@ -96,6 +100,20 @@ def _follow_up(shard: Shard, server: str, name: str, row: Refused) -> None:
         hand_back(shard, server, row.edu)
     row.due_ms, row.is_handed_back = aged_ms(shard) + 4 * FIRST_REST_MS, True
     REFUSED.put(shard, server, name, value=row)
+
+
+@operation("refusals.give_up_old_events", is_postable=True)
+def give_up_old_events(shard: Shard, room_id: str, server: str) -> None:
+    """A room's events share one row, so the tries begin afresh for any under 30 days old."""
+    room = open_room(shard, room_id)
+    recent = first_recent(room) if room else None
+    if (first := DEBTS.get(shard, room_id, server)) is None or replay_start(shard, room_id, server):
+        return
+    if recent:
+        DEBTS.put(shard, room_id, server, value=max(first, recent))
+        post(shard, set_aside, server, [room_id], [])
+    else:
+        settle(shard, room_id, server)
 
 
 @operation("federation.refusals.hand_back", is_postable=True)
@@ -117,14 +135,10 @@ def _free(shard: Shard, server: str, before_ms: int) -> None:
     for key, _ in REFUSED.under(shard, server):
         [name] = parts_of(key, str)
         if (row := REFUSED.get(shard, server, name)) and row.since_ms < before_ms:
-            _give_up(shard, server, name, row)
+            _forget(shard, server, name, row)
+            if row.edu is None and OWED_ROOMS.get(shard, server, name) is None:
+                post(shard, settle, name, server)
         shard.pause()
-
-
-def _give_up(shard: Shard, server: str, name: str, row: Refused) -> None:
-    if row.edu is None and OWED_ROOMS.get(shard, server, name) is None:
-        post(shard, settle, name, server)
-    _forget(shard, server, name, row)
 
 
 def _forget(shard: Shard, server: str, name: str, row: Refused) -> None:
