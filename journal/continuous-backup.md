@@ -70,5 +70,7 @@ Refusing to *make* the change would be worse than either: a stolen token would s
 `tests/backup/test_credentials_after_a_restore.py` asserts each of these.
 
 **A second reader, a model, checked this.** It holds for an ordinary backup, and for a continuous one that is dead or cut off. It does not cover one that is in reach and merely behind:
-a design that saved records ahead of uploads, or credentials apart from whole instants, would have the change. That is the known issue `backup-behind-uploads`, with a test.
-Answering 503 while a live backup is behind would close it, but storage that is too slow would then stop registration and new devices by default.
+a design that saved records ahead of uploads, or credentials apart from whole instants, would have the change. That was a bug.
+
+So the backup now sends the workers heartbeats once it has caught up, and while they hear it an unsaved change gets a 503. The price is that slow storage holds up registration and key uploads.
+Saving records ahead of uploads would avoid that, but a restore would then have uploads with no content. That was not built.

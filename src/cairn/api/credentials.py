@@ -53,7 +53,9 @@ async def await_backup(front: Front, template: str, status: int) -> MatrixError 
     """Call it once such a request has its answer. Returns any error to give in its place."""
     is_confirmed = status < 400 or (status == 401 and template in SIGN_OUTS)
     is_unsaved = is_confirmed and not await front.service(BackupWatch).has_saved()
-    if is_unsaved and front.settings.of(BackupSettings).required:
-        reason = "The change was made, but is in no backup yet, which this server requires"
+    if is_unsaved and (
+        front.settings.of(BackupSettings).required or await front.service(BackupWatch).is_running()
+    ):
+        reason = "The change was made, but is in no backup yet. Try again later"
         return MatrixError(503, "M_UNKNOWN", reason)
     return None

@@ -12,7 +12,7 @@ from cairn.backup.report import SILENCE_S, Reporter
 from cairn.backup.shards import RETRY_S, Tell, patiently
 from cairn.backup.store import Store
 from cairn.backup.taking import ANOTHER_HISTORY, PIN_INTERVAL_S, backing_up
-from cairn.backup.waiting import next_ticket
+from cairn.backup.waiting import HEARTBEAT_S, next_ticket, note_heartbeat
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
 from cairn.move.cutover import Phase
@@ -65,11 +65,13 @@ class _Follower:
         """One for each worker's ticket. It is set once a later instant has been saved."""
         self._attended: set[str] = set()
         self._saved_at, self._reported_at = monotonic_s(), -math.inf
+        self._has_caught_up = False
         self._tasks = Tasks()
 
     async def run(self) -> NoReturn:
         self._tasks.repeat(self._replicator.pin_snapshots, PIN_INTERVAL_S)
         self._tasks.repeat(self._replicator.scrub, SCRUB_INTERVAL_S)
+        self._tasks.repeat(self._beat, HEARTBEAT_S)
         try:
             while True:
                 try:
@@ -103,7 +105,19 @@ class _Follower:
         if self._saved_at > self._reported_at + REPORT_INTERVAL_S:
             self._reported_at = self._saved_at
             if await self._reporter.report(instant.taken_ms):
+                self._has_caught_up = True
                 self._tell(UP_TO_DATE)
+
+    async def _beat(self) -> None:
+        """While workers hear this, no change of credentials is confirmed without the backup.
+
+        A first copy can take hours, and promises nothing, so it holds no member back.
+        """
+        if self._has_caught_up:
+            dial, workers = self._cluster.dialer.call, self._cluster.view.workers.values()
+            beats = [dial(each.address, note_heartbeat) for each in workers]
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(asyncio.gather(*beats, return_exceptions=True), HEARTBEAT_S)
 
     async def _attend(self, address: str) -> None:
         """Answer for the requests that wait at one worker, until a call to it fails."""

@@ -20,6 +20,7 @@ from cairn.runtime.errors import Unavailable
 from cairn.runtime.randomness import chance
 
 RETRY_S = 0.1
+HEARTBEAT_S = SILENCE_S / 10
 
 Ticket = tuple[str, int]
 """A worker's process, and how many requests have come to wait there."""
@@ -40,6 +41,7 @@ class Waiters:
     def __init__(self) -> None:
         self.name = secrets.token_hex(8)
         self.asked = self.saved = 0
+        self.heard_at = monotonic_s()
         self.changed = asyncio.Condition()
 
 
@@ -66,6 +68,16 @@ async def next_ticket(waiters: Waiters, saved: Ticket | None) -> Ticket | None:
     return None
 
 
+@remote("backup.note_heartbeat")
+async def note_heartbeat(waiters: Waiters) -> None:
+    waiters.heard_at = monotonic_s()
+
+
+@remote("backup.is_heard")
+async def is_heard(waiters: Waiters) -> bool:
+    return monotonic_s() < waiters.heard_at + SILENCE_S / 2
+
+
 @standing
 class BackupWatch:
     """A front's side."""
@@ -88,6 +100,18 @@ class BackupWatch:
                         return True
             await asyncio.sleep(RETRY_S)
         return False
+
+    async def is_running(self) -> bool:
+        """Whether it has been up to date since it started, and still reaches the cluster.
+
+        In doubt, it does.
+        """
+        if not self._is_expected():
+            return False
+        with contextlib.suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(SILENCE_S):
+                return await self._cluster.dialer.call(self._any_worker(), is_heard)
+        return True
 
     def _is_expected(self) -> bool:
         view = self._cluster.view

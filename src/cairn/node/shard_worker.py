@@ -6,7 +6,7 @@ import logging
 from pathlib import Path
 
 from cairn.backup.instants import MarkedHeads, read_marked_heads
-from cairn.backup.waiting import Waiters, await_saved, next_ticket
+from cairn.backup.waiting import Waiters, await_saved, is_heard, next_ticket, note_heartbeat
 from cairn.cluster.deployment import repair
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, least_log_reserve
@@ -73,7 +73,7 @@ async def serve(assignment: Assignment) -> None:
     worker.start(server)
     server.provide(repair.Inspector(access, worker.controllers), *repair.OFFERED)
     server.provide(MarkedHeads(worker), read_marked_heads)
-    server.provide(Waiters(), await_saved, next_ticket)
+    server.provide(Waiters(), await_saved, next_ticket, note_heartbeat, is_heard)
     await server.listen(identity.local_address, None)
     await access.credentials.listen(server, bind_address(charter, identity.address))
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)

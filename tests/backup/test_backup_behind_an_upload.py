@@ -1,22 +1,17 @@
-"""A continuous backup that is copying an upload lacks a password change that was confirmed.
-
-The control has no upload.
-"""
+"""A continuous backup that is copying an upload lets no change be confirmed that it lacks."""
 
 import os
 
 from tests.backup.backup_rig import Follower, restored
 from tests.move.moving_rig import in_thread
-from tests.rigs.known_bugs import CONTROL, bug_if, known_bug
 from tests.rigs.members import Member
 
 
-@known_bug("backup-behind-uploads")
 async def test_backup_behind_an_upload(start_cairn, tmp_path):
     old, backups = await in_thread(start_cairn, shards=2), tmp_path / "backups"
     follower = await Follower(old, backups, "--rate", "100kB").says()
     zoe = Member(old, "zoe")
-    for _ in range(0 if CONTROL else 3):
+    for _ in range(3):
         zoe.ok("POST", "/_matrix/media/v3/upload", os.urandom(8_000_000))
     change = {"new_password": "second-password-2", "auth": zoe.proof}
     status, _ = await in_thread(zoe.ask, "POST", "/account/password", change)
@@ -24,4 +19,4 @@ async def test_backup_behind_an_upload(start_cairn, tmp_path):
     follower.kill()
     await in_thread(old.stop)
     async with restored(old, backups, tmp_path / "new", by_default=True) as new:
-        bug_if(status == 200 and zoe.answered("POST", "/login", zoe.proof, at=new)[0] == 200)
+        assert not (status == 200 and zoe.answered("POST", "/login", zoe.proof, at=new)[0] == 200)
