@@ -30,7 +30,7 @@ class SlowShard:
         front = SimpleNamespace(
             tasks=SimpleNamespace(spawn=asyncio.create_task),
             feeds=SimpleNamespace(is_leased=lambda _: self.is_leased),
-            cluster=SimpleNamespace(shard_of=lambda _: 0, tag_losses=0),
+            cluster=SimpleNamespace(shard_of=lambda _: 0, tags=()),
         )
         hub = SimpleNamespace(
             front=front,

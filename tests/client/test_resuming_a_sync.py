@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.accounts.memberships import Membership
+from cairn.cluster.heard_tags import HeardTags
 from cairn.cluster.shard.eras import LOST_ERA
-from cairn.cluster.shard.position_tags import is_tag_lost
 from cairn.rooms.sync.catch_up import Answer
 from cairn.rooms.views.news import News, View
 from cairn.services.sync import rooms
@@ -43,7 +43,7 @@ async def session(monkeypatch, delays, unreadable):
     monkeypatch.setattr(rooms, "RESUMING_GRACE_S", 600)
     reader, joined = Reader("@ada:a", 0), Membership("join", "$join", "@ada:a", 0, b"", "12")
     reader.memberships = {0: {"!quick": joined}, 1: {"!slow": joined}}
-    cluster = SimpleNamespace(call=catch_up, shard_of=["!quick", "!slow"].index, tag_losses=0)
+    cluster = SimpleNamespace(call=catch_up, shard_of=["!quick", "!slow"].index, tags=())
     front = SimpleNamespace(cluster=cluster, tasks=SimpleNamespace(spawn=asyncio.create_task))
     front.service = lambda _: SimpleNamespace(folders={})
     hub = SimpleNamespace(front=front, attach=lambda *_: reader, follow_rooms=follow_rooms)
@@ -99,20 +99,26 @@ async def test_a_strict_sync_waits_for_a_room_whose_feed_is_lost_meanwhile(sessi
     assert {excerpt.news.room_id for excerpt in (await strict).joined} == {"!quick", "!slow"}
 
 
-async def test_a_session_that_outlives_a_worker_has_its_tags_judged_again(session):
+async def test_a_session_that_outlives_a_rollback_has_its_tags_judged_again(session):
     cluster, eras = session._watcher.hub.front.cluster, []
 
-    async def call(operation, shard, *arguments, catch_up=cluster.call):
-        if operation is is_tag_lost:
-            return True
-        eras.append(arguments[0].era)
-        return await catch_up(operation, shard, *arguments)
+    async def call(operation, shard, question, catch_up=cluster.call):
+        eras.append(question.era)
+        return await catch_up(operation, shard, question)
 
-    cluster.call, cluster.tags = call, {1: [(1, 7)]}
+    async def are_lost(questions):
+        return [tag != (1, 8) for _, _, tag in questions]
+
+    def having_heard(tag):
+        tags = HeardTags(0, are_lost), HeardTags(1, are_lost)
+        tags[1].add(None, tag)
+        return tags
+
+    cluster.call, cluster.tags = call, having_heard((1, 7))
     session.resume(Token(shards={1: 1}, eras={1: 99}, tags={1: (1, 7)}), full_state=False)
     await harvested(session)
     assert sorted(eras) == [0, 99]
-    cluster.tags, cluster.tag_losses = {1: [(1, 8)]}, 1
+    cluster.tags = having_heard((1, 8))
     await session.recheck_tags()
     assert parse_token(session.token_for_client(), 2).tags == {1: (1, 7)}
     session.send_whole("!slow")

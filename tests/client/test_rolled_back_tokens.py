@@ -109,11 +109,12 @@ def with_other_tags(text):
     return token.text()
 
 
+@pytest.mark.parametrize("nodes", [1, 3])
 async def test_nothing_is_missed_with_a_token_from_a_lost_future_of_the_same_era(
-    start_cairn, enrol
+    start_cairn, enrol, nodes
 ):
     """No process can be put back here. Such a token differs from a sound one only in its tags."""
-    server = start_cairn()
+    server = start_cairn(nodes=nodes)
     ada, bob, eve = [await enrol(server, name) for name in ("ada", "bob", "eve")]
     room = await ada.create_room(preset="public_chat")
     await bob.join(room)

@@ -3,12 +3,18 @@
 No process can be put back here, so the test puts back the shard's position and tags, and no more.
 """
 
+import asyncio
+
+import pytest
+
 from cairn.cluster.shard import position_tags
 from cairn.cluster.shard.eras import era_of, is_in_history
 from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.position_tags import TAGS, forget_old_tags, is_tag_lost
+from cairn.cluster.shard.position_tags import TAGS, are_tags_lost, forget_old_tags
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.worker import Worker
+from cairn.runtime.errors import Unavailable
+from cairn.services.sync_tokens import Token
 from tests.rigs.local import LocalCluster
 
 
@@ -19,24 +25,33 @@ def take_positions(shard: Shard, index: int, count: int) -> tuple[int, int]:
 
 async def advance(local, count):
     era, position = await local.call(take_positions, 0, count)
-    tag = local.cluster.tags[0][-1]
+    tag = local.cluster.tags[0].recent[-1]
     assert tag[0] == position
     return era, position, tag
 
 
-async def test_a_lost_future_is_known_after_the_shard_has_passed_it(tmp_path, monkeypatch):
-    def roll_back(shard):
-        shard.position = at_snapshot[1]
-        for _, position, _ in lost:
-            TAGS.delete(shard, position.to_bytes(8))
+async def roll_back(local, position):
+    def work(shard):
+        for key, _ in TAGS.scan(shard, (position + 1).to_bytes(8), None, 100):
+            TAGS.delete(shard, key)
+        shard.position = position
         shard.next_position()
 
+    await local.on_shard(0, work)
+
+
+def token_of(era, position, tag):
+    return Token(shards={0: position}, eras={0: era}, tags={0: tag})
+
+
+async def test_a_lost_future_is_known_after_the_shard_has_passed_it(tmp_path, monkeypatch):
     async def verdicts():
-        return [await local.call(is_tag_lost, 0, *each) for each in (at_snapshot, *lost, *new)]
+        return await local.call(are_tags_lost, 0, [at_snapshot, *lost, *new])
 
     async with LocalCluster(tmp_path, shards=1) as local:
         at_snapshot, *lost = [await advance(local, 5) for _ in range(3)]
-        await local.on_shard(0, roll_back)
+        await roll_back(local, at_snapshot[1])
+        local.cluster.tags[0].recent.clear()  # The front goes back too.
         new = [await advance(local, count) for count in (4, 10)]
         assert new[0][:2] == lost[0][:2]
         assert all([await local.call(is_in_history, 0, *each[:2]) for each in lost])
@@ -51,10 +66,47 @@ async def test_a_lost_future_is_known_after_the_shard_has_passed_it(tmp_path, mo
         assert not any(await verdicts()), "A token that is too old to judge is believed"
 
 
-async def test_a_cluster_that_shrinks_to_one_node_begins_to_draw_tags(tmp_path, monkeypatch):
-    monkeypatch.setattr(Worker, "storage_nodes", 2)
+@pytest.mark.parametrize("taken_before_the_check", [1, 10])
+async def test_a_cluster_knows_a_lost_token(tmp_path, monkeypatch, taken_before_the_check):
+    monkeypatch.setattr(Worker, "storage_nodes", 3)
     async with LocalCluster(tmp_path, shards=1) as local:
-        await local.call(take_positions, 0, 1)
-        monkeypatch.setattr(Worker, "storage_nodes", 1)
-        await local.on_shard(0, forget_old_tags)
+        sound, lost = [await advance(local, 5) for _ in range(2)]
+        await roll_back(local, sound[1])
+        local.cluster.tags[0].recent.pop()
+        await advance(local, taken_before_the_check)
+        await (token := token_of(*lost)).check_tags(local.cluster)
+        await advance(local, 10)
+        assert not await local.call(is_in_history, 0, token.eras[0], lost[1])
+
+
+async def test_a_front_that_outlives_a_rollback_runs_no_call_until_it_knows(tmp_path):
+    async with LocalCluster(tmp_path, shards=2) as local:
+        sound, lost = [await advance(local, 5) for _ in range(2)]
+        heard = local.cluster.tags
+        heard[0].connection.close()
+        await roll_back(local, sound[1])
+        calls = [local.call(take_positions, 0, 100) for _ in range(3)]
+        for outcome in await asyncio.gather(*calls, return_exceptions=True):
+            assert isinstance(outcome, Unavailable)
+        assert (await advance(local, 10))[1] == sound[1] + 11
+        assert not await token_of(*lost).check_tags(local.cluster)
+        assert await token_of(*sound).check_tags(local.cluster)
+        assert local.cluster.tags[1] is heard[1]
+
+
+async def test_a_failover_casts_no_doubt_and_resumed_sessions_share_a_call(tmp_path):
+    async with LocalCluster(tmp_path, workers=2, shards=1) as local:
+        given, heard = [await advance(local, 1) for _ in range(20)], local.cluster.tags
+        await local.crash(local.owner_of(0))
         await advance(local, 1)
+        assert local.cluster.tags is heard
+        assert not any(token_of(*each).unheard_tags(local.cluster) for each in given)
+
+        other, _ = local.add_front()
+        sent, send = [], other.send
+        other.send = lambda *call: sent.append(call) or send(*call)
+        era, position, (_, drawn) = given[7]
+        given[7] = era, position, (position, drawn ^ 1)
+        verdicts = await asyncio.gather(*[token_of(*each).check_tags(other) for each in given])
+        assert verdicts == [number != 7 for number in range(20)]
+        assert len(sent) == 1

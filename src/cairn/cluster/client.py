@@ -1,18 +1,18 @@
 """Calling an operation on whichever worker owns its shard."""
 
 import asyncio
+import logging
 import math
 import os
-from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Concatenate, ParamSpec, TypeVar
 
-import msgspec
 from msgspec import Raw, Struct, msgpack
 from xxhash import xxh3_64_digest
 
 from cairn.cluster.admission_queue import HELD, READS, Ticket
 from cairn.cluster.directory import View
+from cairn.cluster.heard_tags import HeardTags
 from cairn.cluster.shard.operations import (
     OPERATIONS,
     RANDOM_ID_BYTES,
@@ -20,7 +20,7 @@ from cairn.cluster.shard.operations import (
     Operation,
     shard_of,
 )
-from cairn.cluster.shard.position_tags import NEW_TAG, Tag
+from cairn.cluster.shard.position_tags import NEW_TAG, ROLLED_BACK, are_tags_lost, decode_tag
 from cairn.net.rpc.connection import LONGEST_CALL_S, Connection, pack
 from cairn.net.rpc.peers import Dialer
 from cairn.runtime.abandonment import (
@@ -35,11 +35,12 @@ from cairn.runtime.clock import elapsed_s, monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.randomness import chance
 
+logger = logging.getLogger(__name__)
+
 P = ParamSpec("P")
 R = TypeVar("R")
 Sender = Callable[[int, str, Raw], Awaitable[Raw]]
 
-TAGS_HEARD = 64
 CALL_PATIENCE_S = 50.0
 """Peers wait 60 s for a held request, but back off for long after a refused one."""
 RETRY = Backoff(0.02, 0.1)
@@ -58,7 +59,6 @@ class Envelope(Struct, array_like=True, omit_defaults=True, gc=False):
     ticket: Ticket = Ticket()
 
 
-_decode_tag = msgspec.msgpack.Decoder(tuple[int, Tag]).decode
 decode_call = msgpack.Decoder(Envelope).decode
 
 
@@ -89,15 +89,14 @@ class Cluster:
         """A front's recent requests in each lane of the budget, once it has paced any."""
         self.is_shut_in: Callable[[], bool] = bool
         """Whether a front finds that it reaches no other server."""
-        self.tags: defaultdict[int, deque[Tag]] = defaultdict(lambda: deque(maxlen=TAGS_HEARD))
-        """The latest that each shard has sent, which cover every position that it has sent."""
-        self.tag_losses = 0
-        """How often a worker that sent tags went away, and so may have been rolled back."""
+        self.tags = tuple(map(self._no_tags, range(shard_count)))
+        """By shard. The tuple is replaced when a shard turns out to have been rolled back."""
         self._successor: Sender | None = None
         self._addresses = [""] * shard_count
         self._failed_at = -math.inf
         dialer.detour_to = self._detour_to
         dialer.handlers[NEW_TAG] = self._on_tag
+        dialer.handlers[ROLLED_BACK] = self._on_rollback
 
     def adopt(self, view: View) -> None:
         self._hang_up(self.view.workers.keys() - view.workers.keys())
@@ -112,15 +111,19 @@ class Cluster:
         self._successor = successor
         self._hang_up(self.view.workers)
 
-    def _on_tag(self, connection: Connection, number: int, body: Raw) -> None:
-        index, tag = _decode_tag(body)
-        self.tags[index].append(tag)
-        if self._forget_tags not in connection.on_close:
-            connection.on_close.append(self._forget_tags)
+    def _no_tags(self, index: int) -> HeardTags:
+        return HeardTags(index, lambda asked: self.call(are_tags_lost, index, asked))
 
-    def _forget_tags(self, _: Connection) -> None:
-        self.tags.clear()
-        self.tag_losses += 1
+    def _on_tag(self, connection: Connection, number: int, body: Raw) -> None:
+        index, tag = decode_tag(body)
+        self.tags[index].add(connection, tag)
+
+    def _on_rollback(self, connection: Connection, number: int, body: Raw) -> None:
+        """The shard goes on refusing that connection, so no call that is already sent can run."""
+        index = msgpack.decode(body, type=int)
+        logger.warning("Shard %d was rolled back, and lacks writes that it once showed", index)
+        self.tags = (*self.tags[:index], self._no_tags(index), *self.tags[index + 1 :])
+        connection.close()
 
     def _hang_up(self, workers: Iterable[str]) -> None:
         """A removed worker may still answer pings, but it will never finish the calls it holds."""
@@ -170,7 +173,7 @@ class Cluster:
 
     async def send(self, index: int, name: str, body: Raw) -> Raw:
         """The body holds the call's ID, so a command happens once wherever it is sent."""
-        now, failures = elapsed_s(), 0
+        now, failures, tags = elapsed_s(), 0, self.tags[index]
         deadline = now + CALL_PATIENCE_S
         is_once, may_have_run = OPERATIONS[name].is_once, False
         is_awaited, is_read = is_once or name in HELD, name in HELD and HELD[name].kind is READS
@@ -183,6 +186,10 @@ class Cluster:
                     connection = await self.dialer.connect(address)
                     if (now := elapsed_s()) > deadline:
                         raise Unavailable(f"Shard {index} was not reached in time")
+                if tags is not self.tags[index]:
+                    break  # The arguments may hold positions from the lost future.
+                if connection is not tags.connection:
+                    tags.switch_to(connection)
                 patience_s = deadline - now if is_awaited else LONGEST_CALL_S
                 may_have_run = True
                 return await connection.call_for_client(name, body, patience_s, is_read)
@@ -199,6 +206,7 @@ class Cluster:
                 # A withdrawn command still gets its stored reply, which tells that it has written.
                 if not (is_once and may_have_run):
                     await stop_if_abandoned()
+        raise Unavailable(f"Shard {index} was rolled back")
 
     async def call_all(
         self, operation: Operation[Concatenate[int, P], R], /, *args: P.args, **kwargs: P.kwargs

@@ -28,7 +28,13 @@ from cairn.cluster.relay import Relay
 from cairn.cluster.roll_call import RollCall
 from cairn.cluster.settings import Seconds, Section, Settings
 from cairn.cluster.shard.operations import OPERATIONS, Operation
-from cairn.cluster.shard.position_tags import PositionTags
+from cairn.cluster.shard.position_tags import (
+    LAST_TAG,
+    ROLLED_BACK,
+    CallersTags,
+    PositionTags,
+    RolledBack,
+)
 from cairn.cluster.shard.receipts import run_once
 from cairn.cluster.shard.shard import Call, Shard
 from cairn.cluster.shard.timetable import TICK_S, Timetable
@@ -126,6 +132,7 @@ class Worker:
         self._tending: dict[int, asyncio.Task[None]] = {}
         self._tasks = Tasks()
         self._queues = {kind: CallQueue(kind) for kind in (INGEST, READS)}
+        self._callers_tags = CallersTags()
         self._roll_call = RollCall(self._start_early_calls)
         self._meter = LoadMeter()
         self._time = AgreedTime(identity.node)
@@ -141,6 +148,7 @@ class Worker:
             server.handlers[name] = self._handler_of(operation)
         server.handlers |= subscription_handlers(lambda: self._heartbeat.lease_end, self._shard_at)
         SENDERS[self] = HintSender(self.cluster, self._tasks)
+        server.handlers[LAST_TAG] = self._callers_tags.handle
         server.handlers[RELAY] = Relay(self.cluster, self._tasks).handle
         server.provide(self._viewpoint, current_view)
         server.provide(self.controllers, read_recent)
@@ -362,6 +370,7 @@ class Worker:
 
         def work() -> Raw:
             try:
+                self._callers_tags.check(shard, caller)
                 if call_id:
                     return run_once(shard, call_id, operation, args)
                 shard.call.check_caller()
@@ -374,6 +383,8 @@ class Worker:
                 shard.local(PositionTags).tell(caller)
                 caller.reply(number, reply)
             else:
+                if isinstance(error, RolledBack):
+                    caller.notify(ROLLED_BACK, pack(index))
                 caller.refuse(number, error)
 
         policy = HELD.get(operation.name)

@@ -14,7 +14,6 @@ import msgspec
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.shard.eras import LOST_ERA
-from cairn.cluster.shard.position_tags import is_tag_lost
 from cairn.protocol.errors import invalid_param
 
 PREFIX = "s1"
@@ -62,7 +61,7 @@ class Token(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     redactions: dict[int, Position] = {}
     """Replaces the shard's position for redactions, if one reply could not take all of them."""
     tags: dict[int, tuple[Position, Position]] = {}
-    """On a server of one node, by shard. See `cluster.shard.position_tags`."""
+    """By shard. See `cluster.shard.position_tags`."""
 
     def position_in(self, room_id: str, shard: int) -> int:
         position = self.shards.get(shard, 0)
@@ -73,16 +72,16 @@ class Token(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 
     def unheard_tags(self, cluster: Cluster) -> set[int]:
         """The shards whose tags this front cannot vouch for."""
-        return {shard for shard, tag in self.tags.items() if tag not in cluster.tags.get(shard, ())}
+        return {shard for shard, tag in self.tags.items() if tag not in cluster.tags[shard].recent}
 
     async def check_tag(self, cluster: Cluster, shard: int) -> bool:
         """Whether the tag is sound. If not, its era becomes one that no shard has had."""
-        era, position = self.eras.get(shard, 0), self.shards.get(shard, 0)
-        if is_lost := await cluster.call(is_tag_lost, shard, era, position, self.tags[shard]):
+        heard, era = cluster.tags[shard], self.eras.get(shard, 0)
+        if is_lost := await heard.is_lost((era, self.shards.get(shard, 0), self.tags[shard])):
             self.eras[shard] = LOST_ERA
-        if heard := cluster.tags.get(shard):
-            self.tags[shard] = heard[-1]
-        else:  # The server has moved to a cluster.
+        if heard.recent:
+            self.tags[shard] = heard.recent[-1]
+        else:  # The shard has given out no position.
             del self.tags[shard]
         return not is_lost
 
@@ -109,7 +108,7 @@ def parse_token(text: str, shard_count: int) -> Token:
     if imported := _SYNAPSE_TOKEN.fullmatch(text):
         return Token(streams={ACCOUNT_STREAM: int(imported["to_device"])})
     token: Token = from_text(text, PREFIX, _decoder)
-    shards = (*token.shards, *token.behind, *token.redactions, *token.tags)
+    shards = (*token.shards, *token.behind, *token.redactions, *token.eras, *token.tags)
     if not all(0 <= shard < shard_count for shard in shards):
         raise invalid_param("This server did not issue that token")
     return token

@@ -1,27 +1,38 @@
-"""Noticing that a server of one node has been rolled back together with its memory.
+"""Noticing that a whole server has been rolled back together with its memory.
 
 Its shards then go on in the same era (see `eras`), and give their positions to other things. So
 each commit that takes positions also draws a random tag, and a token carries its shards' latest.
-A cluster draws none, as its other nodes keep the writes.
+
+A front can outlive the rollback. So on each new connection to a shard, it names the last tag that
+it heard. A shard that lacks the tag refuses its calls. After a mere failover, nothing is in doubt.
 """
 
 import secrets
 from weakref import WeakKeyDictionary
+
+from msgspec import Raw, msgpack
 
 from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.eras import Eras
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
-from cairn.net.rpc.connection import Connection, pack
+from cairn.net.rpc.connection import NOTHING, Connection, pack
+from cairn.runtime.errors import Unavailable
 
-NEW_TAG = "tag"
+NEW_TAG, LAST_TAG, ROLLED_BACK = "tag", "last_tag", "rolled_back"
 BUDGET_BYTES_PER_POSITION = 32 << 10
 """A tag takes about a five-hundredth of this."""
 MOST_POSITIONS = 1 << 16
+FORGOTTEN_AT_ONCE = 256
 
 Tag = tuple[int, int]
 """A commit's last position, and its random number."""
+TaggedPosition = tuple[int, int, Tag]
+"""A token's era, position and tag for one shard."""
+
+decode_tag = msgpack.Decoder(tuple[int, Tag]).decode
+"""A notice has the shard's index first."""
 
 TAGS = Table(
     531,
@@ -30,54 +41,81 @@ TAGS = Table(
 )
 
 
+class RolledBack(Unavailable):
+    """The caller has heard a tag that the shard lacks."""
+
+
 class PositionTags:
     """Made as the shard opens, so that its first commit has a tag."""
 
     def __init__(self, shard: Shard) -> None:
         self._shard = shard
         self._tagged = 0
-        self._latest: Tag | None = None
-        """Of those that are committed."""
-        self._told: WeakKeyDictionary[Connection, Tag] = WeakKeyDictionary()
-        self.begin_if_alone()
-
-    def begin_if_alone(self) -> None:
-        if self._shard.host.storage_nodes == 1:
-            self._shard.before_cut = self._draw
+        self._notice = NOTHING
+        """Of the latest tag that is committed."""
+        self._told: WeakKeyDictionary[Connection, Raw] = WeakKeyDictionary()
+        shard.before_cut = self._draw
 
     def tell(self, caller: Connection) -> None:
-        """Call this ahead of whatever gives the caller a position."""
-        if (latest := self._latest) and self._told.get(caller) is not latest:
-            self._told[caller] = latest
-            caller.notify(NEW_TAG, pack((self._shard.index, latest)))
+        """Call this ahead of whatever gives the caller a position. The two share a frame."""
+        if self._told.get(caller, NOTHING) is not self._notice:
+            self._told[caller] = self._notice
+            caller.notify(NEW_TAG, self._notice)
 
     def _draw(self) -> None:
         shard = self._shard
         if shard.position != self._tagged:
-            self._tagged, key = shard.position, shard.position.to_bytes(8)
+            key = shard.position.to_bytes(8)
             # Only the first commit after an opening can find its position tagged.
-            drawn = (not self._latest and TAGS.get(shard, key)) or secrets.token_bytes(4)
+            drawn = (not self._tagged and TAGS.get(shard, key)) or secrets.token_bytes(4)
             TAGS.put(shard, key, drawn)
-            tag = shard.position, int.from_bytes(drawn)
-            shard.batch.callbacks.insert(0, lambda: setattr(self, "_latest", tag))
+            self._tagged = shard.position
+            notice = pack((shard.index, (shard.position, int.from_bytes(drawn))))
+            shard.batch.callbacks.insert(0, lambda: setattr(self, "_notice", notice))
 
 
-@operation("cluster.is_tag_lost")
-def is_tag_lost(shard: Shard, index: int, era: int, position: int, tag: Tag) -> bool:
-    """Whether the tag shows a rollback that the era does not. One that is too old shows nothing."""
-    oldest, key = TAGS.scan(shard, b"", None, 1), tag[0].to_bytes(8)
-    if not (oldest and oldest[0][0] <= key and shard.local(Eras).has(era, position)):
-        return False
-    return (kept := TAGS.get(shard, key)) is None or int.from_bytes(kept) != tag[1]
+class CallersTags:
+    """The last tags that a worker's callers have named, until their shards confirm them."""
+
+    def __init__(self) -> None:
+        self._named: WeakKeyDictionary[Connection, dict[int, Tag]] = WeakKeyDictionary()
+
+    def handle(self, caller: Connection, number: int, body: Raw) -> None:
+        index, tag = decode_tag(body)
+        self._named.setdefault(caller, {})[index] = tag
+
+    def check(self, shard: Shard, caller: Connection) -> None:
+        """Call this ahead of each operation, whose arguments may hold positions."""
+        if (named := self._named.get(caller)) and (tag := named.get(shard.index)):
+            if _lacks(shard, tag):
+                raise RolledBack(f"Shard {shard.index} was rolled back")
+            del named[shard.index]
+
+
+def _lacks(shard: Shard, tag: Tag) -> bool:
+    """A tag that is older than all those kept shows nothing."""
+    key = tag[0].to_bytes(8)
+    if (kept := TAGS.get(shard, key)) is not None:
+        return int.from_bytes(kept) != tag[1]
+    return tag[0] > shard.position or bool(TAGS.scan(shard, b"", key, 1))
+
+
+@operation("cluster.are_tags_lost")
+def are_tags_lost(shard: Shard, index: int, questions: list[TaggedPosition]) -> list[bool]:
+    """Whether each tag shows a rollback that the end of its era does not."""
+    eras = shard.local(Eras)
+    return [
+        _lacks(shard, tag) and (era == eras.current or eras.has(era, position))
+        for era, position, tag in questions
+    ]
 
 
 @job(30.0, follows_writes=True)
 def forget_old_tags(shard: Shard) -> None:
-    shard.local(PositionTags).begin_if_alone()  # A cluster can shrink to one node.
     host = shard.host
     kept = min(host.budget_bytes // host.shard_count // BUDGET_BYTES_PER_POSITION, MOST_POSITIONS)
-    for key, _ in TAGS.under(shard, page_rows=1):
-        if int.from_bytes(key) >= shard.position - kept:
-            return
-        TAGS.delete(shard, key)
+    start, end = b"", max(shard.position - kept, 0).to_bytes(8)
+    while rows := TAGS.scan(shard, start, end, FORGOTTEN_AT_ONCE):
+        for start, _ in rows:
+            TAGS.delete(shard, start)
         shard.pause()

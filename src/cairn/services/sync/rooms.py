@@ -78,38 +78,47 @@ class RoomReader:
         """Shards that were asked for an earlier harvest, and so perhaps an earlier request."""
         self._patient_until = 0.0
         self._is_strict = False
-        self._tag_losses = watcher.hub.front.cluster.tag_losses
+        self._heard = watcher.hub.front.cluster.tags
+        """Of the histories from which the token has its positions."""
         self._doubted: set[int] = set()
         """Shards that must judge the token's tag before any of their rooms is read."""
 
     async def recheck_tags(self) -> None:
         """Waits only for the user's own shard. Each of the others is checked when it is asked.
 
-        A session on a front-only node outlives a rollback of the storage node.
+        A session on a front-only node outlives a rollback of the storage nodes.
         """
         watcher = self._watcher
-        if watcher.hub.front.cluster.tag_losses != self._tag_losses:
+        if watcher.hub.front.cluster.tags is not self._heard:
             watcher.moved.update(self._asking)
             self.stop()
+            self._take_latest_tags()
             self._doubt_tags()
         if self._doubted and watcher.reader.home in self._doubted:
             await self._check_tag(watcher.reader.home)
 
     def _doubt_tags(self) -> None:
         cluster = self._watcher.hub.front.cluster
-        self._tag_losses, self._doubted = cluster.tag_losses, self.token.unheard_tags(cluster)
+        self._heard, self._doubted = cluster.tags, self.token.unheard_tags(cluster)
 
     async def _check_tag(self, shard: int) -> None:
-        await self.token.check_tag(self._watcher.hub.front.cluster, shard)
+        cluster = self._watcher.hub.front.cluster
+        heard = cluster.tags[shard]
+        await self.token.check_tag(cluster, shard)
+        if heard is not self._heard[shard]:
+            self._heard = (*self._heard[:shard], heard, *self._heard[shard + 1 :])
         self._doubted.discard(shard)
 
+    def _take_latest_tags(self) -> None:
+        """But for those that are in doubt."""
+        tags, heard, doubted = self.token.tags, self._heard, self._doubted
+        for shard in self.token.eras:
+            if (recent := heard[shard].recent) and shard not in doubted:
+                tags[shard] = recent[-1]
+
     def token_for_client(self) -> str:
-        """With the latest tags, unless those that it has are in doubt."""
-        token, cluster = self.token, self._watcher.hub.front.cluster
-        if cluster.tag_losses == self._tag_losses and (heard := cluster.tags):
-            sound = token.eras.keys() - self._doubted
-            token.tags |= {shard: heard[shard][-1] for shard in sound if shard in heard}
-        return token.text()
+        self._take_latest_tags()
+        return self.token.text()
 
     def resume(self, token: Token | None, full_state: bool) -> None:
         """Start again from a token that is not the last one given out."""

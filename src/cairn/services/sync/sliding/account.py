@@ -64,7 +64,7 @@ class AccountExtensions:
         has_news = bool(changes.to_device)
         if wanted.to_device.enabled:
             events = list(map(Raw, changes.to_device))
-            heard = self._watcher.hub.front.cluster.tags.get(self._watcher.reader.home)
+            heard = self._watcher.hub.front.cluster.tags[self._watcher.reader.home].recent
             numbers = changes.position, changes.era, *(heard[-1] if heard else ())
             next_batch = "_".join(map(str, numbers))
             extensions["to_device"] = {"next_batch": next_batch, "events": events}
