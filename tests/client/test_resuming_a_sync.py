@@ -107,7 +107,7 @@ async def test_a_session_that_outlives_a_rollback_has_its_tags_judged_again(sess
         return await catch_up(operation, shard, question)
 
     async def are_lost(questions):
-        return [tag != (1, 8) for _, _, tag in questions]
+        return [tag != (1, 8) for tag in questions]
 
     def having_heard(tag):
         tags = HeardTags(0, are_lost), HeardTags(1, are_lost)

@@ -7,8 +7,9 @@ import asyncio
 
 import pytest
 
+from cairn.cluster.client import Cluster
 from cairn.cluster.shard import position_tags
-from cairn.cluster.shard.eras import era_of, is_in_history
+from cairn.cluster.shard.eras import Eras, era_of, is_in_history
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.position_tags import TAGS, are_tags_lost, forget_old_tags
 from cairn.cluster.shard.shard import Shard
@@ -46,7 +47,7 @@ def token_of(era, position, tag):
 
 async def test_a_lost_future_is_known_after_the_shard_has_passed_it(tmp_path, monkeypatch):
     async def verdicts():
-        return await local.call(are_tags_lost, 0, [at_snapshot, *lost, *new])
+        return await local.call(are_tags_lost, 0, [tag for *_, tag in (at_snapshot, *lost, *new)])
 
     async with LocalCluster(tmp_path, shards=1) as local:
         at_snapshot, *lost = [await advance(local, 5) for _ in range(3)]
@@ -67,16 +68,21 @@ async def test_a_lost_future_is_known_after_the_shard_has_passed_it(tmp_path, mo
 
 
 @pytest.mark.parametrize("taken_before_the_check", [1, 10])
-async def test_a_cluster_knows_a_lost_token(tmp_path, monkeypatch, taken_before_the_check):
+@pytest.mark.parametrize("is_reopened", [False, True])
+async def test_a_cluster_knows_a_lost_token(
+    tmp_path, monkeypatch, taken_before_the_check, is_reopened
+):
     monkeypatch.setattr(Worker, "storage_nodes", 3)
     async with LocalCluster(tmp_path, shards=1) as local:
         sound, lost = [await advance(local, 5) for _ in range(2)]
         await roll_back(local, sound[1])
         local.cluster.tags[0].recent.pop()
         await advance(local, taken_before_the_check)
+        if is_reopened:
+            await local.reopen(0)
         await (token := token_of(*lost)).check_tags(local.cluster)
         await advance(local, 10)
-        assert not await local.call(is_in_history, 0, token.eras[0], lost[1])
+        assert (await local.shard(0)).local(Eras).surviving(token.eras[0], lost[1]) <= sound[1]
 
 
 async def test_a_front_that_outlives_a_rollback_runs_no_call_until_it_knows(tmp_path):
@@ -110,3 +116,10 @@ async def test_a_failover_casts_no_doubt_and_resumed_sessions_share_a_call(tmp_p
         verdicts = await asyncio.gather(*[token_of(*each).check_tags(other) for each in given])
         assert verdicts == [number != 7 for number in range(20)]
         assert len(sent) == 1
+
+
+async def test_a_front_hears_tags_after_it_has_lent_its_dialer(tmp_path):
+    async with LocalCluster(tmp_path, shards=1) as local:
+        Cluster("", 1, local.cluster.dialer)
+        _, position = await local.call(take_positions, 0, 1)
+        assert [tag[0] for tag in local.cluster.tags[0].recent] == [position]

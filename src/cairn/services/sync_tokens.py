@@ -75,9 +75,12 @@ class Token(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
         return {shard for shard, tag in self.tags.items() if tag not in cluster.tags[shard].recent}
 
     async def check_tag(self, cluster: Cluster, shard: int) -> bool:
-        """Whether the tag is sound. If not, its era becomes one that no shard has had."""
-        heard, era = cluster.tags[shard], self.eras.get(shard, 0)
-        if is_lost := await heard.is_lost((era, self.shards.get(shard, 0), self.tags[shard])):
+        """Whether the tag is sound. If not, its era becomes one that no shard has had.
+
+        Where its era ended says nothing, as the era may have gone on after the rollback.
+        """
+        heard = cluster.tags[shard]
+        if is_lost := await heard.is_lost(self.tags[shard]):
             self.eras[shard] = LOST_ERA
         if heard.recent:
             self.tags[shard] = heard.recent[-1]

@@ -28,8 +28,6 @@ FORGOTTEN_AT_ONCE = 256
 
 Tag = tuple[int, int]
 """A commit's last position, and its random number."""
-TaggedPosition = tuple[int, int, Tag]
-"""A token's era, position and tag for one shard."""
 
 decode_tag = msgpack.Decoder(tuple[int, Tag]).decode
 """A notice has the shard's index first."""
@@ -101,13 +99,8 @@ def _lacks(shard: Shard, tag: Tag) -> bool:
 
 
 @operation("cluster.are_tags_lost")
-def are_tags_lost(shard: Shard, index: int, questions: list[TaggedPosition]) -> list[bool]:
-    """Whether each tag shows a rollback that the end of its era does not."""
-    eras = shard.local(Eras)
-    return [
-        _lacks(shard, tag) and (era == eras.current or eras.has(era, position))
-        for era, position, tag in questions
-    ]
+def are_tags_lost(shard: Shard, index: int, tags: list[Tag]) -> list[bool]:
+    return [_lacks(shard, tag) for tag in tags]
 
 
 @job(30.0, follows_writes=True)
