@@ -13,14 +13,14 @@ A shard starts an era when it opens, so a process that is put back by a snapshot
 | A new era every few seconds | That narrows the window and does not close it. Tokens would also outlive the 512 eras that are kept |
 | The hypervisor's generation ID | Not every hypervisor has one, and none could be tried here |
 
-**Fix.** The two futures differ in what they draw at random. On a server of one node, each commit that takes positions stores a 32-bit tag. A front is told a shard's latest ahead of any reply or push, and puts it in its tokens.
+**Fix.** The two futures differ in what they draw at random. Each commit that takes positions stores a 32-bit tag. A front is told a shard's latest ahead of any reply or push, and puts it in its tokens.
 A token whose tag the shard lacks is treated like one from a lost era. A session that is resumed asks the shards about tags that its front has not heard.
 
 | Option that lost, all reasoned | Why |
 |---|---|
 | A new era at each commit | Every sync would have to ask the shard |
 | Random numbers kept by each front, in memory or in a file | A crash loses the newest, so good tokens would look lost |
-| Tags in a cluster too | A rollback of any minority loses nothing there, and a majority is beyond every promise |
+| Tags only on a server of one node | Built first. But nodes that share a virtual machine are all rolled back by its snapshot |
 
 **Cost.** On one node: a row of 15 bytes in each commit that takes a position, about 10 bytes a shard in a token, and up to a call a shard when a session is resumed. At 100 messages a second to four syncing members each, on shared cores, alternate runs took 4.23, 4.53 and 4.66 ms of CPU a message with tags, and 4.62, 4.65 and 4.46 ms without, so the cost is within the noise of about 5%. A token grew from 96 characters to 157. A token now changes when its shards do, even with no news for the device.
 
@@ -36,9 +36,34 @@ The tester, a model, took tokens from 0.5.0 through the upgrade, a kill under lo
 | Fault | Fix |
 |---|---|
 | A resumed sync waited for every shard to judge its tag, so one shard that was down held up all of a member's rooms | Only the member's own shard is awaited. Each other judges its tag when it is asked for news, and the token keeps the old tag until then |
-| After a cluster shrank to one node, the shards that had stayed open drew no tags | They begin within 30 s |
+| After a cluster shrank to one node, the shards that had stayed open drew no tags | Every shard now draws them |
 
-**Left open: `rolled-back-cluster`.** Nodes that share one virtual machine are all rolled back by its snapshot. That is not inherent, as tags would show it. But a front forgets all its tags when any worker goes, so each failover would add a call for every session and shard. That needs measuring at scale first.
+## Tags in a cluster
+
+Clusters drew no tags at first, for fear of the cost. A front forgot all its tags when any worker went, so a failover would have added a call for every session and shard.
+
+| Cost | What bounds it |
+|---|---|
+| A row for each commit | It is part of the commit's record. Old rows are deleted 256 to a scan |
+| A notice for each reply | It is encoded once a commit, goes to each caller once, and shares the reply's frame |
+| Sessions that stay on their front at a failover | The front names its last tag in the frame of its first call to the new owner. If the shard has it, nothing is said and no session is in doubt. If not, the shard refuses that connection's calls, and the front fails them, as they may hold lost positions |
+| Sessions that come from a dead front | A front has one question open for each shard. All sessions that ask meanwhile share the next |
+
+| Option that lost, all reasoned | Why |
+|---|---|
+| Ask the new owner before sending it any call | A round trip more at each failover, and waiting calls could not run while the old lease ends |
+| Cache verdicts by tag | Tokens from a busy shard nearly all have different tags |
+| Send every tag to every front | Its cost grows with commits times fronts |
+
+**Numbers.** Three nodes with 48 shards took 100 messages a second, each to four syncing members, on four shared cores. Alternate runs took 9.61, 9.80 and 9.33 ms of CPU a message with tags, and 10.55, 9.68 and 9.35 ms without.
+So the cost is below the noise, which would hide a few percent. The token of a member of four rooms grew from 90 to 96 characters to 136 to 157. A failover with thousands of sessions was not measured.
+Tokens from 0.5.0 went through the upgrade, a kill of all three nodes, a failover under load and a move, and none was taken for a lost one. The checker passed through a kill and a move.
+
+**Two faults of the first design.**
+
+- A lost tag was ignored if its token lay past the end of its era, since the era seemed to show the rollback already. But the era goes on after the rollback, so its end is later than what survived, and a page that stopped at the token left events out.
+  A lost tag now always voids the token's position. The price is that after a restore from a backup too, a page up to such a token does not stop, and one from it starts at the room's beginning.
+- A front makes short-lived `Cluster` objects on its own dialer, as for the status of a move. Each took over the handler for tags, and the front heard no more of them. The first now keeps it.
 
 ## In a cluster it could lose a record
 
