@@ -13,7 +13,6 @@ from weakref import WeakKeyDictionary
 from msgspec import Raw, msgpack
 
 from cairn.cluster.shard.budget_classes import WORKING
-from cairn.cluster.shard.eras import Eras
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
