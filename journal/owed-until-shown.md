@@ -108,13 +108,56 @@ The same reader checked three proofs. The first below holds, but did not justify
 The second holds for compacted ancestors. For those from before its join it is a dilemma: the only other course shows old messages as new, and needs the room's whole history.
 A third claimed that a sender which outruns Synapse's questions must accept weaker evidence. It did not hold, since a sender can fall behind instead, and a debt takes no space until a cut.
 
+## The ceiling
+
+Past ten requests a second, a stock Synapse delays each by half a second. Transactions are exempt and questions are not, so twelve open questions give at most 24 answers a second.
+Members sent 45 messages a second for 50 s, unevenly over 20 rooms, to a Synapse on SQLite. The two versions ran side by side, three times, each on two cores.
+Other tests overloaded the machine, most of all in the third run, so the rates of 0.5.0 are less than Synapse can take.
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Questions answered a second | None | 21.9, 22.1, 21.6 |
+| Events stored a second, in the last 10 s of sending | 36, 37, 26 | 26, 27, 28, and falling as the windows filled |
+| Median delay | 1.3, 1.6, 4.9 s | 4.5, 4.2, 4.9 s |
+| Longest delay | 22, 22, 31 s | 56, 55, 57 s |
+| Of 2,250, not stored 70 s after the last was sent | 89, 89, 273 | 0, 0, 0 |
+
+This is the known issue `synapse-ceiling`. One run with `sleep_limit` raised proved nothing: at a load average near 200, Synapse stored only about 9 events a second. So that remedy rests on its code.
+
+**The best design so far,** which is not built, parts the two jobs that one question does now.
+
+1. **Pacing needs only to know that a page has left the queue.** When a window is half full, one `/backfill` lists its events. Those that are missing go again at once, and the rest make room. That is one question for 16 events, or about 350 events a second.
+2. **Payment still needs the exact question,** since a listed event may be an outlier. A listed event becomes a debt that was sent, like one that is set aside. An audit asks about each with the turns that pacing leaves free, pays it, or sends it again.
+
+Nothing is forgotten on weaker evidence than today's, and a crash or a cut treats the audit as any other debt. The price is that an outlier is repaired late.
+At a mean rate over 22 a second the audit never catches up. When its copies outgrow their share, those that were listed should go first, so that only an outlier can be lost, where today a message that was never sent is.
+
+More open questions would not do: Synapse refuses a server that has 50 waiting, and members' requests would share that fate. Paying on the listing alone is the shortcut that missed an outlier.
+
+## A third reading
+
+Another model compared the tests with those from before this design. The second reader's replacements are as strict, except that the test of queued questions had lost its case of a wholly missing event. That is back.
+
+| Deleted case | Outcome |
+|---|---|
+| A debt arrives whole **and in order** through a queue that others keep full | It arrives whole, but each page is stored as 21 to 31, 10 to 20, and 0 to 9. Thinning kept the order, so this is the known issue `full-queue-reorders`. Pages of 11, which one pull covers, should keep it too |
+| A refusal before a burst, or halfway through it | Restored in `test_backlogs_through_faults.py`, with the whole order asserted |
+| A server that never pulls, and fails `/event` with a 404 or 502 | The same |
+| A stuck server that then pulls, over a short, long or compacted gap | Restored there |
+| A hang or a sender's age makes a queue into a debt, and under a quarter of a debt is pushed | Rightly gone with their mechanisms |
+| Events of one date arrive in order after a lost pull | The new test prunes instead, so it is stricter about dates and leaves order to the first row |
+
+**An outlier that counts as shown is a bug, not a limit.** The second reader once saw a message count as shown while a Synapse rejoined, though it was not in the timeline.
+Synapse's code fits that: until it has the whole state it refuses the exact questions, and its `/backfill` lists outliers. The model peer repeats it every time. It was not repeated on a real Synapse.
+The refusal has an error code of its own and ends, so a sender can wait. Behind a proxy that blocks the exact questions for good, a replay could at least push the event once, and does not.
+Both are the known issue `outlier-counts-as-shown`.
+
 ## What no server can avoid
 
 **A server that answers no question about a room.** Take two that answer 200 to every transaction. One stores at once, and the other is a Synapse that is stuck for a time T behind a proxy.
 While events come in order, neither asks for a parent before something has been dropped, so a sender sees the same from both. Any pace that ever sends a hundredth event overruns the second, for some T.
 A later pull may go to any server of the room, so it need not tell us. Only sending everything for ever is safe, and that needs every event for ever.
 So a sender can only lower the odds. A server that may be a Synapse gets each page twice, 10 s apart (`test_a_server_that_refuses_all_questions_gets_each_page_twice`).
-Likewise, if it answers only the questions that count an outlier, an event in its timeline and one outside look alike.
 
 **A Synapse that cannot reach our `/get_missing_events`.** It takes a pushed event only if every parent is in its timeline, and crosses a gap only for an event that it has pulled.
 So by induction a sender must push all the missing ancestors. A bounded disk cannot keep them all. Those from before its join would reach its clients as new messages, back to the room's start.

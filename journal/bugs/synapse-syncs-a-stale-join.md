@@ -7,3 +7,7 @@ In a loop on busy cores, 2 of 17 runs failed. Another 853 bare joins and kicks d
 So the kick was delivered and accepted, and the stale sync is Synapse's own. We did not trace it further. Our first guess, that the kick had been lost, was wrong.
 
 **Fix.** The test now lets Synapse fetch the whole state before that first kick. Its assertions are unchanged. The loop then passed 62 of 62 runs.
+
+**A second reading.** A model checked both tests that now wait. Synapse's `/state` does block until it has the whole state, and the kick only sets the scene, so they are as strict as before.
+It searched the other tests that kick or ban beside a real Synapse. Only `test_what_happened_while_synapse_was_written_off_takes_effect` removes a Synapse's user who has joined over federation. It could stop Synapse in the middle of the fetch, and so meet the ban on its return.
+That test now waits too. So does the "join and leave" case above, whose own leave could fall in the same moment. Neither had been seen to fail. No test now removes a user during that fetch.

@@ -267,14 +267,17 @@ async def test_one_that_falls_silent_before_giving_its_name_stays_owed(
     assert await try_again(peer, ["a"]) == ["a"]
 
 
-async def test_a_queue_that_keeps_filling_does_not_start_the_waits_again(rig, peer, short_silence):
+@pytest.mark.parametrize("status", [404, 502])
+async def test_a_queue_that_keeps_filling_does_not_start_the_waits_again(
+    rig, peer, short_silence, status
+):
     def fill_the_queue():
         queue_of(front).write_off_soon("too much is waiting for it")
         return is_caught_up(rig.local)
 
     await miss(rig.local, peer)
     peer.is_working.clear()
-    peer.hidden, front = set(QUESTIONS), peer.start_sender()
+    peer.hidden, peer.hidden_status, front = set(QUESTIONS), status, peer.start_sender()
     await eventually(lambda: peer.queue)
     queue_of(front)._transmitter.conduct.is_excused = lambda waiting: False
     await eventually(fill_the_queue)
@@ -449,10 +452,11 @@ async def test_an_outlier_is_noticed_though_questions_queue(rig, peer):
     peer.has_joined(entries[0].event)
     outlier = entries[4].event.event_id
     peer.outliers = {outlier: peer.stored.pop(outlier)}
+    del peer.stored[entries[6].event.event_id]
     pdus = [Pdu(each.event, "12", number=each.number) for each in entries[1:]]
     questions = Questions(peer.start_sender(), PEER)
     questions.turns.locked = partial(next, iter([True]), False)
-    assert await questions.lacking(pdus) == [pdus[3]]
+    assert await questions.lacking(pdus) == [pdus[3], pdus[5]]
 
 
 async def test_an_event_costs_one_question(rig, peer, monkeypatch):

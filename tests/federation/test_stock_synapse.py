@@ -64,6 +64,7 @@ async def test_what_happened_while_synapse_was_written_off_takes_effect(
     stays, bans, invites = [await alice.create_room() for _ in range(3)]
     for room_id in (stays, bans):
         (await bob.request("POST", f"/join/{room_id}?via={cairn.server_name}", {})).ok()
+        await bob.call("GET", "rooms", room_id, "state")  # This waits for the whole state.
     for user in (bob, dan):
         await alice.invite(invites, user.user_id)
     secret = await alice.send(stays, text("secret"))

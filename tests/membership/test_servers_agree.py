@@ -177,6 +177,7 @@ def test_an_open_invite_that_the_room_overtakes_is_withdrawn(home, far, version,
         ada.do(room, "kick", dan.id)
     else:
         dan.join(room, home)
+        dan.state(room)
         dan.do(room, "leave")
     agree(dan, ada, room, "leave")
     earlier = len(far.gate.log)
