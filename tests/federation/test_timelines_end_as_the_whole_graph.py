@@ -142,6 +142,7 @@ class Delivery(Story):
         assert len(shown) == len(set(shown))
         self.listed.update(shown)
         self.check_marks(room.shard)
+        self.check_order(room, [entry.event.event_id for entry in entries])
         tips = room.checkpoint.extremities if room.checkpoint else ()
         covered = self.behind(*tips).union(tips)
         for name, event in self.events.items():
@@ -157,6 +158,16 @@ class Delivery(Story):
             if record.flags & REDACTED:
                 redaction = room.events.record(room.events.redacted_by(record.number))
                 assert redaction.flags & PLACED and redaction.verdict is Verdict.ACCEPTED
+
+    def check_order(self, room, listed):
+        """No event comes before an ancestor to which listed or waiting events lead."""
+        held, behind = {*listed, *self.waiters(room)}, set()
+        for name in listed:
+            assert name not in behind
+            pending = [name]
+            while pending:
+                pending += (new := held & {*self.events[pending.pop()].prev_events} - behind)
+                behind |= new
 
     def may_be_soft_failed(self, name):
         """Only by state on another fork, or if a cut freed it while the graph had a gap."""

@@ -9,6 +9,7 @@ from cairn.rooms.actions import heirs, listings
 from cairn.rooms.compaction import lapsing
 from cairn.rooms.ephemeral import companions, presence, receipts, typists
 from cairn.rooms.history import handed, leaves, listing, spans
+from cairn.rooms.inbox import ordering
 from cairn.rooms.membership import withdrawals
 from cairn.rooms.notifications import (
     earlier_marks,
@@ -67,6 +68,7 @@ _indexers.gap_filled.indexers[:0] = [
     missed_redactions.note_redaction_in_gap,
 ]
 _indexers.moved.indexers[:0] = [
+    ordering.follow_move,
     relations.follow_move,
 ]
 _indexers.redacted.indexers[:0] = [

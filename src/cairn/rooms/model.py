@@ -80,6 +80,8 @@ class Delivery(Protocol):
     """Those that were judged but not stored, and behind which nothing else is missing."""
     state_at_receipt: StateVersion
     """What was current when the event began to wait. Zero if it has not, or that is unknown."""
+    descendant: int
+    """The earliest in the timeline to which waiting events lead from it, or zero."""
 
     def keeps_refused(self, is_void: bool) -> bool:
         """Asked before a rejected or soft-failed event is stored, and told whether it leaves the

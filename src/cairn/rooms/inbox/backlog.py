@@ -99,6 +99,11 @@ class Backlog:
         """The waiters that members can read already, oldest first, and what each is behind."""
         self.offered_at = -inf
         """What waited behind an overdue hole by then has been shown, if it can be."""
+        self.descendants: dict[str, int] = {}
+        """For events that waiters lack: the earliest descendant in the timeline. See `ordering`."""
+        self.unordered: set[str] = set()
+        """The waiters that may have such a descendant to pass on to their parents."""
+        self.ordered_at_cut = 0
         self._overdue: set[Hole] = set()
         self._on_due = on_due
         self._on_stuck = on_stuck
@@ -116,6 +121,7 @@ class Backlog:
         stale, waiter.lacks = waiter.lacks, list(dict.fromkeys(lacks))
         self.links += len(waiter.lacks) - len(stale)
         waiter.is_inert = False
+        self.unordered.add(waiter.event_id)
         if (self.dead_ends or self._overdue) and waiter.lacks:
             self._on_stuck()
         opened = []
@@ -136,6 +142,7 @@ class Backlog:
         waiter.copies = []
         del self.waiters[waiter.event_id]
         self.shown.pop(waiter, None)
+        self.unordered.discard(waiter.event_id)
 
     def drop(self, event_id: str, origin: str, depth: int) -> None:
         """One copy leaves with no verdict. If it was the last, its children have a hole."""
@@ -152,6 +159,8 @@ class Backlog:
         self.holes.pop(event_id, None)
         children = self.children.pop(event_id, [])
         self.links -= len(children)
+        if self.descendants.pop(event_id, 0):
+            self.unordered.update(child.event_id for child in children)
         for child in children:
             child.lacks.remove(event_id)
             for other in child.lacks:
@@ -193,6 +202,9 @@ class Backlog:
 
     def _unlink(self, waiter: Waiter, event_id: str) -> None:
         self.children[event_id].remove(waiter)
+        if event_id in self.waiters:  # The waiter may have been placed without it.
+            self.unordered.add(event_id)
         if not self.children[event_id]:
             del self.children[event_id]
+            self.descendants.pop(event_id, None)
             self.holes.pop(event_id, None)

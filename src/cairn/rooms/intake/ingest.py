@@ -49,6 +49,7 @@ from cairn.rooms.write.arrival import (
     state_before,
 )
 from cairn.rooms.write.placing import admit, admit_outlier
+from cairn.rooms.write.revising import limit_next_sync
 
 _FOREIGN = "The event belongs to another room, or its ID to another event"
 _OUTSIDER = "The sender is not in the room, and its server has had its share of space"
@@ -99,9 +100,15 @@ def receive(
     if delivery and delivery.hidden_parents:
         # They would leave a gap, and a reader's backfill would then show what had been refused.
         arrival.absent_parents = _without(arrival.absent_parents, delivery.hidden_parents)
-    if arrival.children:
-        take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
+    later = room.order.cursor_of(delivery.descendant) if delivery and delivery.descendant else None
+    if arrival.children or later:
+        filler, planned = GapFiller(room.shard, room.order, room.events), None
+        if later and not room.order.is_behind_cut(later):
+            planned = filler.reserve(filler.latest_of(event.prev_events), later)
+        take_place(room, arrival, filler, planned)
     record = admit(room, arrival, True, is_own)
+    if later and arrival.cursor is None and room.is_settled:  # Devices hold what was compacted.
+        room.shard.atomically(limit_next_sync, room)
     if forbidden_at and (room.head.gaps or arrival.children):
         followed = () if arrival.absent_parents else provisional.covered_by(room, arrival.parents)
         soft_failures.note(room, forbidden_at, record.number, followed)
@@ -341,13 +348,17 @@ def take_place(
         planned = filler.reserve(filler.latest_of(arrival.event.prev_events), child)
     arrival.cursor = planned
     if planned is not None:
-        for number in filler.late_ancestors(arrival.event, planned):
-            long_corrections.note_move(room, planned[:NUMBER_BYTES])
-            filler.pull(number, planned)
-            if (entry := room.entry(number)) is not None:
-                with failures.guarded(room.shard, failures.write_of(arrival.event)):
-                    INDEXERS.moved.run(room, entry)
-            room.shard.pause()
+        pull_ancestors(room, arrival.event, filler, planned)
+
+
+def pull_ancestors(room: StoredRoom, event: Event, filler: GapFiller, ahead_of: Cursor) -> None:
+    for number in filler.late_ancestors(event, ahead_of):
+        long_corrections.note_move(room, ahead_of[:NUMBER_BYTES])
+        filler.pull(number, ahead_of)
+        if (entry := room.entry(number)) is not None:
+            with failures.guarded(room.shard, failures.write_of(event)):
+                INDEXERS.moved.run(room, entry)
+        room.shard.pause()
 
 
 def _plan_places(room: StoredRoom, ordered: list[Event], filler: GapFiller) -> dict[str, Cursor]:

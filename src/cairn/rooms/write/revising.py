@@ -26,3 +26,11 @@ def announce(room: StoredRoom, record: Record) -> None:
             INDEXERS.gap_filled.run(room, entry)
     INDEXERS.gap_hidden.run(room)
     room.save_head()
+
+
+def limit_next_sync(room: StoredRoom) -> None:
+    """Readers hold a timeline that is no longer right. Run it inside `Shard.atomically`."""
+    room.head.position = room.shard.next_position()
+    room.order.vacate(extremities.mark(room))
+    INDEXERS.gap_hidden.run(room)
+    room.save_head()

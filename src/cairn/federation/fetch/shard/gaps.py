@@ -24,6 +24,7 @@ from cairn.rooms.inbox.arrivals import arrival_in
 from cairn.rooms.inbox.built_on import is_built_on
 from cairn.rooms.inbox.escorts import Escorted
 from cairn.rooms.inbox.inbox import ROW_BYTES, Inbox
+from cairn.rooms.inbox.ordering import follow_links, note_placed
 from cairn.rooms.intake import freezing
 from cairn.rooms.membership.outsiders import spend
 from cairn.rooms.model import START, Missing, StateVersion
@@ -100,6 +101,9 @@ def stash(
             shard.pause()
     finally:
         release_later(shard, room_id, ready)
+    if room.head.gaps:
+        with room.writing():
+            follow_links(room)
     return Stashed.TAKEN
 
 
@@ -210,6 +214,9 @@ def add_history(
         for event_id, outcome in outcomes.items():
             if not isinstance(outcome, Missing) and outcome.number:
                 release_later(shard, room_id, shard.local(Inbox).settle(room_id, event_id))
+        for event in events:
+            note_placed(room, event)
+        follow_links(room)
     stored = [outcome for outcome in outcomes.values() if not isinstance(outcome, Missing)]
     orphans = {k: o.parents for k, o in outcomes.items() if isinstance(o, Missing) and o.parents}
     return sum(bool(new.number) and not new.is_duplicate for new in stored), orphans

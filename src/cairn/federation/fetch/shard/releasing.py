@@ -15,6 +15,7 @@ from cairn.rooms.inbox.arrivals import arrival_in
 from cairn.rooms.inbox.backlog import Waiter
 from cairn.rooms.inbox.built_on import copy_to_judge, is_built_on
 from cairn.rooms.inbox.inbox import Inbox
+from cairn.rooms.inbox.ordering import follow_links
 from cairn.rooms.membership.intents import join_under_way
 from cairn.rooms.membership.outsiders import spend
 from cairn.rooms.membership.withdrawals import pass_on_withdrawal
@@ -45,6 +46,7 @@ class _Delivery(Struct, gc=False):
     hidden_parents: tuple[str, ...] = ()
     follows_unstored: bool = False
     state_at_receipt: StateVersion = 0
+    descendant: int = 0
 
     def keeps_refused(self, is_void: bool) -> bool:
         # Once one is passed over, so are its refused descendants, which could open a gap to it.
@@ -69,8 +71,11 @@ def verdict_on(
     states, delivery = parent_states or {}, _Delivery(room, origin, event, leads_to)
     inbox = room.shard.local(Inbox)
     passed_over, backlog = inbox.passed_over, inbox.backlogs.get(room.room_id)
-    if backlog and (waiter := backlog.waiters.get(event.event_id)):
-        delivery.state_at_receipt = inbox.state_at_receipt(room.room_id, waiter)
+    if backlog:
+        follow_links(room)
+        delivery.descendant = backlog.descendants.get(event.event_id, 0)
+        if waiter := backlog.waiters.get(event.event_id):
+            delivery.state_at_receipt = inbox.state_at_receipt(room.room_id, waiter)
     if passed_over.used_bytes:
         for parent in absent_parents(room, event):
             if known := passed_over.get((room.room_id, parent)):
@@ -142,6 +147,7 @@ def release_children(room: Room, event_id: str) -> None:
     """Call this, inside `writing()`, for an event that came into the room past the inbox."""
     if ready := room.shard.local(Inbox).settle(room.room_id, event_id):
         release(room, ready)
+    follow_links(room)
 
 
 def release(room: Room, waiters: Iterable[Waiter]) -> None:
@@ -173,6 +179,9 @@ def sort_trays(shard: Shard, room_id: str) -> bool:
             else:
                 sort_event(room, origin, event)
             shard.pause()
+    if room is not None:
+        with (room := require_room(shard, room_id)).writing():
+            follow_links(room)
     return True
 
 
@@ -214,7 +223,8 @@ def _take_turn(room: Room, ready: deque[Waiter], waited_s: float = 0.0) -> None:
     started, call = clock.monotonic_s(), room.shard.call
     while ready and room.is_settled:
         if clock.monotonic_s() - started > max(TURN_S, 0.0 if call.is_background else waited_s):
-            return
+            break
         room.shard.pause()
         ready.extend(judge(room, ready[0], {}))
         ready.popleft()
+    follow_links(room)

@@ -21,6 +21,7 @@ from cairn.rooms.inbox.backlog import Backlog, Hole, Waiter
 from cairn.rooms.inbox.built_on import copy_of
 from cairn.rooms.inbox.escorts import Escorted
 from cairn.rooms.inbox.inbox import Inbox
+from cairn.rooms.inbox.ordering import follow_links, note_placed
 from cairn.rooms.intake import stranded
 from cairn.rooms.model import Received
 from cairn.rooms.registry import OpenRooms, require_room
@@ -57,6 +58,9 @@ def show_stranded(shard: Shard, room_id: str) -> None:
                 if (is_shown := stranded.show(waiting, candidate)) and heir.copies:
                     backlog.shown[heir] = new[heir]
                 heir.was_offered = is_shown is not None
+                if is_shown:
+                    note_placed(room, candidate.event)
+                    follow_links(room)
         shard.pause()
     backlog.offered_at = began_s
 

@@ -23,6 +23,7 @@ from cairn.rooms.ephemeral.receipts import ByRoom, receive_receipts
 from cairn.rooms.gaps import expired
 from cairn.rooms.inbox.escorts import SET_ASIDE, Escort, Escorted, size_of
 from cairn.rooms.inbox.inbox import Inbox
+from cairn.rooms.inbox.ordering import follow_links
 from cairn.rooms.intake import freezing
 from cairn.rooms.membership.intents import join_under_way
 from cairn.rooms.membership.rows import suggest_server
@@ -184,6 +185,9 @@ def settle_unverified(
             else:
                 inbox.ask_to_sort(room_id)
         inbox.remove_unverified(room_id, origin, event_id)
+    if room and room.head.gaps:
+        with room.writing():
+            follow_links(room)
 
 
 def _receive_some(
@@ -257,4 +261,5 @@ def hold(
     inbox.note_heard(room.room_id, origin)
     if not waiter.lacks:
         release(room, [waiter])
+    follow_links(room)
     return None

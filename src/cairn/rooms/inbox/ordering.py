@@ -1,0 +1,111 @@
+"""Keeping the timeline causal across the events that wait in the inbox.
+
+An event that is shown behind a gap may have a waiting parent, which leads on to older ancestors.
+Each event that a waiter lacks is told its earliest such descendant, and is placed ahead of that
+when it is judged. Ancestors that have a place already are pulled ahead.
+
+Where senders choose IDs, a waiting event proves no descent, and orders nothing.
+"""
+
+from heapq import heappop, heappush
+
+from cairn.protocol.events import Event
+from cairn.protocol.versions import EventIds
+from cairn.rooms.inbox.backlog import Backlog
+from cairn.rooms.inbox.built_on import copy_of
+from cairn.rooms.inbox.inbox import Inbox
+from cairn.rooms.intake.ingest import pull_ancestors
+from cairn.rooms.intake.settling import settle
+from cairn.rooms.model import Cursor, Entry
+from cairn.rooms.room import Room
+from cairn.rooms.store.timeline import GapFiller
+from cairn.rooms.write import failures
+from cairn.rooms.write.revising import limit_next_sync
+
+
+def note_placed(room: Room, event: Event) -> None:
+    """The event has got a place, or an earlier one, and its parents may be waiting."""
+    if backlog := room.shard.local(Inbox).backlogs.get(room.room_id):
+        related = event.event_id, *event.prev_events
+        backlog.unordered.update(filter(backlog.waiters.__contains__, related))
+
+
+def follow_move(room: Room, entry: Entry) -> None:
+    note_placed(room, entry.event)
+
+
+def follow_links(room: Room) -> None:
+    """The work follows what has changed since the last call. Needs `writing()`, and pauses."""
+    if (backlog := room.shard.local(Inbox).backlogs.get(room.room_id)) is None:
+        return
+    if backlog.descendants and backlog.ordered_at_cut != room.head.cut:
+        backlog.unordered.update(backlog.waiters)
+    backlog.ordered_at_cut, moves = room.head.cut, room.head.moves
+    if not room.head.gaps or room.version.event_ids is EventIds.CHOSEN:
+        backlog.unordered.clear()
+    while backlog.unordered and room.is_joined:
+        _pass_on(room, backlog)
+    if room.head.moves != moves:
+        room.shard.atomically(limit_next_sync, room)
+        room.shard.pause()
+
+
+def _pass_on(room: Room, backlog: Backlog) -> None:
+    """The earliest descendants go first, so that no chain is walked twice."""
+    queue: list[tuple[tuple[bool, Cursor], str]] = []
+
+    def offer(event_id: str) -> None:
+        if descendant := _earliest_descendant(room, backlog, event_id):
+            backlog.unordered.add(event_id)
+            heappush(queue, (_rank(room, descendant), event_id))
+        else:
+            backlog.unordered.discard(event_id)
+
+    for event_id in list(backlog.unordered):
+        offer(event_id)
+        room.shard.pause()
+    while queue:
+        if (event_id := heappop(queue)[1]) in backlog.unordered:
+            told = _order_parents(room, backlog, event_id)
+            backlog.unordered.discard(event_id)
+            for parent in told:
+                offer(parent)
+        room.shard.pause()
+
+
+def _order_parents(room: Room, backlog: Backlog, event_id: str) -> list[str]:
+    """Gives the waiting parents that now have an earlier descendant."""
+    waiter = backlog.waiters.get(event_id)
+    if waiter is None or (copy := copy_of(room, waiter, heeds_acl=False)) is None:
+        return []
+    settle(room)
+    if not (descendant := _earliest_descendant(room, backlog, event_id)):
+        return []
+    is_compacted, place = rank = _rank(room, descendant)
+    if not (is_compacted or failures.is_hopeless(failures.write_of(copy[1]))):
+        pull_ancestors(room, copy[1], GapFiller(room.shard, room.order, room.events), place)
+    told = []
+    for parent in copy[1].prev_events:
+        known = backlog.descendants.get(parent)
+        if (known is None or rank < _rank(room, known)) and parent in backlog.children:
+            backlog.descendants[parent] = descendant
+            if parent in backlog.waiters:
+                backlog.unordered.add(parent)
+                told.append(parent)
+    return told
+
+
+def _earliest_descendant(room: Room, backlog: Backlog, event_id: str) -> int:
+    """Of a waiter's parents, so a stranded message counts itself."""
+    numbers = room.order.waiting_children(room.events.fingerprint(event_id))
+    if known := backlog.descendants.get(event_id):
+        numbers = [*numbers, known]
+    if (record := room.events.find(event_id)) and record.is_stranded:
+        numbers = [*numbers, record.number]
+    return min(numbers, key=lambda number: _rank(room, number), default=0)
+
+
+def _rank(room: Room, number: int) -> tuple[bool, Cursor]:
+    """Nothing is put ahead of a compacted event, so any other counts for more."""
+    place = room.order.cursor_of(number)
+    return room.order.is_behind_cut(place), place
