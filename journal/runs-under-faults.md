@@ -15,6 +15,32 @@ An independent checker, a model, ran these on one shared machine of 32 cores. Th
 - a handshake whose answer was lost is settled later, and a message that waits for its parent is shown only if nothing held forbids it;
 - a cutover holds no request for 60 s, and is refused with the reason if the copy is too slow.
 
+### Seeds 701 to 710: nine passed, and one found a bug
+
+The seeds were fixed beforehand. Each run had four cores of a machine at a load average of 50 to 115, and the newest commit at its start. All runs are listed.
+
+| Seed | Commit | Set-up | Faults | Verdict | Longest outage |
+|---|---|---|---|---|---|
+| 701 | 0df75a93 | Three nodes, `--press --everyday 10` | `move+storm` | Passed, with 32 cuts by the governor | 23 s |
+| 702 | 0fdd279c | Five, `--everyday 20 --rate 20` | `kill-minority`, `erase`, `move+kill-minority`, `pause-minority` | Passed | 9 s |
+| 703 | c730f5c3 | Three, `--hosts --everyday 20` | `pause-holders`, `move+pause-minority`, `move+flip`, `partition-leader` | Passed | 35 s |
+| 704 | eed73ba0 | Five, `--hosts --rate 20` | `pause-then-erase`, `move+pause-then-erase`, `move+cut-links-both-ways` | Passed | 27 s |
+| 705 | 218114f0 | Three, SQLite | `move+pause-then-erase`, `pause-leader`, `supervisor`, `stutter` | Passed | 21 s |
+| 706 | 218114f0 | Three, `--hosts --expire`, at first beside another trial on the same cores | `kill-minority`, `move+pause-holders` | **Failed:** no cutover succeeded, and the run was stopped. [A pause had blinded the governor](bugs/a-pause-blinded-the-governor.md) | |
+| 707 | 6ed5b65a | Five, `--everyday 20 --rate 20` | `rolling-restart`, `resize` | Passed | 3 s |
+| 706 | d2fd1fb5 | As before, after the fix | The same, and `kill-all`, `cut-links` | Passed. The pause need not have met a count again | 14 s |
+| 708 | 8ec5125d | Three, `--hosts --press` | `move+erase-twice`, `move+pause-holders`, `deaf` | Passed, with 70 cuts by the governor | 14 s |
+| 709 | 20221e95 | As 702 | As 702 | Passed | 15 s |
+| 710 | 70fb6160 | Three, `--hosts --everyday 20` | `move+pause`, `slow-links`, `move+erase-twice`, `move+power-minority` | Passed | 15 s |
+
+Three runs of other testers failed in the same hours:
+
+| Run | Failure | Cause |
+|---|---|---|
+| Seed 605 at eed73ba0, three nodes, `--everyday 300 --press`, on full cores | `timelines`, `answers` | [A link that waited in the inbox](bugs/a-link-that-waits-in-the-inbox.md), and overload |
+| The suite's `leader-and-minority`, at b91c53f1 | `push` | [Pushers stopped](bugs/pushers-stopped-after-a-change-of-fronts.md) |
+| Seed 1, three nodes, `--hosts`, `erase-twice` and `move` | `answers`: a join took 79 s, and ended in the cutover | Inferred from the timing alone. Such a join waits up to 8 s for keys, under a lock that outlives its front by up to 20 s. Nodes died 2, 27 and 52 s after it began |
+
 ### While the fixes were landing: two runs passed, two failed, and one was not judged
 
 The test suite and other work shared the cores, at a load average of 75 to 280. Seed 605 could use any core, and the others had four.
@@ -40,7 +66,7 @@ In seed 605, remote servers were written off eight times because the outbound lo
 
 | Run | Verdict |
 |---|---|
-| Three nodes, `--press --everyday 10`, `move+storm` | **Failed `state`:** a reader kept an old topic after a limited sync with no events. The cutover's outage was also 92.9 s. 50199067 has since changed where a sync may stop. The run was not repeated here |
+| Three nodes, `--press --everyday 10`, `move+storm` | **Failed `state`:** a reader kept an old topic after a limited sync with no events. The cutover's outage was also 92.9 s. 50199067 has since changed where a sync may stop. Both causes were found later: [the topic](bugs/a-cutover-hid-messages-from-matrix-js-sdk.md), and long polls that the checker repeated in full. Seed 701 repeats the run |
 | Seed 301 at 58826b11, `--hosts --everyday 50` | **Failed `delivery` and `everyday`:** 12 events were never sent to a healthy server, and 61 came before a parent |
 | The same at 4196be08 | **Failed `everyday`:** 3 came before a parent. The cause was [thinned replays](owed-until-shown.md) |
 
@@ -50,8 +76,9 @@ In seed 605, remote servers were written off eight times because the outbound lo
 |---|---|
 | A cutover's 60 s apply to every request, and to the load's replies | Stricter |
 | Unverified rooms are excused by their IDs. Links are also cut both ways under load | Stricter. The new fault changes which faults a seed draws with `--hosts` |
-| Scripted servers ask for an event's missing parents | **Looser.** `delivery` required that a healthy server be sent every event, and now also counts those that it fetches. Seeds 602 and up ran with `pulls` off in `Peer` and `Visits`, as in 0.5.0. Scripted servers have since stopped pulling |
-| A governor's cut is excused by the room's bytes for its weight, and no longer by the age of other rooms' messages | It follows the new rule, and adds a check that a light room does not pay for heavy ones. It is generous in one way: a room's size counts all its events of the run, also those already cut or still to come |
+| Scripted servers ask for an event's missing parents | **Looser, and since undone.** `delivery` required that a healthy server be sent every event, and for a time also counted those that it fetched. Seeds 602 and up ran with `pulls` off in `Peer` and `Visits`, as in 0.5.0. Scripted servers have since stopped pulling |
+| A governor's cut is excused by the room's bytes for its weight, and no longer by the age of other rooms' messages | It follows the new rule, and adds a check that a light room does not pay for heavy ones. A room's size is what it held at the cut. Before seed 701 it counted all its events of the run |
+| A long poll that is repeated keeps its first deadline | Its wait was always counted from that deadline. So a quiet poll that was cut off is no longer blamed for sitting out its timeout again |
 | `--expire` compacts its room by hand | Only the set-up changes |
 
 ## The checks of 0.5.0

@@ -1,4 +1,4 @@
-# A link that waits in the inbox orders nothing
+# A link that waits in the inbox ordered nothing
 
 **How it showed.** Seed 605 at eed73ba0, on three nodes with `--everyday 300 --press` on four full cores, failed `timelines` 1,736 times. Every example that names a room names the same one.
 
@@ -13,14 +13,24 @@ About 370 generations of its ancestors were still unjudged. As they were judged,
 | An unmarked gap, for the same reader | Its pages did mark the gap. The judge takes only a mark on the last page, which that reader drops |
 | Requests waited 327 s | The load is open, and was more than the cores could serve after `kill-all`. Its waits count from when each event was due |
 
-**The bug.** The room places a judged event by its own children in the timeline. Only a stranded message is also placed by the descendants to which the inbox's events lead.
-A state event is never stranded, so while one waits, the ancestors behind it are not known to precede the messages after it. `tests/known_bugs/federation/test_link_that_waits_in_the_inbox.py` shows that with three events, in 0.5.0 too.
-Once the link is judged, the order is right.
+**The bug.** The room placed a judged event by its own children in the timeline. Only a stranded message was also placed by the descendants to which the inbox's events lead.
+A state event is never stranded, so while one waited, the ancestors behind it were not known to precede the messages after it. Three events show that, in 0.5.0 too. Once the link was judged, the order was right.
 
-**Why it is open.** These were reasoned, and none was built.
+**Fix.** `rooms/inbox/ordering.py` keeps, for each event that a waiter lacks, its earliest descendant in the timeline, and passes that up each new link. A judged event is placed ahead of it.
+A link that enters the inbox pulls its placed ancestors ahead, and makes the next sync `limited`. All of this is in memory, and is worked out again when a new owner sorts the inbox.
 
-| Option | Against |
+- Nothing is put ahead of a descendant that is compacted, since an extremity must keep its body. The ancestor goes to the end, and the next sync is `limited`.
+- In room versions 1 and 2, senders choose IDs, so a waiting event proves no descent and may lie on a cycle. It orders nothing until it is judged, as before.
+
+| Option that lost, by reasoning | Why |
 |---|---|
 | Walk each judged event's heirs in the inbox | Quadratic in a backlog, in any room with an open gap |
 | Show no message behind a waiting state event | A quarter of a public room's events are memberships, so little would be shown. It also misses gaps that are crossed on a peer's word |
-| Keep, for each waiting or missing event, its earliest descendant in the timeline, and pass that up each new link | This is the fix. `ingest.receive` would place by it, as `stranded.show` does, and a link that enters the inbox would pull its judged ancestors ahead. It must be rebuilt after a failover, and must put no extremity behind a cut |
+
+**A missed case.** The first version started only from open gaps. A stranded message whose parent is stranded too opens none, and one random room in a hundred showed that.
+
+**Cost.** In a room with an open gap, each event that enters the inbox costs two more lookups. One that leads to a shown descendant is read up to three more times. Neither was timed.
+Ancestors that are placed ahead reach a device through a `limited` sync and paging, and no longer in its live timeline.
+
+**Tests.** `tests/federation/test_links_that_wait.py`. `test_timelines_end_as_the_whole_graph.py` now checks the order through waiting events after every step, which held in 400 more random rooms.
+Six of those fail another check, with and without this fix: an event stays soft-failed that `may_be_soft_failed` does not excuse. With forks, they are seeds 14 and 69 of version 6, 42 and 61 of 11, and 59 and 84 of 12.

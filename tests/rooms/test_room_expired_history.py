@@ -89,7 +89,7 @@ def test_a_server_with_no_figures_cannot_replay(on_shard, monkeypatch, first_cut
         assert isinstance(room.lookup(old.event_id), Unknown)
         with room.writing():
             sent = SimpleNamespace(
-                origin="far.test", hidden_parents=(), keeps_refused=lambda _: True
+                origin="far.test", hidden_parents=(), descendant=0, keeps_refused=lambda _: True
             )
             room.receive_in_turn(old, delivery=sent)
         assert ("old" in bodies(room)) == (not was_here)
