@@ -32,5 +32,5 @@ A link that enters the inbox pulls its placed ancestors ahead, and makes the nex
 **Cost.** In a room with an open gap, each event that enters the inbox costs two more lookups. One that leads to a shown descendant is read up to three more times. Neither was timed.
 Ancestors that are placed ahead reach a device through a `limited` sync and paging, and no longer in its live timeline.
 
-**Tests.** `tests/federation/test_links_that_wait.py`. `test_timelines_end_as_the_whole_graph.py` now checks the order through waiting events after every step, which held in 400 more random rooms.
+**Tests.** `tests/federation/test_links_that_wait.py`. `test_timelines_end_as_the_whole_graph.py` now checks the order through waiting events after every step. Before the fix that failed in 10 of 100 random rooms, and after it in none of 400.
 Six of those fail another check, with and without this fix: an event stays soft-failed that `may_be_soft_failed` does not excuse. With forks, they are seeds 14 and 69 of version 6, 42 and 61 of 11, and 59 and 84 of 12.
