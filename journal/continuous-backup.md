@@ -72,5 +72,5 @@ Refusing to *make* the change would be worse than either: a stolen token would s
 **A second reader, a model, checked this.** It holds for an ordinary backup, and for a continuous one that is dead or cut off. It does not cover one that is in reach and merely behind:
 a design that saved records ahead of uploads, or credentials apart from whole instants, would have the change. That was a bug.
 
-So the backup now sends the workers heartbeats once it has caught up, and while they hear it an unsaved change gets a 503. The price is that slow storage holds up registration and key uploads.
+So the backup now sends the workers heartbeats once it has made its first copy, also while it catches up after a restart, which a second reader found missing. And while they hear it an unsaved change gets a 503. The price is that slow storage holds up registration and key uploads.
 Saving records ahead of uploads would avoid that, but a restore would then have uploads with no content. That was not built.

@@ -7,7 +7,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from cairn.cluster.client import Cluster
 from cairn.federation.client import FederationClient
+from cairn.net.rpc.peers import Dialer
 from cairn.protocol.signing import SigningKey
 from cairn.runtime.abandonment import Abandoned, abandoned_if, is_abandoned
 from cairn.runtime.errors import Unavailable
@@ -164,3 +166,9 @@ async def test_nor_is_one_given_up_that_has_changed_another_server():
         await client.call("b.test", "GET", "/profile", dict)
         with pytest.raises(Abandoned):
             await client.call("b.test", "PUT", "/invite", dict, {})
+
+
+async def test_a_short_lived_cluster_leaves_the_dialer_its_detours():
+    own = Cluster("node1", 1, dialer := Dialer(None))
+    Cluster("", 1, dialer)
+    assert dialer.detour_to.__self__ is own

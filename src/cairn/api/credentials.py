@@ -56,6 +56,6 @@ async def await_backup(front: Front, template: str, status: int) -> MatrixError 
     if is_unsaved and (
         front.settings.of(BackupSettings).required or await front.service(BackupWatch).is_running()
     ):
-        reason = "The change was made, but is in no backup yet. Try again later"
+        reason = "The change was made, but is in no backup yet"
         return MatrixError(503, "M_UNKNOWN", reason)
     return None

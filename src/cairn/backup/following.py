@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from collections.abc import AsyncIterator
 from typing import NoReturn
 
 from cairn.backup.copying import Copier, NameReused, Overtaken
@@ -13,6 +14,7 @@ from cairn.backup.shards import RETRY_S, Tell, patiently
 from cairn.backup.store import Store
 from cairn.backup.taking import ANOTHER_HISTORY, PIN_INTERVAL_S, backing_up
 from cairn.backup.waiting import HEARTBEAT_S, next_ticket, note_heartbeat
+from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
 from cairn.move.cutover import Phase
@@ -32,8 +34,8 @@ DIVERGED = "The server has gone back to an earlier state. Its last backup is kep
 
 
 async def follow(access: Access, store: Store, bytes_per_s: int, keep: int, tell: Tell) -> NoReturn:
-    async with backing_up(access, store) as origin:
-        reporter = Reporter(access.log, store.path)
+    reporter = Reporter(access.log, store.path)
+    async with backing_up(access, store) as origin, _heartbeats(origin.cluster, reporter):
         await patiently(reporter.enrol)
         branch, may_resume = store.latest_branch(access.charter.cluster_id), True
         while True:
@@ -51,6 +53,27 @@ async def follow(access: Access, store: Store, bytes_per_s: int, keep: int, tell
             may_resume = False
 
 
+@contextlib.asynccontextmanager
+async def _heartbeats(cluster: Cluster, reporter: Reporter) -> AsyncIterator[None]:
+    """While workers hear them, no change of credentials is confirmed without the backup.
+
+    A first copy can take hours, and promises nothing, so it sends none.
+    """
+
+    async def beat() -> None:
+        workers = cluster.view.workers.values() if reporter.has_first_copy else ()
+        beats = [cluster.dialer.call(each.address, note_heartbeat) for each in workers]
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(HEARTBEAT_S):
+                await asyncio.gather(*beats, return_exceptions=True)
+
+    (tasks := Tasks()).repeat(beat, HEARTBEAT_S)
+    try:
+        yield
+    finally:
+        tasks.cancel()
+
+
 class _Follower:
     def __init__(
         self, origin: Source, replicator: Replicator, reporter: Reporter, tell: Tell
@@ -65,13 +88,11 @@ class _Follower:
         """One for each worker's ticket. It is set once a later instant has been saved."""
         self._attended: set[str] = set()
         self._saved_at, self._reported_at = monotonic_s(), -math.inf
-        self._has_caught_up = False
         self._tasks = Tasks()
 
     async def run(self) -> NoReturn:
         self._tasks.repeat(self._replicator.pin_snapshots, PIN_INTERVAL_S)
         self._tasks.repeat(self._replicator.scrub, SCRUB_INTERVAL_S)
-        self._tasks.repeat(self._beat, HEARTBEAT_S)
         try:
             while True:
                 try:
@@ -105,19 +126,7 @@ class _Follower:
         if self._saved_at > self._reported_at + REPORT_INTERVAL_S:
             self._reported_at = self._saved_at
             if await self._reporter.report(instant.taken_ms):
-                self._has_caught_up = True
                 self._tell(UP_TO_DATE)
-
-    async def _beat(self) -> None:
-        """While workers hear this, no change of credentials is confirmed without the backup.
-
-        A first copy can take hours, and promises nothing, so it holds no member back.
-        """
-        if self._has_caught_up:
-            dial, workers = self._cluster.dialer.call, self._cluster.view.workers.values()
-            beats = [dial(each.address, note_heartbeat) for each in workers]
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(asyncio.gather(*beats, return_exceptions=True), HEARTBEAT_S)
 
     async def _attend(self, address: str) -> None:
         """Answer for the requests that wait at one worker, until a call to it fails."""

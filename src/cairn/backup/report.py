@@ -62,11 +62,12 @@ class Reporter:
         self._log = log
         self._place = f"{socket.gethostname()}:{bytes(path).decode(errors='replace')}"
         self._reported_at = self._steady_since = -SILENCE_S
+        self.has_first_copy = False
 
     async def enrol(self) -> None:
         first = encode(Report(self._place, now_ms()))
         await self._log.commit([Change([(BACKUP_KEY, None)], [(BACKUP_KEY, first)])])
-        await self._read()
+        self.has_first_copy = (await self._read())[1].saved_ms is not None
 
     async def report(self, saved_ms: int) -> bool:
         """Whether every front has had time to hear that the backup runs, and so waits for it.
@@ -83,6 +84,7 @@ class Reporter:
         self._reported_at = monotonic_s()
         if not is_unbroken:
             self._steady_since = self._reported_at
+        self.has_first_copy |= is_heard
         return is_heard
 
     async def _read(self) -> tuple[bytes, Report]:

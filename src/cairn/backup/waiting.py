@@ -102,7 +102,7 @@ class BackupWatch:
         return False
 
     async def is_running(self) -> bool:
-        """Whether it has been up to date since it started, and still reaches the cluster.
+        """Whether it has made its first copy, and still reaches the cluster.
 
         In doubt, it does.
         """

@@ -94,10 +94,10 @@ class Cluster:
         self._successor: Sender | None = None
         self._addresses = [""] * shard_count
         self._failed_at = -math.inf
-        dialer.detour_to = self._detour_to
-        # A front makes short-lived clusters on its dialer, which must not take its tags.
-        dialer.handlers.setdefault(NEW_TAG, self._on_tag)
-        dialer.handlers.setdefault(ROLLED_BACK, self._on_rollback)
+        # A front makes short-lived clusters on its dialer, whose views go stale.
+        if NEW_TAG not in dialer.handlers:
+            dialer.detour_to = self._detour_to
+            dialer.handlers |= {NEW_TAG: self._on_tag, ROLLED_BACK: self._on_rollback}
 
     def adopt(self, view: View) -> None:
         self._hang_up(self.view.workers.keys() - view.workers.keys())
