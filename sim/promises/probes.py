@@ -231,7 +231,7 @@ class Probes:
         await world.ask(who, "POST", path_of("join", place.id), {})
         joined = (await world.ask(who, "GET", "/sync?timeout=0")).json.get("rooms", {})
         world.note("joined", user=who.id, is_shown=place.id in joined.get("join", ()))
-        await self._traffic.send(place, who)
+        await self._traffic.send(place, who, is_last=True)
         whoami = partial(world.ask, who, "GET", "/account/whoami")
         await asyncio.gather(*(whoami(url=url, hasty=True) for url in world.doors.urls))
         await world.ask(

@@ -48,9 +48,17 @@ class Traffic:
             self._start_send(place, now())
 
     async def send(
-        self, place: Place, who: Member, due: float | None = None, name: str = ""
+        self,
+        place: Place,
+        who: Member,
+        due: float | None = None,
+        name: str = "",
+        is_last: bool = False,
     ) -> str:
-        """One client transaction, whose ID starts the event's text. Some are sent twice at once."""
+        """One client transaction, whose ID starts the event's text. Some are sent twice at once.
+
+        One that `is_last` before a logout waits for its repeats, which would rightly get a 401.
+        """
         world, name = self._world, name or self._world.fresh_name()
         kind, body = contents.message(self._rng, f"{name} ", who.id, place.encrypted)
         path = path_of("rooms", place.id, "send", kind, name)
@@ -61,13 +69,14 @@ class Traffic:
             world.note("sent", room=place.id, id=event_id, name=name, due=due, **answer.timing)
             return answer
 
-        if self._rng.random() < 0.05:
-            world.spawn(attempt(None))
+        repeats = [world.spawn(attempt(None))] if self._rng.random() < 0.05 else []
         event_id = str((await attempt(due)).json["event_id"])
         place.owed.add(event_id)
         place.recent.append(event_id)
         if self._rng.random() < 0.05:
-            world.spawn(attempt(None))
+            repeats.append(world.spawn(attempt(None)))
+        if is_last and repeats:
+            await asyncio.wait(repeats)
         return event_id
 
     def _speak_locally(self, place: Place, due: float) -> None:

@@ -93,10 +93,11 @@ class World:
     def fresh_name(self) -> str:
         return f"p{self._run}n{next(self._numbers)}"
 
-    def spawn(self, work: Coroutine[Any, Any, object]) -> None:
+    def spawn(self, work: Coroutine[Any, Any, object]) -> asyncio.Task[None]:
         task = asyncio.create_task(self.guarded(work))
         self.tasks.add(task)
         task.add_done_callback(self.tasks.discard)
+        return task
 
     async def guarded(self, work: Coroutine[Any, Any, object]) -> None:
         """An answer of the wrong shape ends only this work, and fails the run."""
