@@ -14,7 +14,7 @@ When 100 wait in a room, from all senders together, it deletes each that another
 
 ## The design
 
-**One window for each room and server** (`federation/send/front/window.py`), for live events and replays alike. At most 32 events are outstanding. They go whole and in order.
+**One window for each room and server** (`federation/send/front/window.py`), for live events and replays alike. At most 11 events are outstanding ([32 at first](#outliers-and-order)). They go whole and in order.
 The window waits until the last is shown, asks about each, and sends again what is lacking, after any ancestors that the server lacks too.
 Until then the event stays in the outbound log, or its page stays unpaid. So a crash or a cut needs no code of its own.
 
@@ -150,7 +150,21 @@ Another model compared the tests with those from before this design. The second 
 **An outlier that counts as shown is a bug, not a limit.** The second reader once saw a message count as shown while a Synapse rejoined, though it was not in the timeline.
 Synapse's code fits that: until it has the whole state it refuses the exact questions, and its `/backfill` lists outliers. The model peer repeats it every time. It was not repeated on a real Synapse.
 The refusal has an error code of its own and ends, so a sender can wait. Behind a proxy that blocks the exact questions for good, a replay could at least push the event once, and does not.
-Both are the known issue `outlier-counts-as-shown`.
+Both were the known issue `outlier-counts-as-shown`.
+
+## Outliers and order
+
+| Change | What it mends | Cost |
+|---|---|---|
+| The refusal of a Synapse that is still joining ends the questions, and counts as "not shown" | An outlier stays owed through a join of any length | Meanwhile a room sends one window in two minutes, and that window then steps aside |
+| A replay skips an event only on an exact answer | An outlier is pushed, whatever a proxy blocks | Behind such a proxy, what the server has fetched elsewhere is pushed again |
+| A window holds 11 events, not 32: the newest, and the ten that one pull brings | A run of our own events keeps its order through a full queue | Three times as many round trips, so one busy room drains more slowly, and a stuck or mute server takes three times as long over a backlog. The times above are for 32, and were not measured again |
+
+These were shown on the model peer (`test_an_outlier_is_not_shown.py`, `test_backlogs_through_faults.py`). Neither bug has been staged on a real Synapse.
+While a Synapse joins, its ancestors count as unknown, not lacking. Otherwise each try would ask about the room's whole history since that join.
+
+**The guess that 11 would end `full-queue-reorders` was wrong.** A pull counts every server's events. With another server's event after each of ours, in the same full queue, our 11 were stored as 5 to 10 and then 0 to 4. The known issue is now that case.
+Bounding a window by depth would mend that example, but not a burst that follows our events and cites them. A window of one costs a round trip for each event, and another server can still hand over a child of our later events. Neither was built.
 
 ## What no server can avoid
 
@@ -158,6 +172,9 @@ Both are the known issue `outlier-counts-as-shown`.
 While events come in order, neither asks for a parent before something has been dropped, so a sender sees the same from both. Any pace that ever sends a hundredth event overruns the second, for some T.
 A later pull may go to any server of the room, so it need not tell us. Only sending everything for ever is safe, and that needs every event for ever.
 So a sender can only lower the odds. A server that may be a Synapse gets each page twice, 10 s apart (`test_a_server_that_refuses_all_questions_gets_each_page_twice`).
+
+**A Synapse that refuses the exact questions, and holds an event as an outlier.** The other questions get the same answers whether it has stored our push or dropped it, and any number of pushes can be dropped.
+So a sender that ever stops can stop too soon. Cairn pushes the event once (`test_a_replay_pushes_an_outlier`).
 
 **A Synapse that cannot reach our `/get_missing_events`.** It takes a pushed event only if every parent is in its timeline, and crosses a gap only for an event that it has pulled.
 So by induction a sender must push all the missing ancestors. A bounded disk cannot keep them all. Those from before its join would reach its clients as new messages, back to the room's start.

@@ -27,7 +27,7 @@ async def test_a_debt_gets_through_a_queue_that_others_keep_full(rig, peer, shor
     if is_cut:
         await rig.local.call(compact_room, room_id)
     peer.start_sender()
-    assert sorted(await has_stored(rig, peer, BODIES)) == sorted(BODIES)
+    assert await has_stored(rig, peer, BODIES) == BODIES
 
 
 @pytest.mark.parametrize("pushed", [0, len(LIVE) // 2])

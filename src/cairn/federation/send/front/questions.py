@@ -13,6 +13,17 @@ from cairn.rooms.outbox.outbound_rows import Pdu
 NO_ANSWER = 408
 NOT_IN_ROOM, BANNED = "not in room", "banned from room"
 """Words of Synapse's own 403s. A proxy's may have the same error code."""
+STILL_JOINING = "UNABLE_DUE_TO_PARTIAL_STATE"
+"""The end of the error code with which Synapse refuses until it has a room's whole state."""
+
+
+class _StillJoining(Exception):
+    """The server will answer once its join of the room has ended."""
+
+
+def _check_joined(answer: JsonObject) -> None:
+    if str(answer.get("errcode")).endswith(STILL_JOINING):
+        raise _StillJoining
 
 
 class Questions:
@@ -49,11 +60,14 @@ class Questions:
                         self._software = ""
         return not self.is_trusted
 
-    async def shows(self, event: Event) -> bool | None:
-        """Whether the event is in the server's timeline, or None if every question is refused.
+    async def shows(self, event: Event, *, was_pushed: bool = True) -> bool | None:
+        """Whether the event is in the server's timeline, or None if every question is refused."""
+        try:
+            return await self._shows(event, was_pushed)
+        except _StillJoining:
+            return False
 
-        Those after `/state` also count an event that it holds only as another's parent.
-        """
+    async def _shows(self, event: Event, was_pushed: bool) -> bool | None:
         if self.is_silent or self.is_trusted:
             return self.is_trusted
         room_id, event_id, date = event.room_id, event.event_id, event.origin_server_ts
@@ -61,15 +75,20 @@ class Questions:
         first_status, dated = await self._ask(
             endpoint("v1/timestamp_to_event/{}", room_id, query=query)
         )
+        _check_joined(dated)
         if dated.get("event_id") == event_id or dated.get("origin_server_ts", date) != date:
             return dated.get("event_id") == event_id
         for uri in (
             endpoint("v1/state_ids/{}", room_id, query={"event_id": event_id}),
             endpoint("v1/state/{}", room_id, query={"event_id": event_id}),
-            endpoint("v1/event_auth/{}/{}", room_id, event_id),
         ):
             if (is_known := await self._knows(uri, event_id)) is not None:
                 return is_known
+        if not was_pushed:  # The other questions count an outlier, which needs a push.
+            return None
+        uri = endpoint("v1/event_auth/{}/{}", room_id, event_id)
+        if (is_known := await self._knows(uri, event_id)) is not None:
+            return is_known
         if await self._holds(event_id):
             return True
         for auth_id in event.auth_events:
@@ -90,17 +109,21 @@ class Questions:
             self.is_trusted |= self._software == "" and self._is_unlike_synapse
         return None
 
-    async def lacking(self, pdus: list[Pdu]) -> list[Pdu]:
-        shown = await gather(*(self.has_judged(pdu.event) for pdu in pdus))
+    async def lacking(self, pdus: list[Pdu], *, was_pushed: bool = True) -> list[Pdu]:
+        shown = await gather(*(self.has_judged(pdu.event, was_pushed=was_pushed) for pdu in pdus))
         return [pdu for pdu, is_shown in zip(pdus, shown, strict=True) if not is_shown]
 
-    async def has_judged(self, event: Event) -> bool | None:
+    async def has_judged(self, event: Event, *, was_pushed: bool = True) -> bool | None:
         """Whether the server shows the event or has rejected it, or None if it does not say."""
-        is_shown = await self.shows(event)
-        if is_shown is not False or self.is_silent:
-            return is_shown or None
-        uri = endpoint("v1/event_auth/{}/{}", event.room_id, event.event_id)
-        return await self._holds(event.event_id) and await self._knows(uri, event.event_id) is False
+        event_id = event.event_id
+        try:
+            is_shown = await self._shows(event, was_pushed)
+            if is_shown is not False or self.is_silent:
+                return is_shown or None
+            uri = endpoint("v1/event_auth/{}/{}", event.room_id, event_id)
+            return await self._holds(event_id) and await self._knows(uri, event_id) is False
+        except _StillJoining:
+            return None
 
     async def denies_sharing(self, event: Event) -> bool:
         """Whether the server says that one of us is out of the event's room, or shut out."""
@@ -113,6 +136,7 @@ class Questions:
     async def _knows(self, uri: str, event_id: str) -> bool | None:
         """Synapse's own 404 names the event, and a proxy's does not."""
         status, answer = await self._ask(uri)
+        _check_joined(answer)
         return status == 200 if status == 200 or event_id in str(answer.get("error")) else None
 
     async def _holds(self, event_id: str) -> bool:

@@ -61,8 +61,9 @@ class Replay:
         await context.wait_for_keys()
         pdus = page.pdus
         # Repeats of what it has fetched from other servers would only fill its queue.
-        if pdus and await questions.are_needed() and await questions.shows(pdus[-1].event):
-            pdus = await questions.lacking(pdus)
+        may_ask = pdus and await questions.are_needed()
+        if may_ask and await questions.shows(pdus[-1].event, was_pushed=False):
+            pdus = await questions.lacking(pdus, was_pushed=False)
         parcels = context.parcels(pdus + page.tips)
         if page.has_more:
             if self.is_retry:  # Live events have overtaken these already.

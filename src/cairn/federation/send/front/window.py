@@ -2,7 +2,7 @@
 
 Synapse answers 200 once it has queued a transaction's events. When 100 wait in one room, from all
 senders together, it drops every one that another of them cites. It also drops an event whose parent
-it cannot fetch. So only a page is outstanding at a time, and each event stays in the outbound log,
+it cannot fetch. So only a few are outstanding at a time, and each event stays in the outbound log,
 or in its debt, until the server shows it. `journal/owed-until-shown.md` has the cases.
 """
 
@@ -15,13 +15,15 @@ from itertools import count
 from cairn.federation.send.front.parcels import Context, Parcel, mark_delivered, tracked
 from cairn.federation.send.front.questions import Questions
 from cairn.federation.send.front.transmitter import rest_after
-from cairn.federation.send.shard.catch_up import PAGE_EVENTS, ancestors_of, who_is_out
+from cairn.federation.send.shard.catch_up import ancestors_of, who_is_out
 from cairn.rooms.outbox.outbound_rows import Pdu
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
 
 logger = logging.getLogger(__name__)
 
+WINDOW_EVENTS = 11
+"""If Synapse keeps only the newest, it pulls the ten before it, and so stores them in order."""
 POLL = Backoff(0.2, 1.0, factor=1.5)
 RESEND_S = 10.0
 TRIES, FEW_TRIES = 12, 2
@@ -44,7 +46,7 @@ class Window:
 
     def add(self, parcels: list[Parcel]) -> None:
         self.parcels += parcels
-        if not self._questions.is_trusted and (fresh := self.parcels[self._sent : PAGE_EVENTS]):
+        if not self._questions.is_trusted and (fresh := self.parcels[self._sent : WINDOW_EVENTS]):
             self._sent += len(fresh)
             self._send(fresh)
 
@@ -74,13 +76,13 @@ class Window:
         """Gives those that the server does not show, though they have been sent again."""
         lacking, tries, blind_tries = batch, 0, 0
         while True:
-            sent = lacking[:PAGE_EVENTS]
+            sent = lacking[:WINDOW_EVENTS]
             is_shown = await self._wait_for(sent[-1])
             if not is_shown and await self._has_parted(lacking):
                 return []
             blind_tries = blind_tries + 1 if is_shown is None else 0
             dropped = await self._questions.lacking(sent[:-1] if is_shown else sent)
-            lacking, tries = dropped + lacking[PAGE_EVENTS:], tries + 1 if dropped == sent else 0
+            lacking, tries = dropped + lacking[WINDOW_EVENTS:], tries + 1 if dropped == sent else 0
             unshown = [pdu for pdu in batch if pdu in lacking]
             if not unshown or blind_tries == FEW_TRIES:
                 return []
@@ -89,7 +91,7 @@ class Window:
             if dropped and not blind_tries:
                 lacking += [pdu for pdu in await self._ancestors(dropped) if pdu not in lacking]
                 lacking.sort(key=lambda pdu: pdu.event.depth)
-            self._send(self._context.parcels(lacking[:PAGE_EVENTS]))
+            self._send(self._context.parcels(lacking[:WINDOW_EVENTS]))
             await self._taken.wait()
 
     async def _has_parted(self, unshown: list[Pdu]) -> bool:
@@ -119,7 +121,7 @@ class Window:
         questions, polls, resend_at = self._questions, count(1), monotonic_s() + RESEND_S
         while await questions.are_needed():
             await POLL.wait(next(polls))
-            is_urgent = self._sent == PAGE_EVENTS or any(p.delivered for p in self.parcels)
+            is_urgent = self._sent == WINDOW_EVENTS or any(p.delivered for p in self.parcels)
             if is_urgent or not questions.turns.locked():
                 is_shown = await questions.shows(pdu.event)
                 if is_shown or monotonic_s() > resend_at:
