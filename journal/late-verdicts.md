@@ -52,7 +52,7 @@ To show it later takes its body. A banned user's server can send such events wit
 
 **A parent that is written late, in room versions 1 and 2.** Senders choose IDs there, and may cite a parent without its hash, as Cairn does. A parent that was written before a ban and one that was written after it can be the same, byte for byte. Hiding the second loses the first.
 A second reader, a model, found that this holds only where no hash is cited. `test_where_senders_choose_ids_a_gap_from_before_a_ban_lets_in_only_its_parent` asserts the best behaviour there.
-Synapse does cite hashes, which tell the two parents apart, and Cairn ignores them. That case is the known issue `unchecked-parent-hash`. To close it, keep the cited hash with the gap, and excuse only a parent that matches.
+Synapse does cite hashes, which tell the two parents apart. Cairn [compares them](#cited-hashes).
 
 **Links past the horizon.** Whether a late event is an ancestor of a shown one depends on every link between the two. The sender chooses how many there are, and how long the parent is withheld. So some links must go.
 They go with the anchors, without which their IDs name nothing. What an earlier release freed is on no disk.
@@ -81,3 +81,16 @@ One rule for all six lost: lift nothing that the present state forbids. It hides
 
 The proofs about freed events, links and the gaps of 0.5.0 hold. The first proof about state events did not: it said that a cut may free them, but their bodies are kept. The specification's rule has replaced it.
 That shows the state to be right, and not that no server could apply the event sooner.
+
+## Cited hashes
+
+In room versions 1 and 2, a banned user's server could write a new message under the ID of a missing parent, and it was shown (`unchecked-parent-hash`).
+
+While a gap is open, each event is now compared with the hashes that its children cite, and with its parents (`gaps/cited_hashes.py`). The upgrade compares the uncompacted events.
+One hash that differs marks the room for good. So does one that cannot be compared, as when a cut has freed a late parent before its child came. A child's hashes are kept with its gap: without them, the twin test saw a cut change the verdicts. In a marked room, a late event must also pass by the current state, apart from its sender's own leave.
+That test always applies in those versions where the links are not all stored: to a stranded message, to an event that waited, and during the upgrade.
+
+The first plan was to excuse only a parent that matches. It lost because a member in good standing can write the false parent, and cite the banned user's new message from it with a true hash. A false grandparent can also come before the parent that exposes it.
+
+The cost is a hash for each cited parent in those versions. In a marked room, honest late events of a sender who has since been put out or silenced stay soft-failed, in scrollback too. Any server whose events are stored can cause the mark. That is a choice, and is not proved to be needed.
+A hash that an earlier release freed with its child is on no disk, so a parent that the same release stored counts as cited without one.

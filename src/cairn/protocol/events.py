@@ -187,3 +187,13 @@ def sign_event(json: bytes, version: RoomVersion, key: SigningKey) -> bytes:
     pdu = _decode_pdu(json)
     signature = key.sign(reference_bytes(pdu, version))
     return encode_pdu(with_signature(pdu, key.server_name, key.key_id, signature), version)
+
+
+def parent_hashes(event: Event) -> dict[str, str]:
+    """By parent ID. A parent that is cited without a hash is left out."""
+    cited = {}
+    for reference in event.pdu()["prev_events"]:
+        match reference:
+            case [str(parent_id), {"sha256": str(digest)}]:
+                cited[parent_id] = digest[:44].rstrip("=")  # No longer one can match.
+    return cited

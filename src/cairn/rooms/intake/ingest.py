@@ -9,6 +9,7 @@ from cairn.protocol.events import Event
 from cairn.protocol.names import ALIASES
 from cairn.protocol.visibility import visible
 from cairn.rooms.gaps import (
+    cited_hashes,
     closing,
     expired,
     latecomers,
@@ -100,6 +101,8 @@ def receive(
     if delivery and delivery.hidden_parents:
         # They would leave a gap, and a reader's backfill would then show what had been refused.
         arrival.absent_parents = _without(arrival.absent_parents, delivery.hidden_parents)
+    if room.head.gaps and not is_own:
+        cited_hashes.compare(room, [event])
     later = room.order.cursor_of(delivery.descendant) if delivery and delivery.descendant else None
     if arrival.children or later:
         filler, planned = GapFiller(room.shard, room.order, room.events), None
@@ -150,6 +153,7 @@ def backfill(
     sound, states = {event.event_id for event in events}, dict(supplied)
     filler = GapFiller(room.shard, room.order, room.events)
     places = _plan_places(room, ordered, filler)
+    cited_hashes.compare(room, (event for event in ordered if event.event_id in places))
     results: dict[str, Received | Missing] = {}
     depths: dict[str, int] = {}
     for event in ordered:
@@ -300,7 +304,9 @@ def _check_current_state(room: StoredRoom, arrival: Arrival, at_receipt: StateVe
 
 
 def _check_latecomer(room: StoredRoom, arrival: Arrival, place: Cursor, depth: int) -> None:
-    allows = partial(latecomers.allows, room, arrival.event)
+    allows = partial(latecomers.allows, room, event := arrival.event)
+    if arrival.verdict is ACCEPTED and latecomers.may_be_backdated(room, event, arrival.before):
+        check_state(room, arrival, room.current, SOFT_FAILED)
     if arrival.verdict is not ACCEPTED:
         return
     then = latecomers.state_before_gap(room, place)

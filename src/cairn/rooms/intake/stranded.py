@@ -21,7 +21,7 @@ from cairn.protocol.building import MAX_PREV_EVENTS
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import CREATE, HISTORY_VISIBILITY_KEY, MEMBER, POWER_LEVELS_KEY
-from cairn.rooms.gaps import expired, latecomers
+from cairn.rooms.gaps import cited_hashes, expired, latecomers
 from cairn.rooms.intake.ingest import ceiling_of, take_place
 from cairn.rooms.intake.settling import settle
 from cairn.rooms.model import ACCEPTED, REJECTED, StateVersion
@@ -186,9 +186,13 @@ def show(waiting: Waiting, candidate: Candidate) -> bool | None:
         return None
     if not (is_permitted := waiting.permits(arrival, candidate.obstacles)):
         return is_permitted
-    later = [*room.order.waiting_children(arrival.fingerprint), *candidate.descendants]
+    children = room.order.waiting_children(arrival.fingerprint)
+    later = [*children, *candidate.descendants]
     if _would_be_soft_failed(room, candidate, later):
         return False
+    cited_hashes.compare(room, [event])
+    if set(later).difference(children):  # The events between them are not stored.
+        cited_hashes.note_doubt(room)
     if withdrawn:  # By the upgrade, when it did not yet meet these conditions.
         with failures.guarded(room.shard, failures.write_of(event)):
             room.shard.atomically(latecomers.show, room, withdrawn.number)
@@ -245,7 +249,11 @@ def _would_be_soft_failed(room: StoredRoom, candidate: Candidate, descendants: l
             states.append(room.events.current_at(since - 1) or room.current)
     if then and latecomers.is_only_overtaken(room, event, then, then):
         states.append(then)
-    return not any(latecomers.allows(room, event, state) for state in states)
+    return not any(
+        latecomers.allows(room, event, state)
+        and not latecomers.may_be_backdated(room, event, state, is_linked=False)
+        for state in states
+    )
 
 
 def _state_when_sent(room: StoredRoom, event: Event) -> StateVersion:

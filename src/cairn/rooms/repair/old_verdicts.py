@@ -9,7 +9,8 @@ from functools import partial, reduce
 from operator import or_
 
 from cairn.protocol.events import Event
-from cairn.rooms.gaps import disputes, latecomers, soft_failures
+from cairn.protocol.versions import EventIds
+from cairn.rooms.gaps import cited_hashes, disputes, latecomers, soft_failures
 from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.intake import stranded
 from cairn.rooms.intake.ingest import oldest_first
@@ -36,6 +37,8 @@ def judge_again(room: Room) -> None:
     for record in _uncompacted(room):
         if record.is_stranded:
             shown.append(record.number)
+        if room.head.gaps:
+            _compare_hashes(room, record.number)
         needs_links = room.head.gaps and record.flags & PLACED and record.reach != 1
         if needs_links and (entry := room.entry(record.number)):
             links.keep(room, record, entry.event, links.parents_of(room, record))
@@ -49,6 +52,12 @@ def judge_again(room: Room) -> None:
         _check_hidden(room, hidden)
     room.head.has_old_verdicts = False
     room.save_head()
+
+
+def _compare_hashes(room: Room, number: int) -> None:
+    if room.version.event_ids is EventIds.CHOSEN and (entry := room.entry(number)):
+        with room.writing():
+            cited_hashes.compare(room, [entry.event])
 
 
 def _mark_disputed(room: Room) -> None:

@@ -154,6 +154,8 @@ class Head(Struct, array_like=True):
     """How many such events have come since a gap. None once an event of ours has followed it."""
     unparked_at: int = 0
     """The last event number when an extremity last ceased to be parked."""
+    has_doubtful_parent: bool = False
+    """Some event may not be the one that its child cited. See `gaps.cited_hashes`."""
 
     def tip_states(self) -> set[StateVersion]:
         """The states whose resolution is the current one."""

@@ -54,6 +54,8 @@ class Given(Struct, array_like=True):
     """Like `counts_from`, but not by way of a disputed state. Zero if the two are the same."""
     behind: list[int] = []
     """What lies behind its parents, and must count until a long correction has ended."""
+    hashes: dict[str, str] | None = None
+    """Where senders choose IDs, those that it cites for its parents. None before format 6."""
 
 
 GIVEN = Records(

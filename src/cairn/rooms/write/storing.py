@@ -8,7 +8,9 @@ from collections.abc import Mapping, Sequence
 from msgspec import Struct
 
 from cairn.protocol.building import MAX_CITED_PARENTS
+from cairn.protocol.events import parent_hashes
 from cairn.protocol.names import CREATE, MEMBER, StateKey
+from cairn.protocol.versions import EventIds
 from cairn.rooms.model import (
     ACCEPTED,
     REJECTED,
@@ -256,6 +258,8 @@ def _note_gaps(room: StoredRoom, arrival: Arrival, number: int, outcome: Outcome
     if outcome.is_tip:
         provisional.note_heir(room, number, number)
     own = Given(arrival.event.prev_events, states, outcome.is_tip, word, counts_from=room.head.last)
+    if states and room.version.event_ids is EventIds.CHOSEN:
+        own.hashes = parent_hashes(arrival.event)
     provisional.save(room, number, own)
     if outcome.is_tip and states:
         moments.note(room, room.head.last - 1)
