@@ -56,7 +56,7 @@ Clusters drew no tags at first, for fear of the cost. A front forgot all its tag
 | Send every tag to every front | Its cost grows with commits times fronts |
 
 **Numbers.** Three nodes with 48 shards took 100 messages a second, each to four syncing members, on four shared cores. Alternate runs took 9.61, 9.80 and 9.33 ms of CPU a message with tags, and 10.55, 9.68 and 9.35 ms without.
-So the cost is below the noise, which would hide a few percent. The token of a member of four rooms grew from 90 to 96 characters to 136 to 157. A failover with thousands of sessions was not measured.
+So the cost is below the noise, which would hide a few percent. The token of a member of four rooms grew from 90 to 96 characters to 136 to 157.
 Tokens from 0.5.0 went through the upgrade, a kill of all three nodes, a failover under load and a move, and none was taken for a lost one. The checker passed through a kill and a move.
 
 **Two faults of the first design.**
@@ -64,6 +64,13 @@ Tokens from 0.5.0 went through the upgrade, a kill of all three nodes, a failove
 - A lost tag was ignored if its token lay past the end of its era, since the era seemed to show the rollback already. But the era goes on after the rollback, so its end is later than what survived, and a page that stopped at the token left events out.
   A lost tag now always voids the token's position. The price is that after a restore from a backup too, a page up to such a token does not stop, and one from it starts at the room's beginning.
 - A front makes short-lived `Cluster` objects on its own dialer, as for the status of a move. Each took over the handler for tags, and the front heard no more of them. The first now keeps it.
+
+**What a tester found.** The tester, a model, kept 2,000 sessions on three nodes through two kills and a pause. A third used sliding sync, and half changed connection at each request.
+Each got its events and to-device messages once and in order, and no timeline was `limited`. The time that a failover took was not measured.
+
+Pushers ignored tags. One on a front-only node that outlived a rollback kept its lost positions, and sent nothing until the shard had passed them. A rollback of the disk alone hid this in four runs, probably as duties then change hands.
+A pusher now starts again from its stored token when its front learns of a rollback. That token has tags too, since a call to store it can cross the rollback. If it is lost, each room's newest unread notifications are sent again.
+The test is `tests/client/test_front_outlives_a_rollback.py`.
 
 ## In a cluster it could lose a record
 

@@ -63,6 +63,8 @@ async def token_for_now(cluster: Cluster, user_id: str) -> str:
     token = Token(known)
     for shard, (position, era) in zip(shards, positions, strict=True):
         token.shards[shard], token.eras[shard] = position, era
+        if recent := cluster.tags[shard].recent:
+            token.tags[shard] = recent[-1]
     return token.text()
 
 
@@ -137,6 +139,7 @@ class _Sender:
     def __init__(self, hub: Hub, user_id: str, pusher_id: PusherId, memory: _Memory) -> None:
         self._hub = hub
         self._call = hub.front.cluster.call
+        self._tags = hub.front.cluster.tags
         self._user_id = user_id
         self._pusher_id = pusher_id
         self._watcher = Watcher(hub, user_id, "")
@@ -168,11 +171,14 @@ class _Sender:
         while not self._hub.is_stopping and monotonic_s() < self._retry_at:
             await self._hub.prepare(self._watcher.reader)
             before = dict(self._rooms.token.shards)
-            has_sent = await self._notify(await self._rooms.harvest(is_strict=False), before)
+            harvest = await self._rooms.harvest(is_strict=False)
+            self._check_history()
+            has_sent = await self._notify(harvest, before | dict.fromkeys(harvest.rolled_back, 0))
+            self._check_history()
             if self._retry_at == inf:
                 is_late = monotonic_s() > saved_at + SAVE_INTERVAL_S
                 if (has_sent and not self._unsearched) or is_late:
-                    where = self._user_id, self._pusher_id, self._rooms.token.text()
+                    where = self._user_id, self._pusher_id, self._rooms.token_for_client()
                     await self._call(save_progress, *where, memory.badge)
                     saved_at = monotonic_s()
                 memory.round, memory.failures = gateway.Round(), 0
@@ -183,6 +189,11 @@ class _Sender:
     def close(self) -> None:
         self._rooms.stop()
         self._watcher.close()
+
+    def _check_history(self) -> None:
+        """A front can outlive a rollback. The stored token has gone back too, so start from it."""
+        if self._hub.front.cluster.tags is not self._tags:
+            raise Unavailable("A shard was rolled back")
 
     async def _notify(self, harvest: Harvest, before: dict[int, int]) -> bool:
         memory = self._memory

@@ -31,6 +31,8 @@ class Harvest:
     asked: list[str] = field(default_factory=list)
     """Joined rooms whose shard has answered. One that is out of view has news only in its tail."""
     recounted: set[str] = field(default_factory=set)
+    rolled_back: tuple[int, ...] = ()
+    """Shards in which the token's position was from a lost future."""
 
 
 @dataclass(slots=True)

@@ -354,6 +354,8 @@ class RoomReader:
             if shard not in watcher.moved:
                 self._note_sent(fetched.whole & self.unsent)
             self._advance(shard, fetched)
+            if fetched.answer.was_rolled_back:
+                harvest.rolled_back += (shard,)
             harvest.joined += [Excerpt(_gap(room_id, fetched)) for room_id in fetched.gaps]
             harvest.joined += map(Excerpt, fetched.answer.joined)
             if recounted := self._miscounted & {tail.room_id for tail in fetched.tails}:
