@@ -4,6 +4,7 @@
 import pytest
 
 from cairn.federation.fetch.shard.releasing import sort_trays
+from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.inbox import ordering
 from tests.federation.test_inbox_trays import errors
 from tests.federation.test_stranded_messages import (  # noqa: F401
@@ -14,7 +15,7 @@ from tests.federation.test_stranded_messages import (  # noqa: F401
     last_events,
     scene,
 )
-from tests.rooms.room_rig import ADA, Branch
+from tests.rooms.room_rig import ADA, Branch, receive
 
 
 def topic(branch, also=()):
@@ -59,3 +60,36 @@ async def test_a_long_chain_of_links_is_walked_once_and_nothing_moves(scene, mon
     assert await last_events(scene, 202) == ([first, *links, last], [])
     assert len(read) <= 3 * len(links)
     assert await in_room(scene, lambda room: room.head.moves) == 0
+
+
+@pytest.mark.parametrize("length", [1, 2, 5])
+async def test_an_ancestor_follows_a_descendant_that_moves_ahead(scene, length):
+    branch = await branch_in(scene)
+    withheld = (await in_room(scene, Branch)).say(CAROL, "withheld")
+    first = branch.say(CAROL)
+    links = [topic(branch, [withheld.event_id]) for _ in range(length)]
+    middle, late_link, last = branch.say(CAROL), topic(branch), branch.say(CAROL)
+    for *waiting, message in ([last], [first], [*links, middle]):
+        await errors(scene, "a.test", *waiting, message)
+        await is_shown(scene, message)
+    await errors(scene, "a.test", late_link)
+    assert (await last_events(scene, 3))[0] == [first, middle, last]
+
+
+async def test_the_sync_is_limited_if_the_descendant_is_compacted(scene):
+    branch = await branch_in(scene)
+    withheld = (await in_room(scene, Branch)).say(CAROL, "withheld")
+    first, link, last = branch.say(CAROL), topic(branch, [withheld.event_id]), branch.say(CAROL)
+    await errors(scene, "a.test", link, last)
+    await is_shown(scene, last)
+
+    def cut(room):
+        receive(room, Branch(room).say(ADA))
+        compact_room(room.shard, room.room_id, 0)
+        assert room.events.find(last.event_id).number <= room.head.cut
+        return room.end
+
+    end = await in_room(scene, cut)
+    await errors(scene, "a.test", first)
+    assert (await last_events(scene, 1))[0] == [first]
+    assert await in_room(scene, lambda room: room.timeline(end, 9, backwards=False).vacated)

@@ -18,6 +18,7 @@ from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.gaps import latecomers
 from cairn.rooms.inbox import built_on
 from cairn.rooms.inbox.inbox import Inbox
+from cairn.rooms.intake import ingest
 from cairn.rooms.model import Compacted, Verdict
 from cairn.rooms.repair import old_verdicts
 from cairn.rooms.store.record import PLACED, REDACTED
@@ -258,6 +259,36 @@ async def test_a_timeline_ends_as_if_nothing_had_been_late(tmp_path, monkeypatch
 )
 async def test_also_past_a_stale_extremity_or_a_freed_link(tmp_path, monkeypatch, version, seed):
     await run_seeds(tmp_path, monkeypatch, version, [seed], forks=False)
+
+
+@pytest.mark.parametrize(
+    ("version", "seed"), [("6", 14), ("6", 69), ("11", 42), ("11", 61), ("12", 59), ("12", 84)]
+)
+async def test_a_fork_with_no_state_event_can_soft_fail(tmp_path, monkeypatch, version, seed):
+    """Its older state is resolved with the newer, which can drop a join or bring back a leave."""
+    admit, is_excused, tips_when_judged, forbidden = (
+        ingest.admit,
+        Delivery.may_be_soft_failed,
+        {},
+        [],
+    )
+
+    def note_tips(room, arrival, *args, **kwargs):
+        tips_when_judged[arrival.event.event_id] = list(room.extremities)
+        return admit(room, arrival, *args, **kwargs)
+
+    def is_excused_or_forbidden(story, name):
+        if not is_excused(story, name):
+            tips = tips_when_judged[name]
+            assert story.behind(*tips).isdisjoint([name, *tips])
+            assert not story.oracle.allowed_by(name, story.oracle.resolve(tips))
+            forbidden.append(name)
+        return True
+
+    monkeypatch.setattr(ingest, "admit", note_tips)
+    monkeypatch.setattr(Delivery, "may_be_soft_failed", is_excused_or_forbidden)
+    await run_seeds(tmp_path, monkeypatch, version, [seed])
+    assert forbidden
 
 
 async def test_also_if_only_the_upgrade_lifts_soft_failures(tmp_path, monkeypatch):

@@ -28,6 +28,8 @@ class Waiter:
     """To be shown without a verdict."""
     is_inert: bool = False
     """It has been read, and with what it lacks now it keeps no message from being shown."""
+    ordered_by: bytes = b""
+    """The place that its earliest descendant had when its parents were last told."""
 
 
 @dataclass(slots=True, eq=False)

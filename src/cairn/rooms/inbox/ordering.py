@@ -4,7 +4,7 @@ An event that is shown behind a gap may have a waiting parent, which leads on to
 Each event that a waiter lacks is told its earliest such descendant, and is placed ahead of that
 when it is judged. Ancestors that have a place already are pulled ahead.
 
-Where senders choose IDs, a waiting event proves no descent, and orders nothing.
+Where senders choose IDs, links may form a cycle, and order nothing: the known issue `waiting-link`.
 """
 
 from heapq import heappop, heappush
@@ -84,10 +84,10 @@ def _order_parents(room: Room, backlog: Backlog, event_id: str) -> list[str]:
     is_compacted, place = rank = _rank(room, descendant)
     if not (is_compacted or failures.is_hopeless(failures.write_of(copy[1]))):
         pull_ancestors(room, copy[1], GapFiller(room.shard, room.order, room.events), place)
-    told = []
-    for parent in copy[1].prev_events:
+    told, has_moved, waiter.ordered_by = [], waiter.ordered_by != place, place
+    for parent in filter(backlog.children.__contains__, copy[1].prev_events):
         known = backlog.descendants.get(parent)
-        if (known is None or rank < _rank(room, known)) and parent in backlog.children:
+        if known is None or rank < _rank(room, known) or (known == descendant and has_moved):
             backlog.descendants[parent] = descendant
             if parent in backlog.waiters:
                 backlog.unordered.add(parent)
