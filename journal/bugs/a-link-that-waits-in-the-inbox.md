@@ -29,8 +29,33 @@ A link that enters the inbox pulls its placed ancestors ahead, and makes the nex
 
 **A missed case.** The first version started only from open gaps. A stranded message whose parent is stranded too opens none, and one random room in a hundred showed that.
 
-**Cost.** In a room with an open gap, each event that enters the inbox costs two more lookups. One that leads to a shown descendant is read up to three more times. Neither was timed.
+**Cost.** In a room with an open gap, each event that enters the inbox costs two more lookups. One that leads to a shown descendant is read up to three more times.
 Ancestors that are placed ahead reach a device through a `limited` sync and paging, and no longer in its live timeline.
 
 **Tests.** `tests/federation/test_links_that_wait.py`. `test_timelines_end_as_the_whole_graph.py` now checks the order through waiting events after every step. Before the fix that failed in 10 of 100 random rooms, and after it in none of 400.
 Six of those fail another check, with and without this fix: an event stays soft-failed that `may_be_soft_failed` does not excuse. With forks, they are seeds 14 and 69 of version 6, 42 and 61 of 11, and 59 and 84 of 12.
+
+## A second reading
+
+A second reader, a model, tested the fix in one process, and not on a running cluster.
+
+**A move reached only the first link.** When a descendant was pulled ahead, its waiting parent compared the new place with that same descendant's, found no gain, and told nobody. An ancestor behind two or more links stayed after the descendant.
+Each waiter now remembers the place that it last passed on. Each such move costs a walk of the waiters behind that descendant.
+
+**A wrong guess.** With all but the first events shuffled, 18 of 150 rooms were out of order, which looked like another bug. The seeded test had not imported `rooms.indexers`, so when it ran alone nothing followed a move. With the import, all 150 pass the check of order.
+
+**Cost.** One chain of state events waited behind a shown message. These are seconds of CPU on a loaded machine, one run oldest first and one newest first. Every step read each link once for ordering, and the final order was right.
+
+| Links | Taking them in | Reopening the shard | A cut | Judging them all |
+|---|---|---|---|---|
+| 2,000 | 0.6, 0.6 | 0.2, 0.2 | 0.1, 0.1 | 1.4, 1.2 |
+| 20,000 | 5.0, 7.5 | 1.8, 1.8 | 1.3, 1.2 | 28, 31 |
+
+Every cut walks the whole backlog again, and the room's writes wait for that. Judging cost twice as much for each event in the longer chain, for a reason that is not known.
+
+**Room versions 1 and 2 are not a limit.** Their events usually cite parents with hashes, which prove descent as well as a later version's IDs do. Without a hash, a verdict proves no more about a parent's ID than the waiting event did. And a server can detect a cycle among the events that it holds.
+So a server can do better, and this is the known issue `waiting-link`. Only removing the exclusion is unsafe: on a cycle, a descendant would be pulled ahead of itself without end.
+
+**The six soft failures are the specification's.** It tests an event against the resolved state of the extremities. In all six rooms, Synapse's code refuses each such event by the extremities that the room had then, and none of those was an ancestor of another, or descended from the event.
+The audit assumed that only a state event on another fork can forbid an event. But a fork of messages carries an older state, and resolving that with the newer dropped the sender's join in four rooms. In the other two the sender was out in the current state, and only the event's own merge of forks put them back in.
+`test_a_fork_with_no_state_event_can_soft_fail` asserts the refusals. The audit gains no excuse, as the wider one could hide a failure that a gap caused.

@@ -14,6 +14,7 @@ import pytest
 from cairn.federation.fetch.shard import gaps, releasing, stranding
 from cairn.federation.receive.shard import receiving
 from cairn.protocol.identifiers import server_of
+from cairn.rooms import indexers  # noqa: F401
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.gaps import latecomers
 from cairn.rooms.inbox import built_on
@@ -289,6 +290,18 @@ async def test_a_fork_with_no_state_event_can_soft_fail(tmp_path, monkeypatch, v
     monkeypatch.setattr(Delivery, "may_be_soft_failed", is_excused_or_forbidden)
     await run_seeds(tmp_path, monkeypatch, version, [seed])
     assert forbidden
+
+
+async def test_also_if_the_events_come_shuffled(tmp_path, monkeypatch):
+    def shuffled(story):
+        (create, *events), chance = story.events.values(), story.chance
+        yield lambda room: room.receive(create)
+        for event in events[:10] + chance.sample(events[10:], len(events) - 10):
+            yield partial(story.send, RELAY, event)
+            yield story.bypass if chance.random() < 0.15 else story.show
+
+    monkeypatch.setattr(Delivery, "steps", shuffled)
+    await run_seeds(tmp_path, monkeypatch, "11", range(8), forks=False)
 
 
 async def test_also_if_only_the_upgrade_lifts_soft_failures(tmp_path, monkeypatch):
