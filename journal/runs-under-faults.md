@@ -78,7 +78,8 @@ In seed 605, remote servers were written off eight times because the outbound lo
 | Unverified rooms are excused by their IDs. Links are also cut both ways under load | Stricter. The new fault changes which faults a seed draws with `--hosts` |
 | Scripted servers ask for an event's missing parents | **Looser, and since undone.** `delivery` required that a healthy server be sent every event, and for a time also counted those that it fetched. Seeds 602 and up ran with `pulls` off in `Peer` and `Visits`, as in 0.5.0. Scripted servers have since stopped pulling |
 | A governor's cut is excused by the room's bytes for its weight, and no longer by the age of other rooms' messages | It follows the new rule, and adds a check that a light room does not pay for heavy ones. A room's size is what it held at the cut. Before seed 701 it counted all its events of the run |
-| A long poll that is repeated keeps its first deadline | Its wait was always counted from that deadline. So a quiet poll that was cut off is no longer blamed for sitting out its timeout again |
+| A long poll that is repeated keeps its first deadline | Its wait was always counted from that deadline. So a quiet poll that was cut off is no longer blamed for sitting out its timeout again. A second reader, a model, accepted it: no limit changes, and the first attempt still waits in full |
+| A probe finishes a send's repeats before it logs the sender out | A repeat that raced the logout rightly got a 401. A second reader, a model, accepted it: the same repeats are drawn and judged |
 | `--expire` compacts its room by hand | Only the set-up changes |
 
 ## The checks of 0.5.0
