@@ -86,11 +86,20 @@ That shows the state to be right, and not that no server could apply the event s
 
 In room versions 1 and 2, a banned user's server could write a new message under the ID of a missing parent, and it was shown (`unchecked-parent-hash`).
 
-While a gap is open, each event is now compared with the hashes that its children cite, and with its parents (`gaps/cited_hashes.py`). The upgrade compares the uncompacted events.
-One hash that differs marks the room for good. So does one that cannot be compared, as when a cut has freed a late parent before its child came. A child's hashes are kept with its gap: without them, the twin test saw a cut change the verdicts. In a marked room, a late event must also pass by the current state, apart from its sender's own leave.
-That test always applies in those versions where the links are not all stored: to a stranded message, to an event that waited, and during the upgrade.
+While a gap is open, each event is compared with the hashes that its children cite, and with its parents (`gaps/cited_hashes.py`). The upgrade compares the uncompacted events.
+A link is doubtful if its hash differs or cannot be compared, and one such link marks the room. In a marked room, and during the upgrade, a late event that the current state forbids needs a proof of age.
+The proof is the first stored event that leads to it by no doubtful link. The event existed by then, so it must pass as if it had come across a gap at that moment. Its sender's own leave does not count.
+To be shown ahead of its verdict, such a message needs a proof in any room of those versions: a stored child, or the time since which that very body has waited. Until then it waits, even if a chain of other waiting events could date it.
 
-The first plan was to excuse only a parent that matches. It lost because a member in good standing can write the false parent, and cite the banned user's new message from it with a true hash. A false grandparent can also come before the parent that exposes it.
+| Option | Why it lost |
+|---|---|
+| Excuse only a parent that matches | A member in good standing can write the false parent, and cite the banned user's new message from it with a true hash. A false grandparent can also come before the parent that exposes it |
+| The mark alone, which was built first | Any server could hide, for good, the honest history of every sender who was since banned. So could a stranded grandparent. A second reader, a model, found that this was not inherent |
+| Doubt all that a false parent leads to | It could hide honest events by citing them |
+| Spare whatever has a matching child | A member can cite the false parent after the ban, while the older child gives it the pardon |
 
-The cost is a hash for each cited parent in those versions. In a marked room, honest late events of a sender who has since been put out or silenced stay soft-failed, in scrollback too. Any server whose events are stored can cause the mark. That is a choice, and is not proved to be needed.
-A hash that an earlier release freed with its child is on no disk, so a parent that the same release stored counts as cited without one.
+The cost falls on those two versions only, and lasts until the anchor horizon: a row of hashes for each event whose links are kept (`write/kept_hashes.py`), and a number for each late event.
+A hash that an earlier release freed with its child is on no disk. A parent that the same release stored does not mark the room, and in a marked room it has only its own age.
+
+Two seeded tests use random graphs, orders and cuts. In one, events are forged under missing IDs after a ban, kick or muting, and none of that user's may be shown. In the other, every event must be shown once a chain from before the ban reaches it.
+The second first compared a marked room with an unmarked twin, and 3 seeds differed. In the two that were traced, a cut had freed the event before its chain came, which is [the first limit above](#what-no-server-can-do). The false parent had only changed what the cut reached.

@@ -26,9 +26,17 @@ def expire(room: Room, horizon: int) -> None:
         HORIZONS.put(shard, prefix, horizon.to_bytes(schema.NUMBER_BYTES))
         room.head.horizon = horizon
         save_head(shard, prefix, room.head)
+    schema.HASHES.drop(shard, room.events.key(0), room.events.key(horizon + 1))
     schema.LINKS.drop(shard, room.events.key(0), room.events.key(horizon + 1))
     unjudged.forget_expired(room)
-    for table in (schema.COVERED, schema.REDACTED_BY, schema.PLACES, schema.MOVES, schema.DISPUTED):
+    for table in (
+        schema.COVERED,
+        schema.REDACTED_BY,
+        schema.PLACES,
+        schema.MOVES,
+        schema.DISPUTED,
+        schema.KNOWN_SINCE,
+    ):
         for key, _ in table.under(shard, prefix):
             if (number := int.from_bytes(key[-8:])) > horizon:
                 break

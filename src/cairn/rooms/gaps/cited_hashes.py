@@ -1,28 +1,33 @@
 """Comparing parents with the hashes that their children cite, in room versions 1 and 2.
 
-Senders choose IDs there, so only a hash shows that a late parent is older than its child. A false
-parent can bring any ancestors with it. So after one hash that differs, or that can no longer be
-compared, the whole room stops taking descent as proof of age. See `latecomers.may_be_backdated`.
+Senders choose IDs there, so only a hash shows that a late parent is older than its child. A link is
+doubtful if its hash differs or cannot be compared, and a false parent can bring any ancestors. So
+once a room has such a link, descent alone no longer proves an event's age there.
+
+What does is `known_since`: the first stored event that leads to the event by no doubtful link.
+See `latecomers.may_be_backdated`.
 """
 
-from collections.abc import Iterable, Mapping
-from hashlib import sha256
+from collections.abc import Iterable, Mapping, Sequence
 
-from cairn.protocol.events import Event, parent_hashes
-from cairn.protocol.hashes import reference_bytes
-from cairn.protocol.signing import encode_base64
+from cairn.protocol.events import Event
 from cairn.protocol.versions import EventIds
+from cairn.rooms.store.record import Record
+from cairn.rooms.store.schema import ANCHORS, KNOWN_SINCE, NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import links, provisional, unjudged
+from cairn.rooms.write import kept_hashes, links
+from cairn.rooms.write.kept_hashes import Hashes
 
 
 def compare(room: StoredRoom, events: Iterable[Event]) -> None:
     """With each other, and with their stored parents and children. Pauses."""
     if room.version.event_ids is not EventIds.CHOSEN or room.head.has_doubtful_parent:
         return
-    batch = {event.event_id: event for event in events}
-    for event in batch.values():
-        if not (_fits_children(room, event) and _fits_parents(room, event, batch)):
+    batch = _hash_all(room, events)
+    for fingerprint, hashes in batch.items():
+        matching = _matching_children(room, fingerprint, hashes)
+        fits_children = len(matching) == len(room.order.waiting_children(fingerprint))
+        if not (fits_children and _fits_parents(room, hashes, batch)):
             note_doubt(room)
             return
         room.shard.pause()
@@ -36,36 +41,75 @@ def note_doubt(room: StoredRoom) -> None:
         room.shard.pause()
 
 
-def _fits_children(room: StoredRoom, event: Event) -> bool:
-    children = room.order.waiting_children(room.events.fingerprint(event.event_id))
-    own = _hash_of(room, event) if children else None
-    for number in children:
-        cited = _cited_by_child(room, number)
-        if cited is None or cited.get(event.event_id, own) != own:
-            return False
+def known_since(room: StoredRoom, number: int) -> int:
+    """The event number by which a stored event had been written."""
+    row = KNOWN_SINCE.get(room.shard, room.events.key(number))
+    return number if row is None else int.from_bytes(row)
+
+
+def date_page(room: StoredRoom, oldest_first: Sequence[Event]) -> dict[bytes, int]:
+    """`known_since` by fingerprint, for events that have yet to be stored. Pauses."""
+    if room.version.event_ids is not EventIds.CHOSEN:
+        return {}
+    batch, proofs = _hash_all(room, oldest_first), dict[bytes, list[int]]()
+    for fingerprint, hashes in reversed(batch.items()):
+        own = proofs.setdefault(fingerprint, [])
+        own += (known_since(room, each) for each in _matching_children(room, fingerprint, hashes))
+        for parent in hashes.cited if own else ():
+            if parent in batch and hashes.cites(parent, batch[parent]):
+                proofs.setdefault(parent, []).append(min(own))
         room.shard.pause()
-    return True
+    return {fingerprint: min(numbers) for fingerprint, numbers in proofs.items() if numbers}
 
 
-def _fits_parents(room: StoredRoom, event: Event, batch: Mapping[str, Event]) -> bool:
-    for parent_id, cited in parent_hashes(event).items():
-        if parent_id in batch and _hash_of(room, batch[parent_id]) != cited:
+def date_ancestors(room: StoredRoom, children: Iterable[int]) -> None:
+    """Pass each one's `known_since` on to the ancestors that came after it. Pauses."""
+    if room.version.event_ids is not EventIds.CHOSEN:
+        return
+    for since, child in sorted((known_since(room, each), each) for each in children):
+        reached, seen = [child], {child}
+        for number in reached:
+            hashes = kept_hashes.of_stored(room, number)
+            for fingerprint in hashes.cited:
+                parent = _stored(room, fingerprint)
+                if not parent or parent.number in seen or known_since(room, parent.number) <= since:
+                    continue
+                if hashes.cites(fingerprint, kept_hashes.of_stored(room, parent.number)):
+                    reached.append(parent.number)
+                    seen.add(parent.number)
+            room.shard.pause()
+        for number in reversed(reached[1:]):  # So that a repeat after a crash finds the rest.
+            KNOWN_SINCE.put(room.shard, room.events.key(number), since.to_bytes(NUMBER_BYTES))
+            room.shard.pause()
+
+
+def _hash_all(room: StoredRoom, events: Iterable[Event]) -> dict[bytes, Hashes]:
+    batch = {}
+    for event in events:
+        batch[room.events.fingerprint(event.event_id)] = kept_hashes.of_event(room, event)
+        room.shard.pause()
+    return batch
+
+
+def _matching_children(room: StoredRoom, fingerprint: bytes, hashes: Hashes) -> list[int]:
+    matching = []
+    for number in room.order.waiting_children(fingerprint):
+        if kept_hashes.of_stored(room, number).cites(fingerprint, hashes):
+            matching.append(number)
+        room.shard.pause()
+    return matching
+
+
+def _fits_parents(room: StoredRoom, hashes: Hashes, batch: Mapping[bytes, Hashes]) -> bool:
+    for fingerprint, cited in hashes.cited.items():
+        if fingerprint in batch and not hashes.cites(fingerprint, batch[fingerprint]):
             return False
-        if record := room.events.find(parent_id):
-            entry = room.entry(record.number)
-            if _hash_of(room, entry.event) != cited if entry else links.are_needed(record):
+        if cited is not None and (record := _stored(room, fingerprint)):
+            own = kept_hashes.of_stored(room, record.number).own
+            if own != cited if own else links.are_needed(record):
                 return False
     return True
 
 
-def _cited_by_child(room: StoredRoom, number: int) -> dict[str, str] | None:
-    """None if a release before format 6 kept no hashes, and the child has been compacted."""
-    entry = room.entry(number)
-    if child := entry.event if entry else unjudged.COPIES.get(room.shard, room.room_id, number):
-        return parent_hashes(child)
-    given = provisional.given_for(room, number)
-    return given.hashes if given else None
-
-
-def _hash_of(room: StoredRoom, event: Event) -> str:
-    return encode_base64(sha256(reference_bytes(event.pdu(), room.version)).digest())
+def _stored(room: StoredRoom, fingerprint: bytes) -> Record | None:
+    return room.events.anchored(ANCHORS.get(room.shard, fingerprint))

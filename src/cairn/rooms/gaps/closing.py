@@ -20,7 +20,14 @@ from collections.abc import Iterable, Iterator
 from functools import partial
 
 from cairn.protocol.versions import EventIds
-from cairn.rooms.gaps import disputes, latecomers, long_corrections, restating, soft_failures
+from cairn.rooms.gaps import (
+    cited_hashes,
+    disputes,
+    latecomers,
+    long_corrections,
+    restating,
+    soft_failures,
+)
 from cairn.rooms.model import ACCEPTED
 from cairn.rooms.past.amended_states import amended_after
 from cairn.rooms.store.head import Tip
@@ -34,6 +41,7 @@ from cairn.rooms.write.provisional import Given, Word
 def check_next(room: StoredRoom) -> None:
     """The room must be settled before and afterwards. Pauses."""
     number = room.head.closing[0]
+    cited_hashes.date_ancestors(room, [number])
     given = provisional.given_for(room, number)
     found = {each: room.events.find(each) for each in given.states} if given else {}
     arrived = {each: record for each, record in found.items() if record and record.flags & PLACED}

@@ -16,6 +16,7 @@ from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER, StateKey
 from cairn.protocol.versions import EventIds
+from cairn.rooms.gaps import cited_hashes
 from cairn.rooms.gaps.disputes import is_unfounded
 from cairn.rooms.model import EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
 from cairn.rooms.store.event_store import LIVE
@@ -82,23 +83,39 @@ def allows(room: StoredRoom, event: Event, state: StateVersion) -> bool:
     return check_against_state(event, room.version, authorities(room, state)) is None
 
 
-def may_be_backdated(
-    room: StoredRoom, event: Event, own: StateVersion, is_linked: bool = True
-) -> bool:
-    """Whether the current state forbids an event that may have been written under an older ID.
+def may_be_backdated(room: StoredRoom, arrival: Arrival, since: int = 0) -> bool:
+    """Whether an event may have been written under an older ID, once the state forbade it. Pauses.
 
-    `is_linked` is false if its descendants' hashes have yet to be compared. A sender's own leave
-    does not count: the event's `own` state stands in for it.
+    `since` is its `cited_hashes.known_since`, if it has one and has yet to be stored.
+    """
+    event, record = arrival.event, arrival.record
+    if not (room.head.has_doubtful_parent or room.head.has_old_verdicts):
+        return False
+    if not _needs_proof_of_age(room, event, arrival.before, room.current):
+        return False
+    if record and record.flags & PLACED:
+        since = cited_hashes.known_since(room, record.number)
+    if not since or (then := room.events.current_at(since - 1)) is None:
+        return True
+    if not then or not _needs_proof_of_age(room, event, arrival.before, then):
+        return False
+    return not _passes_across_gap(room, arrival, then)
+
+
+def _needs_proof_of_age(
+    room: StoredRoom, event: Event, own: StateVersion, state: StateVersion
+) -> bool:
+    """Whether the sender chose the event's ID, and `state` forbids the event.
+
+    A sender's own leave does not count: the event's `own` state stands in for it.
     """
     if room.version.event_ids is not EventIds.CHOSEN:
         return False
-    if is_linked and not (room.head.has_doubtful_parent or room.head.has_old_verdicts):
-        return False
-    has_left = is_away_by_choice(room, event, room.current)
+    has_left = is_away_by_choice(room, event, state)
 
     def lookup(key: StateKey) -> Event | None:
         is_own = has_left and key == (MEMBER, event.sender)
-        return authorities(room, own if is_own else room.current)(key)
+        return authorities(room, own if is_own else state)(key)
 
     return check_against_state(event, room.version, lookup) is not None
 
@@ -132,8 +149,6 @@ def came_in_time(room: StoredRoom, arrival: Arrival, then: StateVersion) -> bool
     if record and event.state_key is not None and room.state_number(event.key) == record.number:
         return True  # A peer's state brought this very event.
     if not then or not is_only_overtaken(room, event, then, arrival.before):
-        return False
-    if may_be_backdated(room, event, arrival.before, is_linked=False):
         return False
     return _passes_across_gap(room, arrival, then)
 
@@ -189,7 +204,7 @@ def is_excused(room: StoredRoom, event: Event, record: Record, state: StateVersi
         return False
     if room.head.precautions and precautions.objection(room, event):
         return False
-    if may_be_backdated(room, event, record.before):
+    if may_be_backdated(room, arrival):
         return False
     return not state or _passes_across_gap(room, arrival, state)
 

@@ -208,9 +208,16 @@ class Inbox:
         row = EVENTS.get(self._shard, _key(*place))
         return None if row is None else _decode_event(_contents(row))
 
-    def state_at_receipt(self, room_id: str, waiter: Waiter) -> StateVersion:
-        """What was current when it began to wait, or 0 if that is unknown."""
+    def state_at_receipt(self, room_id: str, waiter: Waiter, body: Event | None) -> StateVersion:
+        """What was current when it began to wait, or 0 if that is unknown.
+
+        Where senders choose IDs, copies can differ. Only those with that `body` count then.
+        """
         for origin, depth in list(waiter.copies):
+            if body is not None:
+                copy = self.get(room_id, origin, depth, waiter.event_id)
+                if copy is None or copy.json != body.json:
+                    continue
             at_hand = self._at_hand.get(place := (room_id, origin, depth, waiter.event_id))
             row = at_hand[2] if at_hand else EVENTS.get(self._shard, _key(*place))
             if row and row[0] in _CLASSES and row[0] & _WITH_STATE:

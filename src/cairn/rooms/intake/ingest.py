@@ -118,6 +118,7 @@ def receive(
     if room.head.precautions and arrival.verdict is ACCEPTED:
         precautions.note_accepted(room, event)
     if arrival.children:
+        cited_hashes.date_ancestors(room, arrival.children)  # `closing` omits stranded ones.
         note_passed_over(room, record, arrival.children)
     return Received(arrival.verdict, record.number, arrival.reason)
 
@@ -153,7 +154,9 @@ def backfill(
     sound, states = {event.event_id for event in events}, dict(supplied)
     filler = GapFiller(room.shard, room.order, room.events)
     places = _plan_places(room, ordered, filler)
-    cited_hashes.compare(room, (event for event in ordered if event.event_id in places))
+    page = [event for event in ordered if event.event_id in places]
+    cited_hashes.compare(room, page)
+    ages = cited_hashes.date_page(room, page)
     results: dict[str, Received | Missing] = {}
     depths: dict[str, int] = {}
     for event in ordered:
@@ -171,11 +174,13 @@ def backfill(
                 results[event.event_id] = _admit_shown(room, arrival, arrival.record, False)
                 continue
             if not (room.head.horizon and _has_expired(room, arrival)):
-                _check_latecomer(room, arrival, places[event.event_id], depth)
+                since = ages.get(arrival.fingerprint, 0)
+                _check_latecomer(room, arrival, places[event.event_id], depth, since)
                 take_place(room, arrival, filler, places[event.event_id])
             record = admit(room, arrival, moves_tips=False)
             if arrival.verdict is SOFT_FAILED:
                 soft_failures.note(room, room.head.last, record.number)
+            cited_hashes.date_ancestors(room, arrival.children)
             note_passed_over(room, record, arrival.children)
             results[event.event_id] = Received(arrival.verdict, record.number, arrival.reason)
         else:
@@ -303,9 +308,11 @@ def _check_current_state(room: StoredRoom, arrival: Arrival, at_receipt: StateVe
         arrival.verdict, arrival.reason = ACCEPTED, None
 
 
-def _check_latecomer(room: StoredRoom, arrival: Arrival, place: Cursor, depth: int) -> None:
-    allows = partial(latecomers.allows, room, event := arrival.event)
-    if arrival.verdict is ACCEPTED and latecomers.may_be_backdated(room, event, arrival.before):
+def _check_latecomer(
+    room: StoredRoom, arrival: Arrival, place: Cursor, depth: int, since: int
+) -> None:
+    allows = partial(latecomers.allows, room, arrival.event)
+    if arrival.verdict is ACCEPTED and latecomers.may_be_backdated(room, arrival, since):
         check_state(room, arrival, room.current, SOFT_FAILED)
     if arrival.verdict is not ACCEPTED:
         return

@@ -21,6 +21,7 @@ from cairn.protocol.building import MAX_PREV_EVENTS
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import CREATE, HISTORY_VISIBILITY_KEY, MEMBER, POWER_LEVELS_KEY
+from cairn.protocol.versions import EventIds
 from cairn.rooms.gaps import cited_hashes, expired, latecomers
 from cairn.rooms.intake.ingest import ceiling_of, take_place
 from cairn.rooms.intake.settling import settle
@@ -190,6 +191,8 @@ def show(waiting: Waiting, candidate: Candidate) -> bool | None:
     later = [*children, *candidate.descendants]
     if _would_be_soft_failed(room, candidate, later):
         return False
+    if _lacks_proof_of_age(room, candidate):
+        return None
     cited_hashes.compare(room, [event])
     if set(later).difference(children):  # The events between them are not stored.
         cited_hashes.note_doubt(room)
@@ -204,6 +207,7 @@ def show(waiting: Waiting, candidate: Candidate) -> bool | None:
         place = filler.reserve(filler.latest_of(event.prev_events), ceiling)
         take_place(room, arrival, filler, place)
     admit_stranded(room, arrival)
+    cited_hashes.date_ancestors(room, children)
     return True
 
 
@@ -249,11 +253,21 @@ def _would_be_soft_failed(room: StoredRoom, candidate: Candidate, descendants: l
             states.append(room.events.current_at(since - 1) or room.current)
     if then and latecomers.is_only_overtaken(room, event, then, then):
         states.append(then)
-    return not any(
-        latecomers.allows(room, event, state)
-        and not latecomers.may_be_backdated(room, event, state, is_linked=False)
-        for state in states
-    )
+    return not any(latecomers.allows(room, event, state) for state in states)
+
+
+def _lacks_proof_of_age(room: StoredRoom, candidate: Candidate) -> bool:
+    """Where senders choose IDs, only its own receipt or a stored child's hash is a proof."""
+    event, states = candidate.event, [candidate.state_at_receipt]
+    if room.version.event_ids is not EventIds.CHOSEN:
+        return False
+    if latecomers.is_away_by_choice(room, event, room.current):
+        levels = room.state_event(POWER_LEVELS_KEY, room.current)
+        if levels is None or _levels_allow(room, event, levels):
+            return False
+    for since in cited_hashes.date_page(room, [event]).values():
+        states.append(room.events.current_at(since - 1) or 0)
+    return not any(latecomers.allows(room, event, each) for each in (room.current, *states) if each)
 
 
 def _state_when_sent(room: StoredRoom, event: Event) -> StateVersion:

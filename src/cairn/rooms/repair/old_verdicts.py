@@ -37,7 +37,7 @@ def judge_again(room: Room) -> None:
     for record in _uncompacted(room):
         if record.is_stranded:
             shown.append(record.number)
-        if room.head.gaps:
+        if room.head.gaps or has_had_gap:
             _compare_hashes(room, record.number)
         needs_links = room.head.gaps and record.flags & PLACED and record.reach != 1
         if needs_links and (entry := room.entry(record.number)):
@@ -58,6 +58,7 @@ def _compare_hashes(room: Room, number: int) -> None:
     if room.version.event_ids is EventIds.CHOSEN and (entry := room.entry(number)):
         with room.writing():
             cited_hashes.compare(room, [entry.event])
+            cited_hashes.date_ancestors(room, [number])
 
 
 def _mark_disputed(room: Room) -> None:

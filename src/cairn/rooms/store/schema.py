@@ -57,6 +57,12 @@ LINKS = SealedTable(
     510, "parents of events at gaps", _HORIZON, is_expiring=True, group_bytes=PREFIX_BYTES
 )
 """By event number: how far back each parent is, or else their fingerprints. See `write.links`."""
+HASHES = SealedTable(
+    516, "hashes of events at gaps", _HORIZON, is_expiring=True, group_bytes=PREFIX_BYTES
+)
+"""By event number, in room versions 1 and 2. See `write.kept_hashes`."""
+KNOWN_SINCE = Table(517, "proven ages of late events", _HORIZON)
+"""By event number, in room versions 1 and 2: an earlier number. See `gaps.cited_hashes`."""
 DISPUTED = Table(515, "events with disputed states", _HORIZON)
 """Their states are a peer's word that their parents contradict, so they stand for no ancestor."""
 FAR_CHILDREN = Table(35, "children far from their parents", _CUT)

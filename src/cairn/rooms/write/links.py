@@ -12,6 +12,7 @@ from cairn.protocol.events import Event
 from cairn.rooms.store.record import DISPLACED, KIND, MARK, PLACED, VERDICT, Record
 from cairn.rooms.store.schema import ANCHORS, COVERED, LINKS, unpack_numbers
 from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import kept_hashes
 
 _decode = msgspec.msgpack.Decoder(list[int | bytes]).decode
 
@@ -23,6 +24,7 @@ def are_needed(record: Record) -> bool:
 
 def keep(room: StoredRoom, record: Record, event: Event, parents: Sequence[Record]) -> None:
     """`parents` are those that have their verdicts."""
+    kept_hashes.keep(room, record.number, event)
     if record.reach == 1:
         return
     row: Sequence[int | bytes] = [record.number - parent.number for parent in parents]

@@ -135,9 +135,10 @@ def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
         INDEXERS.state_changed.run(room, changes)
     if was_stranded:
         _revise(room, record, cursor)
-        unjudged.note_judged(room, record.number)
     if (head.gaps or head.closing) and links.are_needed(record):
         links.keep(room, record, arrival.event, arrival.parents)
+    if was_stranded:
+        unjudged.note_judged(room, record.number)
     if is_shown and not was_shown:
         _index(room, arrival, record, cursor)
     if is_news and not (is_shown and arrival.cursor is None):

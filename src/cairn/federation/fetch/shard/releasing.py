@@ -11,6 +11,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.federation.verify.shard.left_out_store import restore
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
+from cairn.protocol.versions import EventIds
 from cairn.rooms.inbox.arrivals import arrival_in
 from cairn.rooms.inbox.backlog import Waiter
 from cairn.rooms.inbox.built_on import copy_to_judge, is_built_on
@@ -75,7 +76,8 @@ def verdict_on(
         follow_links(room)
         delivery.descendant = backlog.descendants.get(event.event_id, 0)
         if waiter := backlog.waiters.get(event.event_id):
-            delivery.state_at_receipt = inbox.state_at_receipt(room.room_id, waiter)
+            body = event if room.version.event_ids is EventIds.CHOSEN else None
+            delivery.state_at_receipt = inbox.state_at_receipt(room.room_id, waiter, body)
     if passed_over.used_bytes:
         for parent in absent_parents(room, event):
             if known := passed_over.get((room.room_id, parent)):

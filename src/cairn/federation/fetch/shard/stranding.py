@@ -15,6 +15,7 @@ from cairn.federation.fetch.shard.releasing import release_children, verdict_on
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
+from cairn.protocol.versions import EventIds
 from cairn.rooms.gaps.latecomers import overtaken_at
 from cairn.rooms.inbox.arrivals import arrival_in
 from cairn.rooms.inbox.backlog import Backlog, Hole, Waiter
@@ -48,12 +49,13 @@ def show_stranded(shard: Shard, room_id: str) -> None:
         waiting.room = room = require_room(shard, room_id)
         with room.writing():
             if heir.lacks and (copy := copy_of(room, heir)) is not None:
+                body = copy[1] if room.version.event_ids is EventIds.CHOSEN else None
                 candidate = stranded.Candidate(
                     event=copy[1],
                     origin=copy[0],
                     obstacles=obstacles[heir.event_id],
                     descendants=descendants.get(heir.event_id, ()),
-                    state_at_receipt=inbox.state_at_receipt(room_id, heir),
+                    state_at_receipt=inbox.state_at_receipt(room_id, heir, body),
                 )
                 if (is_shown := stranded.show(waiting, candidate)) and heir.copies:
                     backlog.shown[heir] = new[heir]
