@@ -89,7 +89,7 @@ In room versions 1 and 2, a banned user's server could write a new message under
 While a gap is open, each event is compared with the hashes that its children cite, and with its parents (`gaps/cited_hashes.py`). The upgrade compares the uncompacted events.
 A link is doubtful if its hash differs or cannot be compared, and one such link marks the room. In a marked room, and during the upgrade, a late event that the current state forbids needs a proof of age.
 The proof is the first stored event that leads to it by no doubtful link. The event existed by then, so it must pass as if it had come across a gap at that moment. Its sender's own leave does not count.
-To be shown ahead of its verdict, such a message needs a proof in any room of those versions: a stored child, or the time since which that very body has waited. Until then it waits, even if a chain of other waiting events could date it.
+To be shown ahead of its verdict, such a message needs a proof in any room of those versions: a chain of stored or waiting events, or the time since which that very body has waited.
 
 | Option | Why it lost |
 |---|---|

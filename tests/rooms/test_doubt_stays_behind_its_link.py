@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from cairn.federation.fetch.shard.stranding import show_stranded
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.intake import stranded
@@ -120,5 +121,24 @@ def test_a_copy_does_not_share_the_wait_of_another_body(on_shard):
         waiter = SimpleNamespace(event_id=true.event_id, copies=copies)
         assert inbox.state_at_receipt(room.room_id, waiter, true) == before
         assert inbox.state_at_receipt(room.room_id, waiter, false) == room.current
+
+    on_shard(check)
+
+
+@pytest.mark.parametrize("is_true", [True, False])
+def test_a_stranded_message_is_dated_through_a_waiting_state_event(on_shard, is_true):
+    def check(shard):
+        first, second = Branch(room := peopled(shard, "2")), Branch(room)
+        first.parents = second.parents = ["$lost:evil.test"]
+        true = first.say(TROLL)
+        ban_after_gap(room, link := citing(room, first.member(EVE, displayname="Eve"), [true]))
+        event = true if is_true else under_id_of(true, second.say(TROLL, "after the ban"))
+        inbox = shard.local(Inbox)
+        for each in (event, link):
+            waiter = inbox.add("evil.test", each, room.current)
+            (backlog := inbox.backlogs[room.room_id]).note(waiter, each.prev_events, "evil.test")
+        backlog.note_overdue(backlog.holes["$lost:evil.test"])
+        show_stranded(shard, room.room_id)
+        assert (room.events.find(true.event_id) is not None) == is_true
 
     on_shard(check)

@@ -51,7 +51,17 @@ def date_page(room: StoredRoom, oldest_first: Sequence[Event]) -> dict[bytes, in
     """`known_since` by fingerprint, for events that have yet to be stored. Pauses."""
     if room.version.event_ids is not EventIds.CHOSEN:
         return {}
-    batch, proofs = _hash_all(room, oldest_first), dict[bytes, list[int]]()
+    return _date(room, _hash_all(room, oldest_first))
+
+
+def date_waiting(room: StoredRoom, oldest_first: Iterable[Event]) -> dict[str | None, int]:
+    """Like `date_page`, but by hash, as several bodies can wait under one ID. Pauses."""
+    batch = _hash_all(room, oldest_first)
+    return {batch[fingerprint].own: since for fingerprint, since in _date(room, batch).items()}
+
+
+def _date(room: StoredRoom, batch: dict[bytes, Hashes]) -> dict[bytes, int]:
+    proofs = dict[bytes, list[int]]()
     for fingerprint, hashes in reversed(batch.items()):
         own = proofs.setdefault(fingerprint, [])
         own += (known_since(room, each) for each in _matching_children(room, fingerprint, hashes))

@@ -31,7 +31,7 @@ from cairn.rooms.store.record import AUTH, KIND
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.unverified import precautions
-from cairn.rooms.write import failures
+from cairn.rooms.write import failures, kept_hashes
 from cairn.rooms.write.arrival import (
     Arrival,
     authorities,
@@ -167,6 +167,8 @@ class Candidate(Struct):
     descendants: tuple[int, ...] = ()
     """Of those in the timeline to which waiting events lead: the earliest, and the first judged."""
     state_at_receipt: StateVersion = 0
+    date_waiting: Callable[[], dict[str | None, int]] | None = None
+    """`cited_hashes.date_waiting` for the room's inbox."""
 
 
 def show(waiting: Waiting, candidate: Candidate) -> bool | None:
@@ -257,17 +259,21 @@ def _would_be_soft_failed(room: StoredRoom, candidate: Candidate, descendants: l
 
 
 def _lacks_proof_of_age(room: StoredRoom, candidate: Candidate) -> bool:
-    """Where senders choose IDs, only its own receipt or a stored child's hash is a proof."""
+    """Where senders choose IDs, only its own receipt or a chain of hashes is a proof."""
     event, states = candidate.event, [candidate.state_at_receipt]
-    if room.version.event_ids is not EventIds.CHOSEN:
+    if room.version.event_ids is not EventIds.CHOSEN or latecomers.allows(
+        room, event, room.current
+    ):
         return False
     if latecomers.is_away_by_choice(room, event, room.current):
         levels = room.state_event(POWER_LEVELS_KEY, room.current)
         if levels is None or _levels_allow(room, event, levels):
             return False
-    for since in cited_hashes.date_page(room, [event]).values():
+    waiting = candidate.date_waiting() if candidate.date_waiting else {}
+    by_waiting = waiting.get(kept_hashes.of_event(room, event).own)
+    for since in filter(None, (by_waiting, *cited_hashes.date_page(room, [event]).values())):
         states.append(room.events.current_at(since - 1) or 0)
-    return not any(latecomers.allows(room, event, each) for each in (room.current, *states) if each)
+    return not any(latecomers.allows(room, event, state) for state in states if state)
 
 
 def _state_when_sent(room: StoredRoom, event: Event) -> StateVersion:

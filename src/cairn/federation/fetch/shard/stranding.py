@@ -4,7 +4,7 @@
 related, and sees that each shown message gets its verdict, even if it has left the inbox.
 """
 
-from functools import partial, reduce
+from functools import cache, partial, reduce
 from heapq import heappop, heappush
 from math import inf
 from operator import or_
@@ -16,6 +16,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.versions import EventIds
+from cairn.rooms.gaps import cited_hashes
 from cairn.rooms.gaps.latecomers import overtaken_at
 from cairn.rooms.inbox.arrivals import arrival_in
 from cairn.rooms.inbox.backlog import Backlog, Hole, Waiter
@@ -45,6 +46,7 @@ def show_stranded(shard: Shard, room_id: str) -> None:
     ordered = _parents_first(shard, backlog) if new else []
     waiting = stranded.Waiting(room, partial(_waiting_event, inbox, backlog))
     obstacles, descendants = _obstacles(waiting, backlog, ordered), _descendants(room, ordered)
+    date_waiting = cache(partial(_date_waiting, shard, room_id, ordered))
     for heir in filter(new.__contains__, ordered):
         waiting.room = room = require_room(shard, room_id)
         with room.writing():
@@ -56,6 +58,7 @@ def show_stranded(shard: Shard, room_id: str) -> None:
                     obstacles=obstacles[heir.event_id],
                     descendants=descendants.get(heir.event_id, ()),
                     state_at_receipt=inbox.state_at_receipt(room_id, heir, body),
+                    date_waiting=date_waiting,
                 )
                 if (is_shown := stranded.show(waiting, candidate)) and heir.copies:
                     backlog.shown[heir] = new[heir]
@@ -133,6 +136,12 @@ def _parents_first(shard: Shard, backlog: Backlog) -> list[Waiter]:
             offer(child)
         shard.pause()
     return ordered
+
+
+def _date_waiting(shard: Shard, room_id: str, ordered: list[Waiter]) -> dict[str | None, int]:
+    room = require_room(shard, room_id)
+    copies = filter(None, (copy_of(room, waiter, heeds_acl=False) for waiter in ordered))
+    return cited_hashes.date_waiting(room, (event for _, event in copies))
 
 
 def _waiting_event(inbox: Inbox, backlog: Backlog, event_id: str) -> Event | None:
