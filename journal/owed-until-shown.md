@@ -166,6 +166,35 @@ While a Synapse joins, its ancestors count as unknown, not lacking. Otherwise ea
 **The guess that 11 would end `full-queue-reorders` was wrong.** A pull counts every server's events. With another server's event after each of ours, in the same full queue, our 11 were stored as 5 to 10 and then 0 to 4. The known issue is now that case.
 Bounding a window by depth would mend that example, but not a burst that follows our events and cites them. A window of one costs a round trip for each event, and another server can still hand over a child of our later events. Neither was built.
 
+## One chain at a time
+
+Another model read Synapse 1.167.1 and staged a full queue on it (`test_full_queue_on_synapse.py`). A second Synapse withholds a parent, and sends 100 messages behind it.
+Synapse takes queued events by time of receipt, and prunes between two events. It pulls once, from the sender of the event in hand, and stores those ten by depth. The parent of the oldest is fetched as an outlier.
+
+With the other server's message after each of ours, it stored the sixth of our 11 first, as the model peer had. **Now an event joins the outstanding ones only if its sole parent is the last of them,** and it stores all 11 in order.
+Whichever of ours it keeps, the pull then begins with all our earlier outstanding events. A bound on depth lost, since forks put any number of events within ten steps.
+After a wait in vain, and in retries, windows go full as before. Otherwise a server that refuses all questions would get one event in 20 s.
+
+The cost is a round trip for each run of our events. An event that is never shown also holds its room for the whole two minutes, if the next is not its child. So does one that a Synapse cannot confirm until its join ends.
+These are our events stored a second, from a queue in one room, with the stock `rc_federation`. The three versions ran side by side, three times each, on eight cores that other tests were using.
+
+| | Window of 32 | Window of 11 | 11, in one chain |
+|---|---|---|---|
+| 150 of ours in a row | 15.0, 15.1, 11.9 | 8.5, 8.7, 8.3 | 7.7, 8.7, 8.3 |
+| 40, each followed by one of Synapse's | 14.8, 11.2, 11.1 | 10.2, 8.0, 9.0 | 4.5, 4.2, 4.2 |
+
+**Two cases of `full-queue-reorders` are left.** In the first, a third server's burst cites our queued events, and the pull goes to that server. With three of ours and ten replies, a real Synapse stored our first last, in four runs of four.
+That looked like a limit, but is [proved](#what-no-server-can-avoid) only while we are cut off. A sender that can reach Synapse could follow each chain with a child that nobody else gets, before it gives the chain to other servers.
+Nothing would cite that child, so it would survive and pull the chain. That adds an event to the room for each chain and each Synapse, and makes other servers wait. It was not built, and this case has no expected failure of its own.
+
+The second is a stall of over two minutes, shown on the model peer only. The window steps aside, the next one cites it, and a full queue deletes it. This is not a limit, because the pull that skips those events comes to us.
+The best design, which is not built: the room's shard refuses a pull whose answer would skip events that were set aside for that server. Synapse then drops the later event, and the pull, which proves that the stall is over, starts a replay from the oldest.
+It must refuse only once for each such event, or one that is never taken blocks the room, and the sender must give up its current window. Never stepping aside lost for the same reason.
+
+**A proof that did not hold.** It said that no sender can tell a stored push from a dropped one, if Synapse holds the event as an outlier and refuses the three exact questions. That covers only the questions that Cairn asks.
+Synapse takes a pushed event only if every parent is in its timeline. So a sender can push a new child that it gives nobody else, and ask `/event` about that. This case is the known issue `outlier-counts-as-shown` again.
+Such a child adds an event to the room, and needs a member of ours there. The parents in a `/make_leave` template might serve without one. Neither was tried.
+
 ## What no server can avoid
 
 **A server that answers no question about a room.** Take two that answer 200 to every transaction. One stores at once, and the other is a Synapse that is stuck for a time T behind a proxy.
@@ -173,8 +202,11 @@ While events come in order, neither asks for a parent before something has been 
 A later pull may go to any server of the room, so it need not tell us. Only sending everything for ever is safe, and that needs every event for ever.
 So a sender can only lower the odds. A server that may be a Synapse gets each page twice, 10 s apart (`test_a_server_that_refuses_all_questions_gets_each_page_twice`).
 
-**A Synapse that refuses the exact questions, and holds an event as an outlier.** The other questions get the same answers whether it has stored our push or dropped it, and any number of pushes can be dropped.
-So a sender that ever stops can stop too soon. Cairn pushes the event once (`test_a_replay_pushes_an_outlier`).
+**A third server that hands over our later event while we are cut off.** Our member writes A, B and C while nothing that we send reaches Synapse S. S is busy, and a third server T has put 100 of the room's events in its queue.
+We give T the three. T's members reply, and T chooses what its events cite: a chain of ten, from C. When S goes on, it deletes every queued event that another cites, takes T's last reply, and pulls the nine others and C from T.
+No step depends on us, so A comes after C or never.
+What is left is to keep B and C from every other server until S shows A. Then one stuck or absent server stops the room for all, and a bounded disk must in the end refuse its members' messages. **The proof assumes that a server may not do that.**
+Cairn delivers the rest, and paging gives the true order (`test_order_holds_unless_the_third_server_hands_over_a_later_event`). No second reader has checked this proof.
 
 **A Synapse that cannot reach our `/get_missing_events`.** It takes a pushed event only if every parent is in its timeline, and crosses a gap only for an event that it has pulled.
 So by induction a sender must push all the missing ancestors. A bounded disk cannot keep them all. Those from before its join would reach its clients as new messages, back to the room's start.

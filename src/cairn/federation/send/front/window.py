@@ -10,7 +10,7 @@ import logging
 from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from itertools import count
+from itertools import count, takewhile
 
 from cairn.federation.send.front.parcels import Context, Parcel, mark_delivered, tracked
 from cairn.federation.send.front.questions import Questions
@@ -43,12 +43,24 @@ class Window:
     parcels: list[Parcel] = field(default_factory=list)
     is_late: bool = False
     _sent: int = 0
+    _has_waited_in_vain: bool = False
+    """For the last batch. Short chains would only multiply that wait, so windows go full."""
 
     def add(self, parcels: list[Parcel]) -> None:
         self.parcels += parcels
-        if not self._questions.is_trusted and (fresh := self.parcels[self._sent : WINDOW_EVENTS]):
+        places = takewhile(self._may_go, range(self._sent, min(len(self.parcels), WINDOW_EVENTS)))
+        if not self._questions.is_trusted and (fresh := [self.parcels[n] for n in places]):
             self._sent += len(fresh)
             self._send(fresh)
+
+    def _may_go(self, place: int) -> bool:
+        """Outstanding events form one chain, as other events would use up the ten of a pull."""
+        if place == 0 or self._has_waited_in_vain or self._is_retry():
+            return True
+        match self.parcels[place - 1].row, self.parcels[place].row:
+            case Pdu(event=parent), Pdu(event=child):
+                return list(child.prev_events) == [parent.event_id]
+        return True
 
     async def run(self) -> None:
         """Until nothing is left, or the server turns out to need no window."""
@@ -85,8 +97,10 @@ class Window:
             lacking, tries = dropped + lacking[WINDOW_EVENTS:], tries + 1 if dropped == sent else 0
             unshown = [pdu for pdu in batch if pdu in lacking]
             if not unshown or blind_tries == FEW_TRIES:
+                self._has_waited_in_vain = bool(unshown)
                 return []
             if tries >= TRIES or (tries >= FEW_TRIES and not await self._may_be_stuck(unshown)):
+                self._has_waited_in_vain = True
                 return unshown
             if dropped and not blind_tries:
                 lacking += [pdu for pdu in await self._ancestors(dropped) if pdu not in lacking]
@@ -121,7 +135,7 @@ class Window:
         questions, polls, resend_at = self._questions, count(1), monotonic_s() + RESEND_S
         while await questions.are_needed():
             await POLL.wait(next(polls))
-            is_urgent = self._sent == WINDOW_EVENTS or any(p.delivered for p in self.parcels)
+            is_urgent = self._sent < len(self.parcels) or any(p.delivered for p in self.parcels)
             if is_urgent or not questions.turns.locked():
                 is_shown = await questions.shows(pdu.event)
                 if is_shown or monotonic_s() > resend_at:

@@ -1,6 +1,5 @@
-"""Another server's events lie between ours in a Synapse's full queue. It takes the newest event and
-pulls the ten before it, of which only five are ours. Our older ones are sent again after those.
-In the control its queue has room.
+"""Another server's events lie between ours in a Synapse's full queue. If it held our newest, it
+would keep only that one and pull the ten before it, of which only five are ours.
 """
 # ruff: noqa: F811
 
@@ -16,11 +15,9 @@ from tests.federation.test_long_catch_up import (  # noqa: F401
     short_silence,
 )
 from tests.federation.test_own_outages import rig  # noqa: F401
-from tests.rigs.known_bugs import CONTROL, known_bug, verdict
 
 
-@known_bug("full-queue-reorders")
-async def test_full_queue_reorders_a_page(rig, peer, short_silence):
+async def test_our_events_keep_their_order_among_another_servers(rig, peer, short_silence):
     async def queue_theirs_too(transaction):
         del peer.when_sent
         newest = Event.parse(orjson.loads(transaction.body)["pdus"][-1], 12).id
@@ -29,7 +26,6 @@ async def test_full_queue_reorders_a_page(rig, peer, short_silence):
             peer.queue[pdu.event.event_id] = orjson.loads(pdu.event.json)
 
     room_id = await miss(rig.local, peer, bodies := BODIES[:11], others=1)
-    peer.most_queued, peer.when_sent = 100 if CONTROL else 0, queue_theirs_too
+    peer.most_queued, peer.when_sent = 0, queue_theirs_too
     peer.start_sender()
-    stored = await has_stored(rig, peer, bodies)
-    verdict(bodies, stored, stored == bodies)
+    assert await has_stored(rig, peer, bodies) == bodies
