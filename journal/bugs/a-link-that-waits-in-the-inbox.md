@@ -20,7 +20,7 @@ A state event is never stranded, so while one waited, the ancestors behind it we
 A link that enters the inbox pulls its placed ancestors ahead, and makes the next sync `limited`. All of this is in memory, and is worked out again when a new owner sorts the inbox.
 
 - Nothing is put ahead of a descendant that is compacted, since an extremity must keep its body. The ancestor goes to the end, and the next sync is `limited`.
-- In room versions 1 and 2, senders choose IDs, so a waiting event proves no descent and may lie on a cycle. It orders nothing until it is judged, as before.
+- In room versions 1 and 2, senders choose IDs, so a waiting event may lie on a [cycle](#cycles-in-room-versions-1-and-2).
 
 | Option that lost, by reasoning | Why |
 |---|---|
@@ -54,8 +54,30 @@ Each waiter now remembers the place that it last passed on. Each such move costs
 Every cut walks the whole backlog again, and the room's writes wait for that. Judging cost twice as much for each event in the longer chain, for a reason that is not known.
 
 **Room versions 1 and 2 are not a limit.** Their events usually cite parents with hashes, which prove descent as well as a later version's IDs do. Without a hash, a verdict proves no more about a parent's ID than the waiting event did. And a server can detect a cycle among the events that it holds.
-So a server can do better, and this is the known issue `waiting-link`. Only removing the exclusion is unsafe: on a cycle, a descendant would be pulled ahead of itself without end.
+So a server can do better than the first fix, which left those versions out. Only removing the exclusion is unsafe: on a cycle, a descendant would be pulled ahead of itself without end.
 
 **The six soft failures are the specification's.** It tests an event against the resolved state of the extremities. In all six rooms, Synapse's code refuses each such event by the extremities that the room had then, and none of those was an ancestor of another, or descended from the event.
 The audit assumed that only a state event on another fork can forbid an event. But a fork of messages carries an older state, and resolving that with the newer dropped the sender's join in four rooms. In the other two the sender was out in the current state, and only the event's own merge of forks put them back in.
 `test_a_fork_with_no_state_event_can_soft_fail` asserts the refusals. The audit gains no excuse, as the wider one could hide a failure that a gap caused.
+
+## Cycles in room versions 1 and 2
+
+**Fix.** These versions now order across waiting links too. `rooms/inbox/cycles.py` finds the strongly connected components of the waiting and placed events, and a link on a cycle moves nothing: a cycle has no causal order.
+
+**Why the work ends.** Until something moves, places are fixed, and a waiter is told only of an earlier descendant than it knew. Once something moves, only links on no cycle act, and each wakes only its own ancestors.
+A pulled event lands in its descendant's slot, so the walk need not go behind the earliest such slot. A link that arrives during a pause, or an earlier slot, starts the walk again.
+
+| Option that lost, by reasoning | Why |
+|---|---|
+| Refuse only to pull a descendant ahead of itself | Two shown events with two links between them overtake each other without end |
+| Limit the pulls of each link | An honest graph can need more, and a cycle would turn again at every cut |
+| Follow only links whose cited hashes match | A hash may be left out, and a judged link orders without one. The rule that nothing dated after the child's arrival moves holds for both kinds of link |
+
+**Cost.** In these versions, a call that moves an event walks that link's waiting and late ancestors once more. So a long backlog in which every arrival moves an event costs quadratic time in all. That was not timed. Later versions walk nothing.
+
+**Tests.** `test_links_that_wait.py` and the seeded test now cover both versions. `test_cycles_of_chosen_ids_come_to_rest` adds cycles to random rooms. Without the search it fails, at its limit of 50 moves of one event. All ran in one process.
+
+**What the new rooms showed.** Three events stay soft-failed that the audit does not excuse, with and without this fix. They are the known issue `hidden-after-a-gap`.
+
+- Version 1, seed 8, with forks: two events whose own state has their sender joined, though that sender's leave is an ancestor. Sent in order, they pass. Across a gap, `latecomers.ignores_removal` refuses them, and closing the gap does not lift that.
+- Version 2, seed 7, shuffled: one message in a room with no forks, for which both `ignores_removal` and `may_be_backdated` say yes. The cause was not traced further.

@@ -1,6 +1,8 @@
 """First <- link <- last, where the link is a state event that waits in the inbox."""
 # ruff: noqa: F811
 
+from functools import partial
+
 import pytest
 
 from cairn.federation.fetch.shard.releasing import sort_trays
@@ -15,7 +17,14 @@ from tests.federation.test_stranded_messages import (  # noqa: F401
     last_events,
     scene,
 )
-from tests.rooms.room_rig import ADA, Branch, receive
+from tests.rooms.room_rig import ADA, Branch, new_room, receive
+
+
+@pytest.fixture(autouse=True, params=["1", "2", None], ids=["1", "2", "default"])
+def version(request, monkeypatch):
+    if request.param:
+        old_room = partial(new_room, version=request.param)
+        monkeypatch.setattr("tests.federation.test_stranded_messages.new_room", old_room)
 
 
 def topic(branch, also=()):

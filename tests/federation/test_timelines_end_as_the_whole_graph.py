@@ -10,6 +10,8 @@ from functools import partial
 from itertools import count
 
 import pytest
+from msgspec.json import encode
+from msgspec.structs import replace
 
 from cairn.federation.fetch.shard import gaps, releasing, stranding
 from cairn.federation.receive.shard import receiving
@@ -17,12 +19,14 @@ from cairn.protocol.identifiers import server_of
 from cairn.rooms import indexers  # noqa: F401
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.gaps import latecomers
-from cairn.rooms.inbox import built_on
+from cairn.rooms.inbox import built_on, ordering
+from cairn.rooms.inbox.cycles import Cycles
 from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.intake import ingest
 from cairn.rooms.model import Compacted, Verdict
 from cairn.rooms.repair import old_verdicts
 from cairn.rooms.store.record import PLACED, REDACTED
+from cairn.rooms.store.timeline import Timeline
 from cairn.rooms.write import moments
 from tests.oracle import graphs
 from tests.oracle.graphs import LEVELS, MEMBER, Author
@@ -244,13 +248,20 @@ def step_or_defy(author, step=Author.step):
     return None
 
 
+def skip_audit_of_soft_failures(monkeypatch):
+    """The known issue `hidden-after-a-gap`, whose tests make this audit of the same rooms."""
+    monkeypatch.setattr(Delivery, "may_be_soft_failed", lambda *_: True)
+
+
 def release_now(shard, room_id, waiters):
     releasing._release_all(shard, room_id, deque(waiters))
 
 
 @pytest.mark.parametrize("forks", [True, False], ids=["forks", "a line"])
-@pytest.mark.parametrize("version", ["6", "11"])
+@pytest.mark.parametrize("version", ["1", "2", "6", "11"])
 async def test_a_timeline_ends_as_if_nothing_had_been_late(tmp_path, monkeypatch, version, forks):
+    if version == "1" and forks:
+        skip_audit_of_soft_failures(monkeypatch)
     counts = await run_seeds(tmp_path, monkeypatch, version, range(10), forks)
     assert min(counts[case] for case in ("shown early", "bypasses", "drops")) > 2
 
@@ -292,7 +303,8 @@ async def test_a_fork_with_no_state_event_can_soft_fail(tmp_path, monkeypatch, v
     assert forbidden
 
 
-async def test_also_if_the_events_come_shuffled(tmp_path, monkeypatch):
+@pytest.mark.parametrize("version", ["2", "11"])
+async def test_also_if_the_events_come_shuffled(tmp_path, monkeypatch, version):
     def shuffled(story):
         (create, *events), chance = story.events.values(), story.chance
         yield lambda room: room.receive(create)
@@ -300,8 +312,60 @@ async def test_also_if_the_events_come_shuffled(tmp_path, monkeypatch):
             yield partial(story.send, RELAY, event)
             yield story.bypass if chance.random() < 0.15 else story.show
 
+    if version == "2":
+        skip_audit_of_soft_failures(monkeypatch)
     monkeypatch.setattr(Delivery, "steps", shuffled)
-    await run_seeds(tmp_path, monkeypatch, "11", range(8), forks=False)
+    await run_seeds(tmp_path, monkeypatch, version, range(8), forks=False)
+
+
+@pytest.mark.parametrize("version", ["1", "2"])
+async def test_cycles_of_chosen_ids_come_to_rest(tmp_path, monkeypatch, version):
+    """Some events also name a descendant as a parent. Links that are on no cycle still order."""
+    move, stops_at, stops = Timeline.move, Cycles.stops_at, []
+
+    def bounded_move(timeline, number, cursor):
+        assert len(timeline.moves_of(number)) < 50
+        move(timeline, number, cursor)
+
+    def note_stop(*args):
+        stops.append(stops_at(*args))
+        return stops[-1]
+
+    def sort_again(room):
+        moves = room.head.moves
+        if backlog := room.shard.local(Inbox).backlogs.get(room.room_id):
+            backlog.unordered.update(backlog.waiters)
+        ordering.follow_links(room)
+        assert room.head.moves == moves
+
+    def with_cycles(story):
+        (create, *events), chance = story.events.values(), story.chance
+        half = len(events) // 2
+        for at in chance.sample(range(10, half), 4):
+            event, parent = events[at], chance.choice(events[at:half]).event_id
+            pdu = event.pdu()
+            pdu["prev_events"] = [*pdu["prev_events"], [parent, {}]]
+            story.events[event.event_id] = events[at] = replace(
+                event, prev_events=(*event.prev_events, parent), json=encode(pdu)
+            )
+        story.past_cycles = {event.event_id for event in events[half:]}
+        yield lambda room: room.receive(create)
+        for event in events[:10] + chance.sample(events[10:], len(events) - 10):
+            yield from (partial(story.send, RELAY, event), story.show, sort_again)
+
+    def check_timeline(story, room):
+        listed = [entry.event.event_id for entry in whole_timeline(room, limit=100)[0]]
+        assert len(listed) == len(set(listed))
+        assert story.stranded - story.oracle.rejected <= set(listed)
+        story.check_order(room, [name for name in listed if name in story.past_cycles])
+
+    monkeypatch.setattr(Timeline, "move", bounded_move)
+    monkeypatch.setattr(Cycles, "stops_at", note_stop)
+    monkeypatch.setattr(Delivery, "steps", with_cycles)
+    monkeypatch.setattr(Delivery, "check_timeline", check_timeline)
+    monkeypatch.setattr(Delivery, "audit", lambda *_: None)  # A cycle gets no verdict.
+    await run_seeds(tmp_path, monkeypatch, version, range(6), forks=False)
+    assert any(stops)
 
 
 async def test_also_if_only_the_upgrade_lifts_soft_failures(tmp_path, monkeypatch):

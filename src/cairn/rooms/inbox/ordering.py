@@ -4,15 +4,15 @@ An event that is shown behind a gap may have a waiting parent, which leads on to
 Each event that a waiter lacks is told its earliest such descendant, and is placed ahead of that
 when it is judged. Ancestors that have a place already are pulled ahead.
 
-Where senders choose IDs, links may form a cycle, and order nothing: the known issue `waiting-link`.
+Where senders choose IDs, links may form a cycle, which has no causal order. Those move nothing.
 """
 
 from heapq import heappop, heappush
 
 from cairn.protocol.events import Event
-from cairn.protocol.versions import EventIds
 from cairn.rooms.inbox.backlog import Backlog
 from cairn.rooms.inbox.built_on import copy_of
+from cairn.rooms.inbox.cycles import Cycles
 from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.intake.ingest import pull_ancestors
 from cairn.rooms.intake.settling import settle
@@ -41,16 +41,17 @@ def follow_links(room: Room) -> None:
     if backlog.descendants and backlog.ordered_at_cut != room.head.cut:
         backlog.unordered.update(backlog.waiters)
     backlog.ordered_at_cut, moves = room.head.cut, room.head.moves
-    if not room.head.gaps or room.version.event_ids is EventIds.CHOSEN:
+    if not room.head.gaps:
         backlog.unordered.clear()
+    cycles = Cycles(room, backlog)
     while backlog.unordered and room.is_joined:
-        _pass_on(room, backlog)
+        _pass_on(room, backlog, cycles)
     if room.head.moves != moves:
         room.shard.atomically(limit_next_sync, room)
         room.shard.pause()
 
 
-def _pass_on(room: Room, backlog: Backlog) -> None:
+def _pass_on(room: Room, backlog: Backlog, cycles: Cycles) -> None:
     """The earliest descendants go first, so that no chain is walked twice."""
     queue: list[tuple[tuple[bool, Cursor], str]] = []
 
@@ -66,14 +67,14 @@ def _pass_on(room: Room, backlog: Backlog) -> None:
         room.shard.pause()
     while queue:
         if (event_id := heappop(queue)[1]) in backlog.unordered:
-            told = _order_parents(room, backlog, event_id)
+            told = _order_parents(room, backlog, cycles, event_id)
             backlog.unordered.discard(event_id)
             for parent in told:
                 offer(parent)
         room.shard.pause()
 
 
-def _order_parents(room: Room, backlog: Backlog, event_id: str) -> list[str]:
+def _order_parents(room: Room, backlog: Backlog, cycles: Cycles, event_id: str) -> list[str]:
     """Gives the waiting parents that now have an earlier descendant."""
     waiter = backlog.waiters.get(event_id)
     if waiter is None or (copy := copy_of(room, waiter, heeds_acl=False)) is None:
@@ -82,6 +83,8 @@ def _order_parents(room: Room, backlog: Backlog, event_id: str) -> list[str]:
     if not (descendant := _earliest_descendant(room, backlog, event_id)):
         return []
     is_compacted, place = rank = _rank(room, descendant)
+    if cycles.stops_at(copy[1], place):
+        return []
     if not (is_compacted or failures.is_hopeless(failures.write_of(copy[1]))):
         pull_ancestors(room, copy[1], GapFiller(room.shard, room.order, room.events), place)
     told, has_moved, waiter.ordered_by = [], waiter.ordered_by != place, place
