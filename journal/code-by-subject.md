@@ -27,3 +27,13 @@ A few modules in `front/` still declare a shard operation that only they call.
   A duty can be cancelled in the middle of a follow, which the old loops never were. The pushers' first version then ignored the late snapshot, and started no pusher when the shard came back.
   A run of the promises lost a push just after fronts returned. That cause is inferred from the timing, and a test shows it.
 - **No change stream was built.** Its two planned readers do not exist yet, and their designs use messages between shards and filters beside the sealed runs.
+
+## Counts
+
+By `scripts/count`. The later figures include many fixes, the move from Synapse and the continuous backup.
+
+| | 0.5.0 (da98e64b) | Before (61064573) | After (eb0ce2cd) |
+|---|---|---|---|
+| Durations | 516 | 522 | 559 |
+| Jobs | 55 | 50 | 47 |
+| Lines | 84,768 | About 92,000 | 102,398 |

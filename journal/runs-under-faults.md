@@ -70,6 +70,18 @@ In seed 605, remote servers were written off eight times because the outbound lo
 | Seed 301 at 58826b11, `--hosts --everyday 50` | **Failed `delivery` and `everyday`:** 12 events were never sent to a healthy server, and 61 came before a parent |
 | The same at 4196be08 | **Failed `everyday`:** 3 came before a parent. The cause was [thinned replays](owed-until-shown.md) |
 
+### Twelve nodes on one machine
+
+Each had compaction by hand and `--rate 20`, and moved to twelve more nodes on the same 32 cores. The faults were `kill-minority`, `erase`, `move+kill-minority` and `pause-minority`, each of five nodes.
+
+| Run | Verdict |
+|---|---|
+| Seed 605 at 15aebef3, `--everyday 500 --scale 0.02 --processes 3`, with other work on half the cores | All 14 promises held. The cutover's longest wait was 8.5 s |
+| Seed 606 at 1a8e1e14, `--everyday 1000 --scale 0.05 --processes 4 --press`, also with `rolling-restart`, for 886 s at load averages up to 200 | **Failed `answers` twice,** and the other 13 held. A request waited 61.3 s in the cutover. A 401 was the checker's own mistake (below) |
+
+In seed 606 the load's longest sync rose from 4 s to 95 s during and after the rolling restart, while the checker's own clients, which choose a node at random, mostly got prompt replies to sends.
+The load's clients move to the next node when theirs stops, so restarting the nodes in order may gather them all on one. That is a guess.
+
 ### What changed in the checker since 0.5.0
 
 | Change | Effect |
