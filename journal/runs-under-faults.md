@@ -78,6 +78,7 @@ Each had compaction by hand and `--rate 20`, and moved to twelve more nodes on t
 |---|---|
 | Seed 605 at 15aebef3, `--everyday 500 --scale 0.02 --processes 3`, with other work on half the cores | All 14 promises held. The cutover's longest wait was 8.5 s |
 | Seed 606 at 1a8e1e14, `--everyday 1000 --scale 0.05 --processes 4 --press`, also with `rolling-restart`, for 886 s at load averages up to 200 | **Failed `answers` twice,** and the other 13 held. A request waited 61.3 s in the cutover. A 401 was the checker's own mistake (below) |
+| Seed 801 at 7147cd68, with the options of seed 605 | All 14 promises held. The cutover's longest wait was 3.2 s |
 
 In seed 606 the load's longest sync rose from 4 s to 95 s during and after the rolling restart, while the checker's own clients, which choose a node at random, mostly got prompt replies to sends.
 The load's clients move to the next node when theirs stops, so restarting the nodes in order may gather them all on one. That is a guess.
