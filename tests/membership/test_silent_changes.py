@@ -196,3 +196,14 @@ def test_a_join_by_invitation_whose_answer_can_never_fit_is_taken_back(world, se
         fay.put_state(room, "org.example.ballast", {"text": "x" * 60_000}, str(key))
     assert post(ada, room, "join") == 429
     agree(ada, fay, room, "leave")
+
+
+def test_a_knock_is_not_asked_about_while_it_is_on_its_way(home, far):
+    ada, zoe, fay = members(home, home, far)
+    set_rule(fay, room := invited(fay, zoe), "knock")
+    zoe.join(room, far)
+    time_out(far, "/send/", times=4)
+    assert enter(ada, "knock", room, far) == 200
+    zoe.do(room, "leave")
+    agree(zoe, fay, room, "leave")
+    agree(ada, fay, room, "knock")

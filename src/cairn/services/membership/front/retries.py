@@ -21,6 +21,7 @@ from cairn.services.membership.front.driver import Driver
 from cairn.services.membership.front.invites import finish_invite
 from cairn.services.membership.shard import store
 from cairn.services.membership.shard.admission import is_member
+from cairn.services.membership.shard.joining import is_owed
 
 logger = logging.getLogger(__name__)
 
@@ -85,6 +86,8 @@ async def _ask_about(front: Front, user_id: str, doubt: Doubt) -> None:
     held = await call(membership_in, user_id, room_id)
     if held and held.event_id == doubt.invite_id:
         server = doubt.server or server_of(held.sender)
+        if held.membership == "knock" and await call(is_owed, room_id, server):
+            return  # A server that lacks the knock answers as if it had refused it.
         cited = await requests.cited_by(front, server, room_id, user_id)
         has_ended = cited is None or doubt.ending_id in cited
         if not has_ended and (held.membership == "knock" or now_ms() - doubt.heard_ms < DAY_MS):

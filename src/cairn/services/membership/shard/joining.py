@@ -67,6 +67,7 @@ def lag_of(shard: Shard, room_id: str, resident: str, join: Event) -> Lag:
     return Lag.UNJUDGED_AND_BARRING if bars else Lag.UNJUDGED if is_stale else Lag.NONE
 
 
+@operation("membership.is_owed")
 def is_owed(shard: Shard, room_id: str, resident: str) -> bool:
     return DEBTS.get(shard, room_id, resident) is not None or _is_unsent(shard, room_id, resident)
 
