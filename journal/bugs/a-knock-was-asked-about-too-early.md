@@ -5,4 +5,4 @@
 **Cause.** When our last member leaves, we at once ask the room's server about each waiting knock. If that server has not stored the knock yet, it refuses a template for a leave, as it would after refusing the knock.
 Giving a 504 to the four transactions that follow the knock shows this against both Cairn and Synapse.
 
-**The fix, which is not applied yet.** `_ask_about`, in `services/membership/front/retries.py`, must not ask about a knock while `joining.is_owed` is true of that server. With that change, the same case passed against both, once each.
+**Fix.** `_ask_about`, in `services/membership/front/retries.py`, does not ask about a knock while `joining.is_owed` is true of that server. With that change, the same case passed against both, once each.
