@@ -9,9 +9,9 @@ from aetcd import rpc
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import MIN_ETCD_NODE_BUDGET_BYTES, allowances
 from cairn.cluster.deployment.home import Home
-from cairn.node.disk import allocated_bytes
 from cairn.node.etcd.control import Control
 from cairn.runtime.errors import Unavailable
+from cairn.storage.files import allocated_bytes
 from cairn.storage.log import Change
 from tests.node.notes import Notes, healthy
 

@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
-import os
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from cairn.runtime.clock import cpu_s, monotonic_s
+from cairn.storage.files import allocated_bytes
 
 PARTS = ("log", "engines", "vault", "process-logs")
 SET_ASIDE = "set-aside"
@@ -14,17 +15,23 @@ FRESH_S = 0.2
 REST_FACTOR = 20
 """A measurement is reused for this many times as much CPU as it took. Waiting for a busy machine
 is not counted, as that is when the disks fill fastest."""
+LONGEST_REST_S = 1.0
+"""Pacing relies on readings that are under two seconds old."""
+
+Counters = Mapping[str, Callable[[], int]]
+"""For parts that have too many files to walk, and that keep their own count."""
 
 
 class DiskMeter:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        self.counters: Counters = {}
         self._parts: dict[str, int] = {}
         self._stale_at = 0.0
         self._measuring: asyncio.Task[None] | None = None
 
     async def parts(self) -> dict[str, int]:
-        """Waits only a moment for a new measurement, as a large disk takes long to walk."""
+        """Waits only a moment for a new measurement, as a busy disk can be slow to answer."""
         if monotonic_s() > self._stale_at and (not self._measuring or self._measuring.done()):
             self._measuring = asyncio.create_task(self._measure())
         if self._measuring:
@@ -34,31 +41,19 @@ class DiskMeter:
     async def _measure(self) -> None:
         def timed() -> tuple[dict[str, int], float]:
             started = cpu_s()
-            return measure_parts(self._directory), cpu_s() - started
+            return measure_parts(self._directory, self.counters), cpu_s() - started
 
         self._parts, cost_s = await asyncio.to_thread(timed)
-        self._stale_at = monotonic_s() + max(FRESH_S, cost_s * REST_FACTOR)
+        self._stale_at = monotonic_s() + min(max(FRESH_S, cost_s * REST_FACTOR), LONGEST_REST_S)
 
 
-def measure_parts(directory: Path) -> dict[str, int]:
+def measure_parts(directory: Path, counters: Counters | None = None) -> dict[str, int]:
     parts = dict.fromkeys((*PARTS, "other"), 0)
     with contextlib.suppress(FileNotFoundError):
         parts["other"] = directory.stat().st_blocks * 512
         for child in directory.iterdir():
-            if child.name != SET_ASIDE:
+            if counters and child.name in counters:
+                parts[child.name] = counters[child.name]()
+            elif child.name != SET_ASIDE:
                 parts[child.name if child.name in PARTS else "other"] += allocated_bytes(child)
     return parts
-
-
-def allocated_bytes(path: Path) -> int:
-    blocks, waiting = 0, [str(path)]
-    with contextlib.suppress(FileNotFoundError):
-        blocks += path.lstat().st_blocks
-    while waiting:
-        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-            for entry in list(os.scandir(waiting.pop())):
-                with contextlib.suppress(FileNotFoundError):
-                    blocks += entry.stat(follow_symlinks=False).st_blocks
-                    if entry.is_dir(follow_symlinks=False):
-                        waiting.append(entry.path)
-    return blocks * 512

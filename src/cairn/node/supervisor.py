@@ -117,6 +117,7 @@ class Supervisor:
         if self._entry.is_storage:
             files = FragmentFiles(self._directory.vault, self._log_part.before_erasing)
             serve_fragments(self._server, files)
+            self._meter.counters = {self._directory.vault.name: files.usage.read}
             self._scrubber = Scrubber(files, self._directory.path / "scrubbed")
             self._tasks.repeat(self._scrubber.scrub, SCRUB_INTERVAL_S)
             self._server.provide(self._links, echo, is_link_slow, compare_reach)

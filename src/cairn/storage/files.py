@@ -3,7 +3,7 @@
 import ctypes
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -17,6 +17,21 @@ def sync_directory(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def allocated_bytes(path: Path) -> int:
+    """What `du` would say."""
+    blocks, waiting = 0, [str(path)]
+    with suppress(FileNotFoundError):
+        blocks += path.lstat().st_blocks
+    while waiting:
+        with suppress(FileNotFoundError, NotADirectoryError):
+            for entry in list(os.scandir(waiting.pop())):
+                with suppress(FileNotFoundError):
+                    blocks += entry.stat(follow_symlinks=False).st_blocks
+                    if entry.is_dir(follow_symlinks=False):
+                        waiting.append(entry.path)
+    return blocks * 512
 
 
 @contextmanager

@@ -6,10 +6,10 @@ import shutil
 import humanfriendly
 
 from cairn.node.directories import NodeDirectory
-from cairn.node.disk import allocated_bytes
 from cairn.node.etcd.wal import FILE_BYTES
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.storage.files import allocated_bytes
 
 FIRST_REST_S, LAST_REST_S = 1.0, 30.0
 STALL_S = 20.0

@@ -20,6 +20,7 @@ from cairn.storage.files import sync_directory
 from cairn.storage.vault import fragment_format
 from cairn.storage.vault.fragment import Fragment, Stripe, checked_part, split_name
 from cairn.storage.vault.fragment_format import Damaged, file_name, parse_file_name
+from cairn.storage.vault.usage import VaultUsage
 
 logger = logging.getLogger(__name__)
 
@@ -52,6 +53,7 @@ class FragmentFiles:
         self._root = directory
         self._before_erasing = before_erasing
         self._scratch = directory / ".incoming"
+        self.usage = VaultUsage(directory, self._scratch)
         self._listings: Cache[str, _Listing] = Cache(LISTINGS)
         """Only fragments that are durable. Guarded by the folder's lock."""
         self._unreadable: dict[tuple[str, Fragment], tuple[int, int]] = {}
@@ -120,6 +122,7 @@ class FragmentFiles:
 
     async def _scrub_folder(self, folder: str, bytes_per_s: float) -> int:
         damaged = 0
+        await _run(self._readers, self.usage.of(folder).recount)
         for name, fragment in await _run(self._readers, self._inventory, folder):
             length = fragment.stripe.fragment_bytes
             for start in range(0, length or 1, SCRUB_STEP_BYTES):
@@ -166,6 +169,7 @@ class FragmentFiles:
 
     def _store(self, name: str, fragment: Fragment, payload: bytes) -> Fragment:
         folder, leaf = split_name(name)
+        self.usage.wait_for_first_count()
         with self._synced(fragment_format.preamble(name, fragment, payload), payload) as incoming:
             return self._install(incoming, folder, leaf, fragment)
 
@@ -199,9 +203,9 @@ class FragmentFiles:
             if earlier != fragment:
                 return earlier
             if not listing or not directory.exists():
-                directory.mkdir(exist_ok=True)
+                self.usage.of(folder).make_directory()
                 sync_directory(self._root)
-            incoming.rename(directory / file_name(leaf, fragment))
+            self.usage.of(folder).move_in(incoming, file_name(leaf, fragment))
             sync_directory(directory)
             if fragment not in held:
                 listing[leaf] = [*held, fragment]
@@ -255,13 +259,13 @@ class FragmentFiles:
         with self._listing(folder) as listing:
             held = listing.get(leaf, [])
             for fragment in filter(is_unwanted, held):
-                (self._root / folder / file_name(leaf, fragment)).unlink(missing_ok=True)
+                self.usage.of(folder).unlink(file_name(leaf, fragment))
                 self._unreadable.pop((name, fragment), None)
             if kept := [each for each in held if not is_unwanted(each)]:
                 listing[leaf] = kept
             elif listing.pop(leaf, None) and not listing:
                 with suppress(OSError):
-                    (self._root / folder).rmdir()
+                    self.usage.of(folder).remove_directory()
         return kept != held
 
     def _names(self, folder: str) -> list[str]:
