@@ -21,7 +21,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.services.accounts.to_device import deliver_each
 from tests.rigs.local import LocalCluster
 from tests.rigs.migrations import migrate_again
-from tests.rigs.time_passing import pass_time
+from tests.rigs.time_passing import expire_all, pass_time
 
 ADA = "@ada:cairn.test"
 DAY_MS = 86_400_000
@@ -61,7 +61,7 @@ async def test_an_old_inbox_loses_its_oldest(local, monkeypatch):
         await local.call(to_device.deliver_messages, ADA, message, {"A": message}, FAR)
     assert await inbox(local) == [b"1", b"2", b"3", b"4", b"5"]
     advance(monkeypatch, 94 * DAY_MS + DAY_MS // 2)
-    await local.on_shard(0, to_device.expire_messages)
+    await local.on_shard(0, expire_all)
     assert await inbox(local) == [b"5"]
     assert await local.on_shard(0, lambda shard: list(to_device.DELIVERED.under(shard))) == []
 
@@ -69,7 +69,7 @@ async def test_an_old_inbox_loses_its_oldest(local, monkeypatch):
 async def test_an_old_message_stays_while_there_is_space(local, monkeypatch):
     await local.call(to_device.deliver_messages, ADA, b"1", {"A": b"1"}, FAR)
     advance(monkeypatch, 200 * DAY_MS)
-    await local.on_shard(0, to_device.expire_messages)
+    await local.on_shard(0, expire_all)
     assert await inbox(local) == [b"1"]
 
 
@@ -148,10 +148,10 @@ async def test_the_cache_drops_the_least_recently_used_and_never_an_upload(local
 
 async def test_an_upload_that_was_cut_off_is_freed(local, monkeypatch):
     await write(local, "half", is_last=False, uploader=ADA)
-    await local.on_shard(0, writing.expire_unfinished_media)
+    await local.on_shard(0, expire_all)
     assert await local.call(files.media_usage, 0) == files.Usage(40_000, 0)
     advance(monkeypatch, writing.DRAFT_LIFETIME_MS + 1)
-    await local.on_shard(0, writing.expire_unfinished_media)
+    await local.on_shard(0, expire_all)
     assert await local.call(files.media_usage, 0) == files.Usage(0, 0)
     assert await local.on_shard(0, listed_blobs) == {}
 

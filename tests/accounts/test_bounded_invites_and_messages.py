@@ -22,7 +22,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.services.accounts.to_device import deliver_each
 from tests.rigs.local import LocalCluster
 from tests.rigs.migrations import migrate_again
-from tests.rigs.time_passing import pass_time
+from tests.rigs.time_passing import expire_all, pass_time
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import new_room
 
@@ -92,8 +92,7 @@ async def test_a_strangers_invite_is_declined_in_a_month_and_then_goes(local, ad
     seen = {}
     for day in (29, 31, 60, 62):
         advance(day)
-        await local.on_shard(0, reservations.expire_reservations)
-        await local.on_shard(0, memberships.forget_expired_invites)
+        await local.on_shard(0, expire_all)
         row = await local.call(memberships.membership_in, ADA, "!a")
         seen[day] = row and row.membership, await held(local, STRANGERS) > 0
     assert seen == {
@@ -160,7 +159,7 @@ async def test_a_server_uses_all_idle_space_and_then_loses_its_own_oldest(local,
     dropped = (await local.call(to_device.dropped_messages, 0)).count
     assert (dropped <= 2, await inbox(local)) == (True, ["first", *"abcdefghij"[dropped:]])
     advance(93)
-    await local.on_shard(0, to_device.expire_messages)
+    await local.on_shard(0, expire_all)
     assert (await inbox(local), await held(local, TO_DEVICE)) == ([], 0)
 
 

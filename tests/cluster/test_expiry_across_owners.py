@@ -1,12 +1,12 @@
 """What expires must do so even if its shard never stays open for long."""
 
 from cairn.accounts.nonces import spend_nonce
-from cairn.cluster.shard import ages, lifetimes, receipts
+from cairn.cluster.shard import ages, receipts
 from cairn.rooms.actions import transactions
 from cairn.rooms.sync import windows
 from tests.cluster import ledger
 from tests.rigs.local import LocalCluster
-from tests.rigs.time_passing import pass_time
+from tests.rigs.time_passing import expire_all, pass_time
 
 
 async def test_stored_replies_age_across_owners(tmp_path, monkeypatch):
@@ -49,7 +49,7 @@ async def test_rows_go_when_their_own_lifetime_has_passed(tmp_path, monkeypatch)
 
     def sweep(shard):
         ages.save_clock(shard)
-        lifetimes.expire_rows(shard)
+        expire_all(shard)
         names = [name for name, n in numbers.items() if windows.load_window(shard, "@a", name, n)]
         kept.append((names, spend_nonce(shard, "nonce")))
 

@@ -19,7 +19,7 @@ from cairn.rooms.outbox.outbound_rows import DurableEdu
 from cairn.runtime import clock
 from tests.accounts.test_account_retention import ADA, FAR, device
 from tests.rigs.local import LocalCluster
-from tests.rigs.time_passing import pass_time, set_wall_clock
+from tests.rigs.time_passing import expire_all, pass_time, set_wall_clock
 from tests.rigs.waiting import eventually
 from tests.rooms.test_room_compaction import chat
 
@@ -46,7 +46,7 @@ async def send(local, message):
 async def sweep(local):
     await local.on_shard(0, ages.save_clock)
     await local.reopen(0)
-    await local.on_shard(0, to_device.expire_messages)
+    await local.on_shard(0, expire_all)
     await local.on_shard(0, transactions.expire_transactions)
     await local.on_shard(0, transactions.TRANSACTIONS.sweep)
 
@@ -130,5 +130,5 @@ async def test_a_lone_clock_that_stays_wrong_drops_nothing_owed_to_a_server(loca
     await local.on_shard(0, ages.aged_ms)
     pass_time(monkeypatch, 25 * 3600)
     set_wall_clock(monkeypatch, 36 * DAY_S)
-    await local.on_shard(0, absences.drop_stale_edus)
+    await local.on_shard(0, expire_all)
     assert (await local.call(absences.owed_to, "b.test")).edus

@@ -23,6 +23,7 @@ from cairn.rooms.registry import require_room
 from cairn.runtime import clock
 from cairn.runtime.backoff import Backoff
 from tests.rigs.local import LocalCluster
+from tests.rigs.time_passing import expire_all
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
 
@@ -271,7 +272,7 @@ async def test_what_has_waited_too_long_is_dropped_and_asked_for_again(scene):
     await asyncio.sleep(0.01)
     between_ms = clock.now_ms()
     await scene.push("a.test", new)
-    await scene.run(lambda shard: shard.local(Inbox).expire(between_ms))
+    await scene.run(lambda shard: shard.local(Inbox).expire(old.room_id, "a.test", between_ms))
     await eventually(lambda: ("a.test", old.event_id) in scene.asked())
     assert await scene.pull("a.test", old, missing, old)
     await scene.reaches(new)
@@ -290,7 +291,7 @@ async def test_rows_from_format_3_are_read_and_given_a_whole_lifetime(scene):
     await scene.run(as_in_format_3)
     await scene.local.reopen(0)
     await scene.attend()
-    await scene.run(inbox.expire_inbox)
+    await scene.run(expire_all)
     assert await scene.run(lambda shard: held(shard, STRANGERS)) > len(old.json)
     await scene.push("a.test", missing)
     await scene.reaches(old)

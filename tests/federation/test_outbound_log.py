@@ -10,7 +10,6 @@ from cairn.cluster.shard.budget_classes import EVERYONE, OUTBOUND
 from cairn.federation.send.shard.absences import (
     PARKED_EDUS,
     caught_up,
-    drop_stale_edus,
     owed_to,
     without_room,
     write_off,
@@ -22,7 +21,7 @@ from cairn.rooms.outbox.outbound_log import CURSORS, ROWS, OutboundLog
 from cairn.rooms.outbox.outbound_rows import Cursor, DurableEdu, Progress, Push, SentRow
 from cairn.rooms.outbox.subscribers import WINDOW_BYTES
 from tests.rigs.local import LocalCluster
-from tests.rigs.time_passing import pass_time
+from tests.rigs.time_passing import expire_all, pass_time
 from tests.rooms.room_rig import new_room, say
 
 EVERY_LANE = (1 << LANES) - 1
@@ -272,7 +271,7 @@ async def test_a_key_outlasts_30_days_until_space_is_short(local, monkeypatch):
     await local.call(write_off, "b.test", {}, [key := DurableEdu([], b"key", "", "@alice:a.test")])
     pass_time(monkeypatch, 31 * 86_400)
     for kept in [key], []:
-        await local.on_shard(0, drop_stale_edus)
+        await local.on_shard(0, expire_all)
         assert await parked(local, "b.test") == kept
         await local.call(write_off, "c.test", {}, [DurableEdu([], bytes(50_000), "")])
 

@@ -7,7 +7,7 @@ from cairn.cluster.shard.budget_classes import OUTBOUND
 from cairn.federation.send.shard import absences
 from cairn.rooms.outbox.outbound_rows import DurableEdu
 from tests.rigs.local import LocalCluster
-from tests.rigs.time_passing import pass_time
+from tests.rigs.time_passing import expire_all, pass_time
 
 
 @pytest.mark.parametrize(
@@ -19,5 +19,5 @@ async def test_a_parked_message(tmp_path, monkeypatch, days, others_bytes, is_ke
         await local.call(absences.write_off, "b.test", {}, [DurableEdu([], b"key", "")])
         await local.on_shard(0, lambda shard: charge(shard, OUTBOUND, "c.test", others_bytes))
         pass_time(monkeypatch, days * 86_400)
-        await local.on_shard(0, absences.drop_stale_edus)
+        await local.on_shard(0, expire_all)
         assert bool((await local.call(absences.owed_to, "b.test")).edus) == is_kept

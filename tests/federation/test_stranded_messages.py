@@ -17,6 +17,7 @@ from cairn.rooms.views.sight import Sight
 from cairn.runtime import clock
 from tests.federation.test_inbox_trays import NOBODY, Scene, errors, topic_by, verdicts
 from tests.rigs.local import LocalCluster
+from tests.rigs.time_passing import expire_all
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import ADA, BEN, Branch, new_room, receive, say, state_ids, whole_timeline
 
@@ -230,7 +231,7 @@ async def test_what_nobody_has_seen_outlasts_its_lifetime_unless_space_is_short(
     monkeypatch.setattr(inbox, "LIFETIME_MS", -3_600_000)
     if is_crowded:
         monkeypatch.setattr(inbox, "is_crowded", lambda *_: True)
-    await scene.run(inbox.expire_inbox)
+    await scene.run(expire_all)
     left = await scene.run(lambda s: list(s.local(Inbox).events(scene.room_id, "a.test")))
     assert [event.event_id for event in left] == ([] if is_crowded else [name.event_id])
     await scene.push("a.test", missing)
@@ -333,7 +334,7 @@ async def test_they_are_judged_however_they_left_the_inbox(scene, monkeypatch, w
         await in_room(scene, deny)
     elif way == "age":
         monkeypatch.setattr(inbox, "LIFETIME_MS", -3_600_000)
-        await scene.run(inbox.expire_inbox)
+        await scene.run(expire_all)
     else:
         await scene.run(lambda shard: shard.local(Inbox)._drop_shown(scene.room_id))
     await scene.local.reopen(0)

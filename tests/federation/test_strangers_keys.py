@@ -5,7 +5,7 @@ from cairn.cluster.shard.budget_classes import STRANGERS
 from cairn.federation.key_store import PublicKey, store_keys, stored_keys
 from cairn.federation.stranger_keys import keep_known_servers_keys
 from tests.rigs.local import LocalCluster
-from tests.rigs.time_passing import pass_time
+from tests.rigs.time_passing import expire_all, pass_time
 from tests.rooms.room_rig import Branch, new_room, receive
 
 KEYS = {"ed25519:a": PublicKey(bytes(32), 5)}
@@ -23,7 +23,7 @@ async def test_a_strangers_keys_expire_and_a_former_members_do_not(tmp_path, mon
         pass_time(monkeypatch, 31 * 86_400)
         for index in range(2):
             await local.on_shard(index, keep_known_servers_keys)
-            await local.on_shard(index, reservations.expire_reservations)
+            await local.on_shard(index, expire_all)
             assert await local.on_shard(index, lambda s: reservations.held(s, STRANGERS)) == 0
         assert await local.call(stored_keys, "gone.test") == KEYS
         assert await local.call(stored_keys, "stranger.test") == {}

@@ -16,7 +16,7 @@ from cairn.rooms.registry import require_room
 from cairn.rooms.serving import reading
 from tests.federation.pulling_peer import PEER, peer  # noqa: F401
 from tests.federation.test_own_outages import rig  # noqa: F401
-from tests.rigs.time_passing import pass_time
+from tests.rigs.time_passing import expire_all, pass_time
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
 
@@ -79,7 +79,6 @@ async def test_they_arrive_in_order_though_transactions_fail_and_are_then_freed(
     heard,
     monkeypatch,
 ):
-    monkeypatch.setattr(debts, "AFTER_RETURN_MS", 0)
     bodies = [str(number) for number in range(120)]
     room_id, entries = await missed(rig.local, bodies)
     await rig.local.reopen(0)
@@ -87,6 +86,9 @@ async def test_they_arrive_in_order_though_transactions_fail_and_are_then_freed(
     assert heard.contents()[-1] == {"topic": "last"}
 
     def is_freed(shard):
+        if not any(debts.DEBTS.under(shard)):
+            pass_time(monkeypatch, debts.AFTER_RETURN_MS / 1000 + 1)
+        expire_all(shard)
         undelivered.drop_delivered(shard)
         return not held(shard, OUTBOUND, room_id)
 
@@ -242,6 +244,7 @@ async def test_the_parents_of_a_copy_are_served_until_a_while_after_it_was_taken
         return [event.event_id for event in given], len(fetched)
 
     assert await rig.local.on_shard(0, asks) == (list(child.prev_events), 1)
-    monkeypatch.setattr(debts, "AFTER_RETURN_MS", 0)
+    pass_time(monkeypatch, debts.AFTER_RETURN_MS / 1000 + 1)
+    await rig.local.on_shard(0, expire_all)
     assert await rig.local.on_shard(0, asks) == ([], 0)
     assert not await rig.local.on_shard(0, lambda shard: held(shard, OUTBOUND, room_id))

@@ -15,7 +15,7 @@ from tests.federation.test_stranded_messages import (  # noqa: F401
     stays_unseen,
 )
 from tests.rigs.local import LocalCluster
-from tests.rigs.time_passing import pass_time
+from tests.rigs.time_passing import expire_all, pass_time
 from tests.rooms.room_rig import ADA, BEN, Branch, new_room, receive
 
 DAN = "@dan:a.test"
@@ -54,6 +54,6 @@ async def test_where_space_is_short_it_is_kept_for_30_days_and_its_loss_is_logge
         await local.on_shard(0, acknowledge)
         for days, is_kept in ((29, True), (31, False)):
             pass_time(monkeypatch, days * 86_400)
-            await local.on_shard(0, inbox.expire_inbox)
+            await local.on_shard(0, expire_all)
             assert await local.on_shard(0, lambda shard: any(table.under(shard))) == is_kept
     assert f"Dropped 1 events from {origin}" in caplog.text

@@ -13,6 +13,7 @@ from tests.federation.test_stranded_messages import (  # noqa: F401
     is_shown,
     scene,
 )
+from tests.rigs.time_passing import expire_all
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import ADA
 
@@ -76,7 +77,7 @@ async def test_one_that_a_cut_keeps_is_still_judged(scene, monkeypatch):
     await set_state(scene, "m.room.pinned_events", {"pinned": [first.event_id, said.event_id]})
     await scene.run(lambda shard: compact_room(shard, scene.room_id, 0))
     monkeypatch.setattr(inbox, "LIFETIME_MS", -3_600_000)
-    await scene.run(inbox.expire_inbox)
+    await scene.run(expire_all)
     await scene.push("b.test", ban)
     await is_rejected(scene, said)
 

@@ -2,7 +2,7 @@
 
 import time
 
-from cairn.cluster.shard import ages
+from cairn.cluster.shard import ages, lifetimes
 from cairn.runtime import clock
 
 
@@ -14,3 +14,8 @@ def set_wall_clock(monkeypatch, ahead_s):
 def pass_time(monkeypatch, since_start_s):
     set_wall_clock(monkeypatch, since_start_s)
     monkeypatch.setattr(ages, "monotonic_s", lambda: time.monotonic() + since_start_s)
+
+
+def expire_all(shard):
+    for table in lifetimes.expiring_tables():
+        lifetimes.sweep(shard, table)

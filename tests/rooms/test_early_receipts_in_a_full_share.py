@@ -7,7 +7,7 @@ from cairn.rooms.ephemeral import early_receipts
 from cairn.rooms.ephemeral.receipts import receipts_after
 from cairn.rooms.views.updates import Receipt
 from tests.rigs.local import LocalCluster
-from tests.rigs.time_passing import pass_time
+from tests.rigs.time_passing import expire_all, pass_time
 from tests.rooms.conftest import on_shard  # noqa: F401
 from tests.rooms.room_rig import Branch, new_room, receive
 
@@ -18,7 +18,7 @@ async def test_a_receipt_waits_as_long_as_a_join_can(tmp_path, monkeypatch, days
     async with LocalCluster(tmp_path, shards=1) as local:
         await local.on_shard(0, lambda shard: early_receipts.hold(shard, "!room", receipt, True))
         pass_time(monkeypatch, days * 86_400)
-        await local.on_shard(0, early_receipts.expire_early_receipts)
+        await local.on_shard(0, expire_all)
         kept = await local.on_shard(0, lambda s: early_receipts.take(s, "!room", receipt.user_id))
     assert kept == [receipt] * is_kept
 

@@ -7,11 +7,11 @@ from itertools import islice
 import pytest
 
 from cairn.cluster.shard import shard as shard_module
-from cairn.rooms import upkeep
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room
 from cairn.rooms.resolution import pool
 from tests.rigs.local import LocalCluster
+from tests.rigs.time_passing import expire_all, pass_time
 from tests.rooms.room_benchmark import churn
 from tests.rooms.room_rig import ADA, BEN, Branch, full_resolution, new_room, receive, state_ids
 
@@ -61,7 +61,7 @@ async def test_others_write_while_a_long_fork_is_resolved(tmp_path, monkeypatch,
 def test_resolution_reads_redacted_power_levels_whole_for_five_days(on_shard, monkeypatch):
     """Redaction drops `invite` before room version 11, and would let the demoted invite."""
 
-    def invite_survives(shard, name):
+    def invite_survives(shard, name, day):
         room = new_room(shard, "10", name)
         ours = Branch(room)
         receive(room, ours.member(BEN))
@@ -73,14 +73,14 @@ def test_resolution_reads_redacted_power_levels_whole_for_five_days(on_shard, mo
         with room.writing():
             room.send(ADA, "m.room.redaction", {"redacts": levels.event_id})
         assert "invite" not in room.lookup(levels.event_id).entry.event.content
-        upkeep.erase_originals(shard)
+        pass_time(monkeypatch, day * 86_400)
+        expire_all(shard)
         receive(room, theirs.member("@di:cairn.test"))
         return invite.event_id in state_ids(room).values(), room.head.originals
 
     def work(shard):
-        assert invite_survives(shard, "recent") == (False, 1)
-        monkeypatch.setattr(upkeep, "ORIGINALS_KEPT_MS", -1000)
-        assert invite_survives(shard, "old") == (True, 0)
+        assert invite_survives(shard, "recent", 4) == (False, 1)
+        assert invite_survives(shard, "old", 10) == (True, 0)
 
     on_shard(work)
 

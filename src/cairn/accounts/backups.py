@@ -155,7 +155,7 @@ def delete_all_backups(shard: Shard, user_id: str) -> None:
         delete_backup(shard, user_id, backup.version)
 
 
-@job(60.0)
+@job(60.0, queue=DISCARDED.table)
 def empty_discarded_backups(shard: Shard) -> None:
     for key, _ in DISCARDED.under(shard):
         _empty(shard, *parts_of(key, str, int))

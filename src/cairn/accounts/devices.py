@@ -137,7 +137,7 @@ def clear_signed_out(shard: Shard, user_id: str) -> None:
             shard.pause()
 
 
-@job(600.0)
+@job(600.0, queue=SIGNED_OUT.table)
 def finish_sign_outs(shard: Shard) -> None:
     for key, _ in SIGNED_OUT.under(shard):
         clear_signed_out(shard, parts_of(key, str, str)[0])

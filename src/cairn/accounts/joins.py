@@ -9,12 +9,13 @@ import msgspec
 from cairn.accounts.device_lists import OWN_CHANGES
 from cairn.accounts.profiles import MEMBER_FIELDS
 from cairn.accounts.users import refuse_if_deactivated
-from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.budget_classes import WORKING
+from cairn.cluster.shard.lifetimes import expires
 from cairn.cluster.shard.migrating import finish_migration
-from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, parts_of
 from cairn.cluster.tasks.queue import FOLLOW_JOIN, Task, add_task
 
 LONGEST_JOIN_MS = 3_600_000
@@ -36,7 +37,10 @@ class Joined(msgspec.Struct, array_like=True):
     """The fields that the event took from the profile. The client chose the others."""
 
 
-BEGUN = Records(212, "joins under way", _Begun, Retention(Keep.EXPIRES, "An hour.", (WORKING,)))
+_LIFETIME = Lifetime(LONGEST_JOIN_MS, lambda begun: begun.stamp_ms)
+BEGUN = Records(
+    212, "joins under way", _Begun, Retention(Keep.EXPIRES, "An hour.", (WORKING,), _LIFETIME)
+)
 
 
 @operation("accounts.begin_join")
@@ -66,11 +70,8 @@ def devices_may_have_changed(shard: Shard, user_id: str, room_id: str) -> bool:
     return begun is None or (OWN_CHANGES.get(shard, user_id, user_id) or 0) > begun.position
 
 
-@job(LONGEST_JOIN_MS / 6000)
-def forget_old_joins(shard: Shard) -> None:
-    finish_migration(shard, 40)  # It looks here for joins that had no answer.
-    for key, _ in BEGUN.under(shard):
-        begun = BEGUN.get(shard, *parts_of(key, str, str))
-        if begun and begun.stamp_ms < aged_ms(shard) - LONGEST_JOIN_MS:
-            BEGUN.table.delete(shard, key)
-        shard.pause()
+@expires(BEGUN)
+def _forget(shard: Shard, key: bytes, begun: _Begun) -> None:
+    finish_migration(shard, 40)  # It looks here for joins that had no answer, and may pause.
+    if BEGUN.get(shard, *parts_of(key, str, str)) == begun:
+        BEGUN.table.delete(shard, key)

@@ -133,7 +133,7 @@ def reactivate(shard: Shard, user_id: str) -> None:
     put_profile(shard, user_id, decode_object(PROFILES.get(shard, user_id) or b"{}"))
 
 
-@job(86_400.0)
+@job(86_400.0, queue=CLOSING.table)
 def finish_deactivations(shard: Shard) -> None:
     for key, _ in CLOSING.under(shard):
         _empty(shard, *parts_of(key, str))

@@ -19,7 +19,8 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, INVITES, STRANGERS, WORKING, BudgetClass
 from cairn.cluster.shard.import_phase import is_importing
-from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.lifetimes import expires
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import PagedTopic
@@ -410,18 +411,16 @@ for _each in (INVITES, STRANGERS):
     deletes(_each)(partial(_expire_invites, _each))
 
 
-@job(3600.0)
-def forget_expired_invites(shard: Shard) -> None:
-    for key, _ in EXPIRED.under(shard):
-        user_id, room_id = parts_of(key, str, str)
-        known = MEMBERSHIPS.get(shard, user_id, room_id)
-        if known is None or known.position != EXPIRED.get(shard, user_id, room_id):
-            EXPIRED.delete(shard, user_id, room_id)
-        elif known.recorded_ms < ago_ms(shard, EXPIRED_KEPT_MS):
-            _count(shard, user_id, room_id, known, -1)
-            MEMBERSHIPS.delete(shard, user_id, room_id)
-            EXPIRED.delete(shard, user_id, room_id)
-        shard.pause()
+@expires(EXPIRED)
+def _forget_expired_invite(shard: Shard, key: bytes, position: int) -> None:
+    user_id, room_id = parts_of(key, str, str)
+    known = MEMBERSHIPS.get(shard, user_id, room_id)
+    if known is None or known.position != position:
+        EXPIRED.delete(shard, user_id, room_id)
+    elif known.recorded_ms < ago_ms(shard, EXPIRED_KEPT_MS):
+        _count(shard, user_id, room_id, known, -1)
+        MEMBERSHIPS.delete(shard, user_id, room_id)
+        EXPIRED.delete(shard, user_id, room_id)
 
 
 def _store(shard: Shard, user_id: str, room_id: str, membership: Membership) -> None:

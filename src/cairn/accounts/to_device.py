@@ -19,9 +19,19 @@ from cairn.cluster.budget import reservations
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, STRANGERS, TO_DEVICE, BudgetClass
-from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.lifetimes import expires
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, Table, key_of, parts_of
+from cairn.cluster.shard.tables import (
+    Age,
+    Keep,
+    Lifetime,
+    Records,
+    Retention,
+    Table,
+    key_of,
+    parts_of,
+)
 from cairn.cluster.tasks.queue import Task, add_task
 from cairn.protocol.errors import too_large
 from cairn.protocol.identifiers import is_user_id
@@ -78,7 +88,16 @@ MESSAGES = Records(95, "to-device messages", Message, _UNTIL_DELIVERED)
 BY_PAYER = Records(135, "to-device messages by sender", tuple[str, str], _UNTIL_DELIVERED)
 """By class, owner and position: the user and the device."""
 INBOX_SIZES = Records(96, "to-device inbox sizes", int, _UNTIL_DELIVERED)
-DELIVERED = Table(97, "to-device transactions", Retention(Keep.EXPIRES, "One day.", _CLASSES))
+DELIVERED = Table(
+    97,
+    "to-device transactions",
+    Retention(
+        Keep.EXPIRES,
+        "One day.",
+        _CLASSES,
+        Lifetime(TRANSACTION_LIFETIME_MS, lambda row: int.from_bytes(row[:8]), Age.RUNNING),
+    ),
+)
 """Kept beside the recipient, so that a repeat is harmless wherever the first attempt stopped.
 
 A row has the time in 8 bytes, and from format 4 on its `Payer`."""
@@ -405,15 +424,13 @@ def _resize(shard: Shard, user_id: str, device_id: str, change: int) -> None:
         INBOX_SIZES.delete(shard, user_id, device_id)
 
 
-@job(3600.0)
-def expire_messages(shard: Shard) -> None:
-    for key, _ in INBOX_SIZES.under(shard):
+@expires(INBOX_SIZES)
+def _expire_messages(shard: Shard, key: bytes, size: int) -> None:
+    if reservations.is_crowded(shard, TO_DEVICE):
         user_id, device_id = parts_of(key, str, str)
-        if not reservations.is_crowded(shard, TO_DEVICE):
-            break
         _drop_oldest(shard, user_id, device_id, sent_before_ms=ago_ms(shard, MESSAGE_LIFETIME_MS))
-        shard.pause()
-    for key, row in DELIVERED.under(shard):
-        if int.from_bytes(row[:8]) < ago_ms(shard, TRANSACTION_LIFETIME_MS):
-            _forget(shard, key)
-        shard.pause()
+
+
+@expires(DELIVERED)
+def _expire_transaction(shard: Shard, key: bytes, row: bytes) -> None:
+    _forget(shard, key)

@@ -58,7 +58,7 @@ def known_among(shard: Shard, index: int, servers: list[str]) -> list[str]:
     return [server for server in servers if KNOWN_SERVERS.get(shard, server.encode())]
 
 
-@job(600.0)
+@job(600.0, queue=PROVISIONAL.table)
 def keep_known_servers_keys(shard: Shard) -> None:
     names = (parts_of(key, str)[0] for key, _ in PROVISIONAL.under(shard))
     while servers := list(islice(names, SERVERS_PER_CALL)):

@@ -4,6 +4,7 @@ from contextlib import suppress
 from itertools import islice, product
 
 from cairn.cluster.shard.import_phase import is_importing
+from cairn.cluster.shard.lifetimes import expires
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
@@ -19,7 +20,6 @@ from cairn.rooms.room import Room
 from cairn.rooms.store.head import save_head
 from cairn.rooms.store.schema import ORIGINALS, PREFIX_BYTES, STAGED
 from cairn.rooms.write import failures, parking
-from cairn.runtime.clock import now_ms
 from cairn.storage.engine import prefix_end
 
 MERGE_EVENT = "org.matrix.dummy_event"
@@ -32,8 +32,6 @@ MAX_PARKED_STATES = 256
 """So many cost about 4 ms for each event."""
 MAX_GROUND_BYTES = 768 << 10
 """Of JSON on each shard: some 250 rooms, which take about three times that in memory."""
-ORIGINALS_KEPT_MS = 5 * 86_400_000
-"""It leaves two of the seven days for the bytes to go from disk."""
 
 
 @job(1.0)
@@ -124,7 +122,7 @@ def _count_tips(room: Room) -> int:
     return len(room.head.tips) + sum(group.count for group in room.head.parked)
 
 
-@job(1.0, follows_writes=True)
+@job(1.0, follows_writes=True, queue=CORRECTIONS.table)
 def correct_false_states(shard: Shard) -> None:
     """Rooms take turns, and so do each room's writers."""
     put_off = set[bytes]()
@@ -155,20 +153,17 @@ def release_grounds(shard: Shard) -> None:
             room.ground.forget()
 
 
-@job(3600.0)
-def erase_originals(shard: Shard) -> None:
-    for key, row in ORIGINALS.under(shard):
-        if int.from_bytes(row[:8]) < now_ms() - ORIGINALS_KEPT_MS:
-            room = shard.local(OpenRooms).by_prefix(key[:PREFIX_BYTES])
-            with room.writing():
-                ORIGINALS.delete(shard, key)
-                room.head.originals -= 1
-                save_head(shard, room.prefix, room.head)
-                room.resolvers.forget()
-        shard.pause()
+@expires(ORIGINALS)
+def _erase_original(shard: Shard, key: bytes, row: bytes) -> None:
+    room = shard.local(OpenRooms).by_prefix(key[:PREFIX_BYTES])
+    with room.writing():
+        ORIGINALS.delete(shard, key)
+        room.head.originals -= 1
+        save_head(shard, room.prefix, room.head)
+        room.resolvers.forget()
 
 
-@job(10.0)
+@job(10.0, queue=STAGED)
 def clear_finished_imports(shard: Shard) -> None:
     """It also finishes an import that an earlier owner had begun to make current."""
     start = b""

@@ -34,7 +34,7 @@ def evict_media(shard: Shard, index: int, wanted_bytes: int, used_before_ms: int
     return freed
 
 
-@job(5.0)
+@job(5.0, queue=CACHED.table)
 def trim_media_cache(shard: Shard) -> None:
     if not (cached := media_usage(shard, shard.index).cached):
         return

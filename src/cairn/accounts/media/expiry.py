@@ -12,7 +12,6 @@ from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
-from cairn.runtime.clock import monotonic_s
 
 PASS_INTERVAL_S = 3600.0
 
@@ -30,18 +29,14 @@ def delete_uploads(shard: Shard, user_id: str, before_ms: int) -> None:
         shard.pause()
 
 
-class _LastPass:
-    def __init__(self, shard: Shard) -> None:
-        self.at = -math.inf
-
-
 @job(10.0)
-def expire_uploads(shard: Shard) -> None:
+def expire_uploads(shard: Shard) -> float:
     """Once an hour, from when every node has a limit."""
-    own, last = shard.settings.of(MediaSettings).upload_lifetime_s(), shard.local(_LastPass)
-    lifetime_s = agreed(cluster_of(shard), "media.max_age", own)
-    if lifetime_s < math.inf and monotonic_s() > last.at + PASS_INTERVAL_S:
-        with shard.in_background():
-            for user_id in holders(shard, budget_classes.UPLOADS):
-                delete_uploads(shard, user_id, aged_ms(shard) - int(lifetime_s * 1000))
-        last.at = monotonic_s()
+    if (own := shard.settings.of(MediaSettings).upload_lifetime_s()) == math.inf:
+        return math.inf
+    if (lifetime_s := agreed(cluster_of(shard), "media.max_age", own)) == math.inf:
+        return 0.0
+    with shard.in_background():
+        for user_id in holders(shard, budget_classes.UPLOADS):
+            delete_uploads(shard, user_id, aged_ms(shard) - int(lifetime_s * 1000))
+    return PASS_INTERVAL_S

@@ -17,7 +17,7 @@ from cairn.cluster.shard.blobs import condemn_blob
 from cairn.cluster.shard.budget_classes import BudgetClass
 from cairn.cluster.shard.operations import operation, shard_of
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, parts_of
 from cairn.runtime.clock import now_ms
 from cairn.storage.vault.placement import DISK_BLOCK_BYTES
 
@@ -101,11 +101,17 @@ QUARANTINED_CONTENT = Records(
     226, "quarantined content", bool, Retention(Keep.FLOOR, "Until lifted, on every shard.")
 )
 """By digest, in hexadecimal."""
+RESERVATION_LIFETIME_MS = 86_400_000
 RESERVED = Records(
     125,
     "reserved media IDs",
     tuple[str, int],
-    Retention(Keep.EXPIRES, "One day.", (budget.WORKING,)),
+    Retention(
+        Keep.EXPIRES,
+        "One day.",
+        (budget.WORKING,),
+        Lifetime(RESERVATION_LIFETIME_MS, lambda row: row[1] - RESERVATION_LIFETIME_MS),
+    ),
 )
 """By medium: who may upload it, and until when."""
 

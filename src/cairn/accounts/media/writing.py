@@ -7,6 +7,7 @@ from cairn.accounts.media.files import (
     FILES,
     ORIGINAL,
     QUARANTINED,
+    RESERVATION_LIFETIME_MS,
     RESERVED,
     File,
     account_for,
@@ -23,17 +24,17 @@ from cairn.cluster.budget.reservations import (
     make_room,
     most_for_one,
 )
-from cairn.cluster.shard.ages import aged_ms
+from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.blobs import publish_blob, store_blob
 from cairn.cluster.shard.budget_classes import WORKING
-from cairn.cluster.shard.operations import command, job, operation
+from cairn.cluster.shard.lifetimes import expires
+from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.tables import Age, Keep, Lifetime, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError, forbidden, not_found, retry_later, too_large
 from cairn.runtime.clock import now_ms
 
 DRAFT_LIFETIME_MS = 600_000
-RESERVATION_LIFETIME_MS = 86_400_000
 MAX_RESERVATIONS = 10
 FULL_RETRY_MS = 60_000
 
@@ -53,7 +54,12 @@ DRAFTS = Records(
     126,
     "unfinished media",
     File,
-    Retention(Keep.EXPIRES, "Ten minutes after the last chunk.", (WORKING,)),
+    Retention(
+        Keep.EXPIRES,
+        "Ten minutes after the last chunk.",
+        (WORKING,),
+        Lifetime(DRAFT_LIFETIME_MS, lambda file: file.used_ms, Age.AT_MOST),
+    ),
 )
 RESERVATIONS = Records(
     127, "reservations by user", int, Retention(Keep.EXPIRES, "One day.", (WORKING,))
@@ -75,7 +81,7 @@ def write_chunk(
         file.promised += lacking
         _add_overhead(shard, file, overhead)
         overhead = 0
-        file.used_ms = now_ms()
+        file.used_ms = stamp_ms(shard)
         DRAFTS.put(shard, draft.draft_id, value=file)
         shard.pause()
     if data:
@@ -93,7 +99,7 @@ def write_chunk(
         account_for(shard, file.uploader, kept - file.promised)
         file.promised, file.digest = kept, draft.file.digest
         return _finish(shard, draft.medium, draft.variant, file)
-    file.used_ms = now_ms()
+    file.used_ms = stamp_ms(shard)
     DRAFTS.put(shard, draft.draft_id, value=file)
     return None
 
@@ -129,17 +135,14 @@ def check_reservation(shard: Shard, index: int, medium: str, user_id: str) -> No
         raise forbidden("That media ID is someone else's")
 
 
-@job(DRAFT_LIFETIME_MS / 10_000)
-def expire_unfinished_media(shard: Shard) -> None:
-    for key, _ in DRAFTS.under(shard):
-        [draft_id] = parts_of(key, str)
-        if (file := DRAFTS.get(shard, draft_id)) and file.used_ms < now_ms() - DRAFT_LIFETIME_MS:
-            abandon_draft(shard, shard.index, draft_id)
-        shard.pause()
-    for key, (user_id, until_ms) in RESERVED.under(shard):
-        if until_ms <= aged_ms(shard):
-            _unreserve(shard, user_id, *parts_of(key, str))
-        shard.pause()
+@expires(DRAFTS)
+def _expire_draft(shard: Shard, key: bytes, file: File) -> None:
+    abandon_draft(shard, shard.index, *parts_of(key, str))
+
+
+@expires(RESERVED)
+def _expire_reservation(shard: Shard, key: bytes, row: tuple[str, int]) -> None:
+    _unreserve(shard, row[0], *parts_of(key, str))
 
 
 def _draft_at(shard: Shard, draft: Draft, number: int) -> File:

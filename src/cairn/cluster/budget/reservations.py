@@ -17,9 +17,17 @@ from cairn.cluster.budget.lending import LENDER, capacity, common_part, set_loan
 from cairn.cluster.outbox import OutboxSender
 from cairn.cluster.shard.ages import ago_ms
 from cairn.cluster.shard.budget_classes import SCRATCH, BudgetClass, shared_classes
+from cairn.cluster.shard.lifetimes import expires
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Retention, Table, key_of, key_of_texts, parts_of
+from cairn.cluster.shard.tables import (
+    Keep,
+    Retention,
+    Table,
+    key_of,
+    key_of_texts,
+    parts_of,
+)
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
@@ -311,11 +319,11 @@ def review_loans(shard: Shard) -> None:
     shard.local(Ledger).review()
 
 
-@job(3600.0)
-def expire_reservations(shard: Shard) -> None:
+@expires(HELD)
+def _expire_by_class(shard: Shard, key: bytes, size: bytes) -> None:
+    name, owner = parts_of(key, str, str)
     for budget_class, deleters in DELETERS.items():
-        if budget_class.lifetime_ms is not None:
-            for owner in holders(shard, budget_class):
-                for delete in deleters:
-                    delete(shard, owner, ago_ms(shard, budget_class.lifetime_ms))
-                    shard.pause()
+        if budget_class.name == name and budget_class.lifetime_ms is not None:
+            for delete in deleters:
+                delete(shard, owner, ago_ms(shard, budget_class.lifetime_ms))
+                shard.pause()

@@ -4,7 +4,6 @@ import asyncio
 import logging
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from math import inf
 
 from cairn.cluster import directory
@@ -22,7 +21,6 @@ from cairn.cluster.shard.operations import JOBS
 from cairn.cluster.shard.overlay import Overlay
 from cairn.cluster.shard.position_tags import PositionTags
 from cairn.cluster.shard.shard import Host, Shard
-from cairn.cluster.shard.timetable import Timetable
 from cairn.cluster.subscriptions.audience import Audience
 from cairn.net.rpc.peers import remote
 from cairn.runtime.clock import elapsed_s, monotonic_s
@@ -256,10 +254,8 @@ class ShardController:
         shard.local(OutboxSender).resume(self._cluster)
         self.archiver = Archiver(self.holding, self._log, manifest)
         self.archiver.start()
-        timetable = shard.local(Timetable)
         for job in JOBS:
-            is_wanted = timetable.has_new_writes() if job.follows_writes else None
-            timetable.add(partial(shard.run, partial(job.step, shard)), job.interval_s, is_wanted)
+            job.start(shard)
         self.early_calls.start()
 
     def _hold_commits(self, holding: Holding) -> None:

@@ -1,6 +1,6 @@
 """Tables whose older rows live in the vault."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from functools import partial
 
 from cairn.cluster.sealed.blocks import COLUMNS, Codec, Decode
@@ -53,6 +53,10 @@ class SealedTable(Table):
 
     def put(self, shard: Shard, key: bytes, value: bytes) -> None:
         shard.local(self._open_tree).put(key, value)
+
+    def wake_on_first_row(self, shard: Shard, chore: Hashable) -> bool:
+        """Never, as its `put` is on the path of every event and wakes nothing."""
+        return False
 
     def delete(self, shard: Shard, key: bytes) -> None:
         self.tree(shard).delete(key)

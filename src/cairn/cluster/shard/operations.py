@@ -11,16 +11,22 @@ index. Arguments and results cross the wire as MessagePack, typed by their annot
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
+from math import inf
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from xxhash import xxh3_64_intdigest
 
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Table
+from cairn.cluster.shard.timetable import Timetable
 from cairn.net.rpc.connection import UNHURRIED
 from cairn.net.rpc.signature import Signature
 
 P = ParamSpec("P")
 R = TypeVar("R")
+JobStep = Callable[[Shard], float | None]
+J = TypeVar("J", bound=JobStep)
 
 RANDOM_ID_BYTES, SENDER_BYTES = 12, 8
 """Of a command's call ID. If it may be a request's first write, a hash of the sender follows the
@@ -53,9 +59,20 @@ class Operation(Signature[R], Generic[P, R]):
 
 @dataclass(frozen=True, slots=True)
 class Job:
-    step: Callable[[Shard], None]
+    step: JobStep
     interval_s: float
     follows_writes: bool
+    queue: Table | None
+
+    def start(self, shard: Shard) -> None:
+        timetable = shard.local(Timetable)
+        is_wanted = timetable.has_new_writes() if self.follows_writes else None
+        run = partial(shard.run, partial(self._run, shard))
+        timetable.add(run, self.interval_s, is_wanted, key=self.step)
+
+    def _run(self, shard: Shard) -> float | None:
+        sleep_s = self.step(shard)
+        return inf if self.queue and self.queue.wake_on_first_row(shard, self.step) else sleep_s
 
 
 OPERATIONS: dict[str, Operation[Any, Any]] = {}
@@ -103,18 +120,25 @@ def unhurried(declared: Operation[P, R]) -> Operation[P, R]:
 
 
 def job(
-    interval_s: float, follows_writes: bool = False
-) -> Callable[[Callable[[Shard], None]], Callable[[Shard], None]]:
+    interval_s: float, follows_writes: bool = False, queue: Table | None = None
+) -> Callable[[J], J]:
     """Run on every shard as an operation: when it opens, and then with this rest between runs.
 
+    A job sleeps while its `queue` is empty. It may also return the seconds for which nothing is
+    due, up to infinity. Whatever makes work due sooner must then call `wake`.
     One that `follows_writes` rests for some seconds more while nothing is written.
     """
 
-    def register(step: Callable[[Shard], None]) -> Callable[[Shard], None]:
-        JOBS.append(Job(step, interval_s, follows_writes))
+    def register(step: J) -> J:
+        JOBS.append(Job(step, interval_s, follows_writes, queue))
         return step
 
     return register
+
+
+def wake(shard: Shard, step: JobStep) -> None:
+    """Have a job run within its interval, even if it has said that nothing is due."""
+    shard.local(Timetable).wake(step)
 
 
 def shard_of(key: str | int, shard_count: int) -> int:

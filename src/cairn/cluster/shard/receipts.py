@@ -50,7 +50,7 @@ def _stored_reply(shard: Shard, call_id: bytes) -> bytes | None:
     return REPLIES.get(shard, b"\0" + call_id) or REPLIES.get(shard, b"\1" + call_id)
 
 
-@job(GENERATION_S / 8)
+@job(GENERATION_S / 8, queue=REPLIES)
 def expire_replies(shard: Shard) -> None:
     generations = shard.local(_Generations)
     if (age_s := int(monotonic_s() - generations.began)) < GENERATION_S:
@@ -63,6 +63,8 @@ def expire_replies(shard: Shard) -> None:
         shard.pause()
     if REPLIES.scan(shard, generations.current, generations.current + b"\xff" * 32, 1):
         generations.current = older
-    if (REPLIES.get(shard, _CURRENT) or b"\0") != generations.current:
-        REPLIES.put(shard, _CURRENT, generations.current)
+        REPLIES.put(shard, _CURRENT, older)
+    elif REPLIES.get(shard, _CURRENT):  # Empty the table, so that this job sleeps.
+        generations.current = b"\0"
+        REPLIES.delete(shard, _CURRENT)
     generations.began = monotonic_s()

@@ -151,6 +151,8 @@ class Shard:
         """Time spent in its operations."""
         self.before_cut: Callable[[], None] | None = None
         """It may add writes to each batch."""
+        self.awaiting_rows: dict[bytes, set[Hashable]] = {}
+        """By the prefix of an empty table: the recurring work that sleeps until it has a row."""
         self._loop = asyncio.get_running_loop()
         self._in_flight: deque[Batch] = deque()
         self._alone: greenlet | None = None

@@ -1,7 +1,7 @@
 """Tables: named key ranges of a shard. Declaring one is all it takes to replicate and move it."""
 
 import enum
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -9,6 +9,7 @@ import msgspec
 
 from cairn.cluster.shard.budget_classes import FLOOR, HISTORY, BudgetClass
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.timetable import Timetable
 from cairn.storage.engine import Row, prefix_end
 
 T = TypeVar("T")
@@ -34,13 +35,22 @@ class Keep(enum.Enum):
 _LASTING = {Keep.FLOOR: (FLOOR,), Keep.COMPACTED: (HISTORY,)}
 
 
+class Age(enum.Enum):
+    """How a row's age is counted when the time of day jumps, as after a long stop. See `ages`."""
+
+    AT_LEAST = "without the jump, until that is believed: for a limit that is a date"
+    AT_MOST = "with the jump: for what must not be kept too long"
+    RUNNING = "never with the jump: for what is queued"
+
+
 @dataclass(frozen=True, slots=True)
 class Lifetime:
-    """`lifetimes` deletes a row once it is this old."""
+    """`lifetimes` expires a row once it is this old."""
 
     ms: int
     stamp_of: Callable[[Any], int]
     """The `stamp_ms` in a decoded row."""
+    age: Age = Age.AT_LEAST
     is_oldest_first: bool = False
     """The keys are in order of age, so a sweep ends at the first young row."""
 
@@ -116,6 +126,16 @@ class Table:
 
     def put(self, shard: Shard, key: bytes, value: bytes) -> None:
         shard.store.set(self.prefix + key, value)
+        if self.prefix in shard.awaiting_rows:
+            for chore in shard.awaiting_rows.pop(self.prefix):
+                shard.local(Timetable).wake(chore)
+
+    def wake_on_first_row(self, shard: Shard, chore: Hashable) -> bool:
+        """Whether the table is empty. If so, the next `put` wakes that chore of the `Timetable`."""
+        if self.scan(shard, b"", None, 1):
+            return False
+        shard.awaiting_rows.setdefault(self.prefix, set()).add(chore)
+        return True
 
     def delete(self, shard: Shard, key: bytes) -> None:
         shard.store.set(self.prefix + key, None)

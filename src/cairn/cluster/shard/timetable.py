@@ -1,6 +1,6 @@
 """An owned shard's recurring work. One clock serves a whole worker, so an idle shard is cheap."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Hashable
 from dataclasses import dataclass
 from math import inf
 
@@ -10,29 +10,44 @@ from cairn.runtime.clock import monotonic_s
 TICK_S = 0.25
 QUIET_REST_S = 5.0
 
+Step = Callable[[], Awaitable[float | None]]
+"""It may return the seconds for which nothing is due. It then sleeps so long, unless woken."""
+
 
 @dataclass(slots=True)
 class _Chore:
-    step: Callable[[], Awaitable[object]]
+    step: Step
     interval_s: float
     is_wanted: Callable[[], bool] | None
     due_at: float = 0.0
+    rested_at: float = inf
+    """When the interval after the last run ends. Infinite during a run."""
+    is_woken: bool = False
+    """Since the last run began, which may therefore have missed some work."""
 
 
 class Timetable:
     def __init__(self, shard: Shard) -> None:
         self._shard = shard
-        self._chores: list[_Chore] = []
+        self._chores: dict[Hashable, _Chore] = {}
 
     def add(
         self,
-        step: Callable[[], Awaitable[object]],
+        step: Step,
         interval_s: float,
         is_wanted: Callable[[], bool] | None = None,
+        key: Hashable = None,
     ) -> None:
         """Run now, and then after each rest. While it is not wanted, the rest is longer."""
-        self._chores.append(chore := _Chore(step, interval_s, is_wanted))
+        chore = self._chores[key or step] = _Chore(step, interval_s, is_wanted)
         self._start(chore)
+
+    def wake(self, key: Hashable) -> None:
+        """End a chore's sleep. It next runs when it would have if it had never slept."""
+        if (chore := self._chores.get(key)) and not chore.is_woken:
+            chore.is_woken, chore.due_at = True, chore.rested_at
+            if chore.is_wanted is None and chore.rested_at < (now := monotonic_s()):
+                chore.due_at = now + (chore.rested_at - now) % chore.interval_s
 
     def has_new_writes(self) -> Callable[[], bool]:
         """A test of whether the shard was written to since the same test was last made."""
@@ -46,18 +61,22 @@ class Timetable:
         return test
 
     def tick(self, now: float) -> None:
-        for chore in self._chores:
+        for chore in self._chores.values():
             if chore.due_at <= now and (
                 chore.is_wanted is None or chore.is_wanted() or chore.due_at + QUIET_REST_S <= now
             ):
                 self._start(chore)
 
     def _start(self, chore: _Chore) -> None:
-        chore.due_at = inf
+        chore.due_at, chore.rested_at, chore.is_woken = inf, inf, False
         self._shard.tasks.spawn(self._run(chore))
 
     async def _run(self, chore: _Chore) -> None:
+        sleep_s = None
         try:
-            await chore.step()
+            sleep_s = await chore.step()
         finally:
-            chore.due_at = monotonic_s() + chore.interval_s - TICK_S / 2
+            now = monotonic_s()
+            chore.due_at = chore.rested_at = now + chore.interval_s - TICK_S / 2
+            if sleep_s and not chore.is_woken:
+                chore.due_at = max(chore.rested_at, now + sleep_s)

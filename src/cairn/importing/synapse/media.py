@@ -5,9 +5,14 @@ import hashlib
 import re
 from pathlib import Path
 
-from cairn.accounts.media.files import ORIGINAL, charge_for, shard_of_medium
+from cairn.accounts.media.files import (
+    ORIGINAL,
+    RESERVATION_LIFETIME_MS,
+    charge_for,
+    shard_of_medium,
+)
 from cairn.accounts.media.moderation import quarantine, quarantine_content
-from cairn.accounts.media.writing import RESERVATION_LIFETIME_MS, Draft
+from cairn.accounts.media.writing import Draft
 from cairn.cluster.budget.pacing import Lane
 from cairn.cluster.deployment.home import SetupError
 from cairn.importing.shard.media import begin_file, copy_chunk, copy_reservation

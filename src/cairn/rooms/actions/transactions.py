@@ -47,7 +47,7 @@ def remember(shard: Shard, transaction: bytes, event_id: str) -> None:
     TRANSACTIONS.put(shard, transaction, hour + event_id.encode())
 
 
-@job(600.0)
+@job(HOUR_MS / 1000)
 def expire_transactions(shard: Shard) -> None:
     last_ms = LAST_SWEEP.get(shard)
     if last_ms is None:

@@ -134,7 +134,7 @@ def checkpoint_state(
     return page
 
 
-@job(30.0)
+@job(30.0, queue=cutting.UNSWEPT)
 def finish_cuts(shard: Shard) -> None:
     for prefix, _ in cutting.UNSWEPT.under(shard):
         room = shard.local(OpenRooms).by_prefix(prefix)

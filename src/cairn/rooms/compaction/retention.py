@@ -64,7 +64,7 @@ def compact_unless_exempt(
     return done
 
 
-@job(10.0)
+@job(10.0, queue=RULES.table)
 def apply_rules(shard: Shard) -> None:
     """Checkpoints are kept for ever, so a room gets one a day, or one per age limit if less."""
     grace_ms = agreed_history(cluster_of(shard), shard.settings).delivery_grace_ms()

@@ -243,7 +243,7 @@ def _untrack(room: Room, user_id: str) -> None:
         post(room.shard, set_shared, user_id, room.room_id, False)
 
 
-@job(600.0)
+@job(600.0, queue=ENROLLING.table)
 def enrol_members(shard: Shard) -> None:
     """Start tracking the members of large rooms that have just been encrypted.
 

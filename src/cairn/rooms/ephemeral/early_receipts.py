@@ -12,9 +12,9 @@ from cairn.cluster.budget import reservations
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, INBOX, STRANGERS, BudgetClass
-from cairn.cluster.shard.operations import job
+from cairn.cluster.shard.lifetimes import expires
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
+from cairn.cluster.shard.tables import Age, Keep, Lifetime, Records, Retention, key_of, parts_of
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.views.updates import Receipt
 from cairn.runtime.cache import Cache
@@ -44,7 +44,12 @@ WAITING = Records(
     139,
     "receipts awaiting a join",
     _Waiting,
-    Retention(Keep.QUEUE, "Until the reader joins, for up to 30 days.", _CLASSES),
+    Retention(
+        Keep.QUEUE,
+        "Until the reader joins, for up to 30 days.",
+        _CLASSES,
+        Lifetime(LIFETIME_MS, lambda waiting: waiting.since_ms, Age.RUNNING),
+    ),
 )
 """By room and reader."""
 _KNOWN = MemoryClass("rooms with early receipts", 4 * MIB)
@@ -88,22 +93,20 @@ def take(shard: Shard, room_id: str, user_id: str) -> list[Receipt]:
     return waiting.receipts
 
 
-def _drop(shard: Shard, before_ms: int, payer: Payer | None) -> None:
-    for key, _ in WAITING.under(shard):
-        waiting = WAITING.get(shard, *(place := parts_of(key, str, str)))
-        if waiting and waiting.since_ms < before_ms and payer in (None, waiting.payer):
-            take(shard, *place)
-        shard.pause()
-
-
-@job(3600.0)
-def expire_early_receipts(shard: Shard) -> None:
-    _drop(shard, ago_ms(shard, LIFETIME_MS), None)
+@expires(WAITING)
+def _expire(shard: Shard, key: bytes, waiting: _Waiting) -> None:
+    take(shard, *parts_of(key, str, str))
 
 
 def _free(budget_class: BudgetClass, shard: Shard, owner: str, before_ms: int) -> None:
-    if before_ms > ago_ms(shard, LIFETIME_MS):  # The job has dropped anything older.
-        _drop(shard, before_ms, Payer(budget_class.name, owner))
+    if before_ms <= ago_ms(shard, LIFETIME_MS):  # Anything older has expired.
+        return
+    payer = Payer(budget_class.name, owner)
+    for key, _ in WAITING.under(shard):
+        waiting = WAITING.get(shard, *(place := parts_of(key, str, str)))
+        if waiting and waiting.since_ms < before_ms and waiting.payer == payer:
+            take(shard, *place)
+        shard.pause()
 
 
 for _each in _CLASSES:

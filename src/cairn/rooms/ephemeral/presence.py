@@ -237,7 +237,7 @@ def _spread(shard: Shard, known: _Known) -> None:
         _ROOM_PRESENCE.post(shard, [(room_id, (room_id, known.presence)) for room_id in rooms])
 
 
-@job(30.0)
+@job(30.0, queue=PRESENT.table)
 def notice_silence(shard: Shard) -> None:
     for key, _ in PRESENT.table.under(shard):
         (user_id,) = parts_of(key, str)

@@ -2,10 +2,11 @@
 
 from collections import OrderedDict, deque
 from collections.abc import Callable
+from math import inf
 from operator import attrgetter
 
 from cairn.cluster.shard.budget_classes import FLOOR, WORKING
-from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.operations import job, operation, wake
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, key_of_texts, parts_of
 from cairn.protocol.canonical import JsonObject
@@ -213,6 +214,8 @@ def apply_early_receipts(room: Room, changes: list[StateChange]) -> None:
 def _take(room: Room, receipts: list[Receipt]) -> None:
     shard, growth = room.shard, room.shard.local(_Growth)
     count = growth.added.get(room.room_id, 0)
+    if count + len(receipts) >= TRIM_AFTER:
+        wake(shard, trim_receipts)
     if count < TRIM_AFTER and room.room_id not in growth.floods:
         growth.added[room.room_id] = count + len(receipts)
         for receipt in receipts:
@@ -226,7 +229,7 @@ def _take(room: Room, receipts: list[Receipt]) -> None:
 
 
 @job(10.0)
-def trim_receipts(shard: Shard) -> None:
+def trim_receipts(shard: Shard) -> float:
     growth = shard.local(_Growth)
     grown = {room_id for room_id, count in growth.added.items() if count >= TRIM_AFTER}
     for room_id in grown | growth.floods.keys():
@@ -237,6 +240,7 @@ def trim_receipts(shard: Shard) -> None:
             del growth.floods[room_id]
         growth.added.pop(room_id, None)
         _trim(room)
+    return 0.0 if growth.floods else inf
 
 
 def _sort_in(room: Room, flood: _Flood) -> None:

@@ -1,8 +1,9 @@
 """Who is typing. It lives in the owner's memory only, and a new owner tells everyone it ended."""
 
 from dataclasses import dataclass, field
+from math import inf
 
-from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.operations import job, operation, wake
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.subscriptions.hints import Hint
 from cairn.protocol.identifiers import server_of
@@ -30,7 +31,7 @@ class Typists:
     def __init__(self, shard: Shard) -> None:
         self._shard = shard
         self._rooms: dict[str, _Room] = {}
-        self._active: set[str] = set()
+        self.active: set[str] = set()
         self._changed: dict[str, _Room] = {}
         self._opened_at = shard.local(TypingNow).opened_at
 
@@ -59,8 +60,9 @@ class Typists:
             room.deadlines[user_id] = monotonic_s() + min(timeout_ms, MAX_TIMEOUT_MS) / 1000
         if was_typing != (user_id in room.deadlines):
             self._rooms[room_id] = room
-            self._active.add(room_id)
+            self.active.add(room_id)
             self._changed[room_id] = room
+            wake(self._shard, expire_typing)
         return was_typing
 
     def publish(self) -> None:
@@ -72,7 +74,7 @@ class Typists:
     def expire(self) -> list[tuple[str, str]]:
         now = monotonic_s()
         expired: list[tuple[str, str]] = []
-        for room_id in list(self._active):
+        for room_id in list(self.active):
             room = self._rooms[room_id]
             if users := [user for user, deadline in room.deadlines.items() if deadline <= now]:
                 for user_id in users:
@@ -80,7 +82,7 @@ class Typists:
                     expired.append((room_id, user_id))
                 self._publish(room_id, room)
             if not room.deadlines:
-                self._active.remove(room_id)
+                self.active.remove(room_id)
         return expired
 
     def _publish(self, room_id: str, room: _Room) -> None:
@@ -132,10 +134,12 @@ REMOTE_TYPING = Hint("typing", tuple[str, str, bool, int], _receive_typing)
 
 
 @job(1.0)
-def expire_typing(shard: Shard) -> None:
-    for room_id, user_id in shard.local(Typists).expire():
+def expire_typing(shard: Shard) -> float:
+    typists = shard.local(Typists)
+    for room_id, user_id in typists.expire():
         if server_of(user_id) == shard.server_name:
             _tell_servers(shard, room_id, user_id, is_typing=False)
+    return 0.0 if typists.active else inf
 
 
 def _tell_servers(shard: Shard, room_id: str, user_id: str, *, is_typing: bool) -> None:

@@ -23,7 +23,7 @@ from cairn.cluster.budget.reservations import (
 )
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, INBOX, STRANGERS, BudgetClass
-from cairn.cluster.shard.operations import job
+from cairn.cluster.shard.lifetimes import expires
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import (
     Keep,
@@ -276,33 +276,32 @@ class Inbox:
             self._remove(UNVERIFIED, key, row, origin)
             self._resize(room_id, origin, -len(_decode_json(_contents(row))))
 
-    def expire(self, before_ms: int, only: tuple[BudgetClass, str] | None = None) -> None:
-        """Drop what was stored before then by one origin in one class, or else by anyone if it need
-        not be kept. Pauses."""
-        trays = [(r, o) for r, of_room in self._trays.items() for o in of_room]
-        for room_id, origin in (tray for tray in trays if only is None or tray[1] == only[1]):
-            dropped = 0
-            for table in (EVENTS, UNVERIFIED):
-                for key, _ in table.under(self._shard, key_of(room_id, origin)):
-                    row = self._stamped(table, key, room_id, origin)
-                    is_old = row is not None and int.from_bytes(row[1:_STAMP_BYTES]) < before_ms
-                    if row and is_old:
-                        budget_class = _CLASSES[row[0]]
-                        if (
-                            budget_class is only[0]
-                            if only
-                            else not self._is_kept(table, key, budget_class)
-                        ):
-                            self._drop(table, key)
-                            dropped += 1
-                    self._shard.pause()
-            if dropped:
-                logger.warning(
-                    "Dropped %d events from %s in %s that still lacked a parent or a key",
-                    dropped,
-                    origin,
-                    room_id,
-                )
+    def free(self, budget_class: BudgetClass, origin: str, before_ms: int) -> None:
+        """Drop what the origin stored in the class before then. Pauses."""
+        for room_id in [room_id for room_id, of_room in self._trays.items() if origin in of_room]:
+            self.expire(room_id, origin, before_ms, budget_class)
+
+    def expire(
+        self, room_id: str, origin: str, before_ms: int, only: BudgetClass | None = None
+    ) -> None:
+        """Drop a tray's older rows: those of one class, or else all that may go. Pauses."""
+        dropped = 0
+        for table in (EVENTS, UNVERIFIED):
+            for key, _ in table.under(self._shard, key_of(room_id, origin)):
+                row = self._stamped(table, key, room_id, origin)
+                if row and int.from_bytes(row[1:_STAMP_BYTES]) < before_ms:
+                    held_in = _CLASSES[row[0]]
+                    if held_in is only if only else not self._is_kept(table, key, held_in):
+                        self._drop(table, key)
+                        dropped += 1
+                self._shard.pause()
+        if dropped:
+            logger.warning(
+                "Dropped %d events from %s in %s that still lacked a parent or a key",
+                dropped,
+                origin,
+                room_id,
+            )
 
     def note_heard(self, room_id: str, origin: str) -> None:
         tray, now = self._tray(room_id, origin), clock.monotonic_s()
@@ -445,17 +444,17 @@ def _contents(row: bytes) -> bytes:
     return row[_STAMP_BYTES + (_STATE_BYTES if row[0] & _WITH_STATE else 0) :]
 
 
-@job(3600.0)
-def expire_inbox(shard: Shard) -> None:
-    if any(TRAY_BYTES.under(shard)):
-        shard.local(Inbox).expire(ago_ms(shard, LIFETIME_MS))
+@expires(TRAY_BYTES)
+def _expire_tray(shard: Shard, key: bytes, size: int) -> None:
+    room_id, origin = parts_of(key, str, str)
+    shard.local(Inbox).expire(room_id, origin, ago_ms(shard, LIFETIME_MS))
 
 
 @deletes(INBOX)
 def _free_inbox(shard: Shard, owner: str, before_ms: int) -> None:
-    shard.local(Inbox).expire(before_ms, (INBOX, owner))
+    shard.local(Inbox).free(INBOX, owner, before_ms)
 
 
 @deletes(STRANGERS)
 def _free_strangers(shard: Shard, owner: str, before_ms: int) -> None:
-    shard.local(Inbox).expire(before_ms, (STRANGERS, owner))
+    shard.local(Inbox).free(STRANGERS, owner, before_ms)

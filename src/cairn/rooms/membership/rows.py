@@ -2,13 +2,14 @@
 
 import logging
 from collections import Counter, deque
+from math import inf
 
 from msgspec.structs import replace
 
 from cairn.accounts.erasures import erasure_of
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
-from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.operations import job, operation, wake
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.tasks.queue import RETRY_HANDSHAKE, offer_task
@@ -44,6 +45,7 @@ class Schedule:
     """Only in memory, so a new owner tries every row at once."""
 
     def __init__(self, shard: Shard) -> None:
+        self._shard = shard
         self.due: dict[tuple[str, str], tuple[float, int]] = {}
         """By room and member: the time of the next try, and how many there have been."""
         self.sizes: Counter[str] = Counter()
@@ -53,6 +55,11 @@ class Schedule:
             room_id, member = parts_of(key, str, str)
             self.due[room_id, member] = 0.0, 0
             self.count(member, row, 1)
+
+    def begin(self, room_id: str, member: str, at_s: float = 0.0) -> None:
+        """Start a row's tries afresh."""
+        self.due[room_id, member] = at_s, 0
+        wake(self._shard, offer_retries)
 
     def count(self, member: str, row: Row, sign: int) -> None:
         for signed in filter(None, (row.signed, *row.reminders)):
@@ -94,14 +101,14 @@ def save(shard: Shard, room_id: str, member: str, row: Row) -> None:
     is_new = old.is_empty or old.number != row.number
     HANDSHAKES.put(shard, *key, value=(row, stamp_ms(shard) if is_new else since_ms))
     if row.is_awaited:  # The client's front drives it, unless that front has died.
-        schedule.due[key] = monotonic_s() + LIFE_MS / 1000, 0
+        schedule.begin(*key, monotonic_s() + LIFE_MS / 1000)
     elif is_new or old.is_awaited or (old.is_settled and not row.is_settled):
-        schedule.due[key] = 0.0, 0
+        schedule.begin(*key)
 
 
 def retry_now(shard: Shard, room_id: str) -> None:
     for key, _ in HANDSHAKES.under(shard, room_id):
-        shard.local(Schedule).due[room_id, parts_of(key, str)[0]] = 0.0, 0
+        shard.local(Schedule).begin(room_id, parts_of(key, str)[0])
 
 
 def suggest_server(shard: Shard, room_id: str, server: str) -> None:
@@ -128,7 +135,7 @@ def version_of_knock(shard: Shard, room_id: str, user_id: str) -> str | None:
 
 
 @job(RETRY.first_s)
-def offer_retries(shard: Shard) -> None:
+def offer_retries(shard: Shard) -> float:
     due, now_s = shard.local(Schedule).due, monotonic_s()
     for _, key in sorted((at_s, key) for key, (at_s, _) in due.items() if at_s <= now_s):
         shard.pause()
@@ -145,7 +152,8 @@ def offer_retries(shard: Shard) -> None:
         row = read(shard, room_id, member)
         has_move = next_move(row, None) or (row.is_settled and not row.is_empty)
         if has_move and not offer_task(shard, room_id, RETRY_HANDSHAKE, member.encode()):
-            return
+            return 0.0
         if key in due:
             tries = due[key][1] + 1
             due[key] = now_s + RETRY.delay_s(tries), tries
+    return min((at_s for at_s, _ in due.values()), default=inf) - monotonic_s()

@@ -11,11 +11,11 @@ from collections.abc import Iterator
 
 from msgspec import Struct
 
-from cairn.cluster.shard.ages import aged_ms, ago_ms, stamp_ms
+from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, parts_of
 
 OWED_FOR_MS = 30 * DAY_MS
 """How long anything is kept for a server that is away."""
@@ -61,7 +61,12 @@ REPLAYS = Records(245, "replays of rooms", int, _WITH_THE_DEBT)
 A debt for an event that the server refuses lasts for weeks, while it takes all the later ones.
 """
 RETURNS = Records(
-    244, "returned servers", tuple[int, int], Retention(Keep.EXPIRES, "For an hour.", (WORKING,))
+    244,
+    "returned servers",
+    tuple[int, int],
+    Retention(
+        Keep.EXPIRES, "For an hour.", (WORKING,), Lifetime(AFTER_RETURN_MS, lambda row: row[1])
+    ),
 )
 """By room and server: where its debt began, and when it last took some. A stock server answers
 first, and only later asks for the parents of what it took."""
@@ -136,15 +141,6 @@ def _note_return(shard: Shard, room_id: str, server: str) -> None:
     if (first := DEBTS.get(shard, room_id, server)) is not None:
         earlier, _ = RETURNS.get(shard, room_id, server) or (first, 0)
         RETURNS.put(shard, room_id, server, value=(min(first, earlier), stamp_ms(shard)))
-
-
-def forget_returns(shard: Shard) -> None:
-    """Pauses."""
-    for key, _ in RETURNS.under(shard):
-        row = RETURNS.get(shard, *(names := parts_of(key, str, str)))
-        if row and row[1] + AFTER_RETURN_MS <= aged_ms(shard):
-            RETURNS.delete(shard, *names)
-        shard.pause()
 
 
 def essentials_for(

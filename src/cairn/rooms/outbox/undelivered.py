@@ -33,7 +33,7 @@ from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention
 from cairn.protocol.events import redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import ACCEPTED, Entry
-from cairn.rooms.outbox.debts import DEBTS, OWED_FOR_MS, RETURNS, forget_returns
+from cairn.rooms.outbox.debts import DEBTS, OWED_FOR_MS, RETURNS
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.store import schema
 from cairn.rooms.store.record import KEPT
@@ -138,9 +138,8 @@ def follow_redaction(room: StoredRoom, redaction: Entry) -> None:
         _store(shard, copy)
 
 
-@job(10.0)
+@job(10.0, queue=COPIES.table)
 def drop_delivered(shard: Shard) -> None:
-    forget_returns(shard)
     for room_id in _rooms(shard):
         first = None  # Once there is one, it can only rise.
         for key, copy in COPIES.under(shard, room_id):

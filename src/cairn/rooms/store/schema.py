@@ -10,13 +10,15 @@ from itertools import repeat
 
 from cairn.cluster.sealed import SealedTable
 from cairn.cluster.shard.budget_classes import FLOOR, WORKING
-from cairn.cluster.shard.tables import Keep, Retention, Table
+from cairn.cluster.shard.tables import Age, Keep, Lifetime, Retention, Table
 from cairn.rooms.packs import EVENTS
 from cairn.rooms.store.horizon import dead_anchors, dead_records
 
 PREFIX_BYTES = 4
 NUMBER_BYTES = 5
 """In values and cursors."""
+ORIGINALS_KEPT_MS = 5 * 86_400_000
+"""It leaves two of the seven days for the bytes to go from disk."""
 _WIDTHS = repeat(NUMBER_BYTES)
 
 _ROOM = Retention(Keep.FLOOR, "A row for each room.")
@@ -90,7 +92,16 @@ CHECKPOINTS = Table(48, "checkpoints", Retention(Keep.FLOOR, "A row for each cut
 PINS = Table(
     49, "pins", Retention(Keep.EXPIRES, "Until the first cut after its time is up.", (FLOOR,))
 )
-ORIGINALS = Table(52, "redacted auth events", Retention(Keep.EXPIRES, "For five days.", (FLOOR,)))
+ORIGINALS = Table(
+    52,
+    "redacted auth events",
+    Retention(
+        Keep.EXPIRES,
+        "For five days.",
+        (FLOOR,),
+        Lifetime(ORIGINALS_KEPT_MS, lambda row: int.from_bytes(row[:8]), Age.AT_MOST),
+    ),
+)
 """When each was redacted, and its JSON until then."""
 MOVES = Table(53, "moves in the timeline", _HORIZON)
 """By event number: for each move, how many the room had had before it, and the cursor it left."""

@@ -53,7 +53,7 @@ def note_redaction(room: Room, target: Entry, redaction: Entry) -> None:
         shard.call.effects.append(shard.run(lambda: revise_stale_previews(shard)))
 
 
-@job(600.0)
+@job(600.0, queue=STALE.table)
 def revise_stale_previews(shard: Shard) -> None:
     """As a job, it takes up what an earlier owner left unfinished."""
     with shard.lock(STALE):

@@ -8,6 +8,7 @@ fetched may truly be old, and then reaches what was sent while its sender still 
 import msgspec
 from msgspec import Struct
 
+from cairn.cluster.shard.ages import stamp_ms
 from cairn.protocol.events import Event, redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import CREATE, MEMBER
@@ -19,7 +20,6 @@ from cairn.rooms.store.record import AUTH, DISPLACED, KIND, REDACTED, Record
 from cairn.rooms.store.schema import NUMBER_BYTES, ORIGINALS, REDACTED_BY, WAITING_REDACTIONS
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.arrival import Arrival
-from cairn.runtime.clock import now_ms
 
 
 class Claim(Struct, array_like=True):
@@ -96,7 +96,8 @@ def redact(room: StoredRoom, record: Record, event: Event, by: int) -> None:
     REDACTED_BY.put(room.shard, room.events.key(record.number), by.to_bytes(NUMBER_BYTES))
     if record.flags & KIND == AUTH and not is_plain_member_event(event):
         # As in Synapse. Otherwise resolution would depend on when the redaction arrived.
-        ORIGINALS.put(room.shard, room.events.key(record.number), now_ms().to_bytes(8) + event.json)
+        row = stamp_ms(room.shard).to_bytes(8) + event.json
+        ORIGINALS.put(room.shard, room.events.key(record.number), row)
         room.head.originals += 1
 
 

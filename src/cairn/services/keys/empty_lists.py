@@ -60,7 +60,7 @@ def note_fetch(shard: Shard, user_id: str, server: str) -> None:
         FETCHES.put(shard, user_id, server, value=Fetch(version, aged_ms(shard)))
 
 
-@job(5.0)
+@job(5.0, queue=FETCHES.table)
 def follow_up(shard: Shard) -> None:
     for key, _ in FETCHES.under(shard):
         user_id, server = parts_of(key, str, str)

@@ -70,7 +70,7 @@ def show_stranded(shard: Shard, room_id: str) -> None:
     backlog.offered_at = began_s
 
 
-@job(1.0, follows_writes=True)
+@job(1.0, follows_writes=True, queue=unjudged.DUE)
 def judge_stranded(shard: Shard) -> None:
     """From the room's own copy: the inbox's may have gone for space, for age or by an ACL."""
     put_off = set[bytes]()

@@ -18,7 +18,8 @@ from cairn.cluster.budget.reservations import (
 )
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import EVERYONE, OUTBOUND, WORKING
-from cairn.cluster.shard.operations import command, job, operation
+from cairn.cluster.shard.lifetimes import expires
+from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import Topic, key_on_shard
@@ -194,13 +195,10 @@ def seen(shard: Shard, server: str) -> None:
         _save(shard, server, absence, is_news=True)
 
 
-@job(3600.0)
-def drop_stale_edus(shard: Shard) -> None:
-    for key, _ in ABSENCES.under(shard):
-        if not is_crowded(shard, OUTBOUND):
-            return
+@expires(ABSENCES)
+def _drop_stale_edus(shard: Shard, key: bytes, absence: Absence) -> None:
+    if is_crowded(shard, OUTBOUND):
         drop_parked(shard, parts_of(key, str)[0], ago_ms(shard, OWED_FOR_MS))
-        shard.pause()
 
 
 @deletes(OUTBOUND)

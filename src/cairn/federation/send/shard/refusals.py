@@ -67,7 +67,7 @@ def set_aside(shard: Shard, server: str, rooms: list[str], edus: list[DurableEdu
         REFUSED.put(shard, server, name, value=row)
 
 
-@job(FIRST_REST_MS / 3000)
+@job(FIRST_REST_MS / 3000, queue=REFUSED.table)
 def try_again(shard: Shard) -> None:
     due: list[tuple[int, str, str]] = []
     for key, row in REFUSED.under(shard):

@@ -20,7 +20,7 @@ OVERDUE_MS = 30_000
 LIFETIME_MS = 7 * DAY_MS
 
 
-@job(15.0)
+@job(15.0, queue=EXPECTED.table)
 def offer_overdue_invites(shard: Shard) -> None:
     for expected in all_expected(shard):
         event, age_ms = expected.event, now_ms() - expected.since_ms
