@@ -192,7 +192,7 @@ The best design, which is not built: the room's shard refuses a pull whose answe
 It must refuse only once for each such event, or one that is never taken blocks the room, and the sender must give up its current window. Never stepping aside lost for the same reason.
 
 **A proof that did not hold.** It said that no sender can tell a stored push from a dropped one, if Synapse holds the event as an outlier and refuses the three exact questions. That covers only the questions that Cairn asks.
-Synapse takes a pushed event only if every parent is in its timeline. So a sender can push a new child that it gives nobody else, and ask `/event` about that. This case is the known issue `outlier-counts-as-shown` again.
+Synapse takes a pushed event only if every parent is in its timeline. So a sender can push a new child that it gives nobody else, and ask `/event` about that. This case was the known issue `outlier-counts-as-shown` again, until [doubts](bugs/an-outlier-counted-as-shown.md) were kept.
 Such a child adds an event to the room, and needs a member of ours there. The parents in a `/make_leave` template might serve without one. Neither was tried.
 
 ## What no server can avoid

@@ -17,8 +17,8 @@ from cairn.runtime.errors import Unavailable
 from sim.matrix.events import Event
 
 PEER = "b.test"
-QUESTIONS = ["timestamp_to_event", "state_ids", "state", "event_auth", "event", "backfill"]
-QUESTIONS += ["get_missing_events"]
+EXACT = ["timestamp_to_event", "state_ids", "state"]
+QUESTIONS = [*EXACT, "event_auth", "event", "backfill", "get_missing_events"]
 
 
 class Peer:

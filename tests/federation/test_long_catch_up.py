@@ -24,7 +24,7 @@ from cairn.rooms.outbox.outbound_rows import Pdu
 from cairn.rooms.registry import require_room
 from cairn.runtime import clock
 from cairn.runtime.clock import now_ms
-from tests.federation.pulling_peer import PEER, QUESTIONS, peer  # noqa: F401
+from tests.federation.pulling_peer import EXACT, PEER, QUESTIONS, peer  # noqa: F401
 from tests.federation.test_own_outages import is_trimmed, rig  # noqa: F401
 from tests.federation.test_undelivered import is_caught_up, uncut, write_off
 from tests.rigs.waiting import eventually
@@ -313,8 +313,9 @@ async def test_a_server_that_is_stuck_loses_nothing(
 
 
 @pytest.mark.parametrize("only", [None, *QUESTIONS])
-async def test_a_burst_goes_no_faster_than_it_is_stored(rig, peer, only):
+async def test_a_burst_goes_no_faster_than_it_is_stored(rig, peer, monkeypatch, only):
     """Whichever one question its proxy lets through. It fetches nothing, so gives no other sign."""
+    monkeypatch.setattr(refusals, "FIRST_REST_MS", refusals.LONGEST_REST_MS)
     peer.can_pull = peer.needs_parents = False
     peer.hidden = {"version", *QUESTIONS} - {only} if only else set()
     peer.is_working.clear()
@@ -324,7 +325,8 @@ async def test_a_burst_goes_no_faster_than_it_is_stored(rig, peer, only):
     await eventually(lambda: peer.asked > 8 or peer.pushed == len(BODIES))
     peer.is_working.set()
     await eventually(lambda: is_trimmed(rig))
-    assert (peer.bodies(), peer.pushed) == (BODIES, len(BODIES))
+    pushes = 1 if only in (None, *EXACT) else 2
+    assert (peer.bodies(), peer.pushed) == (BODIES, pushes * len(BODIES))
 
 
 async def test_a_burst_goes_to_other_software_with_no_question(rig, peer):

@@ -35,11 +35,16 @@ class Versions(Struct, array_like=True, frozen=True, gc=False):
     set_aside: int = 0
 
 
+class Doubt(Struct, array_like=True, gc=False):
+    since_ms: int
+    due_ms: int = 0
+
+
 class Left(enum.Enum):
     """What remains of a debt after a replay."""
 
     NOTHING = "nothing"
-    SET_ASIDE = "events that were set aside meanwhile"
+    SET_ASIDE = "events that were set aside meanwhile, or are in doubt"
     REPLAY = "more to replay"
 
 
@@ -54,6 +59,10 @@ DEBTS = Records(
     129, "debts of rooms", int, Retention(Keep.QUEUE, "Until the server is caught up.", (WORKING,))
 )
 """By room and server: the number of the first event that the server missed."""
+DOUBTS = Records(
+    640, "events in doubt", Doubt, Retention(Keep.COMPACTED, "Dropped with the event or its copy.")
+)
+"""By room, event number and server. The server holds the event, but perhaps in no timeline."""
 _WITH_THE_DEBT = Retention(Keep.QUEUE, "As long as the debt.", (WORKING,))
 REPLAYS = Records(245, "replays of rooms", int, _WITH_THE_DEBT)
 """Beside a debt: the number from which to replay, or 0 for no replay. With no row, the debt's own.
@@ -117,7 +126,7 @@ def end_replay(shard: Shard, room_id: str, server: str, read: Versions) -> Left:
     if current != read:
         return Left.SET_ASIDE
     settle(shard, room_id, server)
-    return Left.NOTHING
+    return Left.SET_ASIDE if any(doubts_of(shard, room_id, server)) else Left.NOTHING
 
 
 @operation("rooms.debts.settle", is_postable=True)
@@ -135,6 +144,22 @@ def list_unshown(shard: Shard, room_id: str, numbers: list[int]) -> None:
     for number in numbers:
         if number and ESSENTIALS.get(shard, room_id, number) is None:
             ESSENTIALS.put(shard, room_id, number, value=Essential(0, ""))
+
+
+def doubts_of(
+    shard: Shard, room_id: str, server: str, after: int = 0
+) -> Iterator[tuple[int, Doubt]]:
+    """By rising number. Pauses."""
+    for key, doubt in DOUBTS.under(shard, room_id, start=(after + 1,)):
+        number, holder = parts_of(key, int, str)
+        if holder == server:
+            yield number, doubt
+        shard.pause()
+
+
+@operation("debts.has_only_doubts")
+def has_only_doubts(shard: Shard, room_id: str, server: str) -> bool:
+    return any(doubts_of(shard, room_id, server)) and DEBTS.get(shard, room_id, server) is None
 
 
 def _note_return(shard: Shard, room_id: str, server: str) -> None:

@@ -9,7 +9,7 @@ All are charged to the room in `shares.outbound`, and so cost no history.
 import logging
 from collections.abc import Iterator
 from heapq import merge
-from itertools import islice
+from itertools import islice, takewhile
 
 import msgspec
 from msgspec import Struct
@@ -29,11 +29,11 @@ from cairn.cluster.shard.ages import ago_ms
 from cairn.cluster.shard.budget_classes import EVERYONE, OUTBOUND
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention
+from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention, parts_of
 from cairn.protocol.events import redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import ACCEPTED, Entry
-from cairn.rooms.outbox.debts import DEBTS, OWED_FOR_MS, RETURNS
+from cairn.rooms.outbox.debts import DEBTS, DOUBTS, OWED_FOR_MS, RETURNS
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.store import schema
 from cairn.rooms.store.record import KEPT
@@ -61,6 +61,9 @@ class Copy(Struct, array_like=True):
     def size(self) -> int:
         return ROW_BYTES + len(self.entry.event.json)
 
+    def is_owed_from(self, first: int | None) -> bool:
+        return first is not None and first <= max(self.entry.number, self.needed_by)
+
 
 class _Sent(Struct, gc=False):
     sender: str
@@ -78,20 +81,29 @@ _decode_sent = msgspec.json.Decoder(_Sent).decode
 def keep_through(room: StoredRoom, cut: int) -> None:
     """Before a cut is made. Pauses."""
     shard = room.shard
-    if (first := _first_owed(shard, room.room_id)) is None or first > cut:
+    # In this order, since an event is put in doubt before it leaves the log or its debt.
+    first = cut + 1 if (lacked := _first_lacked(shard, room.room_id)) is None else lacked
+    doubted = set(takewhile(cut.__ge__, _doubted(shard, room.room_id, room.head.cut)))
+    if first > cut and not doubted:
         return
     too_old = room.events.last_at_time(ago_ms(shard, OWED_FOR_MS) // 1000)
     numbers = list(_own_events(room, max(first, room.head.cut + 1, too_old + 1), cut))
+    numbers = sorted({*numbers, *(number for number in doubted if number > too_old)})
     space = MOST_OF_SHARE * most_for_one(shard, OUTBOUND)
     # If not all fit, the newest serve those servers that have been away for the shortest time.
     while numbers and space >= 0:
         received_ms = room.events.kept_record(number := numbers.pop()).received_s * 1000
         if (entry := room.entry(number)) and entry.verdict is ACCEPTED and entry.cursor:
-            _store(shard, copy := Copy(received_ms, entry))
+            is_own = server_of(entry.event.sender) == shard.server_name
+            _store(shard, copy := Copy(received_ms, entry, is_own))
             space -= copy.size
             for ancestor in _needed_for(room, entry):
                 _store(shard, copy := Copy(received_ms, ancestor, False, number))
                 space -= copy.size
+        shard.pause()
+    for number in doubted:
+        if COPIES.get(shard, room.room_id, number) is None:
+            DOUBTS.delete_under(shard, room.room_id, number)
         shard.pause()
     _make_room(shard)
 
@@ -121,6 +133,11 @@ def copy_for(room: StoredRoom, server: str, event_id: str) -> Entry | None:
     return _copy_of(room, event_id)
 
 
+def entry_or_copy(room: StoredRoom, number: int) -> Entry | None:
+    copy = COPIES.get(room.shard, room.room_id, number)
+    return room.entry(number) or (copy.entry if copy else None)
+
+
 def uncut(room: StoredRoom, first: int, last: int) -> Iterator[Entry]:
     """Those that need no copy yet, by rising number. Pauses."""
     for number in _own_events(room, first, last):
@@ -144,8 +161,7 @@ def drop_delivered(shard: Shard) -> None:
         first = None  # Once there is one, it can only rise.
         for key, copy in COPIES.under(shard, room_id):
             first = first or _first_owed(shard, room_id)
-            is_owed = first is not None and first <= max(copy.entry.number, copy.needed_by)
-            if is_owed and copy.received_ms > ago_ms(shard, OWED_FOR_MS):
+            if copy.is_owed_from(first) and copy.received_ms > ago_ms(shard, OWED_FOR_MS):
                 break
             _drop(shard, room_id, int.from_bytes(key))
             shard.pause()
@@ -162,6 +178,17 @@ def _free(shard: Shard, room_id: str, before_ms: int) -> None:
 
 
 def _first_owed(shard: Shard, room_id: str) -> int | None:
+    numbers = _first_lacked(shard, room_id), next(_doubted(shard, room_id), None)
+    return min((number for number in numbers if number is not None), default=None)
+
+
+def _doubted(shard: Shard, room_id: str, after: int = 0) -> Iterator[int]:
+    for key, _ in DOUBTS.under(shard, room_id, start=(after + 1,)):
+        yield parts_of(key, int, str)[0]
+        shard.pause()
+
+
+def _first_lacked(shard: Shard, room_id: str) -> int | None:
     """What is in the log may yet become a debt, and leaves the log only once it has."""
     numbers = [shard.local(OutboundLog).oldest_event(room_id)]
     numbers += [number for _, number in DEBTS.under(shard, room_id)]
@@ -209,12 +236,19 @@ def _copy_of(room: StoredRoom, event_id: str) -> Entry | None:
 
 
 def _make_room(shard: Shard) -> None:
-    """The room that holds most gives way, as other servers are likeliest to have its events."""
-    short = set()
+    """First go those that no server is known to lack. Then the room that holds most gives way,
+    as other servers are likeliest to have its events.
+    """
+    short, needed = set(), set[str]()
     while _is_too_much(shard, sum((rooms := _rooms(shard)).values())):
-        room_id = max(rooms, key=rooms.__getitem__)
-        short.add(room_id)
-        for key, _ in islice(COPIES.under(shard, room_id), DROPPED_AT_ONCE):
+        room_id = max(rooms.keys() - needed or rooms, key=rooms.__getitem__)
+        first = _first_lacked(shard, room_id)
+        for key, copy in islice(COPIES.under(shard, room_id), DROPPED_AT_ONCE):
+            if room_id in needed:
+                short.add(room_id)
+            elif copy.is_owed_from(first):
+                needed.add(room_id)
+                break
             _drop(shard, room_id, int.from_bytes(key))
         shard.pause()
     for room_id in short:
@@ -255,5 +289,6 @@ def _store(shard: Shard, copy: Copy) -> None:
 def _drop(shard: Shard, room_id: str, number: int) -> None:
     if copy := COPIES.get(shard, room_id, number):
         COPIES.delete(shard, room_id, number)
+        DOUBTS.delete_under(shard, room_id, number)
         NUMBERS.delete(shard, room_id, copy.entry.event.event_id)
         release(shard, OUTBOUND, room_id, copy.size)

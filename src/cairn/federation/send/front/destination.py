@@ -9,13 +9,14 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from cairn.federation.send.front.parcels import Context, Parcel, mark_delivered
+from cairn.federation.send.front.parcels import Context, Parcel, mark_delivered, tracked
 from cairn.federation.send.front.questions import Questions
 from cairn.federation.send.front.replay import Replay
 from cairn.federation.send.front.transmitter import Transmitter, rest_after
 from cairn.federation.send.front.window import Window
 from cairn.federation.send.shard.absences import caught_up, owed_to, postpone, seal_updates
-from cairn.federation.send.shard.catch_up import owe_rows
+from cairn.federation.send.shard.catch_up import owe_rows, who_is_out
+from cairn.federation.send.shard.doubts import end_doubts, note_doubts
 from cairn.federation.send.shard.key_updates import KeyBatch, close_batch
 from cairn.federation.send.shard.refusals import set_aside
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, how_many_fit, pack_signals
@@ -55,7 +56,8 @@ class Destination:
         self._replays: dict[str, tuple[Replay, asyncio.Task[None]]] = {}
         self._windows: dict[str, tuple[Window, asyncio.Task[None]]] = {}
         self._questions = Questions(context.front, self.server)
-        self._turns = asyncio.Semaphore(SHORT_REPLAYS), asyncio.Semaphore(LONG_REPLAYS)
+        self._questions.on_held = self._push_again
+        self._turns = [asyncio.Semaphore(most) for most in (SHORT_REPLAYS, LONG_REPLAYS, 1)]
         self._absence_version = 0
         self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
         self._has_begun = self._is_stopped = self._must_catch_up = False
@@ -333,6 +335,18 @@ class Destination:
     async def _owe_unshown(self, pdus: list[Pdu]) -> None:
         await self._context.call(list_unshown, pdus[0].event.room_id, [p.number for p in pdus])
         await self._set_aside(pdus)
+
+    async def _push_again(self, held: list[Pdu]) -> None:
+        """They stay in doubt, unless both servers know that no push could show them any more."""
+        call, event, numbers = self._context.call, held[0].event, [pdu.number for pdu in held]
+        names = event.room_id, self.server
+        if any(await call(who_is_out, *names)) and await self._questions.denies_sharing(event):
+            await call(end_doubts, *names, numbers)
+        else:
+            copies, taken = tracked(self._context.parcels(held))
+            self._enqueue(copies)
+            await taken.wait()
+            await call(note_doubts, *names, numbers)
 
     async def _wait_out_absence(self, retry_at: float) -> None:
         self._is_present = False

@@ -1,6 +1,8 @@
 """Asking one server which events it has stored."""
 
 from asyncio import Lock, Semaphore, gather
+from collections.abc import Awaitable, Callable
+from typing import Final, Literal
 
 from cairn.cluster.front import Front
 from cairn.federation.client import REQUESTS_AT_ONCE, Body, Query, endpoint
@@ -15,6 +17,9 @@ NOT_IN_ROOM, BANNED = "not in room", "banned from room"
 """Words of Synapse's own 403s. A proxy's may have the same error code."""
 STILL_JOINING = "UNABLE_DUE_TO_PARTIAL_STATE"
 """The end of the error code with which Synapse refuses until it has a room's whole state."""
+HELD: Final = "held"
+"""The server has the event, but only questions that also count an outlier say so."""
+Answer = bool | Literal["held"] | None
 
 
 class _StillJoining(Exception):
@@ -29,6 +34,8 @@ def _check_joined(answer: JsonObject) -> None:
 class Questions:
     def __init__(self, front: Front, server: str) -> None:
         self.server, self._front = server, front
+        self.on_held: Callable[[list[Pdu]], Awaitable[None]] | None = None
+        """Keeps pushed events owed. It is called before any that is `HELD` passes for shown."""
         self.is_trusted = False
         """Its 200 for a transaction counts as delivery, so it is asked nothing more."""
         self.turns = Semaphore(REQUESTS_AT_ONCE * 3 // 4)
@@ -60,14 +67,17 @@ class Questions:
                         self._software = ""
         return not self.is_trusted
 
-    async def shows(self, event: Event, *, was_pushed: bool = True) -> bool | None:
+    async def shows(self, pdu: Pdu, *, was_pushed: bool = True) -> bool | None:
         """Whether the event is in the server's timeline, or None if every question is refused."""
         try:
-            return await self._shows(event, was_pushed)
+            answer = await self._shows(pdu.event, was_pushed)
         except _StillJoining:
             return False
+        if answer == HELD and self.on_held:
+            await self.on_held([pdu])
+        return None if answer is None else bool(answer)
 
-    async def _shows(self, event: Event, was_pushed: bool) -> bool | None:
+    async def _shows(self, event: Event, was_pushed: bool) -> Answer:
         if self.is_silent or self.is_trusted:
             return self.is_trusted
         room_id, event_id, date = event.room_id, event.event_id, event.origin_server_ts
@@ -88,9 +98,9 @@ class Questions:
             return None
         uri = endpoint("v1/event_auth/{}/{}", room_id, event_id)
         if (is_known := await self._knows(uri, event_id)) is not None:
-            return is_known
+            return is_known and HELD
         if await self._holds(event_id):
-            return True
+            return HELD
         for auth_id in event.auth_events:
             if await self._holds(auth_id):  # So no proxy blocks `/event`.
                 return False
@@ -101,7 +111,7 @@ class Questions:
         ):
             status, found = await self._ask(uri, body)
             if status == 200:
-                return bool(found.get("pdus") or found.get("events"))
+                return bool(found.get("pdus") or found.get("events")) and HELD
         if is_passing_status(first_status) or is_passing_status(status):
             self.is_silent = True
             return False
@@ -111,9 +121,12 @@ class Questions:
 
     async def lacking(self, pdus: list[Pdu], *, was_pushed: bool = True) -> list[Pdu]:
         shown = await gather(*(self.has_judged(pdu.event, was_pushed=was_pushed) for pdu in pdus))
+        held = [pdu for pdu, answer in zip(pdus, shown, strict=True) if answer == HELD]
+        if held and self.on_held:
+            await self.on_held(held)
         return [pdu for pdu, is_shown in zip(pdus, shown, strict=True) if not is_shown]
 
-    async def has_judged(self, event: Event, *, was_pushed: bool = True) -> bool | None:
+    async def has_judged(self, event: Event, *, was_pushed: bool = True) -> Answer:
         """Whether the server shows the event or has rejected it, or None if it does not say."""
         event_id = event.event_id
         try:

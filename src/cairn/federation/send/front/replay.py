@@ -1,6 +1,6 @@
 """Sending a room's debt to one server, in order and a page at a time."""
 
-from asyncio import Semaphore
+from asyncio import Semaphore, sleep
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import count
@@ -9,15 +9,20 @@ from cairn.federation.send.front.parcels import Context, Parcel, in_order, track
 from cairn.federation.send.front.questions import Questions
 from cairn.federation.send.front.transmitter import rest_after
 from cairn.federation.send.shard.catch_up import missed_events
-from cairn.rooms.outbox.debts import Versions, pay
+from cairn.federation.send.shard.doubts import due_doubts, end_doubts
+from cairn.rooms.outbox.debts import Versions, has_only_doubts, pay
 from cairn.rooms.outbox.outbound_rows import Pdu
+
+REPEAT_S = 0.03
+"""For each event in doubt. No answer says when a repeat has left the server's queue."""
 
 
 @dataclass
 class Replay:
     _context: Context
     _questions: Questions
-    _turns: tuple[Semaphore, Semaphore]
+    _turns: list[Semaphore]
+    """For a page of a short debt, of a long one, and of events in doubt."""
     _room_id: str
     _queue: Callable[[list[Parcel], str], None]
     held: list[Parcel]
@@ -39,12 +44,41 @@ class Replay:
     async def run(self, removal: Pdu | None) -> None:
         await self._push(self._context.parcels([removal] if removal else []))
         failures = count(1)
-        while not self._is_live:
+        while True:
             try:
-                async with self._turns[self._is_long]:
-                    await self._take_turn()
+                await self._send_debt()
+                if not self._start:
+                    await self._repeat_doubted()
+                return
             except Exception as error:
                 await rest_after(error, f"Catching {self._questions.server} up", next(failures))
+
+    async def _send_debt(self) -> None:
+        names = self._room_id, self._questions.server
+        if not self._will_read_again and await self._context.call(has_only_doubts, *names):
+            self._queue(self.held, self._room_id)
+            self.held, self._is_live = [], True
+        while not self._is_live:
+            async with self._turns[self._is_long]:
+                await self._take_turn()
+        self.is_retry = False
+
+    async def _repeat_doubted(self) -> None:
+        """Beside the room's window, so that live events do not wait."""
+        call, questions, after = self._context.call, self._questions, 0
+        names = self._room_id, questions.server
+        while True:
+            async with self._turns[-1]:
+                if not (pdus := await call(due_doubts, *names, after)):
+                    return
+                await questions.are_needed()
+                # One question at a time leaves the others to live events.
+                shown = [p for p in pdus if await questions.has_judged(p.event, was_pushed=False)]
+                await call(end_doubts, *names, [pdu.number for pdu in shown])
+                if (held := [pdu for pdu in pdus if pdu not in shown]) and questions.on_held:
+                    await questions.on_held(held)
+                    await sleep(REPEAT_S * len(held))
+                after = pdus[-1].number
 
     async def _take_turn(self) -> None:
         context, questions, self._will_read_again = self._context, self._questions, False
@@ -62,7 +96,7 @@ class Replay:
         pdus = page.pdus
         # Repeats of what it has fetched from other servers would only fill its queue.
         may_ask = pdus and await questions.are_needed()
-        if may_ask and await questions.shows(pdus[-1].event, was_pushed=False):
+        if may_ask and await questions.shows(pdus[-1], was_pushed=False):
             pdus = await questions.lacking(pdus, was_pushed=False)
         parcels = context.parcels(pdus + page.tips)
         if page.has_more:

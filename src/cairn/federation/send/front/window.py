@@ -137,7 +137,7 @@ class Window:
             await POLL.wait(next(polls))
             is_urgent = self._sent < len(self.parcels) or any(p.delivered for p in self.parcels)
             if is_urgent or not questions.turns.locked():
-                is_shown = await questions.shows(pdu.event)
+                is_shown = await questions.shows(pdu)
                 if is_shown or monotonic_s() > resend_at:
                     return is_shown
             self.is_late = True

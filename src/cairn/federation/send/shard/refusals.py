@@ -27,7 +27,7 @@ from cairn.federation.send.shard.absences import (
     PARKED_SUBJECTS,
 )
 from cairn.protocol.canonical import decode_object
-from cairn.rooms.outbox.debts import DEBTS, OWED_FOR_MS, replay_start, settle
+from cairn.rooms.outbox.debts import DEBTS, OWED_FOR_MS, doubts_of, replay_start, settle
 from cairn.rooms.outbox.outbound_rows import DurableEdu
 from cairn.rooms.outbox.undelivered import first_recent
 from cairn.rooms.registry import open_room
@@ -62,9 +62,10 @@ def set_aside(shard: Shard, server: str, rooms: list[str], edus: list[DurableEdu
             row = Refused(stamp_ms(shard), shard.next_position(), item)
             _count(shard, server, row, 1)
         now_ms = aged_ms(shard)
-        row.due_ms = now_ms + min(max(now_ms - row.since_ms, FIRST_REST_MS), LONGEST_REST_MS)
-        row.is_handed_back = False
-        REFUSED.put(shard, server, name, value=row)
+        if row.is_handed_back or not row.due_ms:  # Or a busy room would put its try off for ever.
+            row.due_ms = now_ms + min(max(now_ms - row.since_ms, FIRST_REST_MS), LONGEST_REST_MS)
+            row.is_handed_back = False
+            REFUSED.put(shard, server, name, value=row)
 
 
 @job(FIRST_REST_MS / 3000, queue=REFUSED.table)
@@ -105,6 +106,8 @@ def _follow_up(shard: Shard, server: str, name: str, row: Refused) -> None:
 @operation("refusals.give_up_old_events", is_postable=True)
 def give_up_old_events(shard: Shard, room_id: str, server: str) -> None:
     """A room's events share one row, so the tries begin afresh for any under 30 days old."""
+    if any(doubts_of(shard, room_id, server)):
+        post(shard, set_aside, server, [room_id], [])
     room = open_room(shard, room_id)
     recent = first_recent(room) if room else None
     if (first := DEBTS.get(shard, room_id, server)) is None or replay_start(shard, room_id, server):
