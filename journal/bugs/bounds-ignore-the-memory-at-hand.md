@@ -36,4 +36,13 @@ A process must hold its code, and at least one largest request and reply, so bel
 The best is to state the amount, to say when it is missing, and to lose nothing if a worker dies. `tests/node/test_workers_fit_in_memory.py` and `test_a_front_with_too_little_memory.py` assert that. The proof says that there is such an amount, and not that ours is the least possible.
 
 A second reader, a model, rejected that as a proof that the bug is inherent. A front with 16 MiB to spare has room for a reply of 6 MB, and another server could refuse the third such request, or stream it. Ours dies, because its bound stops falling at 32 MiB: three runs of three after the second fix.
-So `memory-bounds` is open, with its expected failure unchanged, in `tests/known_bugs/limits/test_front_with_less_than_its_floors.py`.
+
+**The third fix** removes that case. Classes that refuse work now fall to 2 MiB as the margin goes, and leave its last 16 MiB alone. With the whole margin spare they get 32 MiB, as before.
+Lower floors cannot be enough, since a front holds a reply about three times over before any class sees it: as a frame, decoded, and as JSON. So a shard announces a reply of over 512 KiB and sends it in a frame of its own.
+If it answers a client's read, and three times its size is not spare, the front skips those bytes as they arrive and answers 429. Writes' replies are never skipped. Shorter pages lost, as they would mend only `/messages`.
+The cost is one small frame and one look at the system's figures, about 0.1 ms, for each large reply. A front that stays that short of memory refuses such a page every time.
+
+The old expected failure passed unchanged, and its checks are now in `test_a_front_with_too_little_memory.py`, with a case of thirty requests at once.
+
+`memory-bounds` stays open for the engines. RocksDB's buffers are sized when it opens, at up to 96 MiB, and a shard worker that cannot get them fails:
+`tests/known_bugs/limits/test_shard_worker_with_no_room_for_its_engines.py`.

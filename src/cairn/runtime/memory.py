@@ -17,9 +17,9 @@ from cairn.protocol.errors import retry_later
 
 KIB, MIB = 1 << 10, 1 << 20
 RETRY_AFTER_MS = 2000
-LEAST_BYTES = 32 * MIB
-"""No class but a cache's is held below this, so the largest request can still be served."""
-LEAST_CACHE_BYTES, LEAST_CACHE_SHARE = 2 * MIB, 1 / 16
+AMPLE_BYTES = 32 * MIB
+"""Enough for the largest request. Work under way gets this much while the process has it."""
+LEAST_BYTES, LEAST_CACHE_SHARE = 2 * MIB, 1 / 16
 
 CLASSES: dict[str, "MemoryClass"] = {}
 """Every class of this process, by name."""
@@ -58,8 +58,8 @@ class MemoryClass:
         self.is_fixed = is_fixed
         """Its weights are far above what is usually taken, so only a real shortage limits it."""
         self._is_needed = is_needed
-        """Its caches hold work under way, which might never end in less than `LEAST_BYTES`."""
-        self.least_bytes = min(limit_bytes, LEAST_BYTES)
+        """Its caches hold work under way, which might never end in less than `AMPLE_BYTES`."""
+        self.least_bytes = min(limit_bytes, AMPLE_BYTES if is_fixed else LEAST_BYTES)
         self.refit: Callable[[], None] | None = None
         """Set for caches. It drops what is over the limit."""
         self.is_counted = True
@@ -70,8 +70,8 @@ class MemoryClass:
         CLASSES[name] = self
 
     def hold_caches(self, refit: Callable[[], None], *, is_counted: bool) -> None:
-        least = max(LEAST_CACHE_BYTES, int(LEAST_CACHE_SHARE * self.most_bytes))
-        self.least_bytes = min(self.most_bytes, LEAST_BYTES if self._is_needed else least)
+        least = max(LEAST_BYTES, int(LEAST_CACHE_SHARE * self.most_bytes))
+        self.least_bytes = min(self.most_bytes, AMPLE_BYTES if self._is_needed else least)
         self.refit, self.is_counted = refit, is_counted
 
     def reserve(

@@ -2,7 +2,8 @@
 
 The classes' own limits add up to more than a small machine has, and few are ever full at once.
 So they are not divided up in advance. Each may grow by a part of what is spare just now.
-When even the margin is being used up, caches give back what they hold.
+When even the margin is being used up, caches give back what they hold, and then work under way is
+refused.
 """
 
 import resource
@@ -10,7 +11,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from cairn.runtime.memory import CLASSES, KIB, MIB, MemoryClass
+from cairn.runtime.memory import AMPLE_BYTES, CLASSES, KIB, MIB, MemoryClass
 
 INTERVAL_S = 0.25
 MARGIN_BYTES = 64 * MIB
@@ -19,6 +20,10 @@ GROWTH_SHARE = 1 / 4
 """Of what is spare, for one class until the next look. Other classes and processes grow too."""
 SHEDDING_STEP_BYTES = 8 * MIB
 """Caches are halved each time that so much more of the margin has gone."""
+RESERVE_BYTES = 16 * MIB
+"""The last of the margin, which is kept for small requests."""
+MARGIN_SHARE = AMPLE_BYTES / (MARGIN_BYTES - RESERVE_BYTES)
+"""Of the rest of the margin, for one class of work under way until the next look."""
 
 PROC, CGROUPS = Path("/proc"), Path("/sys/fs/cgroup")
 
@@ -48,7 +53,16 @@ def _limit(each: MemoryClass, spare: int, must_shed: bool) -> int:
         return held // 2
     if each.is_fixed and spare > MARGIN_BYTES // 2:
         return each.most_bytes
-    return held + int(max(0, spare - MARGIN_BYTES) * GROWTH_SHARE)
+    usual = held + int(max(0, spare - MARGIN_BYTES) * GROWTH_SHARE)
+    if each.refit or each.is_fixed:
+        return usual
+    from_margin = held + int((spare - RESERVE_BYTES) * MARGIN_SHARE)
+    return min(max(usual, AMPLE_BYTES), from_margin)
+
+
+def has_room_for(size: int) -> bool:
+    """For one large allocation that no class counts. It costs a look at the system's figures."""
+    return all(spare - RESERVE_BYTES >= size for spare in _spare_bytes())
 
 
 def total_bytes() -> int | None:

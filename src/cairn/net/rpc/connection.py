@@ -19,10 +19,12 @@ import msgspec
 from msgspec import Raw
 
 from cairn.net.rpc.marker import marker
-from cairn.protocol.errors import MatrixError, too_large
+from cairn.protocol.errors import MatrixError, retry_later, too_large
 from cairn.runtime.abandonment import Abandoned, await_reply, is_abandoned
 from cairn.runtime.batcher import gatherer
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.memory import RETRY_AFTER_MS
+from cairn.runtime.spare_memory import has_room_for
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +34,9 @@ MAX_UNSENT_BYTES = 512 << 20
 FRAME_TARGET_BYTES = 1 << 20
 MAX_MESSAGE_BYTES = MAX_FRAME_BYTES // 2
 """A larger call or reply fails alone. Sent, it could end the connection and every call on it."""
+LARGE_REPLY_BYTES, COPIES_OF_A_REPLY = 512 << 10, 3
+"""A large reply is announced, and has a frame to itself. One to a client's read is skipped unless
+there is memory for it as it arrives, as it is decoded and as it is sent on."""
 LONGEST_CALL_S = 3600.0
 """The deadline of a call that names none, such as checking a room of millions of events."""
 PING_INTERVAL_S = 0.5
@@ -42,7 +47,7 @@ RECALL_POLL_S = 0.02
 """Well under the kernel's shortest rest between two retransmissions, which is 0.4 s."""
 
 _CALL, _REPLY, _REFUSAL, _UNAVAILABLE, _PING, _PONG = range(6)
-_WITHDRAWAL, _WITHDRAWN_CALL, _ABANDONED, _MARKER = range(6, 10)
+_WITHDRAWAL, _WITHDRAWN_CALL, _ABANDONED, _MARKER, _ANNOUNCEMENT = range(6, 11)
 _HEADER = struct.Struct(">BI")
 _LINGER = struct.Struct("ii")
 _TCP_INFO = struct.Struct("xxB")
@@ -62,6 +67,10 @@ _decode_refusal = msgspec.msgpack.Decoder(tuple[int, str, str, dict[str, Any]]).
 
 def pack(value: object) -> Raw:
     return Raw(_encode(value))
+
+
+def _pack_refusal(error: MatrixError) -> Raw:
+    return pack((error.status, error.errcode, error.message, error.extra))
 
 
 def _refusal(body: Raw) -> Exception:
@@ -89,6 +98,9 @@ class Connection(asyncio.Protocol):
         """The far end's calls that are neither answered nor withdrawn, and whom to tell if so."""
         self._withdrawn: set[int] = set()
         """Our own calls that are withdrawn, and may not have arrived."""
+        self._reads: set[int] = set()
+        """Our own calls whose replies may be skipped, as their clients can safely ask again."""
+        self._announced = self._bytes_to_skip = 0
         self._watched_s = 0.0
         self._last_call = self._sent_marker = 0
         self._silent_pings = 0
@@ -115,6 +127,8 @@ class Connection(asyncio.Protocol):
         """
         kind = _WITHDRAWN_CALL if is_abandoned() else _CALL
         number, reply = self._call(kind, name, body, False, patience_s)
+        if is_read:
+            self._reads.add(number)
         try:
             return await await_reply(reply, partial(self._withdraw, number))
         except (asyncio.CancelledError, Unavailable):
@@ -122,6 +136,7 @@ class Connection(asyncio.Protocol):
                 self._send(_WITHDRAWAL, number, "", NOTHING)
             raise
         finally:
+            self._reads.discard(number)
             del reply  # Its error refers to this frame, and would keep the body in a cycle.
 
     def is_awaited(self, number: int) -> bool:
@@ -185,7 +200,12 @@ class Connection(asyncio.Protocol):
             self.refuse(number, RuntimeError(f"A reply of {len(body)} bytes is too large to send"))
         elif number:
             self._awaited.pop(number, None)
+            if is_large := len(body) > LARGE_REPLY_BYTES:
+                self._send(_ANNOUNCEMENT, 0, "", pack(number))
+                self._flush()
             self._send(_REPLY, number, "", body, number < 0)
+            if is_large:
+                self._flush()
 
     def refuse(self, number: int, error: BaseException) -> None:
         self._awaited.pop(number, None)
@@ -196,8 +216,7 @@ class Connection(asyncio.Protocol):
         if not isinstance(error, MatrixError):
             logger.error("A call failed", exc_info=error)
             error = MatrixError(500, "M_UNKNOWN", "Internal server error")
-        fields = (error.status, error.errcode, error.message, error.extra)
-        self._send(_REFUSAL, number, "", pack(fields))
+        self._send(_REFUSAL, number, "", _pack_refusal(error))
 
     def splice(self, number: int, other: "Connection") -> None:
         """Answer a call, and from then on pass all bytes to and from an unused connection."""
@@ -265,18 +284,30 @@ class Connection(asyncio.Protocol):
     def _take_frames(self, messages: list[tuple[int, int, str, Raw]]) -> bool:
         """False if a bad frame follows those that were taken."""
         received = self._received
-        while self.is_open and len(received) >= _HEADER.size:
+        while self.is_open and len(received) >= (1 if self._bytes_to_skip else _HEADER.size):
+            if skipped := min(self._bytes_to_skip, len(received)):
+                del received[:skipped]
+                self._bytes_to_skip -= skipped
+                continue
             version, size = _HEADER.unpack_from(received)
             if version != WIRE_VERSION or size > MAX_FRAME_BYTES:
                 logger.error("Refused a frame of version %d and %d bytes", version, size)
                 return False
             end = _HEADER.size + size
+            number, self._announced = self._announced, 0
+            if number and number in self._reads and not has_room_for(COPIES_OF_A_REPLY * size):
+                busy = retry_later("The server has no room for so large a reply", RETRY_AFTER_MS)
+                messages.append((_REFUSAL, number, "", _pack_refusal(busy)))
+                self._bytes_to_skip = end
+                continue
             if len(received) < end:
                 break
             frame = bytes(memoryview(received)[_HEADER.size : end])
             del received[:end]
             try:
-                messages += _decode_frame(frame)
+                messages += (decoded := _decode_frame(frame))
+                if decoded and decoded[-1][0] == _ANNOUNCEMENT:
+                    self._announced = msgspec.msgpack.decode(messages.pop()[3], type=int)
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
                 logger.error("Refused a malformed frame")
                 return False
