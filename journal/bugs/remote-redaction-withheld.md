@@ -6,12 +6,12 @@
 
 **Cause.** Clients obey any redaction, so one is shown only if its sender has the right. Past the horizon only a copy of the message proves that, and it was asked for once, for 5 s.
 
-**Fix.** The redaction is taken and withheld, and a row says that its target is sought. A front asks again, at doubling intervals of up to an hour, until the sender's server answers or 30 days pass
+**Fix.** The redaction is taken and withheld, and a task is scheduled to seek its target. A front asks again, at doubling intervals of up to an hour, until the sender's server answers or 30 days pass
 (`federation/fetch/front/forgotten_senders.py`). If the copy proves the right, every device gets a stand-in. That also covers a redaction that we fetch, or that a third server relays.
 
 **An option that lost.** 0.5.0 refused the transaction for a minute. That held up all else from the server, and lost the redaction after any longer outage.
 
-**Cost.** A small row for each such redaction, and a call to each shard every 5 s.
+**Cost.** A small row for each such redaction.
 
 ## When no server has the message
 

@@ -12,13 +12,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, Protocol
 
+from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
 from cairn.storage.files import memory_file
 
 logger = logging.getLogger(__name__)
 
 POLL_S = 0.03
-FIRST_REST_S, LAST_REST_S = 0.1, 5.0
+RESTARTS = Backoff(0.1, 5.0)
 SETTLED_S = 10.0
 """A child that lived this long is restarted without delay."""
 MAX_LINE_BYTES = 64 << 10
@@ -94,7 +95,7 @@ class Child:
     async def keep_running(
         self, on_exit: Callable[[int], None] = lambda code: None, first: Process | None = None
     ) -> None:
-        rest_s = FIRST_REST_S
+        rest_s = RESTARTS.first_s
         while self._is_wanted:
             started = monotonic_s()
             code, first = await self.launch(first), None
@@ -102,7 +103,7 @@ class Child:
             if self._is_wanted:
                 logger.warning("%s ended with code %d; starting it again", self.program.name, code)
                 is_settled = monotonic_s() - started > SETTLED_S
-                rest_s = FIRST_REST_S if is_settled else min(rest_s * 2, LAST_REST_S)
+                rest_s = RESTARTS.after(0 if is_settled else rest_s)
                 await asyncio.sleep(rest_s)
 
     async def stop(self, patience_s: float, request: signal.Signals = signal.SIGTERM) -> None:

@@ -23,5 +23,9 @@ class Backoff:
         grown_s = self.first_s * self.factor ** min(failures - 1, _MOST_DOUBLINGS)
         return min(grown_s, self.longest_s) * (1 - self.jitter * chance.random())
 
+    def after(self, last_s: float) -> float:
+        """The delay that follows this one, with no jitter. After 0 comes the first."""
+        return min(max(last_s * self.factor, self.first_s), self.longest_s)
+
     async def wait(self, failures: int) -> None:
         await asyncio.sleep(self.delay_s(failures))

@@ -32,12 +32,17 @@ RETRIES = Backoff(0.5, 300.0)
 _RUNNERS: dict[str, Runner] = {}
 _UNORDERED: set[str] = set()
 _SLOW: set[str] = set()
+_STORED_RETRIES: dict[str, Backoff] = {}
 
 
-def runs(kind: str, *, in_order: bool = True, is_slow: bool = False) -> Callable[[Runner], Runner]:
+def runs(
+    kind: str, *, in_order: bool = True, is_slow: bool = False, retries: Backoff | None = None
+) -> Callable[[Runner], Runner]:
     """Say how a kind of task is done. It must be harmless to repeat, even at the same time.
 
-    Slow kinds, which may all be waiting for dead servers, take turns only with each other.
+    The tasks of a slow kind, which may all be waiting for dead servers, have turns of their own.
+    `retries` is for a kind that may fail for days. Each failure then schedules the task again on
+    its shard. Any other kind rests in its front's memory, so a new front tries it at once.
     """
 
     def register(runner: Runner) -> Runner:
@@ -46,6 +51,8 @@ def runs(kind: str, *, in_order: bool = True, is_slow: bool = False) -> Callable
             _UNORDERED.add(kind)
         if is_slow:
             _SLOW.add(kind)
+        if retries:
+            _STORED_RETRIES[kind] = retries
         return runner
 
     return register
@@ -60,7 +67,7 @@ class TaskRunner:
         self._bells = {key: asyncio.Event() for key in self._keys}
         self._slots = asyncio.Semaphore(MAX_HELD)
         self._turns = asyncio.Semaphore(MAX_RUNNING)
-        self._slow_turns = asyncio.Semaphore(MAX_RUNNING)
+        self._slow_turns = {kind: asyncio.Semaphore(MAX_RUNNING) for kind in _SLOW}
         self._last: dict[tuple[str, str], asyncio.Task[None]] = {}
         self._feed = front.feeds.open(DOORBELL, lambda key, *_: self._ring(key), self._ring)
         front.service(Duties).add(self._watch)
@@ -102,7 +109,7 @@ class TaskRunner:
         call, what = self._front.cluster.call, (pending.kind, pending.subject)
         for failures in count(1):
             try:
-                async with self._slow_turns if pending.kind in _SLOW else self._turns:
+                async with self._slow_turns.get(pending.kind, self._turns):
                     await _RUNNERS[pending.kind](self._front, pending)
                 await call(finish_task, pending.subject, pending.number)
                 return
@@ -111,6 +118,10 @@ class TaskRunner:
                     logger.info("Will try again to %s of %s: %s", *what, error)
                 else:
                     logger.exception("Could not %s of %s, and will try again", *what)
+                retries = _STORED_RETRIES.get(pending.kind)
+                delay_s = retries.delay_s(pending.failures + 1) if retries else None
                 with suppress(Unavailable, MatrixError):
-                    await call(note_failure, pending.subject, pending.number, str(error))
+                    await call(note_failure, pending.subject, pending.number, str(error), delay_s)
+                    if retries:
+                        return
             await RETRIES.wait(failures)

@@ -10,9 +10,8 @@ from copy import copy
 
 import msgspec
 
-from cairn.cluster.shard.ages import aged_ms, stamp_ms
-from cairn.cluster.shard.budget_classes import HISTORY
-from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.cluster.shard.ages import stamp_ms
+from cairn.cluster.tasks.queue import Task, schedule_task
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
@@ -27,6 +26,8 @@ MAX_STAND_INS = MAX_LIMIT
 """For one room in one reply. The next reply goes on."""
 MAX_AT_DEPARTURE = 100_000
 """No later reply tells of a room that was left."""
+SEEK_SENDER = "ask who sent a redacted event"
+"""A task, with an `Unproven` as its details. `front.forgotten_senders` runs it."""
 
 
 class Owed(msgspec.Struct, array_like=True, frozen=True):
@@ -40,21 +41,11 @@ class Owed(msgspec.Struct, array_like=True, frozen=True):
 class Unproven(msgspec.Struct, array_like=True):
     """A redaction that applies only if its server also sent the target, which we have forgotten."""
 
-    room_id: str
     number: int
     server: str
     target_id: str
     came_ms: int
-    due_ms: int
 
-
-UNPROVEN = Records(
-    360,
-    "redactions whose target is sought",
-    Unproven,
-    Retention(Keep.EXPIRES, "Until the sender's server answers, or for 30 days.", (HISTORY,)),
-)
-"""By the time of the next try, room and number. `front.forgotten_senders` asks."""
 
 _decode = msgspec.msgpack.Decoder(tuple[int, str]).decode
 
@@ -110,10 +101,8 @@ def _effective_target(room: Room, entry: Entry) -> str | None:
         return target_id
     if room.sender_of(target_id) is None:
         shard, server = room.shard, server_of(entry.event.sender)
-        row = Unproven(
-            room.room_id, entry.number, server, target_id, stamp_ms(shard), aged_ms(shard)
-        )
-        UNPROVEN.put(shard, row.due_ms, row.room_id, row.number, value=row)
+        details = msgspec.msgpack.encode(Unproven(entry.number, server, target_id, stamp_ms(shard)))
+        schedule_task(shard, Task(SEEK_SENDER, room.room_id, details))
     return None
 
 

@@ -14,7 +14,7 @@ from cairn.accounts.users import is_deactivated
 from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.tasks.queue import FOLLOW_JOIN, LEAVE_ROOMS, SPREAD_PROFILE, Task
+from cairn.cluster.tasks.queue import FOLLOW_JOIN, LEAVE_ROOMS, SPREAD_PROFILE, Task, note_progress
 from cairn.cluster.tasks.runner import runs
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.members import servers_of, show_profile
@@ -31,7 +31,9 @@ ROOMS_AT_ONCE = 32
 @runs(SPREAD_PROFILE, in_order=False)
 async def spread_profile(front: Front, pending: Task) -> None:
     rooms = await front.cluster.call(rooms_of, pending.subject)
-    await _in_each(rooms, lambda room_id: _show_profile(front, pending.subject, room_id))
+    await _in_each(
+        front, pending, rooms, lambda room_id: _show_profile(front, pending.subject, room_id)
+    )
 
 
 @runs(LEAVE_ROOMS, in_order=False)
@@ -42,7 +44,9 @@ async def leave_rooms(front: Front, pending: Task) -> None:
         if await front.cluster.call(must_leave, user_id, room_id, pending.number):
             await change_membership(front, user_id, room_id, user_id, "leave", {})
 
-    await _in_each(await front.cluster.call(rooms_of, user_id, ("join", *PENDING)), leave)
+    await _in_each(
+        front, pending, await front.cluster.call(rooms_of, user_id, ("join", *PENDING)), leave
+    )
 
 
 @operation("accounts.must_leave")
@@ -59,6 +63,8 @@ async def catch_up_with_account(front: Front, pending: Task) -> None:
     if joined.copied:
         kept = [field for field in MEMBER_FIELDS if field not in joined.copied]
         await _in_each(
+            front,
+            pending,
             [joined.room_id],
             lambda room: _show_profile(front, user_id, room, kept, joined.event_id),
         )
@@ -96,7 +102,9 @@ async def _show_profile(
         replaces, written = outcome[0], profile if outcome[1] else None
 
 
-async def _in_each(room_ids: list[str], action: Callable[[str], Awaitable[None]]) -> None:
+async def _in_each(
+    front: Front, task: Task, room_ids: list[str], action: Callable[[str], Awaitable[None]]
+) -> None:
     """A room's refusal is final. A passing failure is raised, once the others have been tried."""
     failures: list[MatrixError] = []
 
@@ -109,6 +117,9 @@ async def _in_each(room_ids: list[str], action: Callable[[str], Awaitable[None]]
                 failures.append(error)
 
     for start in range(0, len(room_ids), ROOMS_AT_ONCE):
+        if start:
+            done = start - len(failures)
+            await front.cluster.call(note_progress, task.subject, task.number, done, len(room_ids))
         await asyncio.gather(*map(attempt, room_ids[start : start + ROOMS_AT_ONCE]))
     if failures:
         raise failures[0]

@@ -17,6 +17,7 @@ from cairn.rooms.history.cursors import position_token
 from cairn.rooms.sync.catch_up import Answer, Question, Want, count_unread
 from cairn.rooms.sync.missed_redactions import Owed
 from cairn.rooms.views.news import QUIET, News, Unread, View, Viewer
+from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.sync.asking import ask_in_parts
@@ -40,7 +41,7 @@ GRACE_S = 0.25
 """How long a long-poll that has other news waits for a shard."""
 RESUMING_GRACE_S = 3.0
 """A device that seldom calls has no session to keep a late answer, and would never get one."""
-FIRST_RETRY_S, LAST_RETRY_S = 0.002, 0.25
+RETRY = Backoff(0.002, 0.25)
 WORTH_SHARING = 10
 """Events that a reader can have from tails, for which it pays to extend the others of a shard."""
 TOO_BUSY, BUSY_RETRY_S = 429, 2.0
@@ -432,7 +433,7 @@ class RoomReader:
 
     async def _fetch(self, shard: int, question: Question, known: int) -> Fetched:
         hub, reader = self._watcher.hub, self._watcher.reader
-        rest_s, finish_by = FIRST_RETRY_S, monotonic_s() + FINISHING_S
+        rest_s, finish_by = RETRY.first_s, monotonic_s() + FINISHING_S
         while True:
             rooms = reader.memberships.get(shard, {})
             joined = [room_id for room_id, held in rooms.items() if held.membership == "join"]
@@ -466,7 +467,7 @@ class RoomReader:
                     raise
                 rest_s = BUSY_RETRY_S
             await asyncio.sleep(rest_s)
-            rest_s = min(rest_s * 2, LAST_RETRY_S)
+            rest_s = RETRY.after(rest_s)
 
     async def _is_in_tails(self, shard: int, question: Question, fetched: Fetched) -> bool:
         """Whether the tails have all the news, or can be given it for less than an answer costs."""

@@ -8,13 +8,15 @@ import asyncio
 import logging
 from collections.abc import Sequence
 from contextlib import suppress
-from functools import partial
-from itertools import islice, takewhile
 
-from cairn.cluster.front import Front, standing
-from cairn.cluster.shard.ages import aged_ms, ago_ms
+import msgspec
+
+from cairn.cluster.front import Front
+from cairn.cluster.shard.ages import ago_ms
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.tasks.queue import Task, finish_task
+from cairn.cluster.tasks.runner import runs
 from cairn.federation.errors import RemoteError
 from cairn.federation.fetch.front.source import Source
 from cairn.federation.fetch.shard.gaps import Survey, survey_of
@@ -23,14 +25,15 @@ from cairn.protocol.events import Event, redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import MEMBER
 from cairn.rooms.registry import open_room, require_room
-from cairn.rooms.sync.missed_redactions import UNPROVEN, Unproven, announce
+from cairn.rooms.sync.missed_redactions import SEEK_SENDER, Unproven, announce
+from cairn.runtime.backoff import Backoff
+from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 
 PATIENCE_S = 5.0
-SEARCH_INTERVAL_S = 5.0
-LONGEST_REST_MS, LONGEST_SEARCH_MS = 3_600_000, 30 * 86_400_000
-MAX_SEARCHES_AT_ONCE = 32
+BETWEEN_SEARCHES = Backoff(1.0, 3600.0)
+LONGEST_SEARCH_MS = 30 * 86_400_000
 
 
 async def recover_targets(front: Front, events: Sequence[Event]) -> None:
@@ -46,26 +49,18 @@ async def recover_targets(front: Front, events: Sequence[Event]) -> None:
         await asyncio.gather(*(recover(*each) for each in redactions if each[1] not in given))
 
 
-@standing
-class SenderSearches:
-    """Asks again about the redactions that were taken with no word from their sender's server."""
-
-    def __init__(self, front: Front) -> None:
-        self._front = front
-        for index in range(front.cluster.shard_count):
-            front.tasks.repeat(partial(self._tend, index), SEARCH_INTERVAL_S)
-
-    async def _tend(self, index: int) -> None:
-        front = self._front
-        while front.is_in_charge(index) and (due := await front.cluster.call(due_searches, index)):
-            await asyncio.gather(*[self._try(*each) for each in due])
-
-    async def _try(self, row: Unproven, survey: Survey | None) -> None:
-        front, is_over = self._front, survey is None
-        if survey is not None:
-            with suppress(MatrixError):
-                is_over = await _search(front, row.room_id, row.server, row.target_id, survey)
-        await front.cluster.call(end_search_try, row.room_id, row, is_over)
+@runs(SEEK_SENDER, in_order=False, is_slow=True, retries=BETWEEN_SEARCHES)
+async def seek_sender(front: Front, task: Task) -> None:
+    """Ask again about a redaction that was taken with no word from its sender's server."""
+    call, room_id = front.cluster.call, task.subject
+    row = msgspec.msgpack.decode(task.details, type=Unproven)
+    survey = await call(plan_search_try, room_id, row.target_id)
+    is_over = survey is None
+    if survey is not None:
+        with suppress(MatrixError):
+            is_over = await _search(front, room_id, row.server, row.target_id, survey)
+    if not await call(end_search_try, room_id, task.number, row, is_over):
+        raise Unavailable(f"{row.server} has not answered")
 
 
 async def _search(front: Front, room_id: str, own: str, target_id: str, survey: Survey) -> bool:
@@ -119,35 +114,26 @@ def plan_sender_search(shard: Shard, room_id: str, user_id: str, event_id: str) 
     return survey_of(room) if is_needed else None
 
 
-@operation("federation.due_searches")
-def due_searches(shard: Shard, index: int) -> list[tuple[Unproven, Survey | None]]:
-    """With no survey if there is nothing left to ask."""
-    rows, now_ms = (row for _, row in UNPROVEN.under(shard)), aged_ms(shard)
-    due = list(islice(takewhile(lambda row: row.due_ms <= now_ms, rows), MAX_SEARCHES_AT_ONCE))
-    searches = []
-    for row in due:
-        room = open_room(shard, row.room_id)
-        is_sought = room is not None and room.is_joined and not room.sender_of(row.target_id)
-        searches.append((row, survey_of(room) if room and is_sought else None))
-        shard.pause()
-    return searches
+@operation("federation.plan_search_try")
+def plan_search_try(shard: Shard, room_id: str, target_id: str) -> Survey | None:
+    """None if there is nothing left to ask."""
+    room = open_room(shard, room_id)
+    return survey_of(room) if room and room.is_joined and not room.sender_of(target_id) else None
 
 
 @operation("federation.end_search_try")
-def end_search_try(shard: Shard, room_id: str, row: Unproven, is_over: bool) -> None:
+def end_search_try(shard: Shard, room_id: str, task: int, row: Unproven, is_over: bool) -> bool:
+    """Whether the search has ended."""
     room = open_room(shard, room_id)
     sender = room.sender_of(row.target_id) if room else None
-    if UNPROVEN.get(shard, row.due_ms, room_id, row.number) is None:
-        return
-    UNPROVEN.delete(shard, row.due_ms, room_id, row.number)
-    age_ms = max(0, aged_ms(shard) - row.came_ms)
-    if room and sender and server_of(sender) == row.server:
-        announce(room, row.number, row.target_id)
-    elif sender or is_over or row.came_ms < ago_ms(shard, LONGEST_SEARCH_MS):
-        logger.info("A redaction of %s in %s stays withheld", row.target_id, room_id)
-    else:
-        row.due_ms = aged_ms(shard) + min(age_ms + 1000, LONGEST_REST_MS)
-        UNPROVEN.put(shard, row.due_ms, room_id, row.number, value=row)
+    if not (sender or is_over or row.came_ms < ago_ms(shard, LONGEST_SEARCH_MS)):
+        return False
+    if finish_task(shard, room_id, task):
+        if room and sender and server_of(sender) == row.server:
+            announce(room, row.number, row.target_id)
+        else:
+            logger.info("A redaction of %s in %s stays withheld", row.target_id, room_id)
+    return True
 
 
 @operation("federation.note_sender")
