@@ -15,6 +15,7 @@ from cairn.federation.send.shard.absences import (
     write_off,
 )
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.outbox import outbound_log
 from cairn.rooms.outbox.lanes import LANES, Recipients, lane_of
 from cairn.rooms.outbox.outbound import broadcast_edu
 from cairn.rooms.outbox.outbound_log import CURSORS, ROWS, OutboundLog
@@ -22,6 +23,7 @@ from cairn.rooms.outbox.outbound_rows import Cursor, DurableEdu, Progress, Push,
 from cairn.rooms.outbox.subscribers import WINDOW_BYTES
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import expire_all, pass_time
+from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import new_room, say
 
 EVERY_LANE = (1 << LANES) - 1
@@ -38,6 +40,8 @@ class Sender:
         self.rows, self.received_bytes = [], 0
         self.subscription += 1
         await on_log(self.local, "subscribe", self.name, self, self.subscription, mask, after)
+        log = (await self.local.shard(0)).local(OutboundLog)
+        await eventually(lambda: not log._is_reading)
         return self
 
     async def acknowledge(self, number, behind=None):
@@ -146,6 +150,28 @@ async def test_bodies_are_stored_only_when_a_cut_takes_them_and_outlast_their_ow
         *events, receipt = [row for _, _, row in (await Sender(local).subscribe()).rows]
         assert [pdu.event.json for pdu in events[-30:]] == [event.json for event in said]
         assert b"m.receipt" in receipt.json
+
+
+async def test_a_new_owner_reads_events_only_as_it_pushes_them(local, monkeypatch):
+    def talk(shard):
+        room = new_room(shard)
+        for _ in range(40):
+            say(room)
+
+    def open_room(*arguments):
+        pushed_before.append(len(sender.rows))
+        return usual(*arguments)
+
+    await local.on_shard(0, talk)
+    sender = await Sender(local).subscribe()
+    head, pushed_before, usual = sender.numbers()[-1], [], outbound_log.open_room
+    await sender.acknowledge(head - 6, {"in.another.room": 0})
+    await local.reopen(0)
+    monkeypatch.setattr(outbound_log, "READ_AHEAD_ROWS", 2)
+    monkeypatch.setattr(outbound_log, "open_room", open_room)
+    assert len(await stored(local)) == head
+    assert (await sender.subscribe()).numbers() == list(range(head - 5, head + 1))
+    assert pushed_before == [0, 0, 2, 2, 4, 4]
 
 
 async def test_a_log_from_before_format_4_is_sent(local):

@@ -10,7 +10,7 @@ changes to each room's servers, so a new owner works backwards from the present 
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -49,6 +49,7 @@ from cairn.runtime.memory import MIB, MemoryClass
 logger = logging.getLogger(__name__)
 
 TRIMMED_PER_STEP = 1000
+READ_AHEAD_ROWS = 128
 KEY_BYTES, ITEM_BYTES = 9, 250
 """What a row takes beside its value, on disk and in memory."""
 REVIEW_INTERVAL_S = 2.0
@@ -90,7 +91,7 @@ class OutboundLog:
         self._items: list[Item] = []
         self._events: dict[str, deque[tuple[int, int, Item]]] = {}
         """For each room, so that a cut need not read others': row number, event number, row."""
-        self._unread: deque[tuple[Item, PduReference]] = deque()
+        self._is_reading = False
         self._first = self._horizon() + 1
         self._stored_bytes = self._memory_bytes = 0
         self._subscribers: dict[str, Subscriber] = {}
@@ -173,7 +174,6 @@ class OutboundLog:
         self, front: str, connection: Connection, subscription: int, mask: int, after: int
     ) -> None:
         """Replaces the front's earlier subscription, or with no lanes ends it."""
-        self._read_events()
         earlier = self._subscribers.get(front)
         if earlier and earlier.connection is connection and earlier.subscription >= subscription:
             return
@@ -182,7 +182,7 @@ class OutboundLog:
             index, cursors = self._shard.index, self._cursors
             subscriber = Subscriber(connection, index, subscription, mask, after, cursors)
             self._subscribers[front] = subscriber
-            subscriber.push(self._items, self._first, self._committed, self.last_edu)
+            self._push_to(subscriber)
         if self._items:
             self._make_room()
 
@@ -192,7 +192,7 @@ class OutboundLog:
         if subscriber is None or subscriber.subscription != progress.subscription:
             return 0
         subscriber.acknowledge(progress)
-        subscriber.push(self._items, self._first, self._committed, self.last_edu)
+        self._push_to(subscriber)
         return 0 if self._make_room() else (self._first + self.head + 1) // 2
 
     def is_owed(self, room_id: str, server: str) -> bool:
@@ -223,7 +223,6 @@ class OutboundLog:
 
     def events_overdue(self, room_id: str) -> Iterator[tuple[Event, set[str]]]:
         """A room's events that servers are reported to be behind with, and those servers."""
-        self._read_events()
         events = list(self._events.get(room_id, ()))
         behind = [each for c in self._cursors for each in c.behind.items()] if events else []
         shared, owed = _NOBODY, []
@@ -231,13 +230,16 @@ class OutboundLog:
             if item.recipients is not shared:
                 shared = item.recipients
                 owed = [each for each in behind if each[0] in shared]
-            if item.encoded and (late := {server for server, reached in owed if reached < number}):
-                yield _decode_pdu(item.encoded).event, late
+            if late := {server for server, reached in owed if reached < number}:
+                self._read_event(number, item)
+                if item.encoded:
+                    yield _decode_pdu(item.encoded).event, late
 
     def copy_bodies(self, room_id: str, cut: int) -> None:
         """Store the events whose bodies the room is about to drop."""
-        self._read_events()
         for number, event_number, item in list(self._events.get(room_id, ())):
+            if event_number <= cut:
+                self._read_event(number, item)
             if event_number <= cut and item.is_reference and item.encoded and number >= self._first:
                 item.is_reference = False
                 self._store(number, item, bytes(item.encoded))
@@ -282,7 +284,7 @@ class OutboundLog:
     def _push(self) -> None:
         unstored, self._unstored, self._is_push_due = self._unstored, [], False
         for subscriber in self._subscribers.values() if self._shard.is_open else ():
-            subscriber.push(self._items, self._first, self._committed, self.last_edu, unstored)
+            self._push_to(subscriber, unstored)
 
     def _move_cursors(self) -> None:
         """While views differ two senders may have one lane. The later one speaks for it."""
@@ -366,7 +368,7 @@ class OutboundLog:
             if isinstance(row, DurableEdu):
                 self.last_edu = int.from_bytes(key)
             if isinstance(row, PduReference):
-                self._unread.append((item, row))
+                item.unread = row
         # The operation that is running may be halfway through changing a room's servers.
         self._rooms.clear()
 
@@ -385,24 +387,55 @@ class OutboundLog:
             return Item(room_id, _addressed(row, in_room), _encoded(row))
         return Item(room_id, _addressed(row, in_room), None, is_reference=True)
 
-    def _read_events(self) -> None:
-        """Those that an earlier owner logged. It may suspend, which `_load` must not."""
-        if not self._unread:
+    def _push_to(self, subscriber: Subscriber, unstored: Iterable[Item] = ()) -> None:
+        subscriber.push(self._items, self._first, self._committed, self.last_edu, unstored)
+        if subscriber.scanned < self._committed and not self._is_reading and self._awaited(1):
+            self._is_reading = True
+            self._shard.tasks.spawn(self._read_for_subscribers())
+
+    def _awaited(self, rows: int) -> list[tuple[int, Item]]:
+        """Among each subscriber's next rows, those that it waits for."""
+        return [
+            (number, item)
+            for each in self._subscribers.values()
+            for start in [max(each.scanned + 1 - self._first, 0)]
+            for number, item in enumerate(self._items[start : start + rows], self._first + start)
+            if each.waits_for(number, item)
+        ]
+
+    async def _read_for_subscribers(self) -> None:
+        """A few rows at a time, and only those that a server lacks, so that pushes start soon."""
+
+        def read() -> None:
+            while self._awaited(1):
+                for number, item in self._awaited(READ_AHEAD_ROWS):
+                    self._read_event(number, item)
+                for subscriber in self._subscribers.values():
+                    self._push_to(subscriber)
+            self._is_reading = False
+
+        try:
+            await self._shard.run(read)
+        except Exception:
+            await asyncio.sleep(REVIEW_INTERVAL_S)
+            self._shard.tasks.spawn(self._read_for_subscribers())
+            raise
+
+    def _read_event(self, number: int, item: Item) -> None:
+        """If an earlier owner logged it. It may suspend, which `_load` must not."""
+        if (row := item.unread) is None:
             return
-        with self._shard.lock(OutboundLog):
-            while self._unread:
-                item, row = self._unread[0]
-                room = open_room(self._shard, row.room_id)
-                if room and (entry := room.entry(row.number)):
-                    version = room.version.identifier
-                    item.encoded = _encoded(
-                        Pdu(entry.event, version, row.also, row.skip, row.number)
-                    )
-                    self._memory_bytes += len(item.encoded)
-                else:
-                    logger.error("Event %d of %s is gone, and is not sent", row.number, row.room_id)
-                self._unread.popleft()
-                self._shard.pause()
+        room = open_room(self._shard, row.room_id)
+        entry = room.entry(row.number) if room else None
+        if item.unread and number >= self._first:
+            item.unread = None
+            if room and entry:
+                version = room.version.identifier
+                item.encoded = _encoded(Pdu(entry.event, version, row.also, row.skip, row.number))
+                self._memory_bytes += len(item.encoded)
+            else:
+                logger.error("Event %d of %s is gone, and is not sent", row.number, row.room_id)
+        self._shard.pause()
 
 
 def _encoded(pdu: Pdu) -> Raw:

@@ -6,7 +6,7 @@ from msgspec import Raw, Struct
 
 from cairn.net.rpc.connection import Connection, pack
 from cairn.rooms.outbox.lanes import Recipients, lane_of, lanes_in
-from cairn.rooms.outbox.outbound_rows import Cursor, Progress, Push
+from cairn.rooms.outbox.outbound_rows import Cursor, PduReference, Progress, Push
 
 OUTBOUND_PUSH = "outbound"
 WINDOW_BYTES = 2 << 20
@@ -24,6 +24,8 @@ class Item(Struct, gc=False):
     """A `SentRow`. None if nothing is to be sent, or if the event is yet to be read."""
     stored_bytes: int = 0
     is_reference: bool = False
+    unread: PduReference | None = None
+    """An earlier owner's row, until its event is needed."""
 
 
 class Subscriber:
@@ -59,6 +61,7 @@ class Subscriber:
     ) -> None:
         """Send what the window allows of the rows up to `last`. `first` numbers `items[0]`.
 
+        It stops at a row that it `waits_for`.
         The sender may be waiting to have read `last_edu`, so it hears of that even with no rows.
         """
         mask, limit = self.mask, self._received_bytes + WINDOW_BYTES
@@ -67,8 +70,10 @@ class Subscriber:
             known, self._known = self._known, {}
         rows, number = [], max(self.scanned, first - 1)
         while number < last and self._sent_bytes < limit:
+            item = items[number + 1 - first]
+            if item.unread and self.waits_for(number + 1, item):
+                break
             number += 1
-            item = items[number - first]
             if item.recipients.mask & mask and (row := self._row(number, item)):
                 rows.append(row)
                 self._last_pushed = number
@@ -82,6 +87,15 @@ class Subscriber:
             self.connection.notify(OUTBOUND_PUSH, pack(push))
         elif forgets_rooms:
             self._known = known
+
+    def waits_for(self, number: int, item: Item) -> bool:
+        """Whether the row would be pushed, if its event had been read."""
+        return (
+            item.unread is not None
+            and self._sent_bytes < self._received_bytes + WINDOW_BYTES
+            and bool(item.recipients.mask & self.mask)
+            and (number > self._replay_until or bool(self._owed(number, item)))
+        )
 
     def acknowledge(self, progress: Progress) -> None:
         self._received_bytes = max(self._received_bytes, progress.received_bytes)
@@ -98,7 +112,7 @@ class Subscriber:
             return None
         servers = None
         if 0 < number <= self._replay_until:
-            servers = [s for s in item.recipients.within(self.lanes) if self._is_owed(s, number)]
+            servers = self._owed(number, item)
             if not servers:
                 return None
             self._known[item.room_id] = None
@@ -107,6 +121,9 @@ class Subscriber:
             self._known[item.room_id] = item.recipients
         self._sent_bytes += len(item.encoded) + (NAME_BYTES * len(servers) if servers else 0)
         return number, item.room_id, servers, item.encoded
+
+    def _owed(self, number: int, item: Item) -> list[str]:
+        return [s for s in item.recipients.within(self.lanes) if self._is_owed(s, number)]
 
     def _is_owed(self, server: str, number: int) -> bool:
         cursor = self._cursors[lane_of(server)]
