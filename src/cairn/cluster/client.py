@@ -44,6 +44,9 @@ Sender = Callable[[int, str, Raw], Awaitable[Raw]]
 CALL_PATIENCE_S = 50.0
 """Peers wait 60 s for a held request, but back off for long after a refused one."""
 RETRY = Backoff(0.02, 0.1)
+NEW_OWNER = "new owner"
+VIEW_LAG_S = 1.0
+"""For this long, a worker's word that its shard has gone to another outweighs the view."""
 
 
 class Moved(Unavailable):
@@ -93,17 +96,21 @@ class Cluster:
         """By shard. The tuple is replaced when a shard turns out to have been rolled back."""
         self._successor: Sender | None = None
         self._addresses = [""] * shard_count
+        self._handed_over: dict[int, tuple[str, str, float]] = {}
+        """By shard: who said that it has gone, to whom, and until when that is believed."""
         self._failed_at = -math.inf
         # A front makes short-lived clusters on its dialer, whose views go stale.
         if NEW_TAG not in dialer.handlers:
             dialer.detour_to = self._detour_to
             dialer.handlers |= {NEW_TAG: self._on_tag, ROLLED_BACK: self._on_rollback}
+            dialer.handlers[NEW_OWNER] = self._on_new_owner
 
     def adopt(self, view: View) -> None:
         self._hang_up(self.view.workers.keys() - view.workers.keys())
         self.view, self.heard_at = view, monotonic_s()
         for index, seat in enumerate(view.plan):
             self._addresses[index] = self.address_of(seat.owner)
+        self._follow_handovers()
         for callback in self.on_view:
             callback()
 
@@ -118,6 +125,19 @@ class Cluster:
     def _on_tag(self, connection: Connection, number: int, body: Raw) -> None:
         index, tag = decode_tag(body)
         self.tags[index].add(connection, tag)
+
+    def _on_new_owner(self, connection: Connection, number: int, body: Raw) -> None:
+        index, giver, heir = msgpack.decode(body, type=tuple[int, str, str])
+        self._handed_over[index] = giver, heir, monotonic_s() + VIEW_LAG_S
+        self._follow_handovers()
+
+    def _follow_handovers(self) -> None:
+        plan = self.view.plan
+        for index, (giver, heir, until) in list(self._handed_over.items()):
+            if monotonic_s() > until:
+                del self._handed_over[index]
+            elif plan and plan[index].owner == giver and heir in self.view.workers:
+                self._addresses[index] = self.address_of(heir)
 
     def _on_rollback(self, connection: Connection, number: int, body: Raw) -> None:
         """The shard goes on refusing that connection, so no call that is already sent can run."""

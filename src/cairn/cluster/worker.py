@@ -21,6 +21,7 @@ from cairn.cluster.commit.proxy import ProxyRoute
 from cairn.cluster.directory import WorkerInfo
 from cairn.cluster.ownership.agreed_time import AgreedTime
 from cairn.cluster.ownership.controller import ShardController, read_recent
+from cairn.cluster.ownership.handover import Handovers
 from cairn.cluster.ownership.heartbeat import BEAT_INTERVAL_S, Heartbeat
 from cairn.cluster.ownership.load_report import LoadMeter
 from cairn.cluster.ownership.viewing import Viewpoint, current_view
@@ -129,8 +130,16 @@ class Worker:
         self.on_view: list[Callable[[], None]] = []
         """Called after each look at the cluster, before any shard is taken or let go."""
         self._beating = asyncio.Lock()
-        self._tending: dict[int, asyncio.Task[None]] = {}
         self._tasks = Tasks()
+        self._handovers = Handovers(
+            identity.name,
+            log,
+            self.cluster,
+            self._heartbeat,
+            self.controllers,
+            self._tasks,
+            self.beat,
+        )
         self._queues = {kind: CallQueue(kind) for kind in (INGEST, READS)}
         self._callers_tags = CallersTags()
         self._roll_call = RollCall(self._start_early_calls)
@@ -152,6 +161,7 @@ class Worker:
         server.handlers[RELAY] = Relay(self.cluster, self._tasks).handle
         server.provide(self._viewpoint, current_view)
         server.provide(self.controllers, read_recent)
+        self._handovers.start(server)
         self._tasks.repeat(self._committer.run, 0)
         self._tasks.repeat(self._ledgers.review, REVIEW_INTERVAL_S)
         self._tasks.repeat(self._beat_in_step, TIMER_SLACK_S)
@@ -161,7 +171,7 @@ class Worker:
     async def drain(self) -> None:
         """Hand every shard to another worker, if any is staying. The caller bounds the wait."""
         self._is_draining = True
-        while self._has_shards_to_hand_over():
+        while self._has_shards_to_hand_over() or self._heartbeat.handing_over:
             await asyncio.sleep(DRAIN_POLL_S)
 
     def heed_link(self, is_slow: bool) -> None:
@@ -275,9 +285,9 @@ class Worker:
         if len(view.workers) > 1:
             self._meter.review([each.shard for each in self._holdings()], self._heartbeat.work)
         for controller in self.controllers:
-            running = self._tending.get(controller.index)
-            if controller.has_work() and (running is None or running.done()):
-                self._tending[controller.index] = self._tasks.spawn(controller.tend())
+            if controller.index not in self._heartbeat.handing_over:
+                controller.review(self._tasks)
+        self._handovers.review()
 
     def _describe(self, incarnation: str, beat: int) -> WorkerInfo:
         return WorkerInfo(
@@ -365,6 +375,7 @@ class Worker:
             controller.early_calls.add(self._handler_of(operation), caller, number, body)
             return None
         if holding is None or not self.has_lease():
+            controller.point_to_owner(caller)
             raise Unavailable(f"Shard {index} is not served here")
         shard, args = holding.shard, operation.decode_arguments(envelope.arguments)
 
@@ -385,6 +396,8 @@ class Worker:
             else:
                 if isinstance(error, RolledBack):
                     caller.notify(ROLLED_BACK, pack(index))
+                elif not shard.is_open:
+                    controller.point_to_owner(caller)
                 caller.refuse(number, error)
 
         policy = HELD.get(operation.name)

@@ -97,6 +97,7 @@ async def serve(assignment: Assignment) -> None:
     patience_s = DRAIN_PATIENCE_S if stopping.is_gentle else STOP_PATIENCE_S
     await asyncio.gather(server.drain(patience_s), overflow.drain(patience_s))
     front.stop()
+    await front.feeds.give_back_leases(STOP_PATIENCE_S)
 
 
 async def _serve_other_fronts(

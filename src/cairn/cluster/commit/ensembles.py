@@ -212,22 +212,27 @@ async def _hear(
     return list(heard.values())
 
 
+async def extend_log(
+    log: Log, index: int, tenure: bytes, stored: bytes, head: bytes | None, entries: Sequence[Entry]
+) -> bool:
+    """Put the entries that follow the head into the log, beside the stored ensemble."""
+    for chunk in _chunks(entries):
+        guards, head = _guards(index, tenure, stored, head), head_at(chunk[-1])
+        rows = [(directory.record_key(index, entry.sequence), entry.record) for entry in chunk]
+        change = Change(guards, [(directory.head_key(index), head), *rows])
+        if not await directory.commit_for_certain(log, change):
+            return False
+    return True
+
+
 async def dissolve(
     log: Log, index: int, tenure: bytes, stored: bytes, head: bytes | None, entries: Sequence[Entry]
 ) -> bool:
     """Put the entries that follow the head into the log, and then drop the stored ensemble."""
-    head_key, key = directory.head_key(index), directory.ensemble_key(index)
-    guards: list[tuple[bytes, bytes | None]] = [
-        (directory.tenure_key(index), tenure),
-        (key, stored),
-    ]
-    for chunk in _chunks(entries):
-        rows = [(directory.record_key(index, entry.sequence), entry.record) for entry in chunk]
-        change = Change([*guards, (head_key, head)], [(head_key, head_at(chunk[-1])), *rows])
-        if not await directory.commit_for_certain(log, change):
-            return False
-        head = head_at(chunk[-1])
-    dropping = Change([*guards, (head_key, head)], delete=[(key, key + b"\0")])
+    if not await extend_log(log, index, tenure, stored, head, entries):
+        return False
+    key, head = directory.ensemble_key(index), head_at(entries[-1]) if entries else head
+    dropping = Change(_guards(index, tenure, stored, head), delete=[(key, key + b"\0")])
 
     async def drop() -> bool:
         return (await log.commit([dropping]))[0] or await read_key(log, key) is None
@@ -262,6 +267,16 @@ async def want_records_in_log(log: Log) -> None:
     For those who copy the cluster, and need all shards' heads at one instant.
     """
     await log.commit([Change(put=[(directory.COPYING_KEY, secrets.token_bytes(8))])])
+
+
+def _guards(
+    index: int, tenure: bytes, ensemble: bytes, head: bytes | None
+) -> list[tuple[bytes, bytes | None]]:
+    return [
+        (directory.tenure_key(index), tenure),
+        (directory.ensemble_key(index), ensemble),
+        (directory.head_key(index), head),
+    ]
 
 
 def _without(ensemble: Ensemble, lost: Collection[str]) -> Ensemble:

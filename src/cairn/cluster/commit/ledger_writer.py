@@ -12,7 +12,7 @@ from math import inf
 
 from cairn.cluster import directory
 from cairn.cluster.client import Cluster
-from cairn.cluster.commit.ensembles import Ensemble, dissolve
+from cairn.cluster.commit.ensembles import Ensemble, dissolve, extend_log
 from cairn.cluster.commit.holding import Attempt, Holding
 from cairn.cluster.commit.ledger_links import Crew, Recruiter
 from cairn.net.rpc.connection import pack
@@ -127,13 +127,31 @@ class LedgerWriter:
         holding.ensemble, holding.crew = value, crew
 
     async def _dissolve(self, holding: Holding) -> None:
-        if (stored := holding.ensemble) is None:
-            return
-        index, head, entries = holding.shard.index, holding.logged_head, holding.unlogged()
-        if not await dissolve(self._log, index, holding.tenure, stored, head, entries):
+        if not await leave_ledgers(self._log, holding):
             _depose(holding)
             raise Unavailable("The shard has a new owner")
         holding.ensemble = holding.crew = None
+
+
+async def leave_ledgers(log: Log, holding: Holding) -> bool:
+    """Give the log all that was sent to the ensemble, and drop that. False if the log refuses."""
+    if (stored := holding.ensemble) is None:
+        return True
+    index, head, entries = holding.shard.index, holding.logged_head, holding.unlogged()
+    return await dissolve(log, index, holding.tenure, stored, head, entries)
+
+
+async def copy_to_log(log: Log, holding: Holding) -> None:
+    """Do most of the work of `leave_ledgers` ahead of it, while commits go on."""
+    async with holding.changing:
+        if (stored := holding.ensemble) is None:
+            return
+        index, head, landed = holding.shard.index, holding.logged_head, holding.head
+        entries = list(holding.recent.entries_after(holding.logged_sequence))
+        if not await extend_log(log, index, holding.tenure, stored, head, entries):
+            _depose(holding)
+        elif entries:
+            holding.logged_head, holding.logged_sequence = landed, entries[-1].sequence
 
 
 def _depose(holding: Holding) -> None:

@@ -7,10 +7,11 @@ from contextlib import suppress
 from math import inf
 
 from cairn.cluster import directory
-from cairn.cluster.client import Cluster
+from cairn.cluster.client import NEW_OWNER, Cluster
 from cairn.cluster.commit.archiver import Archiver
 from cairn.cluster.commit.ensembles import Ledgers, recover
 from cairn.cluster.commit.holding import Holding
+from cairn.cluster.commit.ledger_writer import leave_ledgers
 from cairn.cluster.commit.replica import Replica
 from cairn.cluster.directory import Head, Seat, Tenure
 from cairn.cluster.outbox import OutboxSender
@@ -22,9 +23,11 @@ from cairn.cluster.shard.overlay import Overlay
 from cairn.cluster.shard.position_tags import PositionTags
 from cairn.cluster.shard.shard import Host, Shard
 from cairn.cluster.subscriptions.audience import Audience
+from cairn.net.rpc.connection import Connection, pack
 from cairn.net.rpc.peers import remote
 from cairn.runtime.clock import elapsed_s, monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import Tasks
 from cairn.storage.engine import Engine
 from cairn.storage.log import Change, Log, read_keys, single
 
@@ -67,6 +70,10 @@ class ShardController:
         self._claim: Tenure | None = None
         """Our entry in the log, which outlasts the open shard until it is released."""
         self._dismissal: asyncio.Future[list[None]] | None = None
+        self._tending: asyncio.Task[None] | None = None
+        self._may_be_free = asyncio.Event()
+        self._wanted = 0
+        """A record that the owner has asked this copy to reach, ahead of a handover."""
         self._needed_at = monotonic_s()
         self._complain_at = 0.0
         self.opened_at = -inf
@@ -83,6 +90,24 @@ class ShardController:
         """The worker was out of the cluster, which went on without it."""
         self.close()
         self._behind_since = -inf
+
+    def review(self, tasks: Tasks) -> asyncio.Task[None] | None:
+        """Start on what the plan asks for. Returns the last work that was started."""
+        if self.has_work() and (self._tending is None or self._tending.done()):
+            self._tending = tasks.spawn(self.tend())
+        return self._tending
+
+    def want(self, sequence: int) -> None:
+        self._wanted = sequence
+
+    def note_release(self) -> None:
+        """The last owner says that it has freed the tenure."""
+        self._may_be_free.set()
+
+    def point_to_owner(self, caller: Connection) -> None:
+        """Call before refusing a call, as the caller's view may be half a second behind."""
+        if (owner := self._seat().owner) != self._name and self._host.has_lease():
+            caller.notify(NEW_OWNER, pack((self.index, self._name, owner)))
 
     def has_work(self) -> bool:
         seat = self._seat()
@@ -112,6 +137,8 @@ class ShardController:
             return
         if self._seat().standby == self._name:
             await self._follow()
+            if self.should_serve():
+                await self._take()
             return
         self._behind_since = -inf
         if monotonic_s() > self._needed_at + SPARE_COPY_S:
@@ -146,16 +173,16 @@ class ShardController:
 
     async def _follow(self) -> None:
         self._behind_since = min(self._behind_since, monotonic_s())
-        if not await self._follow_owner():
+        owner = self._cluster.view.workers.get(self._seat().owner)
+        goal = owner.serving.get(self.index) if owner else None
+        wanted, self._wanted = self._wanted, 0
+        if goal is None or not await self._follow_owner(max(goal, wanted)):
             await self.replica.catch_up()
         self._behind_since, self._needed_at = inf, monotonic_s()
 
-    async def _follow_owner(self) -> bool:
-        """Whether the owner gave all that it had committed at its last heartbeat."""
-        owner = self._cluster.view.workers.get(self._seat().owner)
-        if owner is None or (goal := owner.serving.get(self.index)) is None:
-            return False
-        address = self._cluster.address_of(owner.name)
+    async def _follow_owner(self, goal: int) -> bool:
+        """Whether the owner gave its records up to this one."""
+        address = self._cluster.address_of(self._seat().owner)
         with suppress(Unavailable, TimeoutError):
             while (after := self.replica.sequence) is not None and after < goal:
                 async with asyncio.timeout(STANDBY_REST_S):
@@ -168,6 +195,8 @@ class ShardController:
         return self.replica.sequence is not None and self.replica.sequence >= goal
 
     def _lags(self, seat: Seat) -> bool:
+        if self._wanted > (self.replica.sequence or 0):
+            return True
         if not seat.is_moving and monotonic_s() < self._needed_at + STANDBY_REST_S:
             return False
         if self._cluster.view.seal is not None:
@@ -176,7 +205,11 @@ class ShardController:
         return owner is not None and owner.serving.get(self.index, 0) > (self.replica.sequence or 0)
 
     async def _release(self) -> None:
+        holding = self.holding
         self.close()
+        if holding is not None:
+            # The next owner then has no ledger to fence. If this is refused, it fences as usual.
+            await leave_ledgers(self._log, holding)
         await self.dismiss_fronts()
         if self._claim is not None:
             key, free = directory.tenure_key(self.index), Tenure(self._claim.epoch)
@@ -189,10 +222,13 @@ class ShardController:
         if not was_warm:
             await self.replica.catch_up()
         while self.should_serve() and self._heartbeat.is_member:
+            self._may_be_free.clear()
             if claim := await self._stake_claim():
                 await self._open(claim)
                 break
-            await asyncio.sleep(directory.RETRY_S)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(directory.RETRY_S):
+                    await self._may_be_free.wait()
         if self.holding and (took_s := monotonic_s() - began) > SLOW_OPENING_S:
             source = "a warm copy" if was_warm else "the vault"
             logger.info("Shard %d took %.1f s to open from %s", self.index, took_s, source)

@@ -18,9 +18,9 @@ from msgspec.structs import replace
 from cairn.cluster import directory
 from cairn.cluster.client import Cluster
 from cairn.cluster.commit.proxy import ProxyRoute
-from cairn.cluster.directory import View, WorkerInfo
+from cairn.cluster.directory import Seat, View, WorkerInfo
 from cairn.cluster.ownership.failure_detector import FailureDetector
-from cairn.cluster.ownership.placement import replan, seniority
+from cairn.cluster.ownership.placement import handovers_in, replan, seniority
 from cairn.runtime.clock import elapsed_s
 from cairn.storage.log import Change, Log, single
 
@@ -63,6 +63,10 @@ class Heartbeat:
         self._balance_due = 0.0
         self.work: dict[int, float] = {}
         """The last figure that any owner reported for each shard. It outlives that owner."""
+        self.heirs: dict[int, str] = {}
+        """For this worker's shards that are due to be handed over."""
+        self.handing_over: frozenset[int] = frozenset()
+        """Those whose heirs are ready. Only its owner plans an open shard away, and only then."""
 
     def guard(self) -> tuple[bytes, bytes]:
         """Holds for as long as this incarnation is a member."""
@@ -173,22 +177,32 @@ class Heartbeat:
         may_balance = (self.is_unplanned and self._is_in(view)) or (
             min(staying, default="") == self._name and not self.has_lately_lost_workers()
         )
-        inputs = (stored_plan, wishes, may_balance)
+        inputs = (stored_plan, wishes, may_balance, self.handing_over)
         if inputs == self._settled_inputs and not (may_balance and elapsed_s() > self._balance_due):
             return view
         self._balance_due = elapsed_s() + BALANCE_INTERVAL_S
         plan = replan(view.plan, view.workers, self._shard_count, self.work, may_balance)
+        handovers = handovers_in(view.plan, plan, view.workers)
+        self.heirs = {i: seat.standby for i, seat in handovers.items() if seat.owner == self._name}
+        for index in handovers.keys() - self.handing_over.intersection(self.heirs):
+            plan[index] = handovers[index]
+        self._settled_inputs = inputs if plan == view.plan else None
         if plan == view.plan:
-            self._settled_inputs = inputs
             return view
         key = directory.PLAN_KEY
         change = Change([(key, stored_plan)], [(key, directory.encode(plan))])
         if (await self._log.commit([change]))[0]:
-            for index, (old, new) in enumerate(zip(view.plan, plan, strict=False)):
-                if new.is_moving and new != old and index in self.work:
-                    logger.info("Shard %d is moving from %s to %s", index, new.owner, new.standby)
+            self._log_moves(view.plan, plan)
+            self.heirs = {i: heir for i, heir in self.heirs.items() if plan[i].owner == self._name}
             return replace(view, plan=plan)
         return None
+
+    def _log_moves(self, before: list[Seat], after: list[Seat]) -> None:
+        for index, (old, new) in enumerate(zip(before, after, strict=False)):
+            if new.owner != old.owner and index in self.work and index not in self.heirs:
+                logger.info("Shard %d is taken over from %s by %s", index, old.owner, new.owner)
+            if new.is_moving and new != old and index in self.work:
+                logger.info("Shard %d is moving from %s to %s", index, new.owner, new.standby)
 
 
 def _keys_of(name: str) -> list[tuple[bytes, bytes]]:

@@ -59,6 +59,17 @@ def replan(
     return seats
 
 
+def handovers_in(
+    plan: list[Seat], following: list[Seat], workers: Mapping[str, WorkerInfo]
+) -> dict[int, Seat]:
+    """The shards that the next plan takes from owners who serve them, each as a move under way."""
+    return {
+        index: _bound_for(old, new.owner)
+        for index, (old, new) in enumerate(zip(plan, following, strict=False))
+        if new.owner != old.owner and old.owner in workers and index in workers[old.owner].serving
+    }
+
+
 def _bound_for(seat: Seat, heir: str) -> Seat:
     return Seat(heir) if seat.owner in ("", heir) else Seat(seat.owner, heir, True)
 

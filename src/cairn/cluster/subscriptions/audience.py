@@ -191,6 +191,10 @@ def grant_lease(front: Connection, seconds: float) -> None:
         gatherer(asyncio.get_running_loop()).fit_to(sum(each.is_open for each in _lease_ends))
 
 
+def end_lease(front: Connection) -> None:
+    _lease_ends.pop(front, None)
+
+
 def lease_left_s(front: Connection) -> float:
     return _lease_ends.get(front, 0.0) - elapsed_s()
 

@@ -11,7 +11,7 @@ from msgspec import Raw
 from cairn.cluster.client import CALL_PATIENCE_S, Cluster
 from cairn.cluster.subscriptions.audience import LOST, PUSH, Subject, Update
 from cairn.cluster.subscriptions.hints import HintSender
-from cairn.cluster.subscriptions.serving import FLUSH, FRONT_LEASE_S, RENEW
+from cairn.cluster.subscriptions.serving import FLUSH, FRONT_LEASE_S, GIVE_BACK, RENEW
 from cairn.cluster.subscriptions.topics import PagedTopic, Topic, follow, unfollow
 from cairn.net.rpc.connection import NOTHING, Connection, pack
 from cairn.runtime.batcher import LONGEST_BEAT_S
@@ -71,6 +71,7 @@ class Feeds:
         self._epochs = [0] * cluster.shard_count
         self._source_of: list[_Source | None] = [None] * cluster.shard_count
         self._sources: dict[Connection, _Source] = {}
+        self._has_left = False
         cluster.dialer.handlers |= {PUSH: self._on_push, LOST: self._on_lost}
 
     def open(
@@ -91,7 +92,7 @@ class Feeds:
 
     def is_leased(self, shard: int) -> bool:
         """Whether every acknowledged urgent update from this shard is known to have arrived."""
-        if (source := self._source_of[shard]) is None:
+        if (source := self._source_of[shard]) is None or self._has_left:
             return False
         if (now := elapsed_s()) > source.renew_after:
             source.renew(now)
@@ -114,6 +115,14 @@ class Feeds:
         if answers := [source.ask(FLUSH) for source in sources]:
             await asyncio.wait(answers, timeout=patience_s)
         return all(each.done() and not (each.cancelled() or each.exception()) for each in answers)
+
+    async def give_back_leases(self, patience_s: float) -> None:
+        """For good. Otherwise urgent updates and handovers would wait for them to run out."""
+        self._has_left = True
+        if answers := [connection.call(GIVE_BACK, NOTHING) for connection in self._sources]:
+            await asyncio.wait(
+                [asyncio.gather(*answers, return_exceptions=True)], timeout=patience_s
+            )
 
     def start_following(self, shard: int, subjects: list[Subject]) -> asyncio.Task[None]:
         """All that is asked for in one turn of the loop shares a call."""

@@ -6,12 +6,12 @@ import msgspec
 from msgspec import Raw
 
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.subscriptions.audience import current_beat, grant_lease
+from cairn.cluster.subscriptions.audience import current_beat, end_lease, grant_lease
 from cairn.cluster.subscriptions.hints import HINTS, HintInbox, Parcel
-from cairn.net.rpc.connection import Connection, Handler, pack
+from cairn.net.rpc.connection import NOTHING, Connection, Handler, pack
 from cairn.runtime.clock import elapsed_s
 
-RENEW, FLUSH = "renew", "flush"
+RENEW, FLUSH, GIVE_BACK = "renew", "flush", "give back"
 FRONT_LEASE_S = 1.5
 
 _decode_parcels = msgspec.msgpack.Decoder(list[Parcel]).decode
@@ -31,9 +31,13 @@ def subscription_handlers(
         current_beat().queue_all()
         renew(front, number, body)
 
+    def give_back(front: Connection, number: int, body: Raw) -> None:
+        end_lease(front)
+        front.reply(number, NOTHING)
+
     def take_hints(sender: Connection, number: int, body: Raw) -> None:
         for index, name, items in _decode_parcels(body):
             if (shard := shard_at(index)) is not None:
                 shard.local(HintInbox).add(name, items)
 
-    return {RENEW: renew, FLUSH: flush, HINTS: take_hints}
+    return {RENEW: renew, FLUSH: flush, GIVE_BACK: give_back, HINTS: take_hints}
