@@ -173,7 +173,7 @@ Synapse takes queued events by time of receipt, and prunes between two events. I
 
 With the other server's message after each of ours, it stored the sixth of our 11 first, as the model peer had. **Now an event joins the outstanding ones only if its sole parent is the last of them,** and it stores all 11 in order.
 Whichever of ours it keeps, the pull then begins with all our earlier outstanding events. A bound on depth lost, since forks put any number of events within ten steps.
-After a wait in vain, and in retries, windows go full as before. Otherwise a server that refuses all questions would get one event in 20 s.
+After a wait in vain, windows go full as before. Otherwise a server that refuses all questions would get one event in 20 s.
 
 The cost is a round trip for each run of our events. An event that is never shown also holds its room for the whole two minutes, if the next is not its child. So does one that a Synapse cannot confirm until its join ends.
 These are our events stored a second, from a queue in one room, with the stock `rc_federation`. The three versions ran side by side, three times each, on eight cores that other tests were using.
@@ -183,17 +183,40 @@ These are our events stored a second, from a queue in one room, with the stock `
 | 150 of ours in a row | 15.0, 15.1, 11.9 | 8.5, 8.7, 8.3 | 7.7, 8.7, 8.3 |
 | 40, each followed by one of Synapse's | 14.8, 11.2, 11.1 | 10.2, 8.0, 9.0 | 4.5, 4.2, 4.2 |
 
-**Two cases of `full-queue-reorders` are left.** In the first, a third server's burst cites our queued events, and the pull goes to that server. With three of ours and ten replies, a real Synapse stored our first last, in four runs of four.
-That looked like a limit, but is [proved](#what-no-server-can-avoid) only while we are cut off. A sender that can reach Synapse could follow each chain with a child that nobody else gets, before it gives the chain to other servers.
-Nothing would cite that child, so it would survive and pull the chain. That adds an event to the room for each chain and each Synapse, and makes other servers wait. It was not built, and this case has no expected failure of its own.
-
-The second is a stall of over two minutes, shown on the model peer only. The window steps aside, the next one cites it, and a full queue deletes it. This is not a limit, because the pull that skips those events comes to us.
-The best design, which is not built: the room's shard refuses a pull whose answer would skip events that were set aside for that server. Synapse then drops the later event, and the pull, which proves that the stall is over, starts a replay from the oldest.
-It must refuse only once for each such event, or one that is never taken blocks the room, and the sender must give up its current window. Never stepping aside lost for the same reason.
+**Two cases of `full-queue-reorders` were left.** In the first, a third server's burst cites our queued events, and the pull goes to that server. With three of ours and ten replies, a real Synapse stored our first last, in four runs of four.
+The first proof covered only a sender that is cut off, since a child that only Synapse gets seemed to help otherwise. But our next event must descend from that child, so it does not stay private. The case is [a limit](#what-no-server-can-avoid).
+The second was [a stall of over two minutes](#after-a-long-stall).
 
 **A proof that did not hold.** It said that no sender can tell a stored push from a dropped one, if Synapse holds the event as an outlier and refuses the three exact questions. That covers only the questions that Cairn asks.
 Synapse takes a pushed event only if every parent is in its timeline. So a sender can push a new child that it gives nobody else, and ask `/event` about that. This case was the known issue `outlier-counts-as-shown` again, until [doubts](bugs/an-outlier-counted-as-shown.md) were kept.
 Such a child adds an event to the room, and needs a member of ours there. The parents in a `/make_leave` template might serve without one. Neither was tried.
+
+## After a long stall
+
+When Synapse is stuck for over two minutes, the window steps aside, the next one cites it, and a full queue deletes it. Synapse keeps our newest event, and pulls the ten before it.
+
+**That pull comes to us, so its answer now keeps the order** (`federation/send/shard/pulls.py`). Synapse takes no event across a gap except from a pull, so this one place covers any number of windows, retries, failovers and cuts.
+Once events have stepped aside, an answer that cannot hold the whole gap begins with our oldest events that the server lacks. The pull names the server's extremities, which say what it has. The nearest ancestors fill any places that are left.
+If the pushed event's parent is crowded out, Synapse drops that event, which is still owed. One row beside the debt counts offers, so that events which are never taken are passed over after three.
+
+A retry's window is now one chain too, until it has waited in vain. Otherwise live events could be outstanding in a full window just after the debt, and that row, had gone.
+
+Synapse 1.167.1 was stalled behind a full queue, with the sender's tries shortened, since one held pull stalls it for only 60 s. One run each.
+
+| Our events | First stored, before | Now |
+|---|---|---|
+| 25 in a row | The 14th | All in order |
+| 14, in turns with a third server's | The 9th | All in order |
+
+**The cost.** After a stall the newest events no longer show at once. If the room has gone quiet, they wait for the debt's next try, which can be as far off as the stall was long, and at most six hours.
+Synapse asks for the state before each of our events whose parent was crowded out. Other pulls cost one more read of a row.
+
+| Option that lost | Why |
+|---|---|
+| Stepping aside only on evidence | If Synapse discards a whole window, as a spam filter may, only a later event can give evidence, and pushing that one is the bug |
+| Leaving one event out between chains | Other servers' events can put it beyond the pull's ten. Retries and a new sender would fill the hole |
+| Refusing the pull once | A second stall, or a second queued event, gets past it |
+| Answering with more than ten | The specification makes the limit a maximum, and a backlog has no bound |
 
 ## What no server can avoid
 
@@ -202,11 +225,24 @@ While events come in order, neither asks for a parent before something has been 
 A later pull may go to any server of the room, so it need not tell us. Only sending everything for ever is safe, and that needs every event for ever.
 So a sender can only lower the odds. A server that may be a Synapse gets each page twice, 10 s apart (`test_a_server_that_refuses_all_questions_gets_each_page_twice`).
 
-**A third server that hands over our later event while we are cut off.** Our member writes A, B and C while nothing that we send reaches Synapse S. S is busy, and a third server T has put 100 of the room's events in its queue.
-We give T the three. T's members reply, and T chooses what its events cite: a chain of ten, from C. When S goes on, it deletes every queued event that another cites, takes T's last reply, and pulls the nine others and C from T.
-No step depends on us, so A comes after C or never.
-What is left is to keep B and C from every other server until S shows A. Then one stuck or absent server stops the room for all, and a bounded disk must in the end refuse its members' messages. **The proof assumes that a server may not do that.**
-Cairn delivers the rest, and paging gives the true order (`test_order_holds_unless_the_third_server_hands_over_a_later_event`). No second reader has checked this proof.
+**A third server's burst that cites our queued events.** Our member writes A, B and C. Synapse S is stuck, for a time that no sender knows, and T is a third server in the room.
+The proof lets a sender push anything to S at any time, and assumes two promises. By the seventh, S cannot stop the room for T, so T gets each event of a member, and its ancestors, while S is still stuck. By the fifth, our events in a room form one line of descent.
+
+1. T gets A, B and C. Its members reply with a chain of ten from C, and T pushes the last reply, R, to S. Its transactions to us are slow, so none of our events cites R.
+2. Finitely many events are before R in S's queue. They may include children that we made for S alone, to survive the pruning and pull A from us.
+3. Our member writes D. Every event that we signed earlier is an ancestor of D, so T learns of them all.
+4. T sends S more events, until 100 wait. They cite each event that is before R in the queue, and none cites R. These are valid forks, and two servers that have yet to hear each other can make them in good faith.
+5. S goes on, and deletes every queued event that another cites. R is now first. S pulls from R's sender, and stores C and the replies.
+
+We have no part in step 5, and cannot take back or move up a queued event. So A comes after C or never, though we could reach S all along.
+There is a shorter way without the fifth promise. Delay all that we send to S. A sender cannot tell that from a cut, so it must give T the three events after some finite wait, and a longer delay leaves nothing of ours before R.
+
+So no sender can promise the order under such a burst. The proof does not say that every such run is beyond help. A private child after each chain would save the runs in which our members then fall silent and nothing is delayed.
+It would double the events of a quiet room for each Synapse in it, and make every other server wait for each Synapse's answer, always, since a stall cannot be seen coming. That lost.
+Cairn sends what was left out, and paging gives the true order (`test_order_holds_unless_the_third_server_hands_over_a_later_event`, both cut off and not).
+
+**Events that a Synapse is given and does not take.** Its next pull looks the same whether it refused them or our answer was lost. A sender that offers them for ever lets one refused event keep a later ban from that server.
+A sender that stops after n offers is overtaken when n answers are lost. Cairn's n is three (`test_order_after_a_long_stall.py`).
 
 **A Synapse that cannot reach our `/get_missing_events`.** It takes a pushed event only if every parent is in its timeline, and crosses a gap only for an event that it has pulled.
 So by induction a sender must push all the missing ancestors. A bounded disk cannot keep them all. Those from before its join would reach its clients as new messages, back to the room's start.

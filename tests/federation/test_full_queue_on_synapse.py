@@ -70,16 +70,18 @@ def test_order_holds_unless_the_third_server_hands_over_a_later_event(world):
     assert never_seen(sam, room, ours) == []
     assert [ours.index(each) for each in in_order_of_storing(away, ours)] == list(range(11))
 
-    # While we are cut off, the third server hands over our last message without our first.
-    with full_queue(away, tom, room) as last:
-        need(not never_seen(ada, room, [last]), "the burst")
-        away.gate.rule = lambda request: 503 if request.origin == home.server_name else None
-        ours = [tell(ada, tom) for _ in range(3)]
-        for number in range(10):
-            tell(tom, body=f"reply {number}")
-        was_sent(away, "reply 9")
-    need(not never_seen(sam, room, ours[-1:]), "the third server's copy")
-    away.gate.open()
-    assert never_seen(sam, room, ours) == []
-    print("Stored as", [ours.index(each) for each in in_order_of_storing(away, ours)])
-    assert [each["event_id"] for each in sam.history(room) if each["event_id"] in ours] == ours
+    # The third server hands over our last message without our first.
+    for is_cut_off in False, True:
+        with full_queue(away, tom, room) as last:
+            need(not never_seen(ada, room, [last]), "the burst")
+            if is_cut_off:
+                away.gate.rule = lambda request: 503 if request.origin == home.server_name else None
+            ours = [tell(ada, tom) for _ in range(3)]
+            for _ in range(10):
+                tell(tom, body=(reply := f"reply {next(count)}."))
+            was_sent(away, reply)
+        need(not never_seen(sam, room, ours[-1:]), "the third server's copy")
+        away.gate.open()
+        assert never_seen(sam, room, ours) == []
+        print("Stored as", [ours.index(each) for each in in_order_of_storing(away, ours)])
+        assert [each["event_id"] for each in sam.history(room) if each["event_id"] in ours] == ours

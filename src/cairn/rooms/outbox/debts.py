@@ -40,6 +40,14 @@ class Doubt(Struct, array_like=True, gc=False):
     due_ms: int = 0
 
 
+class Offer(Struct, array_like=True, frozen=True, gc=False):
+    """Pulls have been answered so many `times` with our events in this range of numbers."""
+
+    after: int = 0
+    through: int = 0
+    times: int = 0
+
+
 class Left(enum.Enum):
     """What remains of a debt after a replay."""
 
@@ -80,6 +88,8 @@ RETURNS = Records(
 """By room and server: where its debt began, and when it last took some. A stock server answers
 first, and only later asks for the parents of what it took."""
 VERSIONS = Records(470, "versions of debts", Versions, _WITH_THE_DEBT)
+OFFERS = Records(650, "offers in pulls", Offer, _WITH_THE_DEBT)
+"""Beside a debt for events that the server acknowledged and did not show."""
 
 
 @operation("federation.owe")
@@ -134,7 +144,7 @@ def settle(shard: Shard, room_id: str, server: str) -> None:
     """Erase the debt, unless some of it has yet to be replayed."""
     if not replay_start(shard, room_id, server):
         _note_return(shard, room_id, server)
-        for table in DEBTS, REPLAYS, VERSIONS:
+        for table in DEBTS, REPLAYS, VERSIONS, OFFERS:
             table.delete(shard, room_id, server)
 
 

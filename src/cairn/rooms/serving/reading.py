@@ -263,7 +263,6 @@ def read_backfill(shard: Shard, room_id: str, origin: str, start: list[str], lim
         return _Walk(room, origin, (), 0).run(start, limit)
 
 
-@operation("federation.read_missing")
 def read_missing(
     shard: Shard,
     room_id: str,

@@ -16,6 +16,7 @@ from cairn.federation.send.front.parcels import Context, Parcel, mark_delivered,
 from cairn.federation.send.front.questions import Questions
 from cairn.federation.send.front.transmitter import rest_after
 from cairn.federation.send.shard.catch_up import ancestors_of, who_is_out
+from cairn.federation.send.shard.pulls import order_pulls
 from cairn.rooms.outbox.outbound_rows import Pdu
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
@@ -55,7 +56,7 @@ class Window:
 
     def _may_go(self, place: int) -> bool:
         """Outstanding events form one chain, as other events would use up the ten of a pull."""
-        if place == 0 or self._has_waited_in_vain or self._is_retry():
+        if place == 0 or self._has_waited_in_vain:
             return True
         match self.parcels[place - 1].row, self.parcels[place].row:
             case Pdu(event=parent), Pdu(event=child):
@@ -71,7 +72,7 @@ class Window:
                 if unshown := await self._confirm([p.row for p in batch if isinstance(p.row, Pdu)]):
                     names = questions.server, len(unshown), batch[0].room_id
                     logger.warning("%s does not show %d events that it took in %s", *names)
-                    await self._set_aside(unshown)
+                    await self._step_aside(unshown)
             except Exception as error:
                 await rest_after(error, f"Checking {questions.server}", next(failures))
                 continue
@@ -79,6 +80,12 @@ class Window:
             self.parcels, self._sent = self.parcels[len(batch) :], self._sent - len(batch)
             self.add([])
         self._enqueue(self.parcels)
+
+    async def _step_aside(self, unshown: list[Pdu]) -> None:
+        """Later events will cite these, so from here on our answers to pulls keep the order."""
+        names = unshown[0].event.room_id, self._questions.server
+        await self._context.call(order_pulls, *names, min(pdu.number for pdu in unshown))
+        await self._set_aside(unshown)
 
     def _send(self, parcels: list[Parcel]) -> None:
         copies, self._taken = tracked(parcels)

@@ -7,6 +7,7 @@ from functools import partial
 import orjson
 
 from cairn.cluster.front import Front
+from cairn.federation.send.shard.pulls import answer_pull
 from cairn.federation.send.shard.refusals import set_aside
 from cairn.federation.serve.front.shared_reads import SharedReads
 from cairn.federation.serve.front.whole_states import WholeStates
@@ -98,7 +99,7 @@ class History:
             origin,
             room_id,
             lambda: self._call(
-                reading.read_missing,
+                answer_pull,
                 room_id,
                 origin,
                 earliest,
