@@ -78,12 +78,16 @@ def short_silence(monkeypatch):
 
 @pytest.fixture
 def try_again(rig, monkeypatch):
-    """Has the shard hand back what was set aside, until the peer holds these messages."""
+    """Has the shard hand back what was set aside, until these are stored and nothing is owed."""
 
     async def until_stored(peer, bodies):
         async def has_all():
-            await rig.local.on_shard(0, refusals.try_again)
-            return len(peer.bodies()) >= len(bodies)
+            is_idle = await is_trimmed(rig) and await is_caught_up(rig.local)
+            is_owed = await rig.local.on_shard(0, lambda shard: any(DEBTS.under(shard)))
+            if is_owed or len(peer.bodies()) < len(bodies):
+                await rig.local.on_shard(0, refusals.try_again)
+                return False
+            return is_idle
 
         await eventually(has_all)
         return await has_stored(rig, peer, bodies)
