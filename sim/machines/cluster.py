@@ -4,6 +4,7 @@ import contextlib
 import io
 import json
 import subprocess
+import sys
 import tarfile
 import threading
 import time
@@ -21,7 +22,7 @@ _COMPACTION_REST_SECONDS = 10.0
 def make_kit(plan: Plan) -> bytes:
     """Create the cluster's directory, and return it as an archive for the other machines."""
     options, authority = plan.options, Authority(plan.kit / "ca")
-    identity = authority.issue(*plan.servers)
+    identity = authority.issue(*plan.servers, "127.0.0.1")  # The last is for rehearsals.
     settings = [
         "registration.open=true",
         "limits.rate=false",
@@ -60,6 +61,13 @@ def wait_until_ready(plan: Plan) -> None:
         if time.monotonic() > deadline:
             raise LaunchError(f"the cluster was not ready in {_START_SECONDS:g} s")
         time.sleep(1)
+
+
+def preload(plan: Plan) -> None:
+    if plan.preload:
+        counts = [f"--anchors={plan.preload[0]}", f"--blobs={plan.preload[1]}"]
+        loader = [sys.executable, "-m", "tests.full_size.load", f"--dir={plan.kit / 'data'}"]
+        subprocess.run([*loader, *counts], stdin=subprocess.DEVNULL, env=environment(), check=True)
 
 
 @contextlib.contextmanager

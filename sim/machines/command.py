@@ -41,6 +41,12 @@ _POSITIVE = click.FloatRange(min=0, min_open=True)
     metavar="STAGE SECOND ACTION HOSTS",
     help="Kill, freeze, thaw or start these hosts' nodes.",
 )
+@click.option(
+    "--preload",
+    type=(click.IntRange(min=0), click.IntRange(min=0)),
+    metavar="ANCHORS BLOBS",
+    help="First give the cluster this many made-up anchors and blobs.",
+)
 @click.option("--start", metavar="COMMAND", help="Runs a command on a machine: 'ssh {host}'.")
 @click.option("--host", help="Play this machine's part, and leave the others to be started.")
 @click.option("--meeting-port", default=11900, help="On the first of --hosts.")
@@ -50,6 +56,7 @@ def machines(
     network: str,
     stages: tuple[tuple[float, float], ...],
     faults: tuple[tuple[int, float, Action, str], ...],
+    preload: tuple[int, int] | None,
     start: str | None,
     host: str | None,
     meeting_port: int,
@@ -70,6 +77,7 @@ def machines(
         [(stages[0][0], options.warmup), *stages],
         [Fault(stage, at, action, hosts.split(",")) for stage, at, action, hosts in faults],
         options.directory.resolve(),
+        preload,
     )
     _check(plan, host)
     if host:

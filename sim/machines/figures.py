@@ -1,5 +1,6 @@
 """What the machines used during a stage, as figures."""
 
+from collections import Counter
 from statistics import fmean
 
 from sim.machines.node import Usage
@@ -27,11 +28,13 @@ def _together(usages: list[Usage]) -> Json:
     for usage in usages:
         for program, shares in usage.cores.items():
             cores.setdefault(program, []).extend(shares)
+    memory = sum((Counter(each.memory) for each in usages), Counter[str]())
     return {
         "busy_cores": round(sum(each.busy_cores for each in usages), 1),
         "stolen_cores": round(sum(each.stolen_cores for each in usages), 1),
         "packets_per_second": round(sum(each.packets for each in usages)),
-        "memory_bytes": sum(each.memory_bytes for each in usages),
+        "memory_bytes": memory.total(),
+        "memory_by_program": dict(sorted(memory.items())),
         "disk_bytes": sum(each.disk_bytes for each in usages),
         "cores": {
             program: {"all": round(sum(shares), 2), "busiest": round(max(shares), 2)}

@@ -11,6 +11,7 @@ from sim.machines.plan import Action, Plan
 from sim.servers.processes import Programs, allocated_bytes, send_signal
 
 SAMPLE_SECONDS = 60.0
+_PRELOAD_HOOK = Path(__file__).parents[2] / "tests" / "full_size" / "hook"
 
 
 class Usage(msgspec.Struct):
@@ -24,7 +25,8 @@ class Usage(msgspec.Struct):
     stolen_cores: float
     packets: float
     """Sent in a second."""
-    memory_bytes: int
+    memory: dict[str, int]
+    """Resident bytes, by program."""
     disk_bytes: int
 
 
@@ -37,6 +39,8 @@ class Node:
     def act(self, action: Action) -> None:
         if action == "start":
             command = self._plan.cairn("node", "run", "--name", self._plan.node_name(self._host))
+            if self._plan.preload:
+                command = ["env", f"PYTHONPATH={_PRELOAD_HOOK}", *command]
             self._programs.start(command, self._plan.directory / "node.log")
         else:
             numbers = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP, "thaw": signal.SIGCONT}
@@ -86,6 +90,6 @@ class _Sample:
             (self._busy - earlier._busy) / seconds,
             (self._stolen - earlier._stolen) / seconds,
             (self._packets - earlier._packets) / seconds,
-            self._programs.memory_bytes(),
+            self._programs.memory_by_program(),
             allocated_bytes(directory),
         )

@@ -30,6 +30,8 @@ class Plan:
     """The rate and length of each stage. The first is the warm-up."""
     faults: list[Fault]
     directory: Path
+    preload: tuple[int, int] | None = None
+    """How many made-up anchors and blobs the cluster gets before its members."""
 
     @property
     def servers(self) -> list[str]:

@@ -73,6 +73,7 @@ def _serving(plan: Plan, host: str, meeting: Meeting) -> Iterator[Callable[[Stag
 def _loading(plan: Plan, host: str, meeting: Meeting) -> Iterator[Callable[[Stage], _Result]]:
     if host == plan.hosts[0]:
         cluster.wait_until_ready(plan)
+        cluster.preload(plan)
     meeting.exchange()
     options = replace(
         plan.options,

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
@@ -80,18 +81,19 @@ class Programs:
         found = {}
         for process, seconds in self._cpu_seconds.items():
             with contextlib.suppress(psutil.Error):
-                words = process.cmdline()
-                name = words[words.index("-m") + 1] if "-m" in words else process.name()
-                found[name.rpartition(".")[2], process.pid] = seconds
+                found[_program_of(process), process.pid] = seconds
         return found
 
     def memory_bytes(self) -> int:
+        return sum(self.memory_by_program().values())
+
+    def memory_by_program(self) -> dict[str, int]:
         """Resident memory; pages shared between processes count once for each."""
-        total = 0
+        sizes = Counter[str]()
         for process in self.living():
             with contextlib.suppress(psutil.Error):
-                total += process.memory_info().rss
-        return total
+                sizes[_program_of(process)] += process.memory_info().rss
+        return dict(sizes)
 
     def stop(self, grace_seconds: float = 10.0, stop_signal: int = signal.SIGTERM) -> None:
         """Ask the programs to end, then kill whatever is left."""
@@ -109,6 +111,12 @@ class Programs:
             child.wait()
         self._children.clear()
         atexit.unregister(self.stop)
+
+
+def _program_of(process: psutil.Process) -> str:
+    words = process.cmdline()
+    name = words[words.index("-m") + 1] if "-m" in words else process.name()
+    return name.rpartition(".")[2]
 
 
 def environment() -> dict[str, str]:

@@ -204,8 +204,10 @@ class World:
             )
             for rank in range(1, count + 1)
         ]
-        for order in range(self.census.large_rooms):
-            draft = drafts[self.census.largest_room + order * max(1, count // 320)]
+        first, large_rooms = self.census.largest_room, self.census.large_rooms
+        stride = max(1, min(count // 320, (count - 1 - first) // max(1, large_rooms - 1)))
+        for order in range(large_rooms):
+            draft = drafts[first + order * stride]
             draft.large, draft.private = True, False
             draft.servers = round(len(self._healthy.parties) * 2 / 3 / math.sqrt(order + 1))
             draft.online = round(

@@ -112,3 +112,8 @@ def test_bursts_move_events_without_changing_them_or_their_order(rooms):
     assert dues == sorted(due for due in dues if 0 <= due <= 30)
     assert sum(count > 400 for count in tenths.values()) == pytest.approx(30, abs=3)
     assert statistics.median(tenths.values()) == pytest.approx(56, abs=3)
+
+
+def test_more_large_rooms_than_their_usual_spacing_allows():
+    census = replace(Census.at(0.1), large_rooms=500)
+    assert sum(room.large for room in World(census, seed=7).rooms) == 500
