@@ -243,6 +243,7 @@ Cairn sends what was left out, and paging gives the true order (`test_order_hold
 
 **Events that a Synapse is given and does not take.** Its next pull looks the same whether it refused them or our answer was lost. A sender that offers them for ever lets one refused event keep a later ban from that server.
 A sender that stops after n offers is overtaken when n answers are lost. Cairn's n is three (`test_order_after_a_long_stall.py`).
+Another model read this proof and the one before it. It found that this one holds, and that the other's shorter way holds by itself.
 
 **A Synapse that cannot reach our `/get_missing_events`.** It takes a pushed event only if every parent is in its timeline, and crosses a gap only for an event that it has pulled.
 So by induction a sender must push all the missing ancestors. A bounded disk cannot keep them all. Those from before its join would reach its clients as new messages, back to the room's start.
