@@ -11,11 +11,14 @@ from cairn.accounts.joins import BEGUN, begin_join
 from cairn.cluster.ownership import controller
 from cairn.cluster.shard import lifetimes, receipts, timetable
 from cairn.cluster.shard.operations import Job
+from cairn.rooms import upkeep
+from cairn.rooms.registry import OpenRooms, peek_head, require_room
 from cairn.runtime.tasks import Tasks
 from tests.cluster import ledger
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import pass_time
 from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import Branch, new_room, receive
 
 
 class Chore:
@@ -129,3 +132,36 @@ async def test_a_reply_that_ends_a_long_sleep_is_kept_for_a_generation(tmp_path,
         for start_s in (1000, 2000):
             await local.call(ledger.add, "a", 1)
             assert [await is_kept_at(start_s + s) for s in (0, 119, 120)] == [True, True, False]
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+async def test_extremities_are_merged_after_a_write_or_a_read(tmp_path, monkeypatch, is_closed):
+    def fork(shard):
+        room = new_room(shard)
+        receive(room, *[Branch(room).say(body=str(n)) for n in range(30)])
+        assert upkeep._count_tips(room) == 30
+        return room.room_id
+
+    def sleeps_with_no_open_room(shard):
+        shard.local(OpenRooms).recent.clear()
+        chore = shard.local(timetable.Timetable)._chores[upkeep.merge_extremities]
+        return chore.due_at + 2 * timetable.TICK_S < timetable.monotonic_s()
+
+    def is_merged(shard):
+        head = peek_head(shard, room_id)
+        return len(head.tips) + sum(each.count for each in head.parked) <= upkeep.MAX_CITED_PARENTS
+
+    # Alone, since another job's write would wake it.
+    alone = [job for job in controller.JOBS if job.step is upkeep.merge_extremities]
+    monkeypatch.setattr(controller, "JOBS", alone)
+    async with LocalCluster(tmp_path, shards=1) as local:
+        with monkeypatch.context() as patch:
+            patch.setattr(upkeep, "merge", lambda room: None)
+            if is_closed:
+                room_id = await local.on_shard(0, fork)
+            await eventually(lambda: local.on_shard(0, sleeps_with_no_open_room))
+        if is_closed:
+            await local.on_shard(0, lambda shard: require_room(shard, room_id))
+        else:
+            room_id = await local.on_shard(0, fork)
+        await eventually(lambda: local.on_shard(0, is_merged))

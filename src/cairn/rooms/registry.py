@@ -30,6 +30,7 @@ class OpenRooms:
 
     def __init__(self, shard: Shard) -> None:
         self.recent: Cache[str, Room] = Cache(OPEN_ROOMS, lambda _, __: ROOM_BYTES)
+        self.on_open: Callable[[], None] = lambda: None
         self._alive: WeakValueDictionary[bytes, Room] = WeakValueDictionary()
         self._shard = shard
 
@@ -44,6 +45,7 @@ class OpenRooms:
         if room is None:
             room = self._alive[prefix] = Room(self._shard, prefix, load_head(self._shard, prefix))
         self.recent[room.room_id] = room
+        self.on_open()
         return room
 
 

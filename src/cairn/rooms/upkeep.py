@@ -1,11 +1,13 @@
 """Background work on open rooms: merging extremities, and letting go of what is no longer used."""
 
 from contextlib import suppress
+from functools import partial
 from itertools import islice, product
+from math import inf
 
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.lifetimes import expires
-from cairn.cluster.shard.operations import job
+from cairn.cluster.shard.operations import job, wake
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
 from cairn.protocol.building import MAX_CITED_PARENTS
@@ -34,13 +36,16 @@ MAX_GROUND_BYTES = 768 << 10
 """Of JSON on each shard: some 250 rooms, which take about three times that in memory."""
 
 
-@job(1.0)
+@job(1.0, follows_writes=True, quiet_rest_s=inf)
 def merge_extremities(shard: Shard) -> None:
     """Otherwise a room where none of our users speak would keep every extremity it ever had."""
+    look_again = shard.local(OpenRooms).on_open = partial(wake, shard, merge_extremities)
     if is_importing(shard):
+        look_again()
         return
     rooms = shard.local(OpenRooms).recent.values()
     for room in [r for r in rooms if r.head.tips[1:] or r.head.parked or r.head.closing]:
+        look_again()
         if room.head.closing:
             with room.writing():
                 pass  # It finishes what an earlier owner began.
@@ -50,6 +55,7 @@ def merge_extremities(shard: Shard) -> None:
             room.forked_s = 0
             merge(room)
     for room in [r for r in rooms if r.head.gaps and (r.head.movable_count or 0) > MAX_MOVABLE]:
+        look_again()
         _speak_after_gap(room)
 
 

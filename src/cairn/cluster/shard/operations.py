@@ -19,7 +19,7 @@ from xxhash import xxh3_64_intdigest
 
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Table
-from cairn.cluster.shard.timetable import Timetable
+from cairn.cluster.shard.timetable import QUIET_REST_S, Timetable
 from cairn.net.rpc.connection import UNHURRIED
 from cairn.net.rpc.signature import Signature
 
@@ -63,12 +63,13 @@ class Job:
     interval_s: float
     follows_writes: bool
     queue: Table | None
+    quiet_rest_s: float = QUIET_REST_S
 
     def start(self, shard: Shard) -> None:
         timetable = shard.local(Timetable)
         is_wanted = timetable.has_new_writes() if self.follows_writes else None
         run = partial(shard.run, partial(self._run, shard))
-        timetable.add(run, self.interval_s, is_wanted, key=self.step)
+        timetable.add(run, self.interval_s, is_wanted, self.step, self.quiet_rest_s)
 
     def _run(self, shard: Shard) -> float | None:
         sleep_s = self.step(shard)
@@ -120,17 +121,20 @@ def unhurried(declared: Operation[P, R]) -> Operation[P, R]:
 
 
 def job(
-    interval_s: float, follows_writes: bool = False, queue: Table | None = None
+    interval_s: float,
+    follows_writes: bool = False,
+    queue: Table | None = None,
+    quiet_rest_s: float = QUIET_REST_S,
 ) -> Callable[[J], J]:
     """Run on every shard as an operation: when it opens, and then with this rest between runs.
 
     A job sleeps while its `queue` is empty. It may also return the seconds for which nothing is
     due, up to infinity. Whatever makes work due sooner must then call `wake`.
-    One that `follows_writes` rests for some seconds more while nothing is written.
+    One that `follows_writes` rests for `quiet_rest_s` more while nothing is written.
     """
 
     def register(step: J) -> J:
-        JOBS.append(Job(step, interval_s, follows_writes, queue))
+        JOBS.append(Job(step, interval_s, follows_writes, queue, quiet_rest_s))
         return step
 
     return register

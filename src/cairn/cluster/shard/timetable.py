@@ -19,6 +19,7 @@ class _Chore:
     step: Step
     interval_s: float
     is_wanted: Callable[[], bool] | None
+    quiet_rest_s: float
     due_at: float = 0.0
     rested_at: float = inf
     """When the interval after the last run ends. Infinite during a run."""
@@ -37,9 +38,10 @@ class Timetable:
         interval_s: float,
         is_wanted: Callable[[], bool] | None = None,
         key: Hashable = None,
+        quiet_rest_s: float = QUIET_REST_S,
     ) -> None:
         """Run now, and then after each rest. While it is not wanted, the rest is longer."""
-        chore = self._chores[key or step] = _Chore(step, interval_s, is_wanted)
+        chore = self._chores[key or step] = _Chore(step, interval_s, is_wanted, quiet_rest_s)
         self._start(chore)
 
     def wake(self, key: Hashable) -> None:
@@ -63,7 +65,10 @@ class Timetable:
     def tick(self, now: float) -> None:
         for chore in self._chores.values():
             if chore.due_at <= now and (
-                chore.is_wanted is None or chore.is_wanted() or chore.due_at + QUIET_REST_S <= now
+                chore.is_wanted is None
+                or chore.is_wanted()
+                or chore.is_woken
+                or chore.due_at + chore.quiet_rest_s <= now
             ):
                 self._start(chore)
 

@@ -28,6 +28,7 @@ from cairn.federation.send.shard.key_updates import OPEN_BATCHES, KeyBatch, seal
 from cairn.federation.transactions import how_many_fit
 from cairn.rooms.outbox.debts import OWED_FOR_MS
 from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu
+from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import now_ms
 
 FIRST_REST_MS, LONGEST_REST_MS = 15_000, 6 * 3600 * 1000
@@ -182,7 +183,8 @@ def postpone(shard: Shard, server: str) -> None:
         # The caller's copy is old, or another sender has just done this.
         _publish(shard, server, wait_ms)
         return
-    absence.rest_ms = min(max(absence.rest_ms * 2, FIRST_REST_MS), LONGEST_REST_MS)
+    retries = Backoff(FIRST_REST_MS / 1000, LONGEST_REST_MS / 1000)
+    absence.rest_ms = round(retries.after(absence.rest_ms / 1000) * 1000)
     absence.retry_at_ms = now_ms() + absence.rest_ms
     _save(shard, server, absence, is_news=True)
 
