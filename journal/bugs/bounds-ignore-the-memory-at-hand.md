@@ -44,5 +44,6 @@ The cost is one small frame and one look at the system's figures, about 0.1 ms, 
 
 The old expected failure passed unchanged, and its checks are now in `test_a_front_with_too_little_memory.py`, with a case of thirty requests at once.
 
-`memory-bounds` stays open for the engines. RocksDB's buffers are sized when it opens, at up to 96 MiB, and a shard worker that cannot get them fails:
-`tests/known_bugs/limits/test_shard_worker_with_no_room_for_its_engines.py`.
+The engine's cache and write buffers now shrink like any cache. I expected that to save a shard worker, and it only helps: taking 2,000 messages of 60 kB, one died with 150 MiB to spare before, and now lives with 150 and dies with 110 (one run each).
+Sealing, segments and snapshots hold buffers that no class counts, and the caches' least sizes still add up. So `memory-bounds` stays open:
+`tests/known_bugs/limits/test_shard_worker_with_no_room_for_its_buffers.py`.

@@ -19,6 +19,7 @@ from rocksdict import ReadOptions, WriteBatch
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Files, Row, Scan, Write
+from cairn.storage.engines.buffers import follow_spare_memory
 from cairn.storage.engines.directory import EngineDirectory
 
 logger = logging.getLogger(__name__)
@@ -87,13 +88,26 @@ class RocksEngine:
         self._flushed_at = self._compacted_at = self._rest_until = monotonic_s()
         self._unlogged = rocksdict.WriteOptions()
         self._unlogged.disable_wal = True  # type: ignore[method-assign,assignment]
+        self._blocks = rocksdict.Cache(BLOCK_CACHE_BYTES)
+        self._memtable_bytes = _memtable_bytes(disk_allowance_bytes)
         try:
-            options = _options(disk_allowance_bytes)
+            options = _options(disk_allowance_bytes, self._blocks)
             # Or a database that exists gets its options from its own file, less filters and cache.
             families = {"default": options}
             self._db: Any = rocksdict.Rdict(str(home.data), options, families)
         except Exception as error:  # rocksdict raises nothing more specific.
             raise home.condemn(error) from error
+        follow_spare_memory(self)
+
+    def resize_buffers(self, share: float) -> None:
+        self._blocks.set_capacity(int(BLOCK_CACHE_BYTES * share))
+        size = _memtable_bytes(self._allowance_bytes, share)
+        if self._is_open and size != self._memtable_bytes:
+            self._memtable_bytes = size
+            try:
+                self._db.set_options({"write_buffer_size": str(size)})
+            except Exception as error:
+                raise self._explain(error) from error
 
     def get(self, key: bytes) -> bytes | None:
         self._home.check()
@@ -265,11 +279,15 @@ def _descend(cursor: Any, start: bytes, limit: int) -> list[Row]:
     return rows
 
 
-def _options(disk_allowance_bytes: int) -> rocksdict.Options:
-    memtable_bytes = min(max(disk_allowance_bytes // 16, 256 << 10), MAX_MEMTABLE_BYTES)
+def _memtable_bytes(disk_allowance_bytes: int, share: float = 1.0) -> int:
+    return max(min(disk_allowance_bytes // 16, int(MAX_MEMTABLE_BYTES * share)), 256 << 10)
+
+
+def _options(disk_allowance_bytes: int, blocks: rocksdict.Cache) -> rocksdict.Options:
+    memtable_bytes = _memtable_bytes(disk_allowance_bytes)
     table = rocksdict.BlockBasedOptions()
     table.set_bloom_filter(10, False)
-    table.set_block_cache(rocksdict.Cache(BLOCK_CACHE_BYTES))
+    table.set_block_cache(blocks)
     options = rocksdict.Options(raw_mode=True)
     options.create_if_missing(True)
     options.set_block_based_table_factory(table)

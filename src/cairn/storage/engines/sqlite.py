@@ -18,6 +18,7 @@ import xxhash
 
 from cairn.storage.checked_sqlite import PAGE_CHECKSUM_BYTES, connect
 from cairn.storage.engine import Row, Write
+from cairn.storage.engines.buffers import follow_spare_memory
 from cairn.storage.engines.directory import EngineDirectory
 
 logger = logging.getLogger(__name__)
@@ -45,6 +46,7 @@ class SqliteEngine:
                 raise home.condemn("the file is not as it was at the last clean stop")
             self._receipt.unlink()
         cache_bytes = min(max(disk_allowance_bytes // 8, 1 << 20), MAX_CACHE_BYTES)
+        self._cache_bytes = cache_bytes
         self._is_open = True
         self._uncommitted_rows = 0
         self._db = connect(self._file)
@@ -59,6 +61,12 @@ class SqliteEngine:
             CREATE TABLE IF NOT EXISTS rows (key BLOB PRIMARY KEY, crc, value) WITHOUT ROWID;
             BEGIN"""
         )
+        follow_spare_memory(self)
+
+    def resize_buffers(self, share: float) -> None:
+        if self._is_open:
+            size = min(self._cache_bytes, int(MAX_CACHE_BYTES * share))
+            self._query(f"PRAGMA cache_size = -{size >> 10}")
 
     def get(self, key: bytes) -> bytes | None:
         found = self._query("SELECT value, crc FROM rows WHERE key = ?", key)

@@ -1,4 +1,4 @@
-"""A shard worker has less memory to spare than its engines' buffers may take. A member sends
+"""A shard worker has less memory to spare than its uncounted buffers take. A member sends
 large messages, and the worker fails them or is restarted. In the control it has 400 MiB to spare.
 """
 
@@ -12,7 +12,7 @@ from tests.rigs.members import Member
 
 
 @known_bug("memory-bounds", strict=False)
-def test_shard_worker_with_no_room_for_its_engines(world):
+def test_shard_worker_with_no_room_for_its_buffers(world):
     home = world.cairn(shards=1).start()
     ada = Member(home)
     room = ada.room()
