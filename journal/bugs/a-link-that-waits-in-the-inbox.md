@@ -77,7 +77,7 @@ A pulled event lands in its descendant's slot, so the walk need not go behind th
 
 **Tests.** `test_links_that_wait.py` and the seeded test now cover both versions. `test_cycles_of_chosen_ids_come_to_rest` adds cycles to random rooms. Without the search it fails, at its limit of 50 moves of one event. All ran in one process.
 
-**What the new rooms showed.** Three events stay soft-failed that the audit does not excuse, with and without this fix. They are the known issue `hidden-after-a-gap`.
+**What the new rooms showed.** Three events stay soft-failed that the audit does not excuse, with and without this fix. They were [fixed afterwards](hidden-after-a-gap.md).
 
 - Version 1, seed 8, with forks: two events whose own state has their sender joined, though that sender's leave is an ancestor. Sent in order, they pass. Across a gap, `latecomers.ignores_removal` refuses them, and closing the gap does not lift that.
 - Version 2, seed 7, shuffled: one message in a room with no forks, for which both `ignores_removal` and `may_be_backdated` say yes. The cause was not traced further.

@@ -248,11 +248,6 @@ def step_or_defy(author, step=Author.step):
     return None
 
 
-def skip_audit_of_soft_failures(monkeypatch):
-    """The known issue `hidden-after-a-gap`, whose tests make this audit of the same rooms."""
-    monkeypatch.setattr(Delivery, "may_be_soft_failed", lambda *_: True)
-
-
 def release_now(shard, room_id, waiters):
     releasing._release_all(shard, room_id, deque(waiters))
 
@@ -260,8 +255,6 @@ def release_now(shard, room_id, waiters):
 @pytest.mark.parametrize("forks", [True, False], ids=["forks", "a line"])
 @pytest.mark.parametrize("version", ["1", "2", "6", "11"])
 async def test_a_timeline_ends_as_if_nothing_had_been_late(tmp_path, monkeypatch, version, forks):
-    if version == "1" and forks:
-        skip_audit_of_soft_failures(monkeypatch)
     counts = await run_seeds(tmp_path, monkeypatch, version, range(10), forks)
     assert min(counts[case] for case in ("shown early", "bypasses", "drops")) > 2
 
@@ -303,19 +296,28 @@ async def test_a_fork_with_no_state_event_can_soft_fail(tmp_path, monkeypatch, v
     assert forbidden
 
 
+def shuffled(story):
+    (create, *events), chance = story.events.values(), story.chance
+    yield lambda room: room.receive(create)
+    for event in events[:10] + chance.sample(events[10:], len(events) - 10):
+        yield partial(story.send, RELAY, event)
+        yield story.bypass if chance.random() < 0.15 else story.show
+
+
 @pytest.mark.parametrize("version", ["2", "11"])
 async def test_also_if_the_events_come_shuffled(tmp_path, monkeypatch, version):
-    def shuffled(story):
-        (create, *events), chance = story.events.values(), story.chance
-        yield lambda room: room.receive(create)
-        for event in events[:10] + chance.sample(events[10:], len(events) - 10):
-            yield partial(story.send, RELAY, event)
-            yield story.bypass if chance.random() < 0.15 else story.show
-
-    if version == "2":
-        skip_audit_of_soft_failures(monkeypatch)
     monkeypatch.setattr(Delivery, "steps", shuffled)
-    await run_seeds(tmp_path, monkeypatch, version, range(8), forks=False)
+    await run_seeds(tmp_path, monkeypatch, version, [*range(8), 5001], forks=False)
+
+
+async def test_also_if_a_peers_state_brings_the_last_auth_event(tmp_path, monkeypatch):
+    monkeypatch.setattr(Delivery, "steps", shuffled)
+    await run_seeds(tmp_path, monkeypatch, "11", [5005])
+
+
+async def test_an_old_fork_is_shown_if_only_stale_extremities_forbade_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(Delivery, "may_be_soft_failed", lambda *_: False)
+    await run_seeds(tmp_path, monkeypatch, "11", [5013])
 
 
 @pytest.mark.parametrize("version", ["1", "2"])

@@ -65,6 +65,9 @@ def _date(room: StoredRoom, batch: dict[bytes, Hashes]) -> dict[bytes, int]:
     for fingerprint, hashes in reversed(batch.items()):
         own = proofs.setdefault(fingerprint, [])
         own += (known_since(room, each) for each in _matching_children(room, fingerprint, hashes))
+        record = _stored(room, fingerprint)  # A peer's state may have brought it as an outlier.
+        if record and kept_hashes.of_stored(room, record.number).own == hashes.own:
+            own.append(known_since(room, record.number))
         for parent in hashes.cited if own else ():
             if parent in batch and hashes.cites(parent, batch[parent]):
                 proofs.setdefault(parent, []).append(min(own))

@@ -66,6 +66,14 @@ def ignores_removal(room: StoredRoom, arrival: Arrival, state: StateVersion) -> 
     return True
 
 
+def is_put_out(room: StoredRoom, record: Record, state: StateVersion) -> bool:
+    """`ignores_removal` for a stored event. True if that can no longer be told. Pauses."""
+    if (entry := room.entry(record.number)) is None:
+        return True
+    arrival = Arrival(entry.event, b"", record)
+    return bool(check_auth_events(room, arrival)) or ignores_removal(room, arrival, state)
+
+
 def is_away_by_choice(room: StoredRoom, event: Event, state: StateVersion) -> bool:
     member = room.state_event((MEMBER, event.sender), state)
     return member is None or (member.membership != "join" and member.sender == event.sender)
@@ -176,7 +184,8 @@ def pardon_ancestors(room: StoredRoom, since: int, parents: Iterable[Record]) ->
             informed.add(number)  # It follows all that we knew then, so its own state is the newer.
         entry = room.entry(number) if record.verdict is SOFT_FAILED else None
         if then is not None and entry and came_after(room, number, since):
-            if is_excused(room, entry.event, record, record.before if number in informed else then):
+            state = record.before if number in informed else then
+            if is_excused(room, entry.event, record, state, since - 1):
                 room.shard.atomically(show, room, number)
             else:
                 forbidden.append(number)
@@ -195,8 +204,14 @@ def first_place(room: StoredRoom, number: int) -> Cursor:
     return moves[0][1] if moves else room.order.cursor_of(number)
 
 
-def is_excused(room: StoredRoom, event: Event, record: Record, state: StateVersion) -> bool:
-    """Whether a soft-failed event would have been taken across a gap, in that state. Pauses."""
+def is_excused(
+    room: StoredRoom, event: Event, record: Record, state: StateVersion, at: int = 0
+) -> bool:
+    """Whether a soft-failed event would have been taken across a gap, in that state. Pauses.
+
+    `at` is the event number for which the state stands. An event that was known by the next
+    number needs no other proof of its age.
+    """
     arrival = Arrival(event, room.events.fingerprint(event.event_id), record, before=record.before)
     if event.state_key is not None and record.after == record.before:
         return False
@@ -204,7 +219,7 @@ def is_excused(room: StoredRoom, event: Event, record: Record, state: StateVersi
         return False
     if room.head.precautions and precautions.objection(room, event):
         return False
-    if may_be_backdated(room, arrival):
+    if may_be_backdated(room, arrival) and cited_hashes.known_since(room, record.number) > at + 1:
         return False
     return not state or _passes_across_gap(room, arrival, state)
 

@@ -5,6 +5,11 @@ back state that they replaced. So each soft failure is noted with the moment who
 the event. When a gap closes, the event is tested again by that moment's extremities, less those
 that have proved to be ancestors of the event or of each other.
 
+That test counts the event's own state, which an older branch can tip either way. So it is not
+enough if no extremity was stale, or if the moment had put the sender out, and its refusal is not
+final. Once no gap is left behind the event, the specification's test decides: by the extremities
+that the room would have had if the event's ancestors had come first (`late_extremities`).
+
 A moment does not list parked extremities. If it had any, the present ones stand in for them: the
 event must also pass as if it came now.
 
@@ -18,13 +23,13 @@ from functools import partial
 from msgspec import Struct
 
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
-from cairn.rooms.gaps import disputes, latecomers
+from cairn.rooms.gaps import disputes, late_extremities, latecomers
 from cairn.rooms.model import SOFT_FAILED, StateVersion
 from cairn.rooms.past.amended_states import amended_after
 from cairn.rooms.store.record import Record
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import links, moments, parking, provisional
-from cairn.rooms.write.arrival import Arrival, check_auth_events, state_before
+from cairn.rooms.write.arrival import state_before
 from cairn.rooms.write.moments import MOMENTS, Moment
 
 
@@ -33,6 +38,8 @@ class Failure(Struct, array_like=True):
     """The extremities from which it descended with no gap between."""
     forks_tried: int | None = None
     """How many were left when it last failed."""
+    depends_on_ancestors: bool = False
+    """Any gap that closes behind it may change its verdict."""
 
 
 FAILURES = Records(
@@ -104,8 +111,11 @@ def follow_closing(
     def is_due(at: int, number: int) -> bool:
         if at in touched or number in behind:
             return True
+        failure = FAILURES.get(shard, room.room_id, at, number)
+        if 0 < since <= at and not (failure and failure.depends_on_ancestors):
+            return False
         # A descendant of the child may reach that moment's extremities through later ones.
-        return not 0 < since <= at and not room.cut <= room.order.cursor_of(number) < place
+        return not room.cut <= room.order.cursor_of(number) < place
 
     place = room.order.cursor_of(child)
     given = provisional.given_for(room, child)
@@ -126,11 +136,16 @@ def retry(room: StoredRoom, failures: list[tuple[int, int]], closing: Closing) -
     known = {at: MOMENTS.get(shard, room.room_id, at) for at, _ in failures}
     watched = {number for moment in known.values() if moment for number in moment.tips}
     watched.update(tip.number for tip in room.head.tips)
+    in_doubt, undecided = set[int](), list[tuple[int, int, Moment]]()
 
     def stops_at(number: int) -> bool:
         # The walk for an earlier moment has gone further back, so its results can be used.
+        if number in tips_behind:
+            return True
         is_in_doubt = disputes.is_disputed if number == closing.child else disputes.is_unfounded
-        return number in tips_behind or is_in_doubt(room, number)
+        if is_in_doubt(room, number):
+            in_doubt.add(number)
+        return number in in_doubt
 
     for at, number in failures:
         record, moment = room.events.record(number), known[at]
@@ -140,15 +155,40 @@ def retry(room: StoredRoom, failures: list[tuple[int, int]], closing: Closing) -
                 watched.update(parking.parked_among(room, parents) if room.head.parked else ())
                 inherited = (tips_behind.get(parent, ()) for parent in parents)
                 tips_behind[each] = watched.intersection(parents).union(*inherited)
+                if not in_doubt.isdisjoint(parents):
+                    in_doubt.add(each)
             forks = set(moment.tips) - (own := tips_behind.get(number, set()))
             had_stale = moment.had_stale or set(moment.tips).difference(forks, failure.followed)
-            if had_stale and (moment.has_parked or failure.forks_tried != len(forks)):
+            is_new = moment.has_parked or failure.forks_tried != len(forks)
+            if (had_stale or number not in in_doubt) and (is_new or failure.depends_on_ancestors):
                 is_barred = moment.has_parked and not _passes_now(room, record, own, closing)
-                if not is_barred and _passes(room, record, moment, forks):
+                passes = not is_barred and _passes(room, record, at, forks, record.before)
+                if passes and had_stale and not latecomers.is_put_out(room, record, moment.state):
                     shard.atomically(latecomers.show, room, number)
+                elif (passes or had_stale) and not is_barred and number not in in_doubt:
+                    undecided.append((number, at, moment))
                 failure.forks_tried = len(forks)
+                failure.depends_on_ancestors = passes or number in in_doubt
                 FAILURES.put(shard, room.room_id, at, number, value=failure)
         shard.pause()
+    while shown := _show_as_if_in_order(room, undecided, tips_behind):
+        undecided = [each for each in undecided if each[0] not in shown]
+
+
+def _show_as_if_in_order(
+    room: StoredRoom, failures: list[tuple[int, int, Moment]], tips_behind: dict[int, set[int]]
+) -> set[int]:
+    """Gives those that it has shown. Pauses."""
+    cases, shown = [(number, moment.tips) for number, _, moment in failures], set[int]()
+    added = late_extremities.find(room, cases, tips_behind)
+    for (number, at, moment), late in zip(failures, added, strict=True):
+        if (late or moment.had_stale) and number not in shown:
+            tips = late.union(moment.tips).difference(*(tips_behind[each] for each in late))
+            if _passes(room, room.events.kept_record(number), at, tips):
+                room.shard.atomically(latecomers.show, room, number)
+                shown.add(number)
+        room.shard.pause()
+    return shown
 
 
 def _states_after(room: StoredRoom, numbers: Collection[int]) -> set[StateVersion] | None:
@@ -157,15 +197,14 @@ def _states_after(room: StoredRoom, numbers: Collection[int]) -> set[StateVersio
     return None if None in records else {amended_after(room, each) for each in records if each}
 
 
-def _passes(room: StoredRoom, record: Record, moment: Moment, tips: set[int]) -> bool:
-    """The test is the one for an event across a gap, so a sender gains nothing new by a gap."""
+def _passes(room: StoredRoom, record: Record, at: int, tips: set[int], *own: StateVersion) -> bool:
+    """At that moment, by these extremities, and by its `own` state if that is given. Pauses."""
     if (forks := _states_after(room, tips)) is None or (entry := room.entry(record.number)) is None:
         return False
-    arrival = Arrival(event := entry.event, b"", record)
-    if check_auth_events(room, arrival) or latecomers.ignores_removal(room, arrival, moment.state):
+    event, then = entry.event, state_before(room, {*own, *forks})
+    if not latecomers.allows(room, event, then):
         return False
-    then = state_before(room, {record.before, *forks})
-    return latecomers.allows(room, event, then) and latecomers.is_excused(room, event, record, then)
+    return latecomers.is_excused(room, event, record, then, at)
 
 
 def _passes_now(room: StoredRoom, record: Record, behind: set[int], closing: Closing) -> bool:
@@ -174,8 +213,7 @@ def _passes_now(room: StoredRoom, record: Record, behind: set[int], closing: Clo
     listed = closing.corrected.union(tip.number for tip in room.head.tips) - stale
     if (states := _states_after(room, listed)) is None or not (entry := room.entry(record.number)):
         return False
-    arrival = Arrival(entry.event, b"", record)
-    if check_auth_events(room, arrival) or latecomers.ignores_removal(room, arrival, room.current):
+    if latecomers.is_put_out(room, record, room.current):
         return False
     states.update(parking.states_without(room, stale | closing.corrected))
     return latecomers.allows(room, entry.event, state_before(room, {record.before, *states}))

@@ -109,6 +109,7 @@ def receive(
         if later and not room.order.is_behind_cut(later):
             planned = filler.reserve(filler.latest_of(event.prev_events), later)
         take_place(room, arrival, filler, planned)
+    was_outlier = arrival.record is not None
     record = admit(room, arrival, True, is_own)
     if later and arrival.cursor is None and room.is_settled:  # Devices hold what was compacted.
         room.shard.atomically(limit_next_sync, room)
@@ -117,8 +118,9 @@ def receive(
         soft_failures.note(room, forbidden_at, record.number, followed)
     if room.head.precautions and arrival.verdict is ACCEPTED:
         precautions.note_accepted(room, event)
+    if was_outlier or arrival.children:  # `closing` omits outliers and stranded children.
+        cited_hashes.date_ancestors(room, [record.number, *arrival.children])
     if arrival.children:
-        cited_hashes.date_ancestors(room, arrival.children)  # `closing` omits stranded ones.
         note_passed_over(room, record, arrival.children)
     return Received(arrival.verdict, record.number, arrival.reason)
 
@@ -180,7 +182,7 @@ def backfill(
             record = admit(room, arrival, moves_tips=False)
             if arrival.verdict is SOFT_FAILED:
                 soft_failures.note(room, room.head.last, record.number)
-            cited_hashes.date_ancestors(room, arrival.children)
+            cited_hashes.date_ancestors(room, [record.number, *arrival.children])
             note_passed_over(room, record, arrival.children)
             results[event.event_id] = Received(arrival.verdict, record.number, arrival.reason)
         else:

@@ -23,7 +23,7 @@ from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import CREATE, HISTORY_VISIBILITY_KEY, MEMBER, POWER_LEVELS_KEY
 from cairn.protocol.versions import EventIds
 from cairn.rooms.gaps import cited_hashes, expired, latecomers
-from cairn.rooms.intake.ingest import ceiling_of, take_place
+from cairn.rooms.intake.ingest import ceiling_of, missing_for, take_place
 from cairn.rooms.intake.settling import settle
 from cairn.rooms.model import ACCEPTED, REJECTED, StateVersion
 from cairn.rooms.store.outline import outline
@@ -31,7 +31,7 @@ from cairn.rooms.store.record import AUTH, KIND
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.unverified import precautions
-from cairn.rooms.write import failures, kept_hashes
+from cairn.rooms.write import failures, kept_hashes, unjudged
 from cairn.rooms.write.arrival import (
     Arrival,
     authorities,
@@ -208,7 +208,9 @@ def show(waiting: Waiting, candidate: Candidate) -> bool | None:
         filler = GapFiller(room.shard, room.order, room.events)
         place = filler.reserve(filler.latest_of(event.prev_events), ceiling)
         take_place(room, arrival, filler, place)
-    admit_stranded(room, arrival)
+    record, missing = admit_stranded(room, arrival), missing_for(room, [event])
+    if not (missing.parents or missing.auth_events):  # The last one came as an outlier.
+        unjudged.note_due(room, event, record.number)
     cited_hashes.date_ancestors(room, children)
     return True
 
