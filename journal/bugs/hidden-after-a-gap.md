@@ -1,0 +1,29 @@
+# An event stayed hidden after its gap had closed
+
+**Found by** the seeded comparison with Synapse's code, once it [covered room versions 1 and 2](a-link-that-waits-in-the-inbox.md#cycles-in-room-versions-1-and-2). It was listed for those versions only, which was a wrong guess: the first two causes hold in later ones too.
+
+| Cause | Seen in | Fix |
+|---|---|---|
+| If the state had put the sender out, only a later way back in excused the event. But another member's merge can drop a leave or a ban | Version 1, seed 8 | Once no gap is left behind the event, it is tested as if its ancestors had come first |
+| The second test resolved the event's own state with the extremities. On an old fork, that can forbid what the true extremities allow | Version 11, seed 5013 | The same |
+| A state event that a peer's state had brought early did not pass its age on to its parents, and stopped its descendants from doing so | Version 2, seed 7 | It does when it is judged, and within a page of scrollback |
+| The check for backdating tested an event by the very state that a stale extremity had spoiled | By reading | An event that was known at a moment needs no other proof of age to be tested by that moment |
+
+**As if in order.** `gaps/late_extremities.py` finds the event's nearest accepted ancestors that lie behind no extremity of that moment, nor behind each other. They replace the extremities that they descend from, and the specification's test follows. The event's own state is no part of it.
+Three things keep a banned user out. A refused merge is no extremity. Nothing is decided this way while a late ancestor's state is a peer's word or is disputed. And an ancestor whose sender is now out counts only if the room's extremities lead to it: scrollback can accept such an event, which a push would not.
+
+| Option that lost | Why |
+|---|---|
+| Believe the event's own state once the gap has closed | The banned user writes the merge that drops the ban, and hides it in the gap. In order, both events are soft-failed. A test shows that |
+| Take the accepted parents as extremities | One may be an ancestor of an extremity, and its older state drops the ban. A test shows that too |
+| Lift if the present state has the sender in | The sender may have left again |
+| A walk for each failure | A banned user's server chooses how many there are. One walk carries a bit for each |
+
+**Cost.** A closing gap walks once from the moments' extremities back to the undecided events' ancestors, never past the cut, and again after each pass that shows an event. Each such event costs one more resolution.
+
+**Another find.** A message whose last missing auth event had come as an outlier was shown ahead of its verdict, and the room noted nothing to wait for. The verdict then depended on the inbox's copy. It is now due at once.
+
+**How it was checked.** A sweep used a stricter audit than the test's, with no excuse for state on another fork. It took what had been accepted when the event was refused, less its descendants, added its accepted ancestors, and asked Synapse's code whether those extremities forbid it.
+An event that was tested at two moments had to be forbidden at one. All ran in one process.
+
+**Tests.** `tests/rooms/test_precautions_end_with_the_gap.py`, and those seeds in `tests/federation/test_timelines_end_as_the_whole_graph.py`.
