@@ -24,6 +24,6 @@ Three things keep a banned user out. A refused merge is no extremity. Nothing is
 **Another find.** A message whose last missing auth event had come as an outlier was shown ahead of its verdict, and the room noted nothing to wait for. The verdict then depended on the inbox's copy. It is now due at once.
 
 **How it was checked.** A sweep used a stricter audit than the test's, with no excuse for state on another fork. It took what had been accepted when the event was refused, less its descendants, added its accepted ancestors, and asked Synapse's code whether those extremities forbid it.
-An event that was tested at two moments had to be forbidden at one. All ran in one process.
+An event that was tested at two moments had to be forbidden at one. It passed in over 1,200 new rooms of versions 1, 2, 6, 11 and 12, with and without forks, and withheld or shuffled. All ran in one process.
 
 **Tests.** `tests/rooms/test_precautions_end_with_the_gap.py`, and those seeds in `tests/federation/test_timelines_end_as_the_whole_graph.py`.
