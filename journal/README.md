@@ -56,6 +56,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [sealed-tables](sealed-tables.md) | One merge tree in the vault for everything that grows |
 | [one-schema](one-schema.md) | Explicit names for calls, longer table numbers, one home for migrations, and counts of durations, jobs and lines |
 | [code-by-subject](code-by-subject.md) | The layout of packages, guards on routes, lifetimes of rows, and tasks |
+| [sleeping-jobs](sleeping-jobs.md) | One job for expiry, jobs that sleep, tasks with due times, and why there is no change stream |
 | [hot-rows](hot-rows.md) | What unsealed rows cost, and why keeping them in memory lost to RocksDB |
 | [rewriting-what-was-about-to-die](rewriting-what-was-about-to-die.md) | Why repeated compaction packed each row three times over |
 | [budget-governor](budget-governor.md) | Measuring the disks, and not cutting too much |

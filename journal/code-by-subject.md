@@ -28,6 +28,8 @@ A few modules in `front/` still declare a shard operation that only they call.
   A run of the promises lost a push just after fronts returned. That cause is inferred from the timing, and a test shows it.
 - **No change stream was built.** Its two planned readers do not exist yet, and their designs use messages between shards and filters beside the sealed runs.
 
+Lifetimes, due times and the change stream were [taken up again](sleeping-jobs.md) later.
+
 ## Counts
 
 By `scripts/count`. The later figures include many fixes, the move from Synapse and the continuous backup.
