@@ -100,6 +100,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [pushing-to-a-few-senders](pushing-to-a-few-senders.md) | Pushes in place of polls, a small HTTP client, and holds that follow load |
 | [letting-the-peer-pull](letting-the-peer-pull.md) | Replaying a backlog to a server that drops what comes too fast |
 | [owed-until-shown](owed-until-shown.md) | What replaced that: an event is delivered when Synapse shows it, not when it answers 200 |
+| [one-question-for-a-window](one-question-for-a-window.md) | Exact evidence for ten events in one request, under Synapse's rate limit |
 | [key-updates-in-batches](key-updates-in-batches.md) | A hundred updates of keys in one transaction that any sender can repeat |
 | [what-an-absent-server-is-owed](what-an-absent-server-is-owed.md) | Bans, redactions and room keys across an outage, and a log without bodies |
 | [closing-gaps](closing-gaps.md) | An inbox and a walk back, for events whose parents are missing |

@@ -122,9 +122,9 @@ Other tests overloaded the machine, most of all in the third run, so the rates o
 | Longest delay | 22, 22, 31 s | 56, 55, 57 s |
 | Of 2,250, not stored 70 s after the last was sent | 89, 89, 273 | 0, 0, 0 |
 
-This is the known issue `synapse-ceiling`. One run with `sleep_limit` raised proved nothing: at a load average near 200, Synapse stored only about 9 events a second. So that remedy rests on its code.
+This was the known issue `synapse-ceiling`, until [one question covered a window](one-question-for-a-window.md). One run with `sleep_limit` raised proved nothing: at a load average near 200, Synapse stored only about 9 events a second. So that remedy rests on its code.
 
-**The best design so far,** which is not built, parts the two jobs that one question does now.
+**The best design then,** which was never built, parts the two jobs that one question does now.
 
 1. **Pacing needs only to know that a page has left the queue.** When a window is half full, one `/backfill` lists its events. Those that are missing go again at once, and the rest make room. That is one question for 16 events, or about 350 events a second.
 2. **Payment still needs the exact question,** since a listed event may be an outlier. A listed event becomes a debt that was sent, like one that is set aside. An audit asks about each with the turns that pacing leaves free, pays it, or sends it again.

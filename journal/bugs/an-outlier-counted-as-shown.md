@@ -6,7 +6,7 @@ If it then dropped our push, its users missed the event. The model peer showed t
 **The fix.** Such an answer lets the room go on, and pays nothing. The room's shard keeps a *doubt* for that event and server, and a cut leaves a copy.
 The event is pushed again at once, and then whenever its age has doubled, until an exact answer, 30 days, or a full share. A doubt also ends when both servers know that they have parted, since no push can show the event then.
 
-**Cost.** Under 20 more pushes and one row for each event in doubt, and only behind such a proxy. Repeats go beside the window, one page at a time for a server, at about 30 events a second.
+**Cost.** Under 20 more pushes and one row for each event in doubt, and only behind such a proxy. If it lets `/backfill` through, [only the last of a batch](../one-question-for-a-window.md) is in doubt. If it blocks every question, all are. Repeats go beside the window, one page at a time for a server, at about 30 events a second.
 
 **Options that lost.**
 

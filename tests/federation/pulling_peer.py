@@ -35,7 +35,7 @@ class Peer:
         self.hidden, self.hidden_status = set(), 404
         """The endpoints that its proxy blocks, and with what."""
         self.outliers = {}
-        """By ID. They are shown at `/event` and `/backfill`, but are in no timeline."""
+        """By ID. They are given by `/event` and as seeds of `/backfill`, but are in no timeline."""
         self.forbids = ""
         """The reason with which it refuses all questions about a room."""
         self.ignored = ()
@@ -93,7 +93,13 @@ class Peer:
             return {"event_id": name, "origin_server_ts": date}
         if endpoint == "backfill":
             held = accepted | self.outliers
-            return {"pdus": [held[name] for name in query["v"] if name in held]}
+            found, front = {}, {name for name in query["v"] if name in held}
+            while front and len(found) < int(query["limit"][0]):
+                name = max(front, key=lambda name: (held[name].get("depth", 0), name))
+                found[name] = held[name]
+                front |= accepted.keys() & held[name].get("prev_events", ())
+                front -= found.keys()
+            return {"pdus": list(found.values())}
         if endpoint == "get_missing_events":
             return {"events": [{} for name in body["latest_events"] if name in accepted]}
         name = query.get("event_id", segments)[-1]

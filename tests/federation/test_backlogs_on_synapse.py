@@ -1,5 +1,8 @@
 """A real Synapse stores every event of a backlog, and other rooms do not wait for that."""
 
+import sqlite3
+from contextlib import closing
+
 import pytest
 
 from tests.federation.test_replay_to_a_real_peer import has_written_off
@@ -77,3 +80,30 @@ def test_a_long_queue_reaches_one_that_shows_nothing_and_holds_no_other_room(wor
     assert never_seen(sam, quiet, [ada.say(quiet)]) == []
     assert not sam.sees(busy, said[len(said) // 2])
     assert never_seen(sam, busy, said) == []
+
+
+def test_its_listing_shows_a_window_and_leaves_out_an_outlier(world):
+    """One of ten stored events is turned into an outlier just before the first listing."""
+
+    def watch(request):
+        if "/backfill/" in request.path and not seen:
+            need(not never_seen(sam, room, said), "the window")
+            [path] = away.directory.rglob("*.db")
+            with closing(sqlite3.connect(path, timeout=60)) as database, database:
+                database.execute("UPDATE events SET outlier = 1 WHERE event_id = ?", said[4:5])
+        if seen or "/backfill/" in request.path:
+            seen.append(request)
+
+    def pushed_again():
+        return {n for n in range(10) for each in seen if f"number {n}".encode() in each.body}
+
+    home, away = world.cairn({"federation.patience": "10m"}), world.gated(world.synapse())
+    world.start()
+    ada, sam, seen = Member(home, "ada"), Member(away, "sam"), []
+    ada.join(room := sam.room(), away)
+    away.gate.rule = refuse_transactions
+    said = [ada.say(room, f"number {n}") for n in range(10)]
+    refused = len(away.gate.sends())
+    need(until(lambda: len(away.gate.sends()) > refused), "another try")
+    away.gate.rule = watch
+    assert until(pushed_again, 60) == {4}

@@ -240,14 +240,16 @@ async def test_an_outage_of_its_answers_is_no_delivery(
 
 @pytest.mark.parametrize(("status", "also"), [(403, []), (404, []), (404, ["version"])])
 async def test_a_server_that_refuses_all_questions_gets_each_page_twice(
-    rig, peer, short_silence, status, also
+    rig, peer, monkeypatch, short_silence, status, also
 ):
+    monkeypatch.setattr(refusals, "FIRST_REST_MS", refusals.LONGEST_REST_MS)
     await miss(rig.local, peer)
     peer.can_pull = peer.needs_parents = False
     peer.hidden, peer.hidden_status = {*QUESTIONS, *also}, status
     peer.start_sender()
     assert await has_stored(rig, peer, BODIES) == BODIES
     assert peer.pushed == 2 * len(BODIES)
+    assert await rig.local.on_shard(0, lambda s: len(list(debts.DOUBTS.under(s)))) == len(BODIES)
 
 
 async def test_a_nameless_server_whose_answers_are_not_synapses_gets_each_event_once(rig, peer):
@@ -329,8 +331,8 @@ async def test_a_burst_goes_no_faster_than_it_is_stored(rig, peer, monkeypatch, 
     await eventually(lambda: peer.asked > 8 or peer.pushed == len(BODIES))
     peer.is_working.set()
     await eventually(lambda: is_trimmed(rig))
-    pushes = 1 if only in (None, *EXACT) else 2
-    assert (peer.bodies(), peer.pushed) == (BODIES, pushes * len(BODIES))
+    in_doubt = 0 if only in (None, *EXACT) else 1 if only == "backfill" else len(BODIES)
+    assert (peer.bodies(), peer.pushed) == (BODIES, len(BODIES) + in_doubt)
 
 
 async def test_a_burst_goes_to_other_software_with_no_question(rig, peer):
@@ -487,7 +489,7 @@ async def test_questions_leave_room_for_members_requests(rig, peer, monkeypatch,
         return await answer(*args, **options)
 
     await miss(rig.local, peer)
-    open_requests, peer.can_pull = [0], False
+    open_requests, peer.can_pull, peer.hidden = [0], False, {"backfill"}
     monkeypatch.setattr(FederationClient, "call_raw", slowly)
     peer.start_sender()
     assert await has_stored(rig, peer, BODIES) == BODIES

@@ -10,9 +10,13 @@ from cairn.federation.errors import Refused, Unreachable, is_passing_status
 from cairn.federation.outside import remote
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.events import Event
+from cairn.protocol.parsing import claimed_event_id
+from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.outbox.outbound_rows import Pdu
 
 NO_ANSWER = 408
+MAX_LISTED = 100
+"""The most that Synapse's `/backfill` gives."""
 NOT_IN_ROOM, BANNED = "not in room", "banned from room"
 """Words of Synapse's own 403s. A proxy's may have the same error code."""
 STILL_JOINING = "UNABLE_DUE_TO_PARTIAL_STATE"
@@ -40,6 +44,8 @@ class Questions:
         """Its 200 for a transaction counts as delivery, so it is asked nothing more."""
         self.turns = Semaphore(REQUESTS_AT_ONCE * 3 // 4)
         """So that members' joins and claims of keys do not queue behind the questions."""
+        self.unhurried = Lock()
+        """Rooms in which nothing waits take turns, to stay under the server's rate limit."""
         self._identifying = Lock()
         self.is_silent = False
         """Its answers are failing. Until the next poll it is not asked, and shows nothing."""
@@ -118,6 +124,27 @@ class Questions:
         if "event_id" not in dated and found.get("errcode") != "M_FORBIDDEN":
             self.is_trusted |= self._software == "" and self._is_unlike_synapse
         return None
+
+    async def listed(self, pdus: list[Pdu], seeds: list[Pdu]) -> list[Pdu] | None:
+        """Those that `/backfill` gives, or None if it is refused or would save no question.
+
+        Synapse walks back through its timeline only, so all are shown except perhaps the seeds.
+        """
+        if len(pdus) == 1 or self.is_silent or self.is_trusted:
+            return None
+        limit = min(max(pdus[-1].number - pdus[0].number + 1, len(pdus)), MAX_LISTED)
+        query: Query = {"v": [pdu.event.event_id for pdu in seeds], "limit": limit}
+        match await self._ask(endpoint("v1/backfill/{}", pdus[0].event.room_id, query=query)):
+            case 200, {"pdus": list(given)}:
+                version = ROOM_VERSIONS[pdus[0].version]
+                names = {claimed_event_id(each, version) for each in given[:limit]}
+                return [pdu for pdu in pdus if pdu.event.event_id in names]
+        return None
+
+    async def unlisted(self, pdus: list[Pdu]) -> list[Pdu]:
+        """Those that one listing does not show, of which the last is always one."""
+        listed = await self.listed(pdus, pdus[-1:]) or []
+        return [pdu for pdu in pdus[:-1] if pdu not in listed] + pdus[-1:]
 
     async def lacking(self, pdus: list[Pdu], *, was_pushed: bool = True) -> list[Pdu]:
         shown = await gather(*(self.has_judged(pdu.event, was_pushed=was_pushed) for pdu in pdus))

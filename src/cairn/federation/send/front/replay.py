@@ -73,9 +73,12 @@ class Replay:
                     return
                 await questions.are_needed()
                 # One question at a time leaves the others to live events.
-                shown = [p for p in pdus if await questions.has_judged(p.event, was_pushed=False)]
-                await call(end_doubts, *names, [pdu.number for pdu in shown])
-                if (held := [pdu for pdu in pdus if pdu not in shown]) and questions.on_held:
+                held = await questions.unlisted(pdus)
+                held = [
+                    p for p in held if not await questions.has_judged(p.event, was_pushed=False)
+                ]
+                await call(end_doubts, *names, [pdu.number for pdu in pdus if pdu not in held])
+                if held and questions.on_held:
                     await questions.on_held(held)
                     await sleep(REPEAT_S * len(held))
                 after = pdus[-1].number
@@ -97,7 +100,7 @@ class Replay:
         # Repeats of what it has fetched from other servers would only fill its queue.
         may_ask = pdus and await questions.are_needed()
         if may_ask and await questions.shows(pdus[-1], was_pushed=False):
-            pdus = await questions.lacking(pdus, was_pushed=False)
+            pdus = await questions.lacking((await questions.unlisted(pdus))[:-1], was_pushed=False)
         parcels = context.parcels(pdus + page.tips)
         if page.has_more:
             if self.is_retry:  # Live events have overtaken these already.

@@ -1,0 +1,34 @@
+# One question for a window
+
+**The problem.** [Each event cost a question](owed-until-shown.md#the-ceiling), and a stock Synapse answers 22 a second. One room drained at 8 events a second, or 4 in turns with Synapse's own.
+
+**The wrong guess behind it.** `/backfill` had been dropped because it lists outliers. In Synapse 1.167.1 that is true only of the events that the request names. Its walk back from them joins on `NOT outlier`.
+So one request that names only the newest event is exact evidence for all the others. The model peer had no walk, and so agreed with the guess.
+`test_its_listing_shows_a_window_and_leaves_out_an_outlier` holds a real Synapse to this. Other versions were not read.
+
+## The design
+
+| Change | What it saves |
+|---|---|
+| A window polls with one listing from its newest event. If more events wait, that one stays outstanding, and the next listing shows it | Ten of eleven questions |
+| Synapse's own events may lie between outstanding ones, if our answer to one pull would still bring them all | Four of five questions, when the two servers talk in turns |
+| The listing also names a waiting event that another server may have cited. What it shows is never pushed | The round trip for each run of ours between a third server's events, once a room is behind |
+| The first poll comes after 50 ms for one event, and 170 ms for eleven, not 200 ms | Most of a short run's wait |
+| Rooms in which nothing waits ask in turn, four a second, or after 10 s | Their batches grow, and fewer requests meet the rate limit |
+
+These are counts. The changes were timed only together.
+
+## What it costs
+
+- Synapse sends each listed event back, so the traffic from it about equals the traffic to it.
+- With over four rooms a second to ask about, an event stays in the outbound log for up to 10 s longer, and a dropped one is sent again that much later.
+- **A ceiling remains, ten times as high.** Against the model peer with Synapse's rate limit and no cost of storing, 24 rooms drained at 253 events a second, or 119 in turns with its own, and one room alone at 61. One run each. That is not proved to be the best possible: a listing can hold 100.
+- **The source grew again.** `federation/send/` and `debts.py` have about 3,300 lines, against 2,533 in 0.5.0. No special case became needless, since each question is some proxy's only one.
+
+## Options that lost
+
+- **Pace by a listing and pay by exact questions later.** Over 22 a second the audit never catches up. It is needless once the listing is exact.
+- **A mark on the pushed copy,** which would prove that the push was stored. Synapse strips `unsigned`, so the mark would have to pose as a signature, and other servers would be given it.
+- **A stored child as proof of its parents.** The child may have come by a pull from a third server, which we do not see.
+- **Windows across a third server's events.** With six of ours in turns with five of theirs, one more reply is the event that a full queue keeps. Its pull goes to that server, and misses our first.
+- **Windows of over 11.** They would raise the ceiling, but then every pull would have to be answered as [after a stall](owed-until-shown.md#after-a-long-stall), and a third server's burst would reorder more.
