@@ -1,15 +1,20 @@
 """The faults that one machine can stage. Each leaves the cluster healthy."""
 
+import re
 import signal
+import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 
 from sim.promises.rig import NODE_BUDGET_BYTES, Rig
 from sim.servers.cairn import Node
-from sim.servers.processes import is_running, send_signal
+from sim.servers.processes import LaunchError, files_under, is_running, send_signal
 
 Fault = Callable[[Rig], None]
+
+_HANDOVER = re.compile(r"Handing shard \d+ over to ([^/]+)/")
 
 
 def _kill(rig: Rig, name: str, victims: Sequence[Node]) -> None:
@@ -93,8 +98,10 @@ def _storm(rig: Rig) -> None:
             rig.linger(1, 6)
 
 
-def _drain(rig: Rig, node: Node) -> None:
+def _drain(rig: Rig, node: Node, *, by_command: bool = False) -> None:
     with rig.fault("drain and restart one", [node]):
+        if by_command:
+            rig.cluster.run("node", "drain", node.name)
         supervisor = psutil.Process(node.pid)
         supervisor.terminate()
         while is_running(supervisor):
@@ -104,7 +111,37 @@ def _drain(rig: Rig, node: Node) -> None:
 
 def _restart_in_turn(rig: Rig) -> None:
     for node in rig.cluster.nodes():
-        _drain(rig, node)
+        _drain(rig, node, by_command=True)
+
+
+def _kill_in_drains(rig: Rig) -> None:
+    """Each node is drained twice. As its first shard moves, it dies, and then the heir does."""
+    for name in [node.name for node in rig.cluster.nodes()]:
+        for dying in ("owner", "heir"):
+            nodes = {node.name: node for node in rig.cluster.nodes()}
+            with (
+                rig.fault(f"kill the {dying} in a drain", [nodes[name]]),
+                ThreadPoolExecutor() as pool,
+            ):
+                earlier = len(_heirs_of(nodes[name]))
+                command = pool.submit(rig.cluster.run, "node", "drain", name, check=False)
+                while not (heirs := _heirs_of(nodes[name])[earlier:]):
+                    if command.done():
+                        raise LaunchError(f"{name} moved no shard: {command.result().stderr}")
+                    time.sleep(0.01)
+                rig.linger(0, 0.1)
+                victim = nodes[name if dying == "owner" else heirs[0]]
+                rig.cluster.kill(victim)
+                rig.linger()
+                rig.cluster.restart(victim)
+                command.result()
+                rig.cluster.run("node", "resume", name)
+
+
+def _heirs_of(node: Node) -> list[str]:
+    """From its log, as `cairn status` takes longer than a handover."""
+    logs = sorted(files_under(node.directory / "process-logs"), reverse=True)
+    return [heir for path in logs for heir in _HANDOVER.findall(path.read_text(errors="replace"))]
 
 
 def _roll_back(rig: Rig) -> None:
@@ -203,6 +240,7 @@ UNDRAWN_FAULTS: dict[str, Fault] = {
     "resize": resize,
     "stay-down": stay_down,
     "rolling-restart": _restart_in_turn,
+    "kill-in-drain": _kill_in_drains,
 }
 """Only by name: the first needs `cairn up`, and the others are slow."""
 FAULTS: dict[str, Fault] = {

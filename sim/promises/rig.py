@@ -126,7 +126,7 @@ class Rig:
         deadline = now() + HEALING_SECONDS
         while now() < deadline:
             for node in self.cluster.nodes():
-                if _leads(node):
+                if leads(node):
                     return node
         raise LaunchError("etcd has no leader")
 
@@ -201,7 +201,7 @@ def node_urls(cluster: Cairn) -> tuple[str, ...]:
     return tuple(node[port] for node in cluster.status()["nodes"])
 
 
-def _leads(node: Node) -> bool:
+def leads(node: Node) -> bool:
     for process in psutil.Process(node.pid).children(recursive=True):
         with contextlib.suppress(psutil.Error, subprocess.CalledProcessError):
             if process.name() == "etcd":

@@ -43,7 +43,7 @@ async def test_every_write_counts_once_and_the_move_is_logged(local, caplog):
     owner, heir = owner_and_heir(local)
     await add_until(local, asyncio.create_task(local.running[owner].worker.drain()).done)
     assert local.running[heir].worker.controllers[0].holding
-    await eventually(lambda: f"Handed shard 0 over to {heir}" in caplog.text)
+    await eventually(lambda: f"Handing shard 0 over to {heir}" in caplog.text)
 
 
 async def test_a_caller_with_an_old_view_is_pointed_to_the_heir(local, monkeypatch):

@@ -61,6 +61,8 @@ class Request(ABC):
     """The user or server that it is from, once that is known."""
     is_dispensable = False
     """Its task is cancelled if the client leaves."""
+    on_dismissal: Callable[[], None] | None = None
+    """Set by a long poll. It makes that answer early, so that its client can go to another node."""
     on_body: Callable[[int], Awaitable[None]] | None = None
     """Awaited with the body's true length, before the handler gets it."""
     recheck: Callable[[], Awaitable[None]] | None = None

@@ -38,6 +38,8 @@ COPYING_KEY = b"c/copying"
 """Changes often while a move or a backup needs every record to go through the log."""
 BACKUP_KEY = b"c/backup"
 """The last report of a continuous backup."""
+DRAINED_KEY = b"c/drained"
+"""The nodes that are to hand their work to others. See `cluster.deployment.drains`."""
 HEAD_SPAN = Span(b"h/", prefix_end(b"h/"))
 ENSEMBLE_SPAN = Span(b"l/", prefix_end(b"l/"))
 RECORD_SPAN = Span(b"r/", prefix_end(b"r/"))
@@ -178,6 +180,8 @@ class View(msgspec.Struct, frozen=True):
     granted_shares: dict[str, float] = {}
     declarations: dict[str, bytes] = {}
     backup: bytes | None = None
+    drained: dict[str, str] = {}
+    """By node, a mark that is new for each drain."""
 
     @property
     def pressure(self) -> Pressure:
@@ -191,10 +195,18 @@ class View(msgspec.Struct, frozen=True):
         workers = self.workers.values()
         return {w.node for w in workers if not (w.is_link_slow or w.is_supervisor_silent)}
 
+    def is_drained(self, node: str) -> bool:
+        """A node that is marked goes back to work for as long as no other is left to do it."""
+        return node in self.drained and any(
+            not (worker.node in self.drained or worker.is_draining or worker.is_link_slow)
+            for worker in self.workers.values()
+        )
+
     def outward_fronts(self) -> list[str]:
-        """Those that may be able to reach other servers, or all if none can."""
+        """Those that may be able to reach other servers and are not drained, if there are any."""
         shut_in = {front for worker in self.workers.values() for front in worker.shut_in}
-        return [front for front in self.fronts() if front not in shut_in] or self.fronts()
+        able = [front for front in self.fronts() if front not in shut_in] or self.fronts()
+        return [front for front in able if front.partition("/")[0] not in self.drained] or able
 
     def is_settled(self) -> bool:
         """Whether every shard is being served by the worker that is going to keep it."""
@@ -239,6 +251,7 @@ def parse_view(rows: list[Row]) -> View:
         rotations=values.get(ROTATIONS_KEY),
         copying=values.get(COPYING_KEY),
         backup=values.get(BACKUP_KEY),
+        drained=parse_drained(values.get(DRAINED_KEY)),
         granted_shares=decode(values.get(SHARES_KEY) or encode({}), type=dict[str, float]),
         declarations={
             key.removeprefix(DECLARATION_PREFIX).decode(): value
@@ -246,6 +259,10 @@ def parse_view(rows: list[Row]) -> View:
             if key.startswith(DECLARATION_PREFIX)
         },
     )
+
+
+def parse_drained(stored: bytes | None) -> dict[str, str]:
+    return decode(stored, type=dict[str, str]) if stored else {}
 
 
 def expelled_in(rows: Iterable[Row]) -> list[WorkerInfo]:

@@ -290,6 +290,7 @@ class Worker:
         self._handovers.review()
 
     def _describe(self, incarnation: str, beat: int) -> WorkerInfo:
+        is_node_drained = self.cluster.view.is_drained(self.identity.node)
         return WorkerInfo(
             name=self.identity.name,
             node=self.identity.node,
@@ -298,7 +299,7 @@ class Worker:
             incarnation=incarnation,
             beat=beat,
             timeout_s=float(self.settings.of(FailoverSettings).timeout),
-            is_draining=self._is_draining or self._gives_way,
+            is_draining=self._is_draining or self._gives_way or is_node_drained,
             warm=[controller.index for controller in self.controllers if controller.is_warm],
             serving={holding.shard.index: holding.sequence for holding in self._holdings()},
             fronts=self._viewpoint.recent_fronts(),

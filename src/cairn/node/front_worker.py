@@ -32,6 +32,7 @@ from cairn.node.assignment import (
     announce_serving,
     run_worker,
 )
+from cairn.node.draining_front import DrainingFront
 from cairn.node.garbage import collect_garbage
 from cairn.node.ports import bind_address
 from cairn.node.settings import ProcessSettings, TlsSettings
@@ -39,7 +40,15 @@ from cairn.runtime.errors import Unavailable
 from cairn.runtime.priority import give_way_to_shards
 from cairn.runtime.tasks import Tasks
 from cairn.runtime.ticks import Ticks
-from cairn.services.sync.homes import Homes, Host, abandon, host_address, page_here, sync_here
+from cairn.services.sync.homes import (
+    Homes,
+    Host,
+    abandon,
+    dismiss_here,
+    host_address,
+    page_here,
+    sync_here,
+)
 
 FIRST_VIEW_RETRY_S = 0.05
 DRAIN_PATIENCE_S, STOP_PATIENCE_S = 5.0, 0.5
@@ -79,7 +88,9 @@ async def serve(assignment: Assignment) -> None:
     certificate, key = map(Path, assignment.tls_files)
     digest = hashlib.sha256(certificate.read_bytes()).digest()
     overflow = Overflow(server, digest, access.dialer, lambda: front.service(Homes).others())
-    await _serve_other_fronts(front, access, usher, assignment.index, overflow)
+    draining = DrainingFront(front, access, server, overflow)
+    host = Host(front, lambda: usher.stage is Stage.SERVING and draining.takes_guest())
+    await _serve_other_fronts(host, access, assignment.index, overflow)
     if not charter.is_local:  # There all fronts share the same cores.
         cluster.on_view.append(overflow.review)
     for descriptor in assignment.plain_listeners:
@@ -100,14 +111,10 @@ async def serve(assignment: Assignment) -> None:
     await front.feeds.give_back_leases(STOP_PATIENCE_S)
 
 
-async def _serve_other_fronts(
-    front: Front, access: Access, usher: Usher, index: int, overflow: Overflow
-) -> None:
+async def _serve_other_fronts(host: Host, access: Access, index: int, overflow: Overflow) -> None:
     if address := host_address(access.entry(), index):
         server = Server()
-        server.provide(
-            Host(front, lambda: usher.stage is Stage.SERVING), sync_here, page_here, abandon
-        )
+        server.provide(host, sync_here, page_here, abandon, dismiss_here)
         overflow.serve(server)
         await access.credentials.listen(server, bind_address(access.charter, address))
 

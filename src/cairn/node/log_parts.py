@@ -1,6 +1,6 @@
 """A node's part in the log: all of it, one member of etcd, or none."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Protocol
 
 from cairn.cluster.commit.log_service import serve_log
@@ -33,6 +33,9 @@ class LogPart(Protocol):
 
     async def join_again(self) -> None: ...
 
+    async def pass_on_lead(self, heirs: Sequence[str]) -> bool:
+        """To the first of these nodes that votes. Returns whether this one led."""
+
     def start(self, server: Server) -> None: ...
 
     async def stop(self, *, is_gentle: bool) -> None: ...
@@ -49,6 +52,9 @@ class WithoutEtcd:
 
     async def join_again(self) -> None:
         pass
+
+    async def pass_on_lead(self, heirs: Sequence[str]) -> bool:
+        return False
 
     async def before_erasing(self) -> None:
         pass

@@ -18,7 +18,7 @@ class ProcessSettings(Section, frozen=True):
     fronts: WorkerCount = 0
     """For each node. 0 chooses from the cores and the memory."""
     drain_timeout: Seconds = Seconds(20)
-    """How long a stopping node waits for others to take over its shards."""
+    """How long a stopping node may take to hand over its shards and clients."""
     tick_ms: Annotated[int, Meta(ge=0, le=50)] = 0
     """The longest that a busy front rests, so as to work in batches. 0 is never.
 

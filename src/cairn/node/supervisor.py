@@ -31,7 +31,7 @@ from cairn.cluster.settings import Settings
 from cairn.monitoring.activity import Board, add_activity, read_activity
 from cairn.move.custody import holds_key
 from cairn.net.rpc.peers import Server
-from cairn.node import revocation
+from cairn.node import drainer, revocation
 from cairn.node.directories import NodeDirectory
 from cairn.node.disk import DiskMeter
 from cairn.node.identity import Run, require_no_twin, require_not_replaced, run_id_of
@@ -71,6 +71,7 @@ class Supervisor:
         self._entry = self._access.entry()
         self._directory = directory
         self._loan = loan
+        self._drain_timeout_s = settings.of(ProcessSettings).drain_timeout
         self._run = Run(secrets.token_hex(4))
         require_not_replaced(directory, self._entry)
         log = NodeLog(name, directory.process_logs, allowances(self._access.charter).process_logs)
@@ -93,6 +94,7 @@ class Supervisor:
             self._run.id,
             settings.of(StartSettings),
         )
+        self._drainer = drainer.Drainer(self._access, self._log_part, self._run.id)
         self._meter = DiskMeter(directory.path)
         self._server = Server()
         self._server.provide(
@@ -126,7 +128,9 @@ class Supervisor:
         self._log_part.start(self._server)
         revoker = revocation.Revoker(self._access, self._log_part)
         self._server.provide(revoker, *revocation.OFFERED)
+        self._server.provide(self._drainer, drainer.advance_drain, drainer.note_clients_gone)
         await self._open_ports()
+        self._tasks.repeat(self._drainer.tend, drainer.TEND_INTERVAL_S)
         self._tasks.repeat(revoker.step, revocation.STEP_INTERVAL_S)
         if not self._access.charter.is_local:
             self._tasks.repeat(self._check_access, FITNESS_INTERVAL_S)
@@ -140,7 +144,8 @@ class Supervisor:
 
         is_gentle = await self._stop
         logger.info("Draining" if is_gentle else "Stopping")
-        await self._workers.stop(is_gentle=is_gentle)
+        has_drained = is_gentle and await self._drain()
+        await self._workers.stop(is_gentle=is_gentle, has_drained=has_drained)
         self._tasks.cancel()
         await self._log_part.stop(is_gentle=is_gentle)
         self._server.close()
@@ -151,6 +156,12 @@ class Supervisor:
             raise self._refusal
         if self._has_lost_directory():
             raise SetupError(f"{self._directory.path} was erased while the node was running.")
+
+    async def _drain(self) -> bool:
+        """False if that is left to each worker."""
+        if self._access.charter.roster.find(self._entry.name) != self._entry:
+            return False
+        return await self._drainer.drain_to_stop(self._drain_timeout_s)
 
     async def report(self) -> NodeReport:
         prefix, workers = f"{self._entry.name}/", self._workers
@@ -169,6 +180,7 @@ class Supervisor:
             voter_count=self._log_part.voter_count,
             scrub_age_ms=self._scrubber.age_ms if self._scrubber else 0,
             set_aside=kept_copies(self._directory),
+            drain_state=self._drainer.progress.state,
         )
 
     def _free_bytes(self) -> int:

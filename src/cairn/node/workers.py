@@ -80,14 +80,14 @@ class Workers:
         for child in self.fronts:
             self._tasks.spawn(child.keep_running(first=next(forked)))
 
-    async def stop(self, *, is_gentle: bool) -> None:
+    async def stop(self, *, is_gentle: bool, has_drained: bool) -> None:
         """Fronts go first, since their open requests may need this node's shards."""
         for lane in itertools.chain(*self._ports):
             lane.plain.close()
             lane.tls.close()
         request = DRAIN_SIGNAL if is_gentle else STOP_SIGNAL
         await asyncio.gather(*[child.stop(EXIT_PATIENCE_S, request) for child in self.fronts])
-        await self._stop_shard_workers(is_gentle=is_gentle)
+        await self._stop_shard_workers(is_gentle=is_gentle and not has_drained)
 
     async def retire_shard_workers(self) -> None:
         await self._stop_shard_workers(is_gentle=True)

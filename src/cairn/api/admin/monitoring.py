@@ -49,7 +49,8 @@ async def ready(request: Request) -> Reply:
     """About this front alone. A failover stalls all fronts alike, and they hold its requests."""
     front = request.front
     is_in_touch = monotonic_s() < front.cluster.heard_at + FRONT_TIMEOUT_S
-    if is_in_touch and not front.service(Site).is_stopping.is_set():
+    is_drained = front.cluster.view.is_drained(front.cluster.node)
+    if is_in_touch and not (is_drained or front.service(Site).is_stopping.is_set()):
         return Response(b"OK", 200, _TEXT, _FRESH)
     return Response(b"Not ready", 503, _TEXT, _FRESH)
 

@@ -1,5 +1,7 @@
 """Simplified sliding sync, which Element X uses in place of `/sync`."""
 
+from functools import partial
+
 from cairn.api.client.auth import Requester, for_members
 from cairn.api.client.discovery import UNSTABLE_FEATURES
 from cairn.api.client.presence import checked_presence
@@ -17,6 +19,8 @@ async def sliding_sync(request: Request, who: Requester) -> Reply:
     pos, timeout_s = request.param("pos") or None, request.count("timeout", 0) / 1000
     presence = checked_presence(body.set_presence or request.param("set_presence"))
     asked = SlidingRequest(who.user_id, who.device_id, pos, timeout_s, body, presence)
-    reply = await request.front.service(SlidingSyncs).sync(asked)
+    syncs = request.front.service(SlidingSyncs)
+    request.on_dismissal = partial(syncs.dismiss, who.user_id, who.device_id)
+    reply = await syncs.sync(asked)
     await request.confirm_sender()
     return reply

@@ -1,5 +1,7 @@
 """`/sync`, and `/keys/changes`, which reads between the same tokens."""
 
+from functools import partial
+
 from cairn.api.client.auth import Requester, for_members
 from cairn.api.client.presence import checked_presence
 from cairn.api.http import Reply, Request, route
@@ -12,18 +14,19 @@ from cairn.services.sync_tokens import checked_token, parse_token
 @route("GET", "/_matrix/client/v3/sync", for_members())
 async def sync(request: Request, who: Requester) -> Reply:
     presence = checked_presence(request.param("set_presence"))
-    reply = await request.front.service(Homes).sync(
-        SyncRequest(
-            who.user_id,
-            who.device_id,
-            request.param("since") or None,
-            request.count("timeout", 0) / 1000,
-            request.param("filter") or "",
-            _state_name(request),
-            request.flag("full_state"),
-            presence,
-        )
+    wanted = SyncRequest(
+        who.user_id,
+        who.device_id,
+        request.param("since") or None,
+        request.count("timeout", 0) / 1000,
+        request.param("filter") or "",
+        _state_name(request),
+        request.flag("full_state"),
+        presence,
     )
+    homes = request.front.service(Homes)
+    request.on_dismissal = partial(homes.dismiss, wanted)
+    reply = await homes.sync(wanted)
     await request.confirm_sender()
     return reply
 

@@ -188,6 +188,7 @@ def _node(home: Home, health: Health, node: NodeEntry) -> dict[str, Any]:
         "pid": report.pid if report else directory.run.holder(),
         "dir": report.directory if report else str(directory.path),
         "role": node.role,
+        "drain": (report and report.drain_state) or None,
         "host": node.host,
         "port": node.port,
         "federation_port": node.federation_port,
@@ -217,6 +218,7 @@ def _show(status: dict[str, Any]) -> None:
     table = Table("Node", "Role", "Host", "Log", "Shards", "Disk", box=None, pad_edge=False)
     for node in status["nodes"]:
         cells = [str(node[key]) for key in ("name", "role", "host", "log", "shards")]
+        cells[1] += f", {node['drain']}" if node["drain"] else ""
         table.add_row(*cells, format_size(node["disk_bytes"]), style=None if node["up"] else "red")
     console.print(table)
     if notes := [*status["problems"], *status["warnings"]]:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from statistics import fmean, median
@@ -123,8 +123,13 @@ class Recruiter:
         self._avoid_until: dict[str, float] = {}
         self._slow_until: dict[str, float] = {}
 
-    async def crew(self, addresses: Mapping[str, str], alive: set[str]) -> Crew | None:
-        """One link more than is needed, so that the slowest holds nothing up. None if too few."""
+    async def crew(
+        self, addresses: Mapping[str, str], alive: set[str], drained: Container[str] = ()
+    ) -> Crew | None:
+        """One link more than is needed, so that the slowest holds nothing up. None if too few.
+
+        The ledger of a drained node is used only while the others are too few.
+        """
         needed, now = len(addresses) // 2 + 1, monotonic_s()
         are_most_crowded = 2 * sum(k.is_crowded for k in self._links.values()) > len(self._links)
         for node, link in list(self._links.items()):
@@ -135,22 +140,24 @@ class Recruiter:
                 link.send(pack([]), lambda _: None)
         # Each worker starts at its own node, so that every ledger has as many writers.
         ring = sorted(alive & addresses.keys(), key=lambda node: (node < self._node, node))
-        is_short = len(self._links) < needed
+        staying = sum(node not in drained for node in self._links)
         free = [
             node
             for node in ring
             if node not in self._links
             and self._avoid_until.get(node, 0) < now
-            and (is_short or self._slow_until.get(node, 0) < now)
+            and (staying < needed or self._slow_until.get(node, 0) < now)
+            and (len(self._links) < needed or node not in drained)
         ]
         slow = self._slowest() if len(self._links) > needed else None
-        if free and (slow or len(self._links) <= needed):
+        if free and (slow or staying <= needed):
             found = await asyncio.gather(*(self._call_on(node, addresses[node]) for node in free))
             if slow and any(found):
                 self._slow_until[slow.node] = now + AVOID_SLOW_S
                 del self._links[slow.node]
             self._links |= {link.node: link for link in found if link}
-        links = list(self._links.values())[: needed + 1]
+        links = [link for link in self._links.values() if link.node not in drained]
+        links = (links if len(links) >= needed else list(self._links.values()))[: needed + 1]
         self._links = {link.node: link for link in links}
         return Crew(tuple(links), needed) if len(links) >= needed else None
 

@@ -63,7 +63,7 @@ class LedgerWriter:
             self._copying, self._copying_until = view.copying, monotonic_s() + COPYING_S
         if addresses and monotonic_s() > self._copying_until:
             alive = {worker.node for worker in view.workers.values()}
-            offered = await self._recruiter.crew(addresses, alive)
+            offered = await self._recruiter.crew(addresses, alive, view.drained)
         if offered != self._offered:
             self._offered = offered
         if self.crew is not None:

@@ -118,6 +118,12 @@ class Health:
         ]
         found += self.advise_naming_together()
         found += [
+            f"{name} is {report.drain_state}. It takes work again after its next start, or after: "
+            f"cairn node resume {name}"
+            for name, report in self.reports.items()
+            if report and report.drain_state
+        ]
+        found += [
             f"The link of {name} is slow, or reaches too few nodes. "
             "Others hold its shards until that is put right."
             for name, report in self.reports.items()

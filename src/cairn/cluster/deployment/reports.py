@@ -68,6 +68,8 @@ class NodeReport(msgspec.Struct, frozen=True):
     """The log's, as this node lately saw it. A node that has left keeps its seat for a moment."""
     scrub_age_ms: int = 0
     """How long damage to its fragments may have gone unseen."""
+    drain_state: str = ""
+    """Empty, or else `draining` or `drained`."""
 
 
 class Reporter(Protocol):

@@ -105,6 +105,8 @@ class Handovers:
             await self.beat()
             plan = self._cluster.view.plan
             moved = {index: plan[index].owner for index in heirs if plan[index].owner != self._name}
+            for index, heir in moved.items():
+                logger.info("Handing shard %d over to %s", index, heir)
             await self._tell(moved, expect_shards)
             closed_at = monotonic_s()
             await self.tend(moved)
@@ -113,8 +115,8 @@ class Handovers:
         answered = await self._tell(moved, take_shards)
         pause_ms = 1000 * (monotonic_s() - closed_at)
         for index, heir in moved.items():
-            outcome = f"in {pause_ms:.0f} ms" if heir in answered else "which has yet to open it"
-            logger.info("Handed shard %d over to %s, %s", index, heir, outcome)
+            outcome = "is open" if heir in answered else "is not known to be open"
+            logger.info("Shard %d %s at %s after %.0f ms", index, outcome, heir, pause_ms)
         return bool(moved)
 
     async def _tell(

@@ -87,6 +87,8 @@ class Connection(asyncio.Protocol):
     """The client is not reading as fast as it is written to."""
     is_regulated = False
     """It holds enough input to have reserved memory for it, or to have stopped reading."""
+    is_dismissed = False
+    """Its next reply is its last."""
     _is_paused = _is_deaf = _is_begun = False
     _target = _unparsed = _plain_head = _refusal = b""
     _head_bytes = _unsent_bytes = 0
@@ -121,6 +123,12 @@ class Connection(asyncio.Protocol):
         for request in self.requests:
             if request.on_hang_up is not None:
                 request.on_hang_up()
+
+    def dismiss(self) -> None:
+        """Close after the next reply, which a long poll is asked to give now."""
+        self.is_dismissed = True
+        if self.requests and (hurry := self.requests[0].on_dismissal):
+            hurry()
 
     def wind_up(self) -> None:
         """Close once the request under way is answered, or now if nothing would be lost."""

@@ -46,6 +46,7 @@ class Overflow:
         self._tasks = Tasks()
         self._sharing: asyncio.Task[None] | None = None
         self._is_open = True
+        self.takes_clients = True
         dialer.handlers |= self._forwarder.handlers
 
     def serve(self, server: Server) -> None:
@@ -60,7 +61,7 @@ class Overflow:
     def room(self, certificate: bytes, connections: int) -> int:
         """How many this front would take from one that has so many."""
         # A client expects the certificate of the address that it called.
-        if certificate != self._certificate or not self._is_open:
+        if certificate != self._certificate or not (self._is_open and self.takes_clients):
             return 0
         fewer = int(EVEN_SHARE * connections) - EVEN_MARGIN - len(self._http.connections)
         return max(0, min(fewer, LONG_LINE - self._line()))

@@ -30,6 +30,7 @@ class Wire(Protocol):
     is_open: bool
     is_full: bool
     is_regulated: bool
+    is_dismissed: bool
 
     def write(self, data: bytes) -> None: ...
 
@@ -62,6 +63,7 @@ class HttpRequest:
     is_dispensable = False
     """Its handler is cancelled if the client leaves."""
     on_hang_up: Callable[[], None] | None = None
+    on_dismissal: Callable[[], None] | None = None
     is_whole = False
     is_answered = False
     failure: Callable[[], MatrixError] | None = None

@@ -111,7 +111,7 @@ class HttpServer(Generic[R]):
         connection, is_sent = request.connection, False
         try:
             status, headers, body = await self._answer(request)
-            if self._is_draining or not request.is_whole:
+            if self._is_draining or connection.is_dismissed or not request.is_whole:
                 request.is_last = True
             head = self._heads.make(status, headers, request.is_last)
             if isinstance(body, bytes):

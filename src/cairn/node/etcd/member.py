@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import logging
 import secrets
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
 
 from cairn.cluster.commit.ensembles import Ledgers, relay_fence, serve_ledger
@@ -160,6 +160,11 @@ class Member:
         await self._process.kill()
         await self._auditor.close()
         await self._control.close()
+
+    async def pass_on_lead(self, heirs: Sequence[str]) -> bool:
+        if leads := (await self.standing()).is_leader:
+            await self._warden.hand_over(heirs, "as this node is draining")
+        return leads
 
     async def standing(self) -> Standing:
         has_leader = leads = False

@@ -111,13 +111,18 @@ class Warden:
         self._slow_looks = self._slow_looks + 1 if heir else 0
         if heir and self._slow_looks >= LOOKS_TO_HAND_OVER:
             self._slow_looks = 0
-            async with self._lock:
-                roster, seats = await self._take_stock()
-                node = roster.find(heir)
-                for seat in seats:
-                    if node and seat.address == node.log_peer_address and not seat.is_learner:
-                        logger.info("Handing the log's lead to %s, whose machine is faster", heir)
-                        await self._control.hand_over(seat.member_id)
+            await self.hand_over([heir], "whose machine is faster")
+
+    async def hand_over(self, heirs: Iterable[str], reason: str) -> None:
+        """To the first of these nodes that votes."""
+        async with self._lock:
+            roster, seats = await self._take_stock()
+            voters = {seat.address: seat.member_id for seat in seats if not seat.is_learner}
+            for node in filter(None, map(roster.find, heirs)):
+                if node.log_peer_address in voters:
+                    logger.info("Handing the log's lead to %s, %s", node.name, reason)
+                    await self._control.hand_over(voters[node.log_peer_address])
+                    return
 
     async def _take_stock(self) -> tuple[Roster, list[Seat]]:
         """The reads come first, as they bring this member's list of seats up to date."""

@@ -18,6 +18,7 @@ from cairn.cluster.roster import NodeEntry
 from cairn.cluster.site import Site
 from cairn.net.rpc.connection import pack
 from cairn.net.rpc.peers import Dialer, remote
+from cairn.protocol.errors import MatrixError
 from cairn.runtime.cache import Cache
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
@@ -82,6 +83,11 @@ async def abandon(host: Host, ticket: bytes) -> None:
         poll.cancel()
 
 
+@remote("sync.dismiss_here")
+async def dismiss_here(host: Host, user_id: str, device_id: str) -> None:
+    host.front.service(Syncs).dismiss(user_id, device_id)
+
+
 async def pass_on(dialer: Dialer, address: str, request: SyncRequest) -> bytes:
     ticket = os.urandom(12)
     try:
@@ -122,6 +128,17 @@ class Homes:
                 left_s = request.timeout_s - (monotonic_s() - began)
                 request = replace(request, timeout_s=max(left_s, 0.001))
         return await self._syncs.sync(request)
+
+    def dismiss(self, request: SyncRequest) -> None:
+        """Have it answered now, at whichever front it waits."""
+        device, connections = (
+            (request.user_id, request.device_id),
+            self._front.cluster.dialer.connections,
+        )
+        self._syncs.dismiss(*device)
+        with suppress(MatrixError):  # The request itself reports a bad token.
+            if request.since and (home := connections.get(self._issuer_of(request.since) or "")):
+                home.notify(dismiss_here.name, pack(device))
 
     async def page(self, request: PageRequest) -> bytes:
         """A page of `/messages`."""

@@ -51,6 +51,7 @@ class Syncs:
         self._front = front
         self._hub = front.service(Hub)
         self._shelf: Shelf[_Session] = Shelf(front)
+        self.dismiss = self._shelf.dismiss
         self._filters: Cache[tuple[str, str], str] = Cache(STORED_FILTERS)
 
     async def sync(self, request: SyncRequest) -> bytes:

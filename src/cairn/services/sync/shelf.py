@@ -15,7 +15,7 @@ SESSIONS = MemoryClass("sync sessions", 512 * MIB, owner_bytes=32 * MIB)
 """By user. A session that rests is only a cache, so it is closed to make room."""
 
 Key = tuple[str, ...]
-"""It starts with the user's ID."""
+"""It starts with the user's ID and the device's."""
 
 
 class Session:
@@ -77,6 +77,13 @@ class Shelf(Generic[T]):
         """For one that is off the shelf."""
         self._forget(session)
         session.close()
+
+    def dismiss(self, user_id: str, device_id: str) -> None:
+        """Have the device's open requests answered now. Their sessions are then closed."""
+        for session in list(self._of_user.get(user_id, ())):
+            if session.key[1] == device_id and not self._is_resting(session):
+                self._forget(session)
+                session.interrupt()
 
     def _forget(self, session: T) -> None:
         if session.reservation is not None:

@@ -54,6 +54,7 @@ class SlidingSyncs:
     def __init__(self, front: Front) -> None:
         self._hub = front.service(Hub)
         self._shelf: Shelf[_Connection] = Shelf(front)
+        self.dismiss = self._shelf.dismiss
         self._busy: dict[Key, _Connection] = {}
 
     async def sync(self, request: SlidingRequest) -> bytes:

@@ -1,0 +1,115 @@
+"""`cairn node drain` and `cairn node resume`. Either may be interrupted, and run again."""
+
+import asyncio
+from collections.abc import Callable
+
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.drains import (
+    can_be_spared,
+    is_mark_of,
+    new_mark,
+    others_drained,
+    read_marks,
+    set_mark,
+)
+from cairn.cluster.deployment.health import Health, examine
+from cairn.cluster.deployment.home import SetupError
+from cairn.cluster.deployment.roster_edits import LOG_PATIENCE_S
+from cairn.node.drainer import POLL_S, Progress, advance_drain
+from cairn.runtime.clock import monotonic_s
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.retrying import persist
+
+SETTLING_PATIENCE_S = 120.0
+"""For a cluster whose nodes are all up, but which is still taking in the last one to start."""
+
+
+async def drain_node(access: Access, name: str, force: bool, say: Callable[[str], None]) -> bool:
+    """Return once nothing depends on the node. False if that is because it is not running."""
+    if not await persist(lambda: _mark(access, name, force, say), POLL_S, LOG_PATIENCE_S):
+        return False
+    while (progress := await _ask(access, name)).state != "drained":
+        if not progress.is_marked:
+            raise SetupError(f"{name} was resumed or restarted meanwhile, so it is not drained.")
+        if progress.has_heirs:
+            say(f"{name} is handing over {', '.join(progress.left)}.")
+        else:
+            say(f"Waiting for another node that can take the work of {name}.")
+        await asyncio.sleep(POLL_S)
+    return True
+
+
+async def resume_node(access: Access, name: str) -> bool:
+    """False if it was not drained."""
+    was_drained = False
+
+    async def unmark() -> None:
+        nonlocal was_drained
+        await access.catch_up()
+        _require_node(access, name)
+        while name in (marks := await read_marks(access.log)):
+            was_drained = True
+            await set_mark(access.log, marks, name, None)
+
+    await persist(unmark, POLL_S, LOG_PATIENCE_S)
+    return was_drained
+
+
+async def _mark(access: Access, name: str, force: bool, say: Callable[[str], None]) -> bool:
+    deadline = monotonic_s() + SETTLING_PATIENCE_S
+    while True:
+        health = await examine(access)
+        _require_node(access, name)
+        if (view := health.view) is None:
+            raise SetupError(f"{name} cannot be drained. {' '.join(health.obstacles())}")
+        if (report := health.reports[name]) is None:
+            if not any(each.startswith(f"{name}/") for each in (*view.workers, *view.fronts())):
+                return False
+            raise Unavailable(f"{name} does not answer, though its workers are still listed")
+        if is_mark_of(view.drained.get(name), report.run_id):
+            return True
+        if not view.answering_nodes() - {name, *view.drained}:
+            raise SetupError(f"{name} cannot be drained, as no other node can take its work.")
+        if force or can_be_spared(health, name):
+            await set_mark(access.log, view.drained, name, new_mark(report.run_id))
+            continue
+        unsettled = health.obstacles() or health.repair_obstacles()
+        if not unsettled or _others_away(health, name) or monotonic_s() > deadline:
+            raise SetupError(_refusal(health, name))
+        say(f"Waiting for the cluster to settle. {unsettled[0]}")
+        await asyncio.sleep(POLL_S)
+
+
+async def _ask(access: Access, name: str) -> Progress:
+    try:
+        return await persist(
+            lambda: access.dialer.call(access.supervisor_of(name), advance_drain),
+            POLL_S,
+            LOG_PATIENCE_S,
+        )
+    except Unavailable as error:
+        raise SetupError(
+            f"{name} or the log stopped answering during the drain ({error}). If the node has "
+            "died, the others take over its work as after any failure. See cairn status."
+        ) from error
+
+
+def _others_away(health: Health, name: str) -> list[str]:
+    return [f"{node.name} is down: start it first." for node in health.absent()] + [
+        f"{other} is drained: restart it first, or run cairn node resume {other}."
+        for other in others_drained(health, name)
+    ]
+
+
+def _refusal(health: Health, name: str) -> str:
+    reasons = _others_away(health, name) or health.problems() or health.repair_obstacles()
+    outcome = "could lose no further node" if health.spare_nodes() else "might stop serving"
+    return " ".join(
+        [f"Without {name}, the cluster {outcome}.", *reasons, "To drain it anyway, add --force."]
+    )
+
+
+def _require_node(access: Access, name: str) -> None:
+    if access.charter.roster.find(name) is None:
+        names = ", ".join(node.name for node in access.charter.roster.nodes)
+        raise SetupError(f"There is no node {name}. The cluster has: {names}.")
