@@ -76,6 +76,8 @@ async def test_a_newcomer_is_waited_for_before_the_plan_names_it(tmp_path):
         await eventually(lambda: newcomer() and newcomer().beat > 5)
         assert is_resizing(local.cluster.view)
         del local.running["w1"].link.commit
+        await eventually(lambda: any(seat.is_moving for seat in local.cluster.view.plan))
+        del local.running["w0"].link.commit
         await eventually(lambda: not is_resizing(local.cluster.view))
         heirs = [seat.standby if seat.is_moving else seat.owner for seat in local.cluster.view.plan]
         assert heirs.count("w1") == 2

@@ -78,9 +78,8 @@ class Handovers:
     async def _run(self) -> None:
         await self._is_due.wait()
         self._is_due.clear()
-        while heirs := self._next_batch():
-            if not await self._hand_over(heirs):
-                await asyncio.sleep(directory.RETRY_S)
+        if (heirs := self._next_batch()) and not await self._hand_over(heirs):
+            await asyncio.sleep(directory.RETRY_S)
 
     def _next_batch(self) -> dict[int, str]:
         """A busy shard goes alone, so that it waits for no other. Quiet ones go together."""
