@@ -9,12 +9,12 @@ import pytest
 
 from cairn.cluster.commit.ensembles import append, boot_of
 from cairn.cluster.commit.ledger_links import Recruiter
-from cairn.cluster.deployment.drains import can_be_spared, new_mark, read_marks, set_mark
 from cairn.cluster.deployment.health import Health
 from cairn.cluster.deployment.reports import NodeReport
 from cairn.cluster.directory import View
 from cairn.cluster.roster import NodeEntry, Roster
 from cairn.net.rpc.peers import Dialer, Server
+from cairn.node.drain.marks import can_be_spared, new_mark, read_marks, set_mark
 from cairn.storage.ledger import Ledger
 from sim.promises.rig import leads
 from tests.cluster.ledger import add

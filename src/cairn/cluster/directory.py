@@ -39,7 +39,7 @@ COPYING_KEY = b"c/copying"
 BACKUP_KEY = b"c/backup"
 """The last report of a continuous backup."""
 DRAINED_KEY = b"c/drained"
-"""The nodes that are to hand their work to others. See `cluster.deployment.drains`."""
+"""The nodes that are to hand their work to others. See `node.drain.marks`."""
 HEAD_SPAN = Span(b"h/", prefix_end(b"h/"))
 ENSEMBLE_SPAN = Span(b"l/", prefix_end(b"l/"))
 RECORD_SPAN = Span(b"r/", prefix_end(b"r/"))

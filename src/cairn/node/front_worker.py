@@ -32,7 +32,7 @@ from cairn.node.assignment import (
     announce_serving,
     run_worker,
 )
-from cairn.node.draining_front import DrainingFront
+from cairn.node.drain.clients import DrainingFront
 from cairn.node.garbage import collect_garbage
 from cairn.node.ports import bind_address
 from cairn.node.settings import ProcessSettings, TlsSettings

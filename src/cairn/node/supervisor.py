@@ -31,9 +31,10 @@ from cairn.cluster.settings import Settings
 from cairn.monitoring.activity import Board, add_activity, read_activity
 from cairn.move.custody import holds_key
 from cairn.net.rpc.peers import Server
-from cairn.node import drainer, revocation
+from cairn.node import revocation
 from cairn.node.directories import NodeDirectory
 from cairn.node.disk import DiskMeter
+from cairn.node.drain import drainer
 from cairn.node.identity import Run, require_no_twin, require_not_replaced, run_id_of
 from cairn.node.launcher import STOP_AT_ONCE, Loan
 from cairn.node.life_signs import seen_alive

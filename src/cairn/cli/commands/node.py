@@ -17,8 +17,9 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.roster import NodeEntry, Roster
 from cairn.cluster.settings import Settings
-from cairn.node import changes, draining
+from cairn.node import changes
 from cairn.node.directories import NodeDirectory, RunDirectory
+from cairn.node.drain.operator import drain_node, resume_node
 from cairn.node.launcher import borrow
 from cairn.node.ports import local_node
 from cairn.node.set_aside import kept_copies
@@ -63,7 +64,7 @@ def run(directory: Path, name: str | None, overrides: tuple[str, ...]) -> None:
 def drain(name: str, directory: Path, force: bool) -> None:
     """Move a node's work and clients to the others, so that it can be stopped unnoticed."""
     with show_progress() as say:
-        is_up = with_access(directory, lambda access: draining.drain_node(access, name, force, say))
+        is_up = with_access(directory, lambda access: drain_node(access, name, force, say))
     if is_up:
         click.echo(f"{name} is drained, and can be stopped.")
         click.echo(f"It takes work again after its next start, or after: cairn node resume {name}")
@@ -76,7 +77,7 @@ def drain(name: str, directory: Path, force: bool) -> None:
 @options.directory_option
 def resume(name: str, directory: Path) -> None:
     """Let a drained node take work and clients again."""
-    was_drained = with_access(directory, lambda access: draining.resume_node(access, name))
+    was_drained = with_access(directory, lambda access: resume_node(access, name))
     click.echo(f"{name} is no longer drained." if was_drained else f"{name} is not drained.")
 
 

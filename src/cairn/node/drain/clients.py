@@ -11,7 +11,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.front import Front
 from cairn.net.http.overflow import Overflow
 from cairn.net.http.server import HttpServer
-from cairn.node.drainer import POLL_S, note_clients_gone
+from cairn.node.drain.drainer import POLL_S, note_clients_gone
 from cairn.node.settings import ProcessSettings
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.randomness import chance

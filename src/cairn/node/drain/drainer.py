@@ -8,9 +8,9 @@ import msgspec
 
 from cairn.cluster.commit.ensembles import read_ensembles
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.drains import is_mark_of, new_mark, read_marks, set_mark
 from cairn.cluster.directory import DRAINED_KEY, VIEW_SPAN, View, parse_drained, parse_view
 from cairn.net.rpc.peers import remote
+from cairn.node.drain.marks import is_mark_of, new_mark, read_marks, set_mark
 from cairn.node.log_parts import LogPart
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist

@@ -4,7 +4,11 @@ import asyncio
 from collections.abc import Callable
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.drains import (
+from cairn.cluster.deployment.health import Health, examine
+from cairn.cluster.deployment.home import SetupError
+from cairn.cluster.deployment.roster_edits import LOG_PATIENCE_S
+from cairn.node.drain.drainer import POLL_S, Progress, advance_drain
+from cairn.node.drain.marks import (
     can_be_spared,
     is_mark_of,
     new_mark,
@@ -12,10 +16,6 @@ from cairn.cluster.deployment.drains import (
     read_marks,
     set_mark,
 )
-from cairn.cluster.deployment.health import Health, examine
-from cairn.cluster.deployment.home import SetupError
-from cairn.cluster.deployment.roster_edits import LOG_PATIENCE_S
-from cairn.node.drainer import POLL_S, Progress, advance_drain
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
