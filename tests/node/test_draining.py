@@ -10,11 +10,15 @@ import pytest
 from cairn.cluster.commit.ensembles import append, boot_of
 from cairn.cluster.commit.ledger_links import Recruiter
 from cairn.cluster.deployment.health import Health
+from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.deployment.reports import NodeReport
 from cairn.cluster.directory import View
 from cairn.cluster.roster import NodeEntry, Roster
-from cairn.net.rpc.peers import Dialer, Server
+from cairn.net.http.request import HttpRequest
+from cairn.net.http.server import HttpServer
+from cairn.net.rpc.peers import Dialer, Server, accepts_connections
 from cairn.node.drain.marks import can_be_spared, new_mark, read_marks, set_mark
+from cairn.node.ports import check_ports, local_node, reserve_lanes
 from cairn.storage.ledger import Ledger
 from sim.promises.rig import leads
 from tests.cluster.ledger import add
@@ -95,6 +99,22 @@ async def test_a_drained_ledger_is_used_only_while_the_others_are_too_few(tmp_pa
     dialer.close()
     for server in servers.values():
         server.close()
+
+
+async def test_a_starting_node_keeps_its_port_but_refuses_callers_until_a_front_serves():
+    async def accepts():
+        return await accepts_connections(f"{node.host}:{node.port}")
+
+    node = local_node("a", True, [])
+    ports = (node.host, node.port), (node.host, node.federation_port)
+    [lane] = reserve_lanes(*ports, 1)
+    assert not await accepts()
+    with pytest.raises(SetupError):
+        check_ports(*ports)
+    (server := HttpServer(HttpRequest, None, [], None)).serve(lane.plain, None)
+    await eventually(accepts)
+    await server.drain(1)
+    lane.tls.close()
 
 
 def entry_of(status, node):

@@ -25,6 +25,13 @@ def test_no_reply_is_stale_when_a_firewall_makes_the_living_look_dead(seed):
     assert trial(seed, "firewalls_refuse")["wrong"] == {}
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_no_reply_is_wrong_when_faults_meet_handovers(seed):
+    outcome = trial(seed, "nodes_keep_draining")
+    assert outcome["wrong"] == {}
+    assert outcome["checks"]["handover"] > 10
+
+
 def test_a_seed_replays_exactly():
     assert trial(8) == trial(8)
 

@@ -136,8 +136,9 @@ class Cluster:
         for index, (giver, heir, until) in list(self._handed_over.items()):
             if monotonic_s() > until:
                 del self._handed_over[index]
-            elif plan and plan[index].owner == giver and heir in self.view.workers:
-                self._addresses[index] = self.address_of(heir)
+            elif plan:
+                is_behind = plan[index].owner == giver and heir in self.view.workers
+                self._addresses[index] = self.address_of(heir if is_behind else plan[index].owner)
 
     def _on_rollback(self, connection: Connection, number: int, body: Raw) -> None:
         """The shard goes on refusing that connection, so no call that is already sent can run."""

@@ -28,6 +28,12 @@ def open_lanes(plain: tuple[str, int], tls: tuple[str, int], count: int) -> list
     return [Lane(_listen(*plain), _listen(*tls)) for _ in range(count)]
 
 
+def reserve_lanes(plain: tuple[str, int], tls: tuple[str, int], count: int) -> list[Lane]:
+    """Lanes that refuse callers until a front takes them over, so that those try another node."""
+    check_ports(plain, tls)
+    return [Lane(_reserve(*plain), _reserve(*tls)) for _ in range(count)]
+
+
 def check_ports(plain: tuple[str, int], tls: tuple[str, int]) -> None:
     """Lanes would join those of another server on the same port without any error."""
     with _listen(*plain, is_shared=False), _listen(*tls, is_shared=False):
@@ -39,10 +45,29 @@ def share_of(lanes: Sequence[Lane], index: int, front_count: int) -> Sequence[La
     return lanes[index % len(lanes) :: front_count]
 
 
-def _listen(host: str, port: int, *, is_shared: bool = True) -> socket.socket:
-    """An empty host means every address, of both families if the machine has both."""
+def _family_of(host: str) -> tuple[socket.AddressFamily, bool]:
+    """An empty host means every address. The flag says that this covers both families."""
     is_dual = not host and socket.has_dualstack_ipv6()
-    family = socket.AF_INET6 if is_dual or ":" in host else socket.AF_INET
+    return socket.AF_INET6 if is_dual or ":" in host else socket.AF_INET, is_dual
+
+
+def _reserve(host: str, port: int) -> socket.socket:
+    """With SO_REUSEADDR, which the front sets, another program could take the port meanwhile."""
+    family, is_dual = _family_of(host)
+    reserved = socket.socket(family)
+    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+    if family == socket.AF_INET6:
+        reserved.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, not is_dual)
+    try:
+        reserved.bind((host, port))
+    except OSError:  # Another program's closed connections linger there for a minute.
+        reserved.close()
+        return _listen(host, port)
+    return reserved
+
+
+def _listen(host: str, port: int, *, is_shared: bool = True) -> socket.socket:
+    family, is_dual = _family_of(host)
     try:
         return socket.create_server(
             (host, port),

@@ -39,7 +39,7 @@ from cairn.node.identity import Run, require_no_twin, require_not_replaced, run_
 from cairn.node.launcher import STOP_AT_ONCE, Loan
 from cairn.node.life_signs import seen_alive
 from cairn.node.log_parts import log_part
-from cairn.node.ports import Lane, bind_address, is_loopback, open_lanes
+from cairn.node.ports import Lane, bind_address, is_loopback, open_lanes, reserve_lanes
 from cairn.node.process_logs import NodeLog, start_logging
 from cairn.node.scrubbing import Scrubber
 from cairn.node.set_aside import kept_copies
@@ -148,6 +148,8 @@ class Supervisor:
         has_drained = is_gentle and await self._drain()
         await self._workers.stop(is_gentle=is_gentle, has_drained=has_drained)
         self._tasks.cancel()
+        if is_gentle:
+            await self._drainer.finish()
         await self._log_part.stop(is_gentle=is_gentle)
         self._server.close()
         if files:
@@ -199,7 +201,8 @@ class Supervisor:
         node, plain_host, tls_host = self._entry, http.plain_host, http.tls_host
         if is_loopback(node.host):
             plain_host = tls_host = node.host
-        return open_lanes((plain_host, node.port), (tls_host, node.federation_port), count)
+        take = open_lanes if len(self._access.charter.roster.nodes) == 1 else reserve_lanes
+        return take((plain_host, node.port), (tls_host, node.federation_port), count)
 
     async def _open_ports(self) -> None:
         access = self._access

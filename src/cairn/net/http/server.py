@@ -60,11 +60,12 @@ class HttpServer(Generic[R]):
     def serve(
         self, listener: socket.socket, tls: tuple[Path, Path] | None, group: str = "system"
     ) -> None:
-        """Take over a listening socket. `tls` names a certificate chain and its key."""
+        """Listen on a socket that is bound. `tls` names a certificate chain and its key."""
         context = None if tls is None else server_context(*tls, group)
         self._tls = context or self._tls
         # Else `dup` makes it block, for every front that shares it, and one may hang in `accept`.
         listener.setblocking(False)
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         with listener:
             for _ in range(ACCEPTS_IN_A_TURN):
                 self._tasks.spawn(self._listen(listener.dup(), context))

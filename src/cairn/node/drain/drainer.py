@@ -10,7 +10,7 @@ from cairn.cluster.commit.ensembles import read_ensembles
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.directory import DRAINED_KEY, VIEW_SPAN, View, parse_drained, parse_view
 from cairn.net.rpc.peers import remote
-from cairn.node.drain.marks import is_mark_of, new_mark, read_marks, set_mark
+from cairn.node.drain.marks import is_mark_of, new_mark, read_marks, remove_mark, set_mark
 from cairn.node.log_parts import LogPart
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
@@ -63,7 +63,7 @@ class Drainer:
             else:
                 progress = Progress()
                 if self._name in view.drained:
-                    await set_mark(self._access.log, view.drained, self._name, None)
+                    await remove_mark(self._access.log, self._name, unless_of_run=self._run_id)
             if progress.state != self.progress.state:
                 logger.info("This node is %s", progress.state or "back in service")
             self.progress = progress
@@ -91,6 +91,12 @@ class Drainer:
         left = ", ".join(self.progress.left) or "everything"
         logger.warning("processes.drain_timeout is over. Not handed over: %s", left)
         return True
+
+    async def finish(self) -> None:
+        """Call once the workers have ended. Old marks would skew the plan at a cluster's start."""
+        if self.progress.is_marked:
+            with suppress(TimeoutError, Unavailable):
+                await asyncio.wait_for(remove_mark(self._access.log, self._name), LOG_PATIENCE_S)
 
     async def _left(self, view: View) -> list[str]:
         own = {name: worker for name, worker in view.workers.items() if worker.node == self._name}

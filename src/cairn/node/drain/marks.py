@@ -35,6 +35,11 @@ async def set_mark(log: Log, marks: Mapping[str, str], node: str, mark: str | No
         await log.commit([Change([(DRAINED_KEY, stored)], [(DRAINED_KEY, encode(changed))])])
 
 
+async def remove_mark(log: Log, node: str, unless_of_run: str = "") -> None:
+    while node in (marks := await read_marks(log)) and not is_mark_of(marks[node], unless_of_run):
+        await set_mark(log, marks, node, None)
+
+
 def others_drained(health: Health, name: str) -> list[str]:
     """The storage nodes that are up, but may be stopped at any moment."""
     marks = health.view.drained if health.view else {}
@@ -42,7 +47,8 @@ def others_drained(health: Health, name: str) -> list[str]:
     return [
         other
         for other in others
-        if (report := health.reports[other]) and is_mark_of(marks.get(other), report.run_id)
+        if (report := health.reports[other])
+        and (report.drain_state or is_mark_of(marks.get(other), report.run_id))
     ]
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import Health, examine
@@ -14,6 +15,7 @@ from cairn.node.drain.marks import (
     new_mark,
     others_drained,
     read_marks,
+    remove_mark,
     set_mark,
 )
 from cairn.runtime.clock import monotonic_s
@@ -41,18 +43,13 @@ async def drain_node(access: Access, name: str, force: bool, say: Callable[[str]
 
 async def resume_node(access: Access, name: str) -> bool:
     """False if it was not drained."""
-    was_drained = False
-
-    async def unmark() -> None:
-        nonlocal was_drained
-        await access.catch_up()
-        _require_node(access, name)
-        while name in (marks := await read_marks(access.log)):
-            was_drained = True
-            await set_mark(access.log, marks, name, None)
-
-    await persist(unmark, POLL_S, LOG_PATIENCE_S)
-    return was_drained
+    await persist(access.catch_up, POLL_S, LOG_PATIENCE_S)
+    _require_node(access, name)
+    marks = await persist(lambda: read_marks(access.log), POLL_S, LOG_PATIENCE_S)
+    await persist(lambda: remove_mark(access.log, name), POLL_S, LOG_PATIENCE_S)
+    with suppress(Unavailable):  # So that the next command sees it in the node's report.
+        await access.dialer.call(access.supervisor_of(name), advance_drain)
+    return name in marks
 
 
 async def _mark(access: Access, name: str, force: bool, say: Callable[[str], None]) -> bool:
