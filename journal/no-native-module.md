@@ -25,7 +25,7 @@ Back to back, in µs of CPU, with messages of 900 bytes.
 | `rtls` (rustls from PyPI), its own choice of group | 599 | 6.5 |
 | Ours: rustls, P-384 | 442 | 2.1 |
 
-Our verifier agreed with libsodium on all 159,048 cases of `edge_cases.py`, of which libsodium accepts 756. They have keys and nonces of small, mixed
+Our verifier agreed with libsodium on all 159,048 cases of what is now `tests/protocol/test_crafted_signatures.py`, of which libsodium accepts 756. They have keys and nonces of small, mixed
 and prime order, encodings that are not canonical, and an S that is not reduced.
 
 ## In the server
