@@ -7,6 +7,8 @@ from pathlib import Path
 
 import aiohttp
 
+from cairn.move.channel import Peer
+from cairn.move.partner import KeyList, secret_context
 from sim.moving.chatter import Chatter
 from sim.remote.federation import Federation
 from sim.servers.processes import files_under
@@ -30,6 +32,25 @@ def patched_program(directory, code):
     program.write_text(f'#!/bin/sh\nPYTHONPATH="{directory}" exec "{real}" "$@"\n')
     program.chmod(0o755)
     return program
+
+
+class SecretHolder:
+    """Stands for a `Partner` in a program that has only a pairing secret."""
+
+    known, is_current = None, True
+
+    def __init__(self, secret):
+        self.secret, self.on_removal = secret, []
+
+    def context(self, *, by_keys, is_server):
+        return None if by_keys else secret_context(self.secret, is_server=is_server)
+
+    def own_keys(self):
+        return KeyList("", 0, b"", False)
+
+
+def peer_by_secret(addresses, secret):
+    return Peer(addresses, SecretHolder(secret), is_paired=False)
 
 
 def target_of(cluster, old):

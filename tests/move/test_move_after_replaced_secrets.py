@@ -4,16 +4,15 @@ import pytest
 
 from cairn.cluster.deployment.home import Home
 from cairn.move import pairing, tunnel
-from cairn.move.channel import Peer
 from cairn.runtime.errors import Unavailable
 from sim.clients import Client
 from sim.target import Target
-from tests.move.moving_rig import in_thread, move, start_pair, target_of, tracebacks
+from tests.move.moving_rig import in_thread, move, peer_by_secret, start_pair, target_of, tracebacks
 from tests.rigs.waiting import eventually
 
 
 async def tunnel_opens(cluster, port, secret):
-    peer = Peer(pairing.addresses_of(Home(cluster.data).read_charter(), port), secret)
+    peer = peer_by_secret(pairing.addresses_of(Home(cluster.data).read_charter(), port), secret)
     envelope = tunnel.Envelope("GET", "/_matrix/client/versions", "", {}, "127.0.0.1")
     try:
         await tunnel.send(peer.dialer, await peer.reach(), envelope, b"")

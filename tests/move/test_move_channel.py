@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 
-from cairn.move.channel import Gateway, Peer, _context
+from cairn.move.channel import Gateway
+from cairn.move.partner import secret_context
 from sim.servers.ports import free_port
+from tests.move.moving_rig import SecretHolder, peer_by_secret
 
 SECRET = b"s" * 32
 KEYS = [f"token {number}" for number in range(300)]
@@ -13,8 +15,8 @@ KEYS = [f"token {number}" for number in range(300)]
 async def test_keys_spread_over_the_nodes_and_avoid_a_dead_one():
     gateways = {f"127.0.0.1:{free_port()}": Gateway() for _ in range(3)}
     for address, gateway in gateways.items():
-        await gateway.open(address, SECRET)
-    peer = Peer(list(gateways), SECRET)
+        await gateway.open(address, SecretHolder(SECRET))
+    peer = peer_by_secret(list(gateways), SECRET)
     peer.dial_all()
     async with asyncio.timeout(30):
         while len(peer.dialer.connections) < len(gateways):
@@ -35,13 +37,13 @@ async def test_keys_spread_over_the_nodes_and_avoid_a_dead_one():
 
 async def test_a_gateway_that_closes_during_a_handshake_keeps_no_connection():
     gateway, port = Gateway(), free_port()
-    await gateway.open(f"127.0.0.1:{port}", SECRET)
+    await gateway.open(f"127.0.0.1:{port}", SecretHolder(SECRET))
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
     async with asyncio.timeout(30):
         while not gateway._connections:
             await asyncio.sleep(0.01)
         gateway.close()
         with contextlib.suppress(ConnectionError):
-            await writer.start_tls(_context(SECRET, is_server=False), server_hostname="any")
+            await writer.start_tls(secret_context(SECRET, is_server=False), server_hostname="any")
             assert await reader.read() == b""
     writer.close()

@@ -12,7 +12,6 @@ from cairn.cluster.deployment.home import Home
 from cairn.cluster.settings import Settings
 from cairn.federation.signer import Signer
 from cairn.move import pairing, usher
-from cairn.move.channel import Peer
 from cairn.move.usher import Stage
 from cairn.net.rpc.peers import Dialer
 from cairn.protocol.signing import SigningKey
@@ -20,7 +19,15 @@ from cairn.runtime.tasks import Tasks
 from sim.clients import Client
 from sim.moving.chatter import same_device
 from sim.target import Target
-from tests.move.moving_rig import in_thread, move, patched_program, refusal, start_pair, target_of
+from tests.move.moving_rig import (
+    in_thread,
+    move,
+    patched_program,
+    peer_by_secret,
+    refusal,
+    start_pair,
+    target_of,
+)
 from tests.rigs.waiting import eventually
 
 LOSING_HANDOVERS = """
@@ -99,7 +106,9 @@ async def test_a_standby_that_is_not_told_asks_for_the_handover(start_cairn, tmp
     (program.parent / "sitecustomize.py").unlink()
     await in_thread(old.start)
     addresses = pairing.addresses_of(Home(old.data).read_charter(), pairing.DEPARTURE_PORT)
-    with contextlib.closing(Peer(addresses, pairing.invite(Home(new.data)).secret)) as peer:
+    with contextlib.closing(
+        peer_by_secret(addresses, pairing.invite(Home(new.data)).secret)
+    ) as peer:
         assert await peer.call(usher.read_handover)
 
 

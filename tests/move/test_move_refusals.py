@@ -13,7 +13,6 @@ import pytest
 
 from cairn.cluster.deployment.home import Home
 from cairn.move import pairing, source
-from cairn.move.channel import Peer
 from cairn.net.rpc.peers import Dialer
 from cairn.runtime.errors import Unavailable
 from sim.clients import Client
@@ -24,6 +23,7 @@ from tests.move.moving_rig import (
     files_holding,
     in_thread,
     move,
+    peer_by_secret,
     refusal,
     start_pair,
     target_of,
@@ -73,10 +73,14 @@ async def test_a_wrong_target_is_refused_before_anything_is_copied(start_cairn, 
 
 async def check_that_only_the_secret_opens_the_port(old, secret):
     addresses = pairing.addresses_of(Home(old.data).read_charter(), pairing.DEPARTURE_PORT)
-    assert (await Peer(addresses, secret).call(source.read_log, 0, 0)).head
+    assert (await peer_by_secret(addresses, secret).call(source.read_log, 0, 0)).head
     anonymous = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     anonymous.check_hostname, anonymous.verify_mode = False, ssl.CERT_NONE
-    for dialer in (Dialer(None), Dialer(anonymous), Peer(addresses, b"another secret").dialer):
+    for dialer in (
+        Dialer(None),
+        Dialer(anonymous),
+        peer_by_secret(addresses, b"another secret").dialer,
+    ):
         with pytest.raises(Unavailable):
             await dialer.call(addresses[0], source.read_log, 0, 0)
 
@@ -84,7 +88,7 @@ async def check_that_only_the_secret_opens_the_port(old, secret):
     with pytest.raises(Unavailable):
         async with asyncio.timeout(30):
             while True:
-                with contextlib.closing(Peer(addresses, secret)) as peer:
+                with contextlib.closing(peer_by_secret(addresses, secret)) as peer:
                     await peer.call(source.read_log, 0, 0)
                 await asyncio.sleep(0.1)
 

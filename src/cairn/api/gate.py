@@ -158,6 +158,8 @@ class Gate:
             if (peer := usher.peer) is None:
                 return None
             address = await peer.reach(request.header("authorization") or "")
+            if is_abandoned():  # Connecting may have shown that its sender is a removed machine.
+                return None
             headers = {name: value for name in _HEADERS if (value := request.header(name))}
             envelope = Envelope(
                 request.method,

@@ -1,22 +1,18 @@
-"""The channel between two clusters: mutual TLS, with a certificate made from the pairing secret.
+"""The channel between two clusters: mutual TLS, by machines' keys or by the pairing secret.
 
-Each end derives the same key and trusts nothing else. So neither cluster ever holds a credential
-of the other's own authority, and a port gives nothing to whoever lacks the secret.
+`move.partner` says which are trusted. Neither cluster ever holds a private key of the other.
 """
 
 import asyncio
 import ssl
 from collections.abc import Sequence
-from datetime import UTC, datetime
-from hashlib import blake2b
 from typing import Any, ParamSpec, TypeVar
 
-from cryptography import x509
-from cryptography.hazmat.primitives import serialization
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
-from cairn.cluster.deployment.certificates import Credentials
+from cairn.cluster.deployment.certificates import MEMBER_NAME
+from cairn.move.partner import Partner, exchange_keys
+from cairn.net.rpc.connection import Connection
 from cairn.net.rpc.peers import Dialer, Remote, Server, split_address
+from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.randomness import chance
@@ -30,26 +26,25 @@ HEAD_START_S = 0.2
 REDIAL_S = 2.0
 
 
-def _context(secret: bytes, *, is_server: bool) -> ssl.SSLContext:
-    key = Ed25519PrivateKey.from_private_bytes(blake2b(secret, digest_size=32).digest())
-    name = x509.Name.from_rfc4514_string("CN=Cairn move")
-    days = datetime(2000, 1, 1, tzinfo=UTC), datetime(2200, 1, 1, tzinfo=UTC)
-    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, *days)
-    pem = serialization.Encoding.PEM
-    certificate = builder.sign(key, None).public_bytes(pem)
-    private = key.private_bytes(
-        pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-    )
-    return Credentials(certificate, certificate, private).context(is_server=is_server)
-
-
 class Gateway(Server):
     """Answers the other cluster. A node's fronts share one port."""
 
-    async def open(self, address: str, secret: bytes) -> None:
-        tls = _context(secret, is_server=True)
+    async def open(self, address: str, partner: Partner) -> None:
+        def choose(link: ssl.SSLSocket | ssl.SSLObject, name: str | None, _: object) -> int | None:
+            context = partner.context(by_keys=name == MEMBER_NAME, is_server=True)
+            if context is None or not partner.is_current:
+                return ssl.ALERT_DESCRIPTION_ACCESS_DENIED
+            link.context = context
+            return None
+
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.minimum_version, tls.verify_mode = ssl.TLSVersion.TLSv1_3, ssl.CERT_REQUIRED
+        tls.set_servername_callback(choose)
+        tls.num_tickets = 0  # A resumed session shows no certificate.
+        self.provide(partner, exchange_keys)
+        partner.on_removal.append(self.hang_up_on_network)
         listener = await asyncio.get_running_loop().create_server(
-            self._accept, *split_address(address), ssl=tls, reuse_port=True
+            self._accept_from_network, *split_address(address), ssl=tls, reuse_port=True
         )
         self._listeners.append(listener)
 
@@ -58,12 +53,62 @@ class Gateway(Server):
             self.handlers[function.name] = lambda far, n, _: far.refuse(n, Unavailable(reason))
 
 
+class _PartnerDialer(Dialer):
+    """Each connection begins with an exchange of keys, unless the clusters are yet to be paired."""
+
+    def __init__(self, partner: Partner, is_paired: bool) -> None:
+        super().__init__(None)
+        self._partner, self._is_paired = partner, is_paired
+        partner.on_removal.append(self._hang_up_on_all)
+
+    async def open(self, address: str) -> Connection:
+        failure = Unavailable("A node has been removed since the clusters were introduced")
+        for by_keys in (True, False):
+            if context := self._partner.context(by_keys=by_keys, is_server=False):
+                dialer = Dialer(context)
+                dialer.server_name = MEMBER_NAME if by_keys else None
+                try:
+                    return await self._open_with(dialer, address)
+                except Unavailable as error:
+                    if isinstance(error.__cause__, TimeoutError | ConnectionRefusedError):
+                        raise
+                    failure = error
+        raise failure
+
+    async def _open_with(self, dialer: Dialer, address: str) -> Connection:
+        """A process that trusts a removed machine must pass nothing on, so the lists must agree."""
+        partner, known = self._partner, self._partner.known
+        connection = await dialer.open(address)
+        try:
+            ours = partner.own_keys() if self._is_paired else None
+            body = exchange_keys.encode_arguments((ours,), {})
+            keys = exchange_keys.decode_result(await connection.call(exchange_keys.name, body))
+            if partner.known != known and partner.known and partner.known.keys.has_removed:
+                raise Unavailable(f"{address} was recognised by keys that have been replaced")
+            if self._is_paired:
+                await partner.learn(keys)
+                await partner.follow()
+                if not partner.trusts(keys):
+                    raise Unavailable(f"{address} does not have its cluster's newest keys")
+        except BaseException as error:
+            if isinstance(error, MatrixError) and partner.known is None:
+                return connection  # The other cluster has not been upgraded from 0.5 yet.
+            connection.close()
+            raise
+        return connection
+
+    def _hang_up_on_all(self) -> None:
+        for connection in list(self.connections.values()):
+            connection.close()
+
+
 class Peer:
     """The other cluster, reached through whichever of its nodes answers."""
 
-    def __init__(self, addresses: Sequence[str], secret: bytes) -> None:
+    def __init__(self, addresses: Sequence[str], partner: Partner, is_paired: bool = True) -> None:
         self.addresses = list(addresses)
-        self.dialer = Dialer(_context(secret, is_server=False))
+        self.partner = partner
+        self.dialer: Dialer = _PartnerDialer(partner, is_paired)
         self._address = ""
         self._redial_at: dict[str, float] = {}
         self._searching: asyncio.Task[str] | None = None

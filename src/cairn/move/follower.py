@@ -14,7 +14,7 @@ from cairn.move.channel import Peer
 from cairn.move.claims import Claimant, ClaimKeeper, claim_space, finish_claim
 from cairn.move.log_copy import GroupCommit
 from cairn.move.mirror import Mirror, Progress
-from cairn.move.pairing import derive, stored_terms
+from cairn.move.pairing import old_partner, stored_terms
 from cairn.move.state import ARRIVING, HURRIED_POLL_S, Watch
 from cairn.net.rpc.peers import Server, remote
 from cairn.runtime.clock import monotonic_s
@@ -45,6 +45,7 @@ class Follower:
         self._commits = GroupCommit(worker.log)
         self._bytes_per_s = 1
         self._pipe: Pipe | None = None
+        self._partner = old_partner(access)
         self._connected_at = 0.0
         self._samples: deque[tuple[float, int]] = deque(maxlen=RATE_SAMPLES)
         self._watch = Watch(lambda: worker.log, lambda: worker.cluster.view, worker.beat)
@@ -79,8 +80,10 @@ class Follower:
         if (terms := await stored_terms(self._worker.log)) is None or not terms.addresses:
             return  # A restore has no old cluster to follow.
         self._bytes_per_s = terms.bytes_per_s
+        await self._partner.sync()
+        await self._partner.follow()
         if self._pipe is None:
-            peer = Peer(terms.addresses, derive(self._access.home, b"channel"))
+            peer = Peer(terms.addresses, self._partner)
             self._connected_at = monotonic_s()
             space = Claimant(self._worker.cluster, self._tasks)
             self._pipe = Pipe(

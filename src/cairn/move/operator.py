@@ -19,8 +19,9 @@ from cairn.cluster.directory import Tenure
 from cairn.move import custody, cutover, pairing, source, space, target
 from cairn.move.channel import Peer
 from cairn.move.comparison import Comparison, compare
-from cairn.move.cutover import Departure, Phase, Refused, Swap
-from cairn.move.pairing import Farewell, Invitation, Size
+from cairn.move.cutover import Departure, Handover, Phase, Refused, Swap
+from cairn.move.pairing import Invitation, Size
+from cairn.move.partner import exchange_keys, introduce
 from cairn.move.state import REST_PER_POLL, TENURES, carry_out, read_standing
 from cairn.move.status import SLOW_ADVICE, STALL_PATIENCE_S, CopyWait, Status, status_of
 from cairn.move.target import CopyProgress
@@ -78,12 +79,11 @@ class Operator:
         await _persist(lambda: pairing.adopt_terms(self.access))
         terms, size = await self._terms(bytes_per_s), await _persist(self._measure)
         try:
-            peer = self._peer(invitation)
-            await _persist(lambda: peer.call(target.offer, terms, size), PAIRING_PATIENCE_S)
+            await _persist(lambda: self._pair(invitation, terms, size), PAIRING_PATIENCE_S)
         except Unavailable as error:
             raise Refused(
                 "The new cluster is not running, cannot be reached, runs another release, or has "
-                f"another pairing secret ({error})."
+                f"another pairing secret ({error}). Removing a node voids earlier invitations."
             ) from error
         rows = [(pairing.INVITATION_KEY, directory.encode(invitation))]
         if mark := replacement_mark(self.access.home):
@@ -112,8 +112,7 @@ class Operator:
             if asked is None or now is None or now.phase is Phase.ABORTED:
                 raise Refused("The move was aborted. The old cluster is still serving.")
             if now.handover:
-                invitation = await _persist(lambda: pairing.stored_invitation(self._log))
-                await activate(Farewell(invitation, now.handover))
+                await activate(await _persist(self._peer), now.handover)
                 return
             if now.attempt == asked.attempt and now.failure:
                 reasons = dict.fromkeys([now.failure, *(await self.status()).problems])
@@ -165,7 +164,7 @@ class Operator:
         problems = [departure.failure] if departure.failure else []
         progress, size = CopyProgress(), Size(0, 0)
         try:
-            peer = self._peer(await pairing.stored_invitation(self._log))
+            peer = await self._peer()
             progress = await _promptly(peer.call(target.copy_progress))
         except Unavailable as error:
             problems.append(f"No word from the new cluster: {error}.")
@@ -187,7 +186,7 @@ class Operator:
 
     async def compare(self) -> Comparison:
         """The settings and certificates that the two clusters are running with."""
-        peer = self._peer(await pairing.stored_invitation(self._log))
+        peer = await self._peer()
         ours, theirs = await asyncio.gather(
             ask_every_node(self.access, node_profile), peer.call(target.node_profiles)
         )
@@ -234,7 +233,7 @@ class Operator:
         async def ask() -> int | None:
             if (await read_standing(self._log)).phase is not Phase.COPYING:
                 return 0
-            peer = self._peer(await pairing.stored_invitation(self._log))
+            peer = await self._peer()
             if left := await peer.call(target.unread_shards, command):
                 tell(f"The new cluster is reading its copy: {left} shards to go.")
                 return None
@@ -264,7 +263,7 @@ class Operator:
             if (await read_standing(self._log)).phase is not Phase.COPYING:
                 return None
             await pairing.adopt_terms(self.access)
-            peer = self._peer(await pairing.stored_invitation(self._log))
+            peer = await self._peer()
             await peer.call(target.adopt_shares, *await space.granted_shares(self.access))
             return await self._shortage()
 
@@ -274,7 +273,7 @@ class Operator:
             return f"The new cluster's budget could not be checked ({error}). Run this again."
 
     async def _shortage(self) -> str | None:
-        peer = self._peer(await pairing.stored_invitation(self._log))
+        peer = await self._peer()
         return await peer.call(target.space_shortage, await space.holdings_of(self.access))
 
     async def _departure(self) -> Departure | None:
@@ -317,18 +316,41 @@ class Operator:
         cluster.adopt(directory.parse_view((await self._log.read([directory.VIEW_SPAN]))[0]))
         return await source.measure(cluster)
 
-    def _peer(self, invitation: Invitation) -> Peer:
+    async def _pair(self, invitation: Invitation, terms: pairing.Terms, size: Size) -> None:
+        """The new cluster's keys are stored first, as ours may void the invitation's secret."""
+        new = pairing.new_partner(self.access, invitation, is_given=True)
+        await new.sync()
+        with contextlib.closing(Peer(invitation.addresses, new, is_paired=False)) as peer:
+            await peer.call(target.offer, terms, size)
+            if new.known is None:
+                await new.pair(await peer.call(exchange_keys, None))
+            await self.access.catch_up()
+            await peer.call(introduce, new.own_keys())
+
+    async def _peer(self) -> Peer:
+        invitation = await pairing.stored_invitation(self._log)
         if invitation.cluster_id not in self._peers:
-            self._peers[invitation.cluster_id] = Peer(invitation.addresses, invitation.secret)
-        return self._peers[invitation.cluster_id]
+            new = pairing.new_partner(self.access, invitation)
+            self._peers[invitation.cluster_id] = Peer(invitation.addresses, new)
+        peer = self._peers[invitation.cluster_id]
+        await peer.partner.sync()
+        await peer.partner.follow()
+        return peer
 
 
-async def activate(farewell: Farewell) -> None:
+async def activate_here(access: Access, handover: Handover) -> None:
+    """On the new cluster, whose own secret opens its port."""
+    addresses, old = pairing.arrival_addresses(access.home), pairing.old_partner(access)
+    await _persist(old.sync)
+    with contextlib.closing(Peer(addresses, old, is_paired=False)) as peer:
+        await activate(peer, handover)
+
+
+async def activate(peer: Peer, handover: Handover) -> None:
     """Carry the handover to the new cluster, and wait until it serves."""
-    peer = Peer(farewell.invitation.addresses, farewell.invitation.secret)
 
     async def deliver() -> None:
-        await peer.call(target.ask, farewell.handover)
+        await peer.call(target.ask, handover)
         if not (await peer.call(target.copy_progress)).is_active:
             raise Unavailable("Its shards are not all open")
 
@@ -339,8 +361,6 @@ async def activate(farewell: Farewell) -> None:
             f"The server has been handed over, but the new cluster is not seen serving ({error}). "
             "It starts once either cluster can reach the other. If neither can, see docs/moving.md."
         ) from error
-    finally:
-        peer.close()
 
 
 def _too_far(finding: str, status: Status) -> Refused:

@@ -19,6 +19,7 @@ from cairn.cluster.deployment.certificates import replacement_mark
 from cairn.cluster.deployment.home import Charter, Home, SetupError
 from cairn.cluster.directory import Tenure
 from cairn.move.cutover import Arrival, Handover, Refused, Swap
+from cairn.move.partner import OLD_CLUSTER, Known, Partner, read_known
 from cairn.move.state import carry_out, read_standing
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, Log, read_key
@@ -44,6 +45,7 @@ class Invitation(msgspec.Struct, frozen=True):
     cluster_id: str
     secret: bytes
     addresses: list[str]
+    roster_version: int = 0
 
 
 class Farewell(msgspec.Struct, frozen=True):
@@ -80,7 +82,47 @@ def derive(home: Home, purpose: bytes) -> bytes:
     return blake2b(home.pairing_file.read_bytes(), digest_size=32, person=purpose).digest()
 
 
-def invite(home: Home) -> Invitation:
+def _arrival_secret(home: Home, has_removed: bool, old: Known | None) -> bytes:
+    """A removal from either cluster changes it, by something that the removed machine lacks."""
+    try:
+        secret = derive(home, b"channel")
+        if has_removed:
+            if not (home.admin_secret_file.exists() and home.admin_secret()):
+                return b""
+            secret = blake2b(home.admin_secret().encode(), digest_size=32, key=secret).digest()
+        if old and old.keys.has_removed:
+            key = derive(home, b"removal")
+            secret = blake2b(secret + old.keys.digest, digest_size=32, key=key).digest()
+    except FileNotFoundError:
+        return b""
+    return secret
+
+
+def old_partner(access: Access) -> Partner:
+    """The cluster that moves, or has moved, to this one."""
+
+    def secret(partner: Partner) -> bytes:
+        return _arrival_secret(access.home, partner.own_keys().has_removed, partner.known)
+
+    return Partner(access, OLD_CLUSTER, secret)
+
+
+def new_partner(access: Access, invitation: Invitation, is_given: bool = False) -> Partner:
+    """The cluster that made the invitation. `is_given`: the operator has just named it."""
+
+    def secret(partner: Partner) -> bytes:
+        theirs = partner.known.keys if partner.known and partner.known.keys.has_removed else None
+        if is_given:
+            is_void = theirs is not None and invitation.roster_version < theirs.roster_version
+        else:
+            is_void = theirs is not None or partner.own_keys().has_removed
+        return b"" if is_void else invitation.secret
+
+    name = blake2b(invitation.cluster_id.encode(), digest_size=8).hexdigest()
+    return Partner(access, name, secret)
+
+
+def arrival_addresses(home: Home) -> list[str]:
     charter = home.read_charter()
     if not charter.is_standby:
         raise SetupError(
@@ -89,8 +131,24 @@ def invite(home: Home) -> Invitation:
         )
     if not home.pairing_file.exists():
         raise SetupError(f"{home.path} has no pairing secret. Create a new standby cluster.")
-    addresses = addresses_of(charter, ARRIVAL_PORT)
-    return Invitation(FORMAT_VERSION, charter.cluster_id, derive(home, b"channel"), addresses)
+    return addresses_of(charter, ARRIVAL_PORT)
+
+
+def invite(home: Home) -> Invitation:
+    addresses, charter = arrival_addresses(home), home.read_charter()
+    roster = charter.roster
+    if roster.revocation and not roster.revocation.is_shut_out:
+        raise SetupError(
+            "A machine that was removed from the new cluster still has its access. "
+            f"Wait for that to end: see cairn status --dir {home.path}"
+        )
+    secret = _arrival_secret(home, roster.trust is not None, read_known(home, OLD_CLUSTER))
+    if not secret:
+        raise SetupError(
+            f"After a removal, an invitation is made from {home.admin_secret_file}, which is empty "
+            "or missing. Put the same new secret in that file on every node."
+        )
+    return Invitation(FORMAT_VERSION, charter.cluster_id, secret, addresses, roster.version)
 
 
 def read_invitation(path: Path) -> Invitation:

@@ -15,6 +15,7 @@ from cairn.move.channel import Gateway, Peer
 from cairn.move.cutover import Arrival, Departure, Handover, Phase
 from cairn.move.driver import Driver
 from cairn.move.pairing import ARRIVAL_PORT, DEPARTURE_PORT, Farewell, Invitation
+from cairn.move.partner import FOLLOW_INTERVAL_S, SYNC_INTERVAL_S, Partner, introduce
 from cairn.move.state import HURRIED_POLL_S, Watch, carry_out
 from cairn.move.taking_up_keys import DATING_INTERVAL_S, date_restored_key, retire_stray_keys
 from cairn.move.waking import wake_peers
@@ -54,6 +55,9 @@ class Usher:
         self._changed = asyncio.Event()
         self._gateway: Gateway | None = None
         self._driver: Driver | None = None
+        self._old = pairing.old_partner(access)
+        self._partners: dict[int, Partner] = {}
+        """By the port at which each calls."""
         self._heir = ""
         self._former_heir = ""
         """The standby of an aborted move."""
@@ -65,12 +69,20 @@ class Usher:
         """Do what needs no log and no workers. A standby cluster can be paired after this."""
         home = self._access.home
         if home.farewell_file.exists():
-            self._retire(pairing.read_farewell(home.farewell_file))
+            farewell = pairing.read_farewell(home.farewell_file)
+            new = pairing.new_partner(self._access, farewell.invitation)
+            new.is_current = True  # The log may be gone for good.
+            self._partners[DEPARTURE_PORT] = new
+            self._retire(farewell)
         elif home.pairing_file.exists() and not replacement_mark(home):
             gateway = Gateway()
             gateway.provide(self._target, *target.OFFERED)
             gateway.provide(self.arrivals, *tunnel.OFFERED)
-            await gateway.open(self._address(ARRIVAL_PORT), pairing.derive(home, b"channel"))
+            gateway.provide(self._old, introduce)
+            self._partners[ARRIVAL_PORT] = self._old
+            await self._listen(gateway, ARRIVAL_PORT)
+        self.tasks.repeat(self._sync_keys, SYNC_INTERVAL_S)
+        self.tasks.repeat(self._follow_removals, FOLLOW_INTERVAL_S)
 
     def attend(self, front: Front) -> None:
         """Start the front's services if, and when, this cluster is the one that signs."""
@@ -97,6 +109,26 @@ class Usher:
             await self.peer.call(target.ask, self._farewell.handover)
             self._is_announced = True
 
+    async def _sync_keys(self) -> None:
+        for partner in list(self._partners.values()):
+            await partner.sync()
+
+    async def _follow_removals(self) -> None:
+        """The cluster that forwards keeps its connections open, and so both hear of new keys."""
+        for partner in list(self._partners.values()):
+            await partner.follow()
+        if self.peer and self.stage in (Stage.STANDING_BY, Stage.RETIRED):
+            self.peer.dial_all()
+
+    async def _read_invitation(self) -> Invitation:
+        """Also takes up the keys of the cluster that made it."""
+        invitation = await pairing.stored_invitation(self._access.log)
+        if self._heir != invitation.cluster_id:
+            new = pairing.new_partner(self._access, invitation)
+            await new.sync()
+            self._partners[DEPARTURE_PORT] = new
+        return invitation
+
     async def _enquire(self) -> None:
         """A standby asks for the handover too, as the link may work in only one direction."""
         arrival, peer = self._watch.standing.arrival, self.peer
@@ -115,8 +147,8 @@ class Usher:
             raise Unavailable("The view is older than the pairing")
         if standing.is_arriving:
             if (terms := await pairing.stored_terms(access.log)) and terms.addresses:
-                secret = pairing.derive(access.home, b"channel")
-                self.peer = self.peer or Peer(terms.addresses, secret)
+                await self._old.sync()
+                self.peer = self.peer or Peer(terms.addresses, self._old)
             if self.stage is Stage.STARTING:
                 await target.record_profile(access)
             self._front.service(Throttle)
@@ -125,7 +157,7 @@ class Usher:
                 self._front.service(Governor)
             self._enter(Stage.STANDING_BY)
         elif standing.departure and standing.departure.handover:
-            invitation = await pairing.stored_invitation(access.log)
+            invitation = await self._read_invitation()
             self._retire(Farewell(invitation, standing.departure.handover))
         else:
             if not self._has_started:
@@ -156,7 +188,7 @@ class Usher:
                     await date_restored_key(self._access.log, DATING_INTERVAL_S)
 
     async def _match_departure(self, departure: Departure | None) -> None:
-        """The gateway is open only to the last move's secret, and gives data only while it lasts.
+        """The gateway is open only to the last standby, and gives data only while the move lasts.
 
         After an abort it still takes requests, as DNS may lead to the standby for days.
         Replacing this cluster's secrets ends both, and the move.
@@ -177,35 +209,35 @@ class Usher:
                 if await carry_out(self._access.log, swap):
                     logger.warning("The move is aborted, as the secrets have been replaced.")
         elif former_heir:
-            invitation = await pairing.stored_invitation(self._access.log)
+            invitation = await self._read_invitation()
             gateway = Gateway()
             gateway.provide(self.departures, *tunnel.OFFERED)
             gateway.decline(
                 "The move was aborted", *source.OFFERED, space.read_names, read_handover
             )
-            await gateway.open(self._address(DEPARTURE_PORT), invitation.secret)
+            await self._listen(gateway, DEPARTURE_PORT)
             self._former_heir, self._gateway = former_heir, gateway
         elif heir:
-            invitation = await pairing.stored_invitation(self._access.log)
+            invitation = await self._read_invitation()
             gateway = Gateway()
             gateway.provide(
                 source.Source(self._access, self._front.cluster), *source.OFFERED, space.read_names
             )
             await self._open_to_heir(gateway, invitation)
-            self.peer = Peer(invitation.addresses, invitation.secret)
+            self.peer = Peer(invitation.addresses, self._partners[DEPARTURE_PORT])
             self.peer.dial_all()
             self._driver = Driver(self._front, self._access, self._watch, self.peer)
 
     async def _open_to_heir(self, gateway: Gateway, invitation: Invitation) -> None:
         gateway.provide(self.departures, *tunnel.OFFERED)
         gateway.provide(self, read_handover)
-        await gateway.open(self._address(DEPARTURE_PORT), invitation.secret)
+        await self._listen(gateway, DEPARTURE_PORT)
         self._heir, self._gateway = invitation.cluster_id, gateway
 
     def _retire(self, farewell: Farewell) -> None:
         invitation = farewell.invitation
         if self.peer is None or self._heir != invitation.cluster_id:
-            self.peer = Peer(invitation.addresses, invitation.secret)
+            self.peer = Peer(invitation.addresses, self._partners[DEPARTURE_PORT])
         self._farewell = farewell
         self.tasks.spawn(self._see_off(farewell))
         self._enter(Stage.RETIRED)
@@ -236,8 +268,9 @@ class Usher:
             self._changed.set()
             self._changed = asyncio.Event()
 
-    def _address(self, port: int) -> str:
-        return self._bind_address(self._access.entry().address(port))
+    async def _listen(self, gateway: Gateway, port: int) -> None:
+        address = self._bind_address(self._access.entry().address(port))
+        await gateway.open(address, self._partners[port])
 
 
 @remote("move.read_handover")

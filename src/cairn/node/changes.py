@@ -23,6 +23,7 @@ from cairn.cluster.deployment.total import present_budget
 from cairn.cluster.roster import NodeEntry, Revocation, Roster
 from cairn.move.cutover import Phase
 from cairn.move.pairing import stored_terms
+from cairn.move.removals import announce_removal
 from cairn.move.state import Standing
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.standing import ask_each, declare_lost
@@ -192,16 +193,24 @@ async def wait_until_joined(access: Access, name: str, progress: Progress) -> No
 
 async def wait_until_revoked(access: Access, progress: Progress) -> list[str]:
     """Gives the reason, if removed machines cannot be shut out until the operator acts."""
+    announce = partial(announce_removal, access)
     while True:
         health = await examine(access)
         found, view = health.describe_revocation(), health.view
         if (revocation := health.roster.revocation) is None:
+            # The other cluster of a move that has ended may be gone, so nothing waits for it.
+            await persist(announce, POLL_S, LOG_PATIENCE_S)
             return []
         # Asked twice, as every connection is closed once, which can cost a node's report.
         if health.revocation_awaits() and (await examine(access)).revocation_awaits():
             return found
         standing = Standing.parse(view.departure, view.arrival) if view else None
         if revocation.is_shut_out and standing and is_moving(access.charter, standing):
+            if untold := ", ".join(await persist(announce, POLL_S, LOG_PATIENCE_S)):
+                found.append(
+                    f"The move's other cluster did not answer at {untold}. It shuts the machine "
+                    "out as soon as one of its nodes reaches this cluster."
+                )
             return found
         progress("Rotating the signing key." if revocation.is_shut_out else "Taking up new keys.")
         await asyncio.sleep(POLL_S)

@@ -22,7 +22,7 @@ from cairn.monitoring.activity import POST_INTERVAL_S
 from cairn.monitoring.traffic import share_of_late_sends
 from cairn.move import pairing
 from cairn.move.cutover import LONG_SEAL_PATIENCE_S, Phase, Refused
-from cairn.move.operator import Operator, activate
+from cairn.move.operator import Operator, activate_here
 from cairn.move.state import read_standing
 from cairn.move.status import Status
 from cairn.protocol.errors import MatrixError
@@ -236,8 +236,7 @@ def abort(configs: Sequence[Path], database: str | None, directory: Path) -> Non
 def activate_by_hand(file: Path, directory: Path) -> None:
     """On the new cluster: take the handover from a copy of an old node's secrets/moved.json."""
     farewell = pairing.read_farewell(file)
-    here = pairing.Farewell(pairing.invite(Home.around(directory)), farewell.handover)
-    _operate(directory, lambda _: activate(here))
+    _operate(directory, lambda operator: activate_here(operator.access, farewell.handover))
     click.echo("This cluster is serving.")
 
 

@@ -8,6 +8,7 @@ Each process issues its own certificate from its machine's newest key, with date
 enough for any clock.
 """
 
+import contextlib
 import hmac
 import ipaddress
 import secrets
@@ -124,6 +125,15 @@ def draw_key(home: Home, roster: Roster, coming: Trust) -> bytes:
             write_whole(_key_file(home, coming.name), chain + _key_bytes(key))
     (own, *_), key = _read_key(home, coming.name)
     return _root(own.subject, key).public_bytes(serialization.Encoding.DER)
+
+
+def lineage(home: Home) -> bytes:
+    """The certificates of all this machine's keys, for one who has missed several removals."""
+    chains = []
+    for path in sorted(home.secrets.glob("machine-*.pem")):
+        with contextlib.suppress(ValueError):  # A damaged file of a former key stops nothing else.
+            chains += x509.load_pem_x509_certificates(path.read_bytes())[:1]
+    return _chain_bytes(chains)
 
 
 def derive_secret(home: Home, trust: Trust) -> str:

@@ -187,7 +187,7 @@ class Health:
         machine = f"The former machine of {', '.join(revocation.nodes)}"
         if revocation.is_shut_out:
             return [
-                f"{machine} knows the signing key, and the secret of any move. The key is rotated "
+                f"{machine} knows the signing key. The key is rotated "
                 "as soon as this cluster serves with no move under way. If the server moves away "
                 "first, run cairn key rotate on the new cluster."
             ]

@@ -160,6 +160,8 @@ class Dialer:
     def __init__(self, tls: ssl.SSLContext | Callable[[], ssl.SSLContext] | None) -> None:
         self._tls: Callable[[], ssl.SSLContext | None] = tls if callable(tls) else lambda: tls
         self.connect_timeout_s = CONNECT_TIMEOUT_S
+        self.server_name: str | None = None
+        """The name to ask for in a handshake, if not the address's host."""
         self.handlers: dict[str, Handler] = {ROLL_CALL: _answer_roll_call}
         """What the far end may call in return."""
         self.connections: dict[str, Connection] = {}
@@ -213,7 +215,10 @@ class Dialer:
                     await loop.create_unix_connection(lambda: connection, address[len(_UNIX) :])
                 else:
                     await loop.create_connection(
-                        lambda: connection, *split_address(address), ssl=self._tls()
+                        lambda: connection,
+                        *split_address(address),
+                        ssl=self._tls(),
+                        server_hostname=self.server_name,
                     )
         except BaseException as error:
             # When cancelled, uvloop may close the socket without telling its own TLS layer,

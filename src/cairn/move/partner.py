@@ -1,0 +1,190 @@
+"""How each cluster of a move knows the other's machines, so that a removed one is shut out.
+
+The pairing secret introduces the clusters, and they exchange the lists of keys that open their own
+internal ports. Only public halves travel. A machine's new key is signed by its last, so after a
+removal the other cluster still recognises the machines that stay, and takes the new list from them.
+A removal from either cluster also voids the pairing secret, which the removed machine had.
+"""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import Callable
+from datetime import UTC, datetime
+from functools import lru_cache
+from hashlib import blake2b
+
+import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.certificates import Credentials, lineage
+from cairn.cluster.deployment.home import Home, SetupError, write_whole
+from cairn.net.rpc.peers import remote
+from cairn.runtime.clock import now_ms
+from cairn.runtime.errors import Unavailable
+from cairn.storage.log import Change, read_key
+
+FOLLOW_INTERVAL_S, SYNC_INTERVAL_S = 0.5, 1.0
+OLD_CLUSTER = "old"
+_PEM = serialization.Encoding.PEM
+
+
+class KeyList(msgspec.Struct, frozen=True):
+    cluster_id: str
+    roster_version: int
+    certificates: bytes
+    has_removed: bool
+
+    @property
+    def digest(self) -> bytes:
+        return _digest(self.certificates)
+
+
+class Known(msgspec.Struct, frozen=True):
+    keys: KeyList
+    pairing: int = 0
+    """Rises with each `cairn move start`, as a roster's version falls if disks are put back."""
+
+
+def _rank(known: Known | None) -> tuple[int, int]:
+    return (known.pairing, known.keys.roster_version) if known else (-1, 0)
+
+
+def read_known(home: Home, name: str) -> Known | None:
+    """This machine's copy of a list, with which a retired cluster forwards without its log."""
+    try:
+        return msgspec.json.decode((home.secrets / f"partner-{name}.json").read_bytes(), type=Known)
+    except (FileNotFoundError, msgspec.DecodeError):
+        return None
+
+
+class Partner:
+    """The other cluster, as one process knows it."""
+
+    def __init__(self, access: Access, name: str, secret: Callable[["Partner"], bytes]) -> None:
+        self.known = read_known(access.home, name)
+        self.is_current = False
+        """False until the log has been read, as this machine may have missed a removal."""
+        self.on_removal: list[Callable[[], None]] = []
+        self._access, self._name, self._secret = access, name, secret
+        self._saving = asyncio.Lock()
+        self._removals = self._seen_removals()
+
+    def secret(self) -> bytes:
+        """Empty if no secret opens the channel any more."""
+        return self._secret(self)
+
+    def own_keys(self) -> KeyList:
+        charter, trusted = self._access.charter, self._access.credentials().authority
+        roster = charter.roster
+        return KeyList(charter.cluster_id, roster.version, trusted, roster.trust is not None)
+
+    def context(self, *, by_keys: bool, is_server: bool) -> ssl.SSLContext | None:
+        """None if the clusters cannot recognise each other in that way."""
+        if not by_keys:
+            secret = self.secret()
+            return secret_context(secret, is_server=is_server) if secret else None
+        if self.known is None:
+            return None
+        own = self._access.credentials()
+        chain = own.certificate + lineage(self._access.home)
+        return _context(Credentials(self.known.keys.certificates, chain, own.key), is_server)
+
+    def trusts(self, keys: KeyList) -> bool:
+        return self.known is not None and self.known.keys.digest == keys.digest
+
+    async def learn(self, keys: KeyList) -> None:
+        """Take up a list from a machine that has been recognised, if the list is newer."""
+        if self.known is None:
+            await self._keep(Known(keys))
+        elif keys.cluster_id == self.known.keys.cluster_id and not self.trusts(keys):
+            await self._keep(Known(keys, self.known.pairing))
+
+    async def pair(self, keys: KeyList) -> None:
+        """Take up a list in place of any other, for the whole cluster."""
+        await self.sync()
+        if not self.trusts(keys):
+            await self._keep(Known(keys, max(now_ms(), _rank(self.known)[0] + 1)))
+            await self.sync()
+
+    async def sync(self) -> None:
+        """Leave the newer list both here and in the log."""
+        log, key = self._access.log, f"v/partner/{self._name}".encode()
+        stored = await read_key(log, key)
+        logged = msgspec.json.decode(stored, type=Known) if stored else None
+        await self._keep(logged)
+        self.is_current = True
+        if _rank(self.known) > _rank(logged):
+            change = Change([(key, stored)], [(key, msgspec.json.encode(self.known))])
+            if not (await log.commit([change]))[0]:
+                raise Unavailable("Another process has stored the other cluster's keys")
+
+    async def follow(self) -> None:
+        """After a removal from either cluster, have every connection made again. Needs no log."""
+        with contextlib.suppress(SetupError, OSError):  # The supervisor reports a lost directory.
+            await self._access.refresh()
+        self.known = max(self.known, read_known(self._access.home, self._name), key=_rank)
+        before, self._removals = self._removals, self._seen_removals()
+        if self._removals != before:
+            for callback in self.on_removal:
+                callback()
+
+    def _seen_removals(self) -> object:
+        lists = [self.own_keys(), *([self.known.keys] if self.known else [])]
+        digests = [keys.digest for keys in lists if keys.has_removed]
+        return digests and (digests, self.secret())
+
+    async def _keep(self, known: Known | None) -> None:
+        home = self._access.home
+        async with self._saving:
+            saved = read_known(home, self._name)
+            self.known = max(self.known, saved, known, key=_rank)
+            if _rank(self.known) > _rank(saved):
+                path = home.secrets / f"partner-{self._name}.json"
+                with contextlib.suppress(OSError):  # The next `sync` tries again.
+                    await asyncio.to_thread(write_whole, path, msgspec.json.encode(self.known))
+
+
+@remote("move.exchange_keys")
+async def exchange_keys(partner: Partner, keys: KeyList | None) -> KeyList:
+    if keys:
+        await partner.learn(keys)
+        if keys.has_removed and not partner.trusts(keys):
+            raise Unavailable("The caller's cluster is known here by other keys")
+    return partner.own_keys()
+
+
+@remote("move.introduce")
+async def introduce(partner: Partner, keys: KeyList) -> None:
+    await partner.pair(keys)
+
+
+@lru_cache(maxsize=8)
+def secret_context(secret: bytes, *, is_server: bool) -> ssl.SSLContext:
+    """Each end derives the same key, and trusts nothing else."""
+    key = Ed25519PrivateKey.from_private_bytes(blake2b(secret, digest_size=32).digest())
+    name = x509.Name.from_rfc4514_string("CN=Cairn move")
+    days = datetime(2000, 1, 1, tzinfo=UTC), datetime(2200, 1, 1, tzinfo=UTC)
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, *days)
+    certificate = builder.sign(key, None).public_bytes(_PEM)
+    private = key.private_bytes(
+        _PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+    return _context(Credentials(certificate, certificate, private), is_server)
+
+
+@lru_cache(maxsize=8)
+def _context(credentials: Credentials, is_server: bool) -> ssl.SSLContext:
+    return credentials.context(is_server=is_server)
+
+
+@lru_cache(maxsize=8)
+def _digest(certificates: bytes) -> bytes:
+    """Of the keys alone, as each process makes its own certificate for the cluster's authority."""
+    form = serialization.PublicFormat.SubjectPublicKeyInfo
+    listed = x509.load_pem_x509_certificates(certificates)
+    keys = sorted(each.public_key().public_bytes(_PEM, form) for each in listed)
+    return blake2b(b"".join(keys), digest_size=32).digest()
