@@ -28,7 +28,7 @@ A chain reaches back only so far, so a second removal first finishes the first o
 ## A node that is down
 
 It has only what the removed machine has. Going on would shut it out, and with five of twelve dead each replacement would void the last one's export. So the revocation waits for every node, evicted ones too, and the cluster is not healthy meanwhile.
-The signing key is rotated last, and not during a move, as the pairing secret would give the new salt.
+The signing key is rotated last, and not during a move, as the other cluster is sent the new salt and may not have heard of the removal.
 
 **Cost.** Every internal connection is closed once, and each member of etcd is out for a few seconds in turn. Prometheus's token changes. Directories that are not nodes, but for the one that gave the command, must be copied again.
 The roster grows by about 500 bytes a node. A test that creates four nodes, removes one under sends and tries every port took 45 s on four shared cores.
@@ -63,4 +63,21 @@ The tester, a model, had a member and a user of Synapse talk throughout.
 
 The checker had come to accept a later key on any event of such a trial. It now wants a first key on events that it saw before the first removal, and the first keys still published at the end.
 
-**Left open: `pairing-outlives-removal`.** The two clusters of a move know each other only by one secret, so closing its ports would also cut off clients whose DNS still leads to the other. That is not inherent: the clusters could exchange lists of machines' keys, as nodes do.
+## The other cluster of a move
+
+The two clusters knew each other by one secret, which a removed disk kept (`pairing-outlives-removal`). A test opened the new cluster's port with it after a removal.
+
+| Option | Verdict (reasoned) |
+|---|---|
+| A removal ends the move and closes its ports | It cuts off clients whose DNS still leads to the other cluster |
+| Refuse removals | A cluster that has moved in never learns that the old one is gone, so it would refuse for ever |
+| Draw a new shared secret | It would cross a link that the old one opens, and a cluster that was down would miss it |
+| **Exchange the lists of machines' keys** | Built. A removed disk then never has a key that its own cluster's move port trusts, so that port needs nobody's help. The other cluster recognises the machines that stay by their chains of keys, and takes the new list from them |
+
+Every connection begins with that exchange, and is dropped unless the lists agree. So a retired cluster that missed a removal forwards again by itself, and never on behalf of the removed machine. A machine shows the certificates of all its former keys, as its own chain reaches back only two removals.
+After a removal, the old cluster's port takes no secret. The new cluster's takes one that is mixed with something that the removed machine lacks: the new admin secret, or for a machine of the old cluster, the pairing file. An eviction changes no keys, and waits for none of this.
+Clusters that 0.5.0 paired exchange lists at their first connection after both are upgraded.
+
+**What remains is inherent.** A cluster that has had no message from the other since before a removal sees exactly what it would see had there been none, and then it must accept that machine. The same holds for a cluster that has only an earlier invitation. Making the removal wait for it would not shorten that time.
+
+**Cost.** One more round trip for each connection between the clusters. Each front of a cluster that was a standby, or has begun a move, reads one key of the log a second. `cairn node remove` takes a second longer there, or a few if the other cluster is gone.
