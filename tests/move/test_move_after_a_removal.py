@@ -1,5 +1,6 @@
 """Nothing on a removed machine's disk opens a move's ports, and the clusters still forward."""
 
+import asyncio
 import contextlib
 
 from cairn.cluster.deployment.access import Access
@@ -14,6 +15,7 @@ from tests.move.moving_rig import (
     SecretHolder,
     in_thread,
     move,
+    refusal,
     start_pair,
     target_of,
     tracebacks,
@@ -95,6 +97,23 @@ async def test_a_retired_cluster_that_missed_removals_forwards(start_cairn, tmp_
     assert not await disk.opens()
 
     await in_thread(old.start)
+    await Client(Target.of(old)).register("ada")
+    assert not await disk.opens()
+    assert not tracebacks(old, new)
+
+
+async def test_removals_before_a_move_void_the_invitation(start_cairn, tmp_path):
+    old, new = await start_pair(start_cairn, {"shards": 1})
+    await in_thread(new.run, "move", "invite", invitation := str(tmp_path / "invitation.json"))
+    disk = Disk(new, old, new, tmp_path / "disk")
+    for change in (add_front, remove_front):
+        await asyncio.gather(change(old), change(new))
+    assert not await disk.opens()
+    assert "voids earlier invitations" in await refusal(old, "start", "--to", invitation)
+
+    await in_thread(new.run, "move", "invite", invitation)
+    await move(old, "start", "--to", invitation)
+    await move(old, "cutover")
     await Client(Target.of(old)).register("ada")
     assert not await disk.opens()
     assert not tracebacks(old, new)

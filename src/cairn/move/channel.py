@@ -12,7 +12,6 @@ from cairn.cluster.deployment.certificates import MEMBER_NAME
 from cairn.move.partner import Partner, exchange_keys
 from cairn.net.rpc.connection import Connection
 from cairn.net.rpc.peers import Dialer, Remote, Server, split_address
-from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.randomness import chance
@@ -90,9 +89,7 @@ class _PartnerDialer(Dialer):
                 await partner.follow()
                 if not partner.trusts(keys):
                     raise Unavailable(f"{address} does not have its cluster's newest keys")
-        except BaseException as error:
-            if isinstance(error, MatrixError) and partner.known is None:
-                return connection  # The other cluster has not been upgraded from 0.5 yet.
+        except BaseException:
             connection.close()
             raise
         return connection
