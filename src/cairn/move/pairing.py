@@ -92,7 +92,7 @@ def _arrival_secret(home: Home, has_removed: bool, old: Known | None) -> bytes:
             secret = blake2b(home.admin_secret().encode(), digest_size=32, key=secret).digest()
         if old and old.keys.has_removed:
             key = derive(home, b"removal")
-            secret = blake2b(secret + old.keys.digest, digest_size=32, key=key).digest()
+            secret = blake2b(secret + old.keys.certificates, digest_size=32, key=key).digest()
     except FileNotFoundError:
         return b""
     return secret

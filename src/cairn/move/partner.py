@@ -10,8 +10,8 @@ import asyncio
 import contextlib
 import ssl
 from collections.abc import Callable
+from dataclasses import replace
 from datetime import UTC, datetime
-from functools import lru_cache
 from hashlib import blake2b
 
 import msgspec
@@ -37,10 +37,6 @@ class KeyList(msgspec.Struct, frozen=True):
     roster_version: int
     certificates: bytes
     has_removed: bool
-
-    @property
-    def digest(self) -> bytes:
-        return _digest(self.certificates)
 
 
 class Known(msgspec.Struct, frozen=True):
@@ -70,6 +66,7 @@ class Partner:
         """False until the log has been read, as this machine may have missed a removal."""
         self.on_removal: list[Callable[[], None]] = []
         self._access, self._name, self._secret = access, name, secret
+        self._contexts: dict[bool, tuple[Credentials, ssl.SSLContext]] = {}
         self._saving = asyncio.Lock()
         self._removals = self._seen_removals()
 
@@ -89,12 +86,15 @@ class Partner:
             return secret_context(secret, is_server=is_server) if secret else None
         if self.known is None:
             return None
-        own = self._access.credentials()
-        chain = own.certificate + lineage(self._access.home)
-        return _context(Credentials(self.known.keys.certificates, chain, own.key), is_server)
+        own = replace(self._access.credentials(), authority=self.known.keys.certificates)
+        if is_server not in self._contexts or self._contexts[is_server][0] != own:
+            whole = replace(own, certificate=own.certificate + lineage(self._access.home))
+            self._contexts[is_server] = own, whole.context(is_server=is_server)
+        return self._contexts[is_server][1]
 
     def trusts(self, keys: KeyList) -> bool:
-        return self.known is not None and self.known.keys.digest == keys.digest
+        known = self.known
+        return known is not None and _digest(known.keys.certificates) == _digest(keys.certificates)
 
     async def learn(self, keys: KeyList) -> None:
         """Take up a list from a machine that has been recognised, if the list is newer."""
@@ -134,8 +134,8 @@ class Partner:
 
     def _seen_removals(self) -> object:
         lists = [self.own_keys(), *([self.known.keys] if self.known else [])]
-        digests = [keys.digest for keys in lists if keys.has_removed]
-        return digests and (digests, self.secret())
+        drawn = [keys.certificates for keys in lists if keys.has_removed]
+        return drawn and (drawn, self.secret())
 
     async def _keep(self, known: Known | None) -> None:
         home = self._access.home
@@ -162,7 +162,6 @@ async def introduce(partner: Partner, keys: KeyList) -> None:
     await partner.pair(keys)
 
 
-@lru_cache(maxsize=8)
 def secret_context(secret: bytes, *, is_server: bool) -> ssl.SSLContext:
     """Each end derives the same key, and trusts nothing else."""
     key = Ed25519PrivateKey.from_private_bytes(blake2b(secret, digest_size=32).digest())
@@ -173,15 +172,9 @@ def secret_context(secret: bytes, *, is_server: bool) -> ssl.SSLContext:
     private = key.private_bytes(
         _PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
-    return _context(Credentials(certificate, certificate, private), is_server)
+    return Credentials(certificate, certificate, private).context(is_server=is_server)
 
 
-@lru_cache(maxsize=8)
-def _context(credentials: Credentials, is_server: bool) -> ssl.SSLContext:
-    return credentials.context(is_server=is_server)
-
-
-@lru_cache(maxsize=8)
 def _digest(certificates: bytes) -> bytes:
     """Of the keys alone, as each process makes its own certificate for the cluster's authority."""
     form = serialization.PublicFormat.SubjectPublicKeyInfo
