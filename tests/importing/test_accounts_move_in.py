@@ -10,7 +10,7 @@ from cairn.protocol.canonical import encode_canonical
 from tests.move.moving_rig import tracebacks
 from tests.rigs.basics import b64, q, until
 from tests.rigs.members import PASSWORD, Member, section, sign_in
-from tests.rigs.moving_in import OldServer
+from tests.rigs.moving_in import OldServer, both_ways
 from tests.rigs.web import JSON, Listener, call, raw
 
 ADMIN = "/_synapse/admin/v1"
@@ -29,11 +29,13 @@ def whoami(server, token):
     return reply["user_id"] if status == 200 else (status, reply["soft_logout"])
 
 
-def test_sessions_and_passwords_work_and_sanctions_hold(world):
+@both_ways
+def test_sessions_and_passwords_work_and_sanctions_hold(world, way):
     synapse = OldServer(world, allow_guest_access=True).start()
     long_password = "\N{LATIN SMALL LIGATURE FI}ne " + "x" * 60
     ada, bob = Member(synapse, "ada", long_password), Member(synapse, "bob", refresh_token=True)
     gone = bob.another_device()
+    synapse.copy_so_far(way)
     gone.ok("POST", "/logout", {})
     # Bob never gets this answer, so he still holds the refresh token from before.
     bob.ok("POST", "/refresh", {"refresh_token": bob.login["refresh_token"]})
@@ -135,13 +137,15 @@ def kinds(to_device):
     return [event["type"] for event in to_device.get("events", ())]
 
 
-def test_encryption_goes_on_from_old_sync_tokens(world):
+@both_ways
+def test_encryption_goes_on_from_old_sync_tokens(world, way):
     synapse = OldServer(world).start()
     ada, bob = Member(synapse, "ada").upload_keys(), Member(synapse, "bob").upload_keys()
     encrypted = {"type": "m.room.encryption", "content": {"algorithm": "m.megolm.v1.aes-sha2"}}
     room, parted = ada.room(initial_state=[encrypted]), ada.room()
     bob.join(room)
     bob.join(parted)
+    synapse.copy_so_far(way)
     ours, theirs = Identity(ada), Identity(bob)
     device = published_keys(ada, ada)["device_keys"][ada.id][ada.device]
     signed = {
@@ -220,12 +224,14 @@ class Gateway(Listener):
         return 200, b'{"rejected":[]}', JSON
 
 
-def test_settings_receipts_and_pushers_come_along(world):
+@both_ways
+def test_settings_receipts_and_pushers_come_along(world, way):
     synapse, gateway = OldServer(world).start(), Gateway(world)
     ada, bob = become_admin(synapse, "ada"), Member(synapse, "bob")
     room, forgotten = ada.room(room_alias_name="hall", visibility="public"), ada.room()
     for each in (room, forgotten):
         bob.join(each)
+    synapse.copy_so_far(way)
     bob.do(forgotten, "leave")
     bob.do(forgotten, "forget")
     user, rules = f"/user/{q(bob.id)}", "/pushrules/global"
@@ -298,9 +304,11 @@ def test_settings_receipts_and_pushers_come_along(world):
     assert not tracebacks(cairn)
 
 
-def test_uploads_keep_their_ids_dates_and_quarantine(world):
+@both_ways
+def test_uploads_keep_their_ids_dates_and_quarantine(world, way):
     synapse = OldServer(world).start()
     ada = become_admin(synapse, "ada")
+    synapse.copy_so_far(way)
     contents = {name: os.urandom(100) for name in ("public", "avatar", "stale", "bad", "lost")}
     contents |= {"large": os.urandom(5 << 20), "whole chunk": os.urandom(2 << 20)}
     ids = {}

@@ -8,7 +8,7 @@ from sim.target import Target
 from tests.move.moving_rig import tracebacks
 from tests.rigs.basics import q
 from tests.rigs.members import PASSWORD, text
-from tests.rigs.moving_in import OldServer
+from tests.rigs.moving_in import OldServer, both_ways
 from tests.rigs.waiting import eventually
 from tests.rigs.web import call
 
@@ -68,7 +68,7 @@ class AwkwardRoom:
         event_id = await sending
         await eventually(lambda: event_id in self.room.events)
 
-    async def make(self, version):
+    async def make(self, version, way="stopped"):
         ada, room_id = self.ada, await self.ada.create_room(room_version=version)
         mod, spammer, quiet, ghost = map(self.remote.user, ("mod", "spammer", "quiet", "ghost"))
         for user in (mod, spammer, quiet):
@@ -88,6 +88,7 @@ class AwkwardRoom:
             room._state_before[event.id] = {k: v for k, v in room.state.items() if v is not join}
         await self.push(hidden[-1])
         await self.delivered(ada.send(room_id, text("over the gap")))
+        await asyncio.to_thread(self.synapse.copy_so_far, way)
 
         async def has_filled_gap():
             return join.id in {event["event_id"] for event in await ada.history(room_id)}
@@ -100,13 +101,16 @@ class AwkwardRoom:
         return self
 
 
-async def test_awkward_histories_keep_synapses_word(world):
+@both_ways
+async def test_awkward_histories_keep_synapses_word(world, way):
     synapse = await asyncio.to_thread(OldServer(world).start)
     target = Target.of(synapse)
     ada = await Client(target).register("ada")
     with Federation(world.authority.issue(), target) as federation:
         link = federation.link(remote := await federation.add_server())
-        made = [await AwkwardRoom(synapse, ada, remote, link).make(v) for v in ("6", "10", "12")]
+        made = [
+            await AwkwardRoom(synapse, ada, remote, link).make(v, way) for v in ("6", "10", "12")
+        ]
 
         async def views():
             return [
@@ -136,7 +140,8 @@ async def test_awkward_histories_keep_synapses_word(world):
     assert not tracebacks(cairn)
 
 
-async def test_joined_left_and_purged_rooms_go_on_with_a_real_peer(world):
+@both_ways
+async def test_joined_left_and_purged_rooms_go_on_with_a_real_peer(world, way):
     synapse, peer = OldServer(world), world.synapse()
     await asyncio.to_thread(world.start)
     ada = await Client(Target.of(synapse)).register("ada", PASSWORD)
@@ -169,7 +174,9 @@ async def test_joined_left_and_purged_rooms_go_on_with_a_real_peer(world):
 
         await eventually(has_left)
 
-    *shared, left = await asyncio.gather(*(shared_room(str(v)) for v in (*range(1, 13), 11)))
+    early = await asyncio.gather(*(shared_room(str(v)) for v in (*range(2, 13, 2), 11)))
+    await asyncio.to_thread(synapse.copy_so_far, way)
+    *shared, left = *await asyncio.gather(*(shared_room(str(v)) for v in range(1, 13, 2))), *early
     await leave(left)
     await leave(shared[-1])
     await pat.set_state(shared[-1], TOPIC, {"topic": "while Ada was away"})

@@ -4,12 +4,15 @@ import shutil
 import tempfile
 from pathlib import Path
 
+import pytest
+
 from sim.servers.postgres import Postgres
 from sim.servers.synapse import Synapse
-from tests.rigs.basics import need, until
+from tests.rigs.basics import need, parallel, until
 
 PEPPER = "a pinch of pepper"
 SMALL_DATABASE = {"shared_buffers": "64MB", "max_connections": "50", "fsync": "off"}
+both_ways = pytest.mark.parametrize("way", ["stopped", "live"])
 
 
 class OldServer(Synapse):
@@ -21,6 +24,7 @@ class OldServer(Synapse):
         folder = Path(tempfile.mkdtemp(prefix="cairn-postgres-"))
         folder.chmod(0o711)
         self.world, self.settings = world, {}
+        self.follower = None
         self.postgres = Postgres(folder / "data", self.directory / "postgres.log", SMALL_DATABASE)
         self.sql, self.config_file = self.postgres.sql, self.directory / "homeserver.yaml"
         self.media = self._data / "media"
@@ -59,10 +63,31 @@ class OldServer(Synapse):
             new.port, new.federation_port = self.port, self.federation_port
         return new.up("--standby", "--shards", 4, *(argv or ("--budget", "2GB")))
 
+    def begin_live_move(self, *argv):
+        """Gives a standby that has copied all there is so far, and forwards to this Synapse."""
+        self.follower = self.standby(*argv, takes_ports=False)
+        self.await_no_rows("background_updates")
+        source = "--from-synapse", self.config_file, "--synapse-url", self.client_url
+        self.follower.must("move", "start", *source, timeout=500)
+        return self.follower
+
+    def copy_so_far(self, way):
+        """If the way is live, whatever happens from now on reaches the standby as a change."""
+        if self.follower:
+            self.follower.must("move", "start")
+        elif way == "live":
+            self.begin_live_move()
+
     def move(self, *accepted, settings=None):
-        """The manual's steps. Gives the new server."""
-        self.retire()
-        new = self.standby(settings=settings)
-        new.must("move", "start", "--from-synapse", self.config_file)
+        """The manual's steps, or the rest of a live move. Gives the new server, on our ports."""
+        if (new := self.follower) is None:
+            self.retire()
+            new = self.standby(settings=settings)
+            new.must("move", "start", "--from-synapse", self.config_file)
         new.must("move", "cutover", *(f"--accept={loss}" for loss in accepted))
+        if self.follower:
+            parallel(lambda server: server.stop(), (self, new))
+            new.port, new.federation_port = self.port, self.federation_port
+            new.settings |= settings or {}
+            new.up()
         return new

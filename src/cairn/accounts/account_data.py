@@ -54,6 +54,14 @@ def store_account_data(shard: Shard, user_id: str, entry: Entry) -> None:
     ENTRIES.put(shard, user_id, position, value=entry)
 
 
+def remove_account_data(shard: Shard, user_id: str, entry: Entry) -> None:
+    """For an import. No sync can tell of a removal."""
+    if (position := POSITIONS.get(shard, user_id, *entry[:2])) is not None:
+        QUOTA.charge(shard, user_id, -_size_of(entry))
+        POSITIONS.delete(shard, user_id, *entry[:2])
+        ENTRIES.delete(shard, user_id, position)
+
+
 @command("accounts.write_tag")
 def write_tag(shard: Shard, user_id: str, room_id: str, tag: str, content: bytes | None) -> None:
     """Set one of a room's tags, or with no content remove it."""

@@ -151,6 +151,14 @@ def adopt_message(shard: Shard, user_id: str, device_id: str, position: int, eve
         _resize(shard, user_id, device_id, len(event))
 
 
+def drop_adopted(shard: Shard, user_id: str, device_id: str, position: int | None) -> None:
+    """For an import: the message at that position, or all of the device's."""
+    if position is None:
+        _drop_oldest(shard, user_id, device_id, through=2**63)
+    elif message := MESSAGES.get(shard, user_id, device_id, position):
+        _delete(shard, user_id, device_id, position, message)
+
+
 def is_repeat(shard: Shard, transaction: bytes) -> bool:
     return DELIVERED.get(shard, transaction) is not None
 

@@ -12,10 +12,11 @@ from contextvars import ContextVar
 
 from msgspec import Raw
 
-from cairn.api.admin.monitoring import HEALTH
+from cairn.api.admin.monitoring import HEALTH, READY
 from cairn.api.dispatch import UNAVAILABLE_RETRY_MS, dispatch, refusal
 from cairn.api.http import Request
 from cairn.api.router import Router
+from cairn.api.synapse_proxy import SynapseProxy
 from cairn.cluster.client import CALL_PATIENCE_S, Moved
 from cairn.cluster.front import Front
 from cairn.cluster.subscriptions.topics import follow
@@ -90,7 +91,10 @@ class _Forwarded(Request):
 
 
 class Gate:
-    def __init__(self, front: Front, router: Router, usher: Usher) -> None:
+    def __init__(
+        self, front: Front, router: Router, usher: Usher, synapse: SynapseProxy | None = None
+    ) -> None:
+        self._synapse = synapse
         self._front = front
         self._router = router
         self._usher = usher
@@ -107,7 +111,9 @@ class Gate:
         usher = self._usher
         if usher.stage is Stage.SERVING and (answer := await self._serve(request)):
             return answer
-        if request.path == HEALTH:
+        if request.path == HEALTH or (
+            request.path == READY and self._synapse and self._synapse.url
+        ):
             return await dispatch(self._router, request)
         while monotonic_s() < request.deadline_s and not is_abandoned():
             if usher.stage is Stage.SERVING:
@@ -156,7 +162,8 @@ class Gate:
             body = await _body_of(request)
             await usher.announce()
             if (peer := usher.peer) is None:
-                return None
+                synapse = self._synapse
+                return await synapse.forward(request, body, _is_read(request)) if synapse else None
             address = await peer.reach(request.header("authorization") or "")
             if is_abandoned():  # Connecting may have shown that its sender is a removed machine.
                 return None

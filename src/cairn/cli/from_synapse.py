@@ -1,7 +1,6 @@
 """The side of `cairn move` that moves in from Synapse. It is run on the standby."""
 
-import http.client
-import urllib.request
+import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import TypeVar
@@ -32,12 +31,13 @@ from cairn.services.budget.declaring import own_shares
 
 T = TypeVar("T")
 
-ANSWER_TIMEOUT_S = 5.0
 _SUMMARIES = {
     "standing by": "No move from Synapse has begun.",
     "copied": "Everything is copied. Finish with: cairn move cutover",
+    "handed over": "Synapse has handed over. Finish with: cairn move cutover",
     "aborted": "The move was aborted. To move in again, create a new standby.",
-    "moved in": "The server has moved into this cluster. Point your proxy or DNS at it.",
+    "moved in": "The server has moved into this cluster. Point your proxy or DNS at it, "
+    "and keep Synapse stopped.",
 }
 
 
@@ -77,14 +77,13 @@ def start(
     rate: int,
 ) -> ImportStatus:
     _check_names(accepted)
-    if synapse_url and _answers(synapse_url):
-        raise SetupError(f"Synapse still answers at {synapse_url}. Stop it first.")
+    url = synapse_url and synapse_url.rstrip("/")
 
     async def work(operator: ImportOperator) -> ImportStatus:
         await _require_running(operator.access)
         with show_progress() as tell:
             tell("Checking Synapse")
-            await operator.begin(await _shares(operator.access), accepted)
+            await operator.begin(await _shares(operator.access), accepted, url)
             write_whole(_source_file(directory), msgspec.json.encode(source))
             await operator.copy(rate, tell)
         return await operator.status()
@@ -101,16 +100,25 @@ def status(directory: Path, source: SynapseSource) -> ImportStatus:
 
 
 def cut_over(
-    directory: Path, source: SynapseSource, accepted: Sequence[str], is_rehearsal: bool
+    directory: Path,
+    source: SynapseSource,
+    accepted: Sequence[str],
+    is_rehearsal: bool,
+    is_forced: bool,
 ) -> ImportStatus:
     _check_names(accepted)
 
     async def work(operator: ImportOperator) -> ImportStatus:
         await _require_running(operator.access)
-        await operator.cut_over(accepted, is_rehearsal)
-        return await operator.status()
+        pause_s = await operator.cut_over(accepted, is_rehearsal, is_forced)
+        return msgspec.structs.replace(await operator.status(), pause_s=pause_s)
 
     return _operate(directory, source, work)
+
+
+def settle(directory: Path) -> None:
+    with contextlib.suppress(FileNotFoundError):  # The file goes once the server has moved in.
+        _operate(directory, source_for(directory, (), None), ImportOperator.settle)
 
 
 def abort(source: SynapseSource) -> None:
@@ -122,7 +130,7 @@ def abort(source: SynapseSource) -> None:
             await unseal_synapse(database)
 
     uvloop.run(work())
-    click.echo("No move is under way. Synapse is as it was, and can be started.")
+    click.echo("No move is under way. Synapse is as it was.")
 
 
 def report(now: ImportStatus, as_json: bool) -> None:
@@ -133,7 +141,15 @@ def report(now: ImportStatus, as_json: bool) -> None:
         f"The copy has come to {now.stage}, with {now.copied_events:,} of {now.events:,} events "
         "done. If cairn move start has stopped, run it again."
     )
-    click.echo("\n".join([_SUMMARIES.get(now.phase, unfinished), *_describe_losses(now.losses)]))
+    lines = [_SUMMARIES.get(now.phase, unfinished)]
+    if now.changes is not None:
+        lines.append(
+            f"Synapse still serves, and this cluster forwards requests to it. {now.changes:,} "
+            "newer changes wait for the next cairn move start or cutover."
+        )
+    if now.pause_s is not None:
+        lines.append(f"Writes waited for {now.pause_s:.2f} s.")
+    click.echo("\n".join([*lines, *_describe_losses(now.losses)]))
 
 
 def _operate(
@@ -175,17 +191,6 @@ def _check_names(accepted: Sequence[str]) -> None:
         raise click.UsageError(f"{min(unknown)!r} is not a loss. They are {', '.join(LOSS_NAMES)}.")
 
 
-def _answers(url: str) -> bool:
-    if not url.startswith(("http://", "https://")):
-        raise click.UsageError("--synapse-url must begin with http:// or https://.")
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        with direct.open(f"{url.rstrip('/')}/_matrix/client/versions", timeout=ANSWER_TIMEOUT_S):
-            return True
-    except (OSError, ValueError, http.client.HTTPException):
-        return False
-
-
 async def _shares(access: Access) -> dict[str, float]:
     """By the settings that a node runs with, or else by the file."""
     running = next(filter(None, (await ask_every_node(access, node_profile)).values()), None)
@@ -203,7 +208,7 @@ def _describe_findings(found: Findings) -> list[str]:
             f"{found.server_name} has {found.accounts:,} accounts, {found.events:,} events and "
             f"{found.files:,} uploads of {format_size(found.file_bytes)}.",
             f"The budget of {format_size(found.budget_bytes)} holds {history}.",
-            f"The copy would take about {duration}, with Synapse stopped.",
+            f"The copy would take about {duration}.",
         ]
     lines += _describe_losses(found.losses)
     if found.settings:
@@ -218,8 +223,8 @@ def _describe_findings(found: Findings) -> list[str]:
         ]
     if found.blockers:
         return [*lines, "\nThe move is blocked:", *map("  {}".format, found.blockers)]
-    step = "Stop Synapse, and then run" if found.is_running else "Run"
-    return [*lines, f"\nNothing blocks the move. {step} cairn move start."]
+    how = ", with --synapse-url if Synapse is to go on serving" * found.is_running
+    return [*lines, f"\nNothing blocks the move. Run cairn move start{how}."]
 
 
 def _describe_losses(losses: list[Loss]) -> list[str]:

@@ -1,51 +1,93 @@
 """The order of a copy, and its cursors."""
 
-from collections.abc import Awaitable, Callable
+import math
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AsyncExitStack
 from functools import partial
 
 from cairn.importing.progress import ImportProgress
 from cairn.importing.shard.phase import begin_import, count_left_out
-from cairn.importing.synapse.accounts import ACCOUNT_PARTS, MEMBERSHIP_PART
+from cairn.importing.synapse.accounts import ACCOUNT_PARTS, CLOSING_PART, MEMBERSHIP_PART
 from cairn.importing.synapse.copier import Copier, CopyPart
-from cairn.importing.synapse.history import HistoryCopy
-from cairn.importing.synapse.losses import damaged_rooms
+from cairn.importing.synapse.following import copy_changes, follow_rooms
+from cairn.importing.synapse.history import WHOLE_STREAM, HistoryCopy
+from cairn.importing.synapse.losses import DAMAGED_ROOMS, damaged_rooms
 from cairn.importing.synapse.media import MEDIA_PARTS
-from cairn.importing.synapse.peers import PEER_PARTS
-from cairn.importing.synapse.push import PUSHER_PART
-from cairn.importing.synapse.rooms import ROOM_PARTS
+from cairn.importing.synapse.peers import QUEUE_PARTS, SERVER_KEY_PART, copy_debts
+from cairn.importing.synapse.push import PUSHER_PART, start_pushers
+from cairn.importing.synapse.rooms import DIRECTORY_PARTS, room_part
 from cairn.importing.writer import several_at_once
+
+
+async def open_shards(copier: Copier) -> bool:
+    """To this run, and to no earlier one. False if any shard has ended its import."""
+    last_message = await copier.database.value("SELECT last_value FROM device_inbox_sequence")
+    return all(await copier.writer.cluster.call_all(begin_import, copier.writer.run, last_message))
 
 
 async def copy_everything(
     copier: Copier, progress: ImportProgress, save: Callable[[], Awaitable[None]]
 ) -> None:
     """From wherever `progress` stands. Accounts go first, so that erasures precede all joins."""
-    cluster = copier.writer.cluster
+    database, live = copier.database, progress.live
 
-    async def copy_parts(*parts: CopyPart) -> None:
+    async def copy_parts(*parts: CopyPart, names_events: bool = False) -> None:
         for part in parts:
-            progress.stage, after = part.name, progress.cursors.get(part.name, "")
-            query = f"""SELECT DISTINCT key FROM ({part.subjects}) subjects(key)
-            WHERE key > %(after)s ORDER BY 1"""
-            async for rows in copier.database.pages(query, after=after):
-                await several_at_once((key for (key,) in rows), partial(part.copy, copier))
-                progress.cursors[part.name] = rows[-1][0]
+            progress.stage = part.name
+            async for keys in _subjects(copier, part, progress.cursors.get(part.name, "")):
+                async with AsyncExitStack() as stack:
+                    if live and names_events:
+                        await stack.enter_async_context(database.snapshot())
+                        await follow_rooms(copier)
+                    await several_at_once(keys, partial(part.copy, copier))
+                progress.cursors[part.name] = keys[-1]
                 await save()
 
-    last_message = await copier.database.value("SELECT last_value FROM device_inbox_sequence")
-    await cluster.call_all(begin_import, last_message)
-    await copy_parts(*ACCOUNT_PARTS)
-    progress.stage = "events"
-    async for stream, count in HistoryCopy(copier).run(progress.stream):
-        progress.stream = stream
-        progress.copied_events += count
-        await save()
-    await copy_parts(*ROOM_PARTS)
-    await copier.writer.await_posts()  # Rooms tell accounts of memberships, and uploads of avatars.
-    await copy_parts(MEMBERSHIP_PART, PUSHER_PART, *PEER_PARTS, *MEDIA_PARTS)
-    left_out = {
-        room: n for part in await cluster.call_all(count_left_out) for room, n in part.items()
-    }
-    progress.losses += damaged_rooms(left_out)
+    if not progress.is_copied:
+        await copy_parts(*ACCOUNT_PARTS)
+        progress.stage = "events"
+        bounds = (live.first_stream, live.last_stream) if live else WHOLE_STREAM
+        history = HistoryCopy(copier)
+        async for stream, count in history.run(progress.stream, bounds, progress.owed_from):
+            progress.stream = stream
+            progress.copied_events += count
+            await save()
+        await copy_parts(room_part(bounds[0]), names_events=True)
+        await copier.writer.await_posts()  # Rooms tell of memberships and of avatars.
+        await copy_parts(MEMBERSHIP_PART, names_events=True)
+        await copy_parts(*DIRECTORY_PARTS, PUSHER_PART, SERVER_KEY_PART, *MEDIA_PARTS)
+    if live:
+        progress.stage = "the latest changes"
+        await catch_up(copier)
+    await note_damage(copier, progress)
     progress.copied_events, progress.is_copied = progress.events, True
     await save()
+
+
+async def catch_up(copier: Copier) -> None:
+    """Until a round of changes is no smaller than the one before."""
+    before = math.inf
+    while 0 < (count := await copy_changes(copier)) < before:
+        before = count
+
+
+async def note_damage(copier: Copier, progress: ImportProgress) -> None:
+    shards = await copier.writer.cluster.call_all(count_left_out)
+    left_out = {room_id: count for rooms in shards for room_id, count in rooms.items()}
+    progress.note_losses([DAMAGED_ROOMS], damaged_rooms(left_out))
+
+
+async def copy_queues(copier: Copier, progress: ImportProgress) -> None:
+    """The work that Synapse has left undone. Only once it can do no more."""
+    await copy_debts(copier, progress.owed_from)
+    for part in (*QUEUE_PARTS, CLOSING_PART):
+        async for keys in _subjects(copier, part, ""):
+            await several_at_once(keys, partial(part.copy, copier))
+    await start_pushers(copier)
+
+
+async def _subjects(copier: Copier, part: CopyPart, after: str) -> AsyncIterator[list[str]]:
+    query = f"""SELECT DISTINCT key FROM ({part.subjects}) subjects(key)
+    WHERE key > %(after)s ORDER BY 1"""
+    async for rows in copier.database.pages(query, after=after):
+        yield [key for (key,) in rows]

@@ -1,60 +1,76 @@
-"""The operator's commands for a move from a stopped Synapse. Each can be run again after a crash.
+"""The operator's commands for a move from Synapse. Each can be run again after a crash.
 
-    start     seal Synapse, open the standby's shards, and copy
-    cutover   decide in Synapse's database, end the import, and give the cluster the key
-    abort     lift the seal, unless that was decided
-
-The cluster gets the key only after the decision, so the two servers never both sign.
+start     seal Synapse, open the standby's shards, and copy
+cutover   decide in Synapse's database, end the import, and give the cluster the key
+abort     lift the seal, unless that was decided
 """
 
 import math
-from collections.abc import Awaitable, Callable, Collection
-from typing import TypeVar
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from contextlib import asynccontextmanager
+from functools import partial
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from cairn.cluster import directory
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
-from cairn.federation.own_keys import new_rotation
-from cairn.importing.copying import copy_everything
-from cairn.importing.progress import ImportProgress, read_import, save_import
-from cairn.importing.shard.phase import end_import
-from cairn.importing.synapse.check import Findings, check_source
+from cairn.importing.copying import copy_everything, note_damage, open_shards
+from cairn.importing.cutover import cut_over, settle
+from cairn.importing.progress import ImportProgress, LiveStart, read_import, save_import
+from cairn.importing.route import release_writes, set_synapse_url
+from cairn.importing.synapse.check import Findings, changing_blockers, check_source, missing_files
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.database import Database
 from cairn.importing.synapse.fence import (
+    FENCE_S,
+    Fence,
     Seal,
+    count_triggers,
     exclude_other_commands,
-    hand_over_synapse,
+    next_run,
     read_seal,
     refuse_if_running,
+    seal_stopped_synapse,
     seal_synapse,
 )
-from cairn.importing.synapse.losses import UNKNOWN_TABLES, Loss
-from cairn.importing.writer import PATIENCE_S, Writer
-from cairn.move import custody, pairing
-from cairn.move.cutover import Handover, Swap
-from cairn.move.state import carry_out, read_standing
-from cairn.runtime.retrying import persist
+from cairn.importing.synapse.following import count_changes, queue_expiries, watch_changes
+from cairn.importing.synapse.losses import (
+    DAMAGED_ROOMS,
+    LOSS_NAMES,
+    MISSING_FILES,
+    UNKNOWN_TABLES,
+    Loss,
+    count_losses,
+)
+from cairn.importing.synapse.peers import first_owed
+from cairn.importing.synapse.running import require_durable_commits, require_synapse_at
+from cairn.importing.taking_over import Takeover
+from cairn.importing.writer import Writer, patiently
+from cairn.move import pairing
+from cairn.move.state import read_standing
+from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.tasks import Tasks
 
-T = TypeVar("T")
-
-RETRY_S, TELL_INTERVAL_S = 0.2, 2.0
+TELL_INTERVAL_S = 2.0
+HUNG_S = 30
+"""PostgreSQL drops a cutover's command that is silent for so long, so that a node can settle it."""
 _START_AFRESH = "Erase this standby and create a new one, to move in again."
 
 
 class ImportStatus(Struct):
     phase: str
-    """One of `standing by`, `copying`, `copied`, `aborted` and `moved in`."""
+    """One of `standing by`, `copying`, `copied`, `aborted`, `handed over` and `moved in`."""
     stage: str = ""
     events: int = 0
     copied_events: int = 0
     losses: list[Loss] = []
     """Those that are still to be accepted."""
+    changes: int | None = None
+    """How many of a running Synapse's changes are still to be copied."""
+    pause_s: float | None = None
+    """How long writes waited for the cutover or the rehearsal that has just run."""
 
 
 class ImportOperator:
@@ -70,74 +86,149 @@ class ImportOperator:
         if (progress := await self._progress()) is None:
             return ImportStatus("standing by")
         seal = await read_seal(self._database)
-        arrival = (await _patiently(lambda: read_standing(self.access.log))).arrival
+        arrival = (await patiently(lambda: read_standing(self.access.log))).arrival
         if arrival and arrival.handover:
             phase = "moved in"
         elif seal is None or seal.attempt != progress.attempt:
             phase = "aborted"
+        elif seal.is_handed_over:
+            phase = "handed over"
         else:
             phase = "copied" if progress.is_copied else "copying"
         counts = progress.events, progress.copied_events
-        return ImportStatus(phase, progress.stage, *counts, progress.unaccepted())
+        now = ImportStatus(phase, progress.stage, *counts, progress.unaccepted())
+        if progress.live and phase in ("copying", "copied"):
+            now.changes = await count_changes(self._database)
+        return now
 
-    async def begin(self, shares: dict[str, float], accepted: Collection[str]) -> None:
-        """Seal Synapse and bind the standby to it, unless that is done."""
+    async def begin(
+        self, shares: dict[str, float], accepted: Collection[str], synapse_url: str | None
+    ) -> None:
+        """Seal Synapse and bind the standby to it, unless that is done. With a URL it may run."""
         await exclude_other_commands(self._database)
+        if synapse_url:
+            await require_synapse_at(synapse_url, self._config)
         if (progress := await self._progress()) is None:
-            if await _patiently(lambda: pairing.stored_terms(self.access.log)):
+            if await patiently(lambda: pairing.stored_terms(self.access.log)):
                 raise SetupError(f"This cluster holds another server's data. {_START_AFRESH}")
             found = await self.check(shares)
             if found.blockers:
                 raise SetupError("\n".join(found.blockers))
             _refuse([loss for loss in found.losses if loss.name == UNKNOWN_TABLES], accepted)
-            seal = await seal_synapse(self._database, self._config)
-            public_key = self._config.key.public_key
-            progress = ImportProgress(seal.attempt, public_key, found.events, found.losses)
+            progress = await self._seal(found, is_live=bool(synapse_url))
         if (await self._own_seal(progress)).is_handed_over:
             raise SetupError("Synapse has handed over. Finish with: cairn move cutover")
+        if synapse_url and not progress.live:
+            raise SetupError("This move began with Synapse stopped, so it takes no --synapse-url.")
         progress.accepted.update(accepted)
+        if synapse_url:
+            await patiently(lambda: set_synapse_url(self.access.log, synapse_url))
         await self._save(progress)
         await self._pair(progress)
 
     async def copy(self, bytes_per_s: int, tell: Callable[[str], None]) -> None:
         """After `begin`."""
         progress, tasks = await self._started(), Tasks()
-        if progress.is_copied:
-            return
-        async with Writer(self.access, bytes_per_s) as writer:
+        async with self._copier(bytes_per_s) as copier:
 
             async def report() -> None:
                 counts = f"{progress.copied_events:,} of {progress.events:,}"
                 text = f"Copying {progress.stage}. {counts} events are done."
-                tell(text + " Waiting for room in the budget." * writer.is_waiting_for_room)
+                tell(text + " Waiting for room in the budget." * copier.writer.is_waiting_for_room)
 
             tasks.repeat(report, TELL_INTERVAL_S)
             try:
-                copier = Copier(self._config, self._database, writer)
                 await copy_everything(copier, progress, lambda: self._save(progress))
             finally:
                 tasks.cancel()
 
-    async def cut_over(self, accepted: Collection[str], is_rehearsal: bool) -> None:
-        await exclude_other_commands(self._database)
+    async def cut_over(
+        self, accepted: Collection[str], is_rehearsal: bool, is_forced: bool
+    ) -> float | None:
+        """Gives the seconds for which a running Synapse's writes waited."""
+        database = self._database
+        await exclude_other_commands(database)
         seal = await self._own_seal(progress := await self._started())
         if not progress.is_copied:
             raise SetupError("The copy is not finished. Run cairn move start again.")
-        _refuse(progress.unaccepted(), accepted)
-        if not seal.is_handed_over:
-            await refuse_if_running(self._database, self._config)
+        if not seal.is_handed_over and progress.live:
+            await queue_expiries(database, progress.live.began_ms, now_ms())
+            progress.note_losses([MISSING_FILES], await missing_files(database, self._config))
+        elif not seal.is_handed_over:
+            await refuse_if_running(database, self._config)
         progress.accepted.update(accepted)
+        async with self._takeover(progress, is_forced) as (steps, review):
+            if not seal.is_handed_over:
+                await review()
+            has_moved = await cut_over(steps, is_rehearsal)
+        if not (has_moved or is_rehearsal):
+            raise SetupError(
+                f"The last changes were not copied within {FENCE_S} s, or the connection broke. "
+                "Nothing was handed over. Try again."
+            )
+        pause_s = monotonic_s() - steps.fenced_at
+        return round(pause_s, 3) if progress.live and pause_s > 0 else None
+
+    async def settle(self) -> None:
+        """Finish or undo a cutover whose command has died."""
+        await exclude_other_commands(self._database)
+        seal, progress = await read_seal(self._database), await self._started()
+        if seal is None or seal.attempt != progress.attempt:
+            await patiently(lambda: release_writes(self.access.log))
+            return
+        async with self._takeover(progress, False) as (steps, _):
+            await settle(steps)
+
+    async def _seal(self, found: Findings, is_live: bool) -> ImportProgress:
+        database, config, live = self._database, self._config, None
+        if is_live:
+            await require_durable_commits(database, config)
+            seal = await seal_synapse(database)
+            await watch_changes(database)
+            [(first, last)] = await database.rows(
+                "SELECT min(stream_ordering), max(stream_ordering) FROM events"
+            )
+            live = LiveStart(first or 0, last or 0, now_ms(), await count_triggers(database))
+        else:
+            seal = await seal_stopped_synapse(database, config)
+        key, owed_from = config.key.public_key, await first_owed(database)
+        return ImportProgress(seal.attempt, key, found.events, found.losses, owed_from, live)
+
+    @asynccontextmanager
+    async def _copier(self, bytes_per_s: float) -> AsyncIterator[Copier]:
+        await patiently(lambda: pairing.adopt_terms(self.access))
+        async with Writer(self.access, bytes_per_s, await next_run(self._database)) as writer:
+            await open_shards(copier := Copier(self._config, self._database, writer))
+            yield copier
+
+    @asynccontextmanager
+    async def _takeover(
+        self, progress: ImportProgress, is_forced: bool
+    ) -> AsyncIterator[tuple[Takeover, Callable[[], Awaitable[None]]]]:
+        async with self._copier(math.inf) as copier, self._database.another() as second:
+            await self._database.rows(f"SET idle_session_timeout = '{HUNG_S}s'")
+            fence, review = Fence(second, progress.attempt), partial(self._review, copier, progress)
+            yield Takeover(self.access, copier, progress, fence, review, is_forced), review
+
+    async def _review(self, copier: Copier, progress: ImportProgress) -> None:
+        """A running Synapse may have gained a blocker or a loss since it was checked."""
+        database, config = self._database, self._config
+        if progress.live:
+            if blockers := await changing_blockers(database):
+                raise SetupError("\n".join(blockers))
+            if await count_triggers(database) != progress.live.triggers:
+                raise SetupError(
+                    "Some of the move's triggers were dropped or disabled, so the copy may be "
+                    f"stale. Run cairn move abort. {_START_AFRESH}"
+                )
+            counted = set(LOSS_NAMES) - {MISSING_FILES, DAMAGED_ROOMS}
+            progress.note_losses(counted, await count_losses(database, config))
+            await note_damage(copier, progress)
         await self._save(progress)
-        await _patiently(lambda: pairing.adopt_terms(self.access))
-        async with Writer(self.access, math.inf) as writer:
-            await writer.await_posts()
-            if not is_rehearsal:
-                await hand_over_synapse(self._database, seal)
-                await writer.cluster.call_all(end_import)
-                await _patiently(self._activate)
+        _refuse(progress.unaccepted(), ())
 
     async def _progress(self) -> ImportProgress | None:
-        return await _patiently(lambda: read_import(self.access.log))
+        return await patiently(lambda: read_import(self.access.log))
 
     async def _started(self) -> ImportProgress:
         if (progress := await self._progress()) is None:
@@ -145,7 +236,7 @@ class ImportOperator:
         return progress
 
     async def _save(self, progress: ImportProgress) -> None:
-        await _patiently(lambda: save_import(self.access.log, progress))
+        await patiently(lambda: save_import(self.access.log, progress))
 
     async def _own_seal(self, progress: ImportProgress) -> Seal:
         if progress.public_key != self._config.key.public_key:
@@ -166,26 +257,8 @@ class ImportOperator:
             addresses=[],
             bytes_per_s=0,
         )
-        await _patiently(lambda: pairing.accept(access, terms, pairing.Size(0, 0), is_import=True))
-        await _patiently(lambda: pairing.adopt_terms(access))
-
-    async def _activate(self) -> None:
-        """The key goes through the log, locked, so that every machine gets it."""
-        access, config = self.access, self._config
-        target = access.charter.cluster_id
-        keys = custody.lock_key(config.key.to_text().encode(), config.server_name, target, None)
-        rows = []
-        if config.old_keys:  # The key that retires them is only announced, until it is rotated in.
-            rotation = replace(new_rotation(config.key), retires=config.old_keys)
-            rows.append((directory.ROTATIONS_KEY, directory.encode([rotation])))
-        while (arrival := (await read_standing(access.log)).arrival) and not arrival.handover:
-            locked_key = custody.lock_for_log(access.home, keys.locked_key)
-            active = replace(
-                arrival, locked_key=locked_key, handover=Handover(target, (), keys.grant)
-            )
-            await carry_out(access.log, Swap(arrival, active), rows)
-        if arrival is not None:
-            custody.install(access.home, arrival)
+        await patiently(lambda: pairing.accept(access, terms, pairing.Size(0, 0), is_import=True))
+        await patiently(lambda: pairing.adopt_terms(access))
 
 
 def _refuse(losses: list[Loss], accepted: Collection[str]) -> None:
@@ -193,7 +266,3 @@ def _refuse(losses: list[Loss], accepted: Collection[str]) -> None:
         lines = [f"  {loss}" for loss in losses]
         options = " ".join(f"--accept {loss.name}" for loss in losses)
         raise SetupError("\n".join(["The move would lose:", *lines, f"To go on, add {options}"]))
-
-
-async def _patiently(step: Callable[[], Awaitable[T]]) -> T:
-    return await persist(step, RETRY_S, PATIENCE_S)

@@ -1,5 +1,7 @@
 """How far a move from Synapse has come, as the cluster's log keeps it."""
 
+from collections.abc import Collection
+
 from msgspec import Struct
 
 from cairn.cluster import directory
@@ -9,12 +11,24 @@ from cairn.storage.log import Change, Log, read_key
 IMPORT_KEY = b"v/import"
 
 
+class LiveStart(Struct):
+    """A running Synapse, at the moment from which its changes are queued."""
+
+    first_stream: int
+    last_stream: int
+    began_ms: int
+    triggers: int
+
+
 class ImportProgress(Struct):
     attempt: str
     """Of the seal under which the copy is made."""
     public_key: bytes
     events: int
     losses: list[Loss]
+    owed_from: int
+    """The position of the oldest event that another server may be owed."""
+    live: LiveStart | None
     accepted: set[str] = set()
     copied_events: int = 0
     stream: int = 0
@@ -23,6 +37,9 @@ class ImportProgress(Struct):
     """For each other part of the copy, the last subject that is done."""
     stage: str = "accounts"
     is_copied: bool = False
+
+    def note_losses(self, counted: Collection[str], found: list[Loss]) -> None:
+        self.losses = [loss for loss in self.losses if loss.name not in counted] + found
 
     def unaccepted(self) -> list[Loss]:
         return [loss for loss in self.losses if loss.name not in self.accepted]

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from typing import ParamSpec, TypeVar
+from typing import ParamSpec, TypeVar, cast
 
 import msgspec
 
@@ -11,8 +11,8 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.ownership.viewing import POLL_INTERVAL_S, ViewFollower
-from cairn.cluster.shard.operations import Operation
-from cairn.importing.shard.phase import count_posts
+from cairn.cluster.shard.operations import Operation, shard_of
+from cairn.importing.shard.phase import call_in_run, count_posts
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
@@ -28,10 +28,13 @@ PATIENCE_S = 120.0
 FULL_PATIENCE_S = 600.0
 """Several of the governor's longest rounds."""
 BURST_S = 0.1
+POSTS_POLL_S = 0.02
+RETRY_S = 0.2
 
 
 class Writer:
-    def __init__(self, access: Access, bytes_per_s: float) -> None:
+    def __init__(self, access: Access, bytes_per_s: float, run: int) -> None:
+        self.run = run
         self.cluster = Cluster("", access.charter.shard_count, access.dialer)
         self.is_waiting_for_room = False
         self._bytes_per_s = bytes_per_s
@@ -51,7 +54,14 @@ class Writer:
 
     async def write(self, operation: Operation[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
         await self.make_room(len(msgspec.msgpack.encode(args)), Lane.WRITES)
-        return await self.cluster.call(operation, *args, **kwargs)
+        return await self.call(operation, *args, **kwargs)
+
+    async def call(self, operation: Operation[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
+        """Like `write`, for what takes no room."""
+        index = shard_of(cast(str | int, args[0]), self.cluster.shard_count)
+        call = operation.name, bytes(operation.encode_arguments(args, kwargs))
+        result = await self.cluster.call(call_in_run, index, self.run, *call)
+        return operation.decode_result(msgspec.Raw(result))
 
     async def make_room(self, size: int, lane: Lane) -> None:
         """The governor compacts, and publishes the rate that the disks have room for."""
@@ -64,8 +74,8 @@ class Writer:
         """Until the shards have applied all that they have posted to each other."""
         before = None
         while None in (counts := await self.cluster.call_all(count_posts)) or counts != before:
-            before = counts
-            await asyncio.sleep(BURST_S)
+            if None in (before := counts):
+                await asyncio.sleep(POSTS_POLL_S)
 
     async def _open_rate(self, lane: Lane) -> int:
         began_s = monotonic_s()
@@ -83,6 +93,10 @@ class Writer:
                 )
             self.is_waiting_for_room = view.is_divided
             await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def patiently(step: Callable[[], Awaitable[T]]) -> T:
+    return await persist(step, RETRY_S, PATIENCE_S)
 
 
 def in_batches(items: Iterable[T]) -> Iterator[list[T]]:

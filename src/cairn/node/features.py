@@ -95,6 +95,7 @@ FEATURES = {
     "moving in from Synapse": (
         "importing.shard.accounts",
         "importing.shard.media",
+        "importing.shard.pushers",
         "importing.shard.rooms",
     ),
     "migrations": (

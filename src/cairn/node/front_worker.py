@@ -11,6 +11,7 @@ from cairn.api.gate import Gate
 from cairn.api.http import ROUTES
 from cairn.api.router import Router
 from cairn.api.serving import http_server
+from cairn.api.synapse_proxy import SynapseProxy
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.front import Front
@@ -69,7 +70,8 @@ async def serve(assignment: Assignment) -> None:
     front = Front(name, charter.server_name, access.home.key_file, settings, cluster)
     front.service(Site).access = access
     front.service(Scratch)  # Clears what an earlier run left.
-    gate = Gate(front, Router(ROUTES), usher)
+    synapse = SynapseProxy(access, name)
+    gate = Gate(front, Router(ROUTES), usher, synapse)
     waker = Waker(front, lambda: usher.stage is Stage.SERVING)
     server = http_server(front, gate.answer, waker.note_failure)
     follower = ViewFollower(cluster, name, _seeds(assignment, access))
@@ -85,6 +87,7 @@ async def serve(assignment: Assignment) -> None:
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
     tasks.repeat(partial(_post_activity, front, access, usher), POST_INTERVAL_S)
     usher.attend(front)
+    tasks.spawn(synapse.attend(usher, settles=assignment.index == 0))
     certificate, key = map(Path, assignment.tls_files)
     digest = hashlib.sha256(certificate.read_bytes()).digest()
     overflow = Overflow(server, digest, access.dialer, lambda: front.service(Homes).others())

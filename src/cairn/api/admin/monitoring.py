@@ -12,7 +12,7 @@ from cairn.monitoring.overview import observe, read_outlook
 from cairn.protocol.errors import not_found
 from cairn.runtime.clock import monotonic_s
 
-HEALTH = "/health"
+HEALTH, READY = "/health", "/ready"
 
 _TEXT = "text/plain; charset=utf-8"
 _FRESH = (("cache-control", "no-store"),)
@@ -44,7 +44,7 @@ async def health(request: Request) -> Reply:
     return Response(b"OK", 200, _TEXT, _FRESH)
 
 
-@route("GET", "/ready", for_anyone)
+@route("GET", READY, for_anyone)
 async def ready(request: Request) -> Reply:
     """About this front alone. A failover stalls all fronts alike, and they hold its requests."""
     front = request.front

@@ -126,7 +126,9 @@ def check(configs: Sequence[Path], database: str | None, directory: Path, as_jso
     help="The new cluster's directory, or its invitation.",
 )
 @_synapse_options
-@click.option("--synapse-url", metavar="URL", help="Refuse while Synapse answers here.")
+@click.option(
+    "--synapse-url", metavar="URL", help="Copy while Synapse serves here, and forward to it."
+)
 @_accept_option
 @rate_option
 @options.directory_option
@@ -176,7 +178,7 @@ def status(configs: Sequence[Path], database: str | None, directory: Path, as_js
 @command.command()
 @click.option("--rehearse", is_flag=True, help="Do all but the handover, and report the pause.")
 @click.option(
-    "--force", is_flag=True, help="Go on over late replies, or a missing certificate or setting."
+    "--force", is_flag=True, help="Go on over slow requests, or a missing certificate or setting."
 )
 @click.option(
     "--long-pause",
@@ -200,7 +202,8 @@ def cutover(
     """Hand the server over to the new cluster. Requests wait for a moment, and none fails."""
     if _is_from_synapse(directory, configs, database, accepted):
         source = source_for(directory, configs, database)
-        from_synapse.report(from_synapse.cut_over(directory, source, accepted, rehearse), as_json)
+        now = from_synapse.cut_over(directory, source, accepted, rehearse, force)
+        from_synapse.report(now, as_json)
         return
 
     async def work(operator: Operator) -> Status:
@@ -228,6 +231,13 @@ def abort(configs: Sequence[Path], database: str | None, directory: Path) -> Non
         return
     _operate(directory, Operator.abort)
     click.echo("No move is under way. This cluster is serving.")
+
+
+@command.command(hidden=True)
+@options.directory_option
+def settle(directory: Path) -> None:
+    """Finish or undo a cutover from Synapse whose command has died. The nodes run this."""
+    from_synapse.settle(directory)
 
 
 @command.command("activate")

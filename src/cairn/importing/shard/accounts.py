@@ -12,8 +12,9 @@ from cairn.accounts.erasures import announce_erasure
 from cairn.accounts.filters import FILTERS
 from cairn.accounts.memberships import MEMBERSHIPS, Membership, forget, record
 from cairn.accounts.profiles import put_profile
+from cairn.accounts.purging import purge
 from cairn.accounts.registration_tokens import TOKENS, RegistrationToken
-from cairn.accounts.sessions import DEVICES, Device
+from cairn.accounts.sessions import DEVICES, Device, list_devices
 from cairn.accounts.users import ACCOUNTS, Account
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.shard.budget_classes import TO_DEVICE
@@ -21,7 +22,6 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.cluster.tasks.queue import LEAVE_ROOMS, Task, add_task
-from cairn.importing.shard.phase import require_importing
 from cairn.protocol.canonical import decode_object
 from cairn.rooms.outbox.outbound import queue_edu
 from cairn.runtime.clock import now_ms
@@ -38,7 +38,6 @@ class AccountCopy(Struct):
     signing_keys: dict[str, bytes]
     list_version: int
     """The last `stream_id` that other servers may have had in an update of its devices."""
-    must_leave_rooms: bool
 
 
 class DeviceCopy(Struct):
@@ -52,12 +51,11 @@ class DeviceCopy(Struct):
 
 @operation("importing.copy_account")
 def copy_account(shard: Shard, user_id: str, copy: AccountCopy) -> None:
-    require_importing(shard)
-    if ACCOUNTS.get(shard, user_id) is None:
-        if copy.account.is_erased:
-            announce_erasure(shard, user_id)
-        if copy.must_leave_rooms:
-            add_task(shard, Task(LEAVE_ROOMS, user_id))
+    old = ACCOUNTS.get(shard, user_id)
+    if copy.account.is_erased != bool(old and old.is_erased):
+        announce_erasure(shard, user_id, has_ended=not copy.account.is_erased)
+    SIGNING_KEYS.delete_under(shard, user_id)
+    HELD_DATA.delete_under(shard, user_id)
     ACCOUNTS.put(shard, user_id, value=copy.account)
     put_profile(shard, user_id, decode_object(copy.profile))
     for usage, key in copy.signing_keys.items():
@@ -69,10 +67,11 @@ def copy_account(shard: Shard, user_id: str, copy: AccountCopy) -> None:
 
 @operation("importing.copy_devices")
 def copy_devices(shard: Shard, user_id: str, copies: list[DeviceCopy]) -> None:
-    require_importing(shard)
     for copy in copies:
         device = user_id, copy.device_id
         DEVICES.put(shard, *device, value=copy.device)
+        one_time_keys.forget_keys(shard, *device)
+        DEVICE_KEYS.delete(shard, *device)
         if copy.keys is not None:
             DEVICE_KEYS.put(shard, *device, value=copy.keys)
         counts = Counter[str]()
@@ -87,10 +86,52 @@ def copy_devices(shard: Shard, user_id: str, copies: list[DeviceCopy]) -> None:
         shard.pause()
 
 
+@operation("importing.drop_devices")
+def drop_devices(shard: Shard, user_id: str, device_ids: list[str]) -> None:
+    for device_id in device_ids:
+        to_device.drop_adopted(shard, user_id, device_id, None)
+        one_time_keys.forget_keys(shard, user_id, device_id)
+        DEVICE_KEYS.delete(shard, user_id, device_id)
+        DEVICES.delete(shard, user_id, device_id)
+        shard.pause()
+
+
+@operation("importing.drop_messages")
+def drop_messages(shard: Shard, user_id: str, messages: list[tuple[str, int]]) -> None:
+    for message in messages:
+        to_device.drop_adopted(shard, user_id, *message)
+
+
+@operation("importing.drop_account_data")
+def drop_account_data(shard: Shard, user_id: str, room_ids: list[str] | None) -> None:
+    """That of these rooms, or all of it."""
+    if room_ids is None:
+        entries = list(account_data.entries_since(shard, user_id, 0))
+    else:
+        entries = account_data.room_account_data(shard, user_id, room_ids)
+    for entry in entries:
+        account_data.remove_account_data(shard, user_id, entry)
+        shard.pause()
+
+
+@operation("importing.empty_account")
+def empty_account(shard: Shard, user_id: str) -> None:
+    """For one that was closed after it was copied."""
+    drop_devices(shard, user_id, list(list_devices(shard, user_id)))
+    drop_account_data(shard, user_id, None)
+    FILTERS.delete_under(shard, user_id)
+    for _, backup in list(backups.BACKUPS.under(shard, user_id)):
+        _drop_backup(shard, user_id, backup.version)
+
+
+@operation("importing.leave_rooms")
+def leave_rooms(shard: Shard, user_id: str) -> None:
+    add_task(shard, Task(LEAVE_ROOMS, user_id))
+
+
 @operation("importing.copy_inbox")
 def copy_inbox(shard: Shard, user_id: str, messages: list[tuple[str, int, bytes]]) -> None:
     """Each with its device and its position, which old sync tokens acknowledge."""
-    require_importing(shard)
     for message in messages:
         to_device.adopt_message(shard, user_id, *message)
         shard.pause()
@@ -99,7 +140,6 @@ def copy_inbox(shard: Shard, user_id: str, messages: list[tuple[str, int, bytes]
 @operation("importing.copy_deliveries")
 def copy_deliveries(shard: Shard, user_id: str, origin: str, deliveries: list[bytes]) -> None:
     """So that to-device messages which their server sends again are known for repeats."""
-    require_importing(shard)
     for delivery in deliveries:
         if not to_device.is_repeat(shard, delivery):
             to_device.remember(shard, delivery, Payer(TO_DEVICE.name, origin))
@@ -107,7 +147,6 @@ def copy_deliveries(shard: Shard, user_id: str, origin: str, deliveries: list[by
 
 @operation("importing.copy_account_data")
 def copy_account_data(shard: Shard, user_id: str, entries: list[account_data.Entry]) -> None:
-    require_importing(shard)
     for entry in entries:
         account_data.store_account_data(shard, user_id, entry)
         shard.pause()
@@ -115,14 +154,12 @@ def copy_account_data(shard: Shard, user_id: str, entries: list[account_data.Ent
 
 @operation("importing.copy_filters")
 def copy_filters(shard: Shard, user_id: str, filters: list[tuple[str, bytes]]) -> None:
-    require_importing(shard)
     for filter_id, definition in filters:
         FILTERS.put(shard, user_id, filter_id, value=(now_ms(), definition))
 
 
 @operation("importing.copy_trusted_keys")
 def copy_trusted_keys(shard: Shard, user_id: str, keys: list[tuple[str, bytes]]) -> None:
-    require_importing(shard)
     for other, key in keys:
         old = TRUSTED.get(shard, user_id, other) or b""
         TRUST_QUOTA.charge(shard, user_id, len(key) - len(old))
@@ -132,26 +169,45 @@ def copy_trusted_keys(shard: Shard, user_id: str, keys: list[tuple[str, bytes]])
 
 @operation("importing.copy_backup")
 def copy_backup(shard: Shard, user_id: str, backup: backups.Backup, is_deleted: bool) -> None:
-    """After its keys. A deleted one only keeps its number from being used again."""
-    require_importing(shard)
+    """Before its keys. A deleted one only keeps its number from being used again."""
     last = backups.LAST_VERSIONS.get(shard, user_id) or 0
     backups.LAST_VERSIONS.put(shard, user_id, value=max(last, backup.version))
-    if not is_deleted:
-        old = backups.BACKUPS.get(shard, user_id, backup.version)
-        backups.QUOTA.charge(shard, user_id, backup.size - (old.size if old else 0))
-        backups.BACKUPS.put(shard, user_id, backup.version, value=backup)
+    if is_deleted:
+        _drop_backup(shard, user_id, backup.version)
+        return
+    if old := backups.BACKUPS.get(shard, user_id, backup.version):
+        backup.count, backup.size = old.count, old.size
+    backups.BACKUPS.put(shard, user_id, backup.version, value=backup)
+
+
+def _drop_backup(shard: Shard, user_id: str, version: int) -> None:
+    """At once, since a guest's or a reactivated account's may come back under the same number."""
+    purge(shard, backups.ROOM_KEYS, user_id, version)
+    if old := backups.BACKUPS.get(shard, user_id, version):
+        backups.QUOTA.charge(shard, user_id, -old.size)
+        backups.BACKUPS.delete(shard, user_id, version)
 
 
 @operation("importing.copy_room_keys")
-def copy_room_keys(shard: Shard, user_id: str, version: int, keys: list[backups.RoomKey]) -> None:
-    require_importing(shard)
-    for key in keys:
-        backups.ROOM_KEYS.put(shard, user_id, version, key.room_id, key.session_id, value=key)
+def copy_room_keys(shard: Shard, user_id: str, keys: list[tuple[int, backups.RoomKey]]) -> None:
+    """Each with its backup's version. A key with no JSON has been deleted."""
+    for version, key in keys:
+        if backup := backups.BACKUPS.get(shard, user_id, version):
+            place = user_id, version, key.room_id, key.session_id
+            old = backups.ROOM_KEYS.get(shard, *place)
+            growth = (key.size if key.json else 0) - (old.size if old else 0)
+            backup.count += bool(key.json) - bool(old)
+            backup.size += growth
+            backups.QUOTA.charge(shard, user_id, growth)
+            backups.BACKUPS.put(shard, user_id, version, value=backup)
+            if key.json:
+                backups.ROOM_KEYS.put(shard, *place, value=key)
+            else:
+                backups.ROOM_KEYS.delete(shard, *place)
 
 
 @operation("importing.hold_rows")
 def hold_rows(shard: Shard, user_id: str, rows: list[tuple[str, int, bytes]]) -> None:
-    require_importing(shard)
     for table, number, row in rows:
         HELD_DATA.put(shard, user_id, table, number, value=row)
 
@@ -159,7 +215,6 @@ def hold_rows(shard: Shard, user_id: str, rows: list[tuple[str, int, bytes]]) ->
 @operation("importing.copy_membership")
 def copy_membership(shard: Shard, user_id: str, room_id: str, membership: Membership) -> None:
     """For any but a join. It adds what no room has told the user's shard."""
-    require_importing(shard)
     is_forgotten, known = membership.is_forgotten, MEMBERSHIPS.get(shard, user_id, room_id)
     if known is None or known.event_id != membership.event_id:
         record(shard, user_id, room_id, membership)
@@ -170,7 +225,6 @@ def copy_membership(shard: Shard, user_id: str, room_id: str, membership: Member
 @operation("importing.owe_device_update")
 def owe_device_update(shard: Shard, user_id: str, device_id: str, servers: list[str]) -> None:
     """An update that follows no other makes its receiver fetch all of the user's keys."""
-    require_importing(shard)
     details = device_details(shard, user_id, device_id)
     if DEVICES.get(shard, user_id, device_id) is None:
         details = {"deleted": True}
@@ -181,6 +235,10 @@ def owe_device_update(shard: Shard, user_id: str, device_id: str, servers: list[
 
 
 @operation("importing.copy_registration_token")
-def copy_registration_token(shard: Shard, index: int, token: RegistrationToken) -> None:
-    require_importing(shard)
-    TOKENS.put(shard, token.token, value=token)
+def copy_registration_token(
+    shard: Shard, index: int, name: str, token: RegistrationToken | None
+) -> None:
+    if token is None:
+        TOKENS.delete(shard, name)
+    else:
+        TOKENS.put(shard, name, value=token)

@@ -50,6 +50,8 @@ def place_event(
     becomes_current = step.becomes_current
     if becomes_current:
         cursor.trunk = Trunk.IS_TOLD
+    elif step.is_late:
+        pass
     elif copy.verdict is ACCEPTED and cursor.trunk is Trunk.FOLLOWS_EVENTS:
         change_current(room, changes_to(room, before))
         before, becomes_current = room.current, True
@@ -60,6 +62,8 @@ def place_event(
     if room.head.gaps and (children := room.order.waiting_children(arrival.fingerprint)):
         arrival.children = children
         take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
+    if step.is_late and copy.stream < 0 and arrival.cursor is None:
+        return  # No gap leads to it, as behind a cut. It must not pass for the room's newest.
     outcome = _outcome_of(room, arrival, becomes_current)
     room.shard.atomically(_commit, room, cursor, step, arrival, outcome)
     if copy.is_extremity:
@@ -136,8 +140,8 @@ def _commit(
         cursor.group, cursor.state = copy.group, record.after
         remember_group(room, copy.group, record.after)
     if copy.stream > 0:
-        cursor.live = copy.stream
-    else:
+        cursor.live = max(cursor.live, copy.stream)
+    elif not step.is_late:
         cursor.backfilled = event.depth, copy.stream
     if arrival.cursor is None:
         note_place(room.shard, room.prefix, head.last_slot, cursor.live, cursor.backfilled)

@@ -1,6 +1,6 @@
 """Storing imported uploads under their old IDs."""
 
-from cairn.accounts.media.files import FILES, ORIGINAL, RESERVED
+from cairn.accounts.media.files import FILES, ORIGINAL, RESERVED, remove_medium
 from cairn.accounts.media.writing import Draft, abandon_draft, write_chunk
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
@@ -30,3 +30,10 @@ def copy_chunk(
 def copy_reservation(shard: Shard, index: int, medium: str, user_id: str, until_ms: int) -> None:
     require_importing(shard)
     RESERVED.put(shard, medium, value=(user_id, until_ms))
+
+
+@operation("importing.drop_upload")
+def drop_upload(shard: Shard, index: int, medium: str, draft_id: str) -> None:
+    abandon_draft(shard, index, draft_id)
+    remove_medium(shard, medium)
+    RESERVED.delete(shard, medium)

@@ -39,6 +39,8 @@ class Placement(Struct, array_like=True, tag=1, gc=False):
     """For an event that was fetched as history, that of the live event which it precedes."""
     copy: EventCopy
     becomes_current: bool = False
+    is_late: bool = False
+    """The source gave the event its place after the copy had passed that position."""
 
 
 class CurrentChange(Struct, array_like=True, tag=2, gc=False):

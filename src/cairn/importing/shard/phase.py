@@ -3,13 +3,14 @@
 import enum
 from collections import Counter
 
+import msgspec
 from msgspec import Struct
 
 from cairn.cluster.outbox import COUNTS, OUTBOX
 from cairn.cluster.sealed import SealedTable
 from cairn.cluster.shard.eras import Eras
 from cairn.cluster.shard.import_phase import IMPORTING, is_importing, set_importing
-from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.operations import OPERATIONS, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError
@@ -48,6 +49,7 @@ GROUPS = SealedTable(594, "imported states", _UNTIL_CUTOVER)
 """The state version of each of the source's groups."""
 LEFT_OUT_EVENTS = Records(595, "events left out of an import", bool, _UNTIL_CUTOVER)
 """By room and event ID: those that the source names, but holds in no usable form."""
+LATEST_RUN = Records(710, "latest run of an import", int, _UNTIL_CUTOVER)
 
 
 def require_importing(shard: Shard) -> None:
@@ -57,11 +59,24 @@ def require_importing(shard: Shard) -> None:
 
 
 @operation("importing.begin")
-def begin_import(shard: Shard, index: int, last_position: int) -> None:
-    """To-device messages keep the source's positions, of which that is the last."""
-    if IMPORTING.get(shard) is None:
-        shard.local(Eras).start_after(last_position)
-        set_importing(shard, True)
+def begin_import(shard: Shard, index: int, run: int, last_position: int) -> bool:
+    """False if it has ended. To-device messages keep the source's positions, up to that last."""
+    if IMPORTING.get(shard) is False:
+        return False
+    shard.local(Eras).start_after(last_position)
+    set_importing(shard, True)
+    LATEST_RUN.put(shard, value=max(run, LATEST_RUN.get(shard) or 0))
+    return True
+
+
+@operation("importing.call_in_run")
+def call_in_run(shard: Shard, index: int, run: int, name: str, arguments: bytes) -> bytes:
+    """A command that was paused must not wake, and write what it read over something newer."""
+    require_importing(shard)
+    if run != LATEST_RUN.get(shard):
+        raise MatrixError(409, "M_UNKNOWN", "A later cairn move has taken over from this one")
+    called = OPERATIONS[name]
+    return msgspec.msgpack.encode(called(shard, *called.decode_arguments(msgspec.Raw(arguments))))
 
 
 @operation("importing.count_posts")
@@ -76,7 +91,7 @@ def count_posts(shard: Shard, index: int) -> int | None:
 def end_import(shard: Shard, index: int) -> None:
     set_importing(shard, False)
     GROUPS.drop(shard, b"", b"\xff")
-    for table in (ROOM_CURSORS.table, LEFT_OUT_EVENTS.table):
+    for table in (ROOM_CURSORS.table, LEFT_OUT_EVENTS.table, LATEST_RUN.table):
         for key, _ in table.under(shard):
             table.delete(shard, key)
             shard.pause()

@@ -32,14 +32,16 @@ from cairn.importing.shard.states import (
     remember_group,
     require_events,
 )
+from cairn.protocol.events import redact_event
 from cairn.protocol.names import StateKey
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.actions import transactions
+from cairn.rooms.actions.reports import REPORTS
 from cairn.rooms.compaction.growth import thaw
 from cairn.rooms.ephemeral.receipts import adopt_receipt
 from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.model import StateVersion
-from cairn.rooms.outbox.debts import DEBTS, owe
+from cairn.rooms.outbox.debts import DEBTS, REPLAYS, VERSIONS, owe
 from cairn.rooms.registry import open_room, room_for_import
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import Tip
@@ -75,7 +77,7 @@ def copy_steps(
         cursor = room_cursor(shard, room_id)
         for done, step in enumerate(steps):
             try:
-                if not _is_done(cursor, step):
+                if not _is_done(room, cursor, step):
                     _take(room, cursor, step, deltas)
             except Lacking as lacking:
                 lacking.lack.steps_done = done
@@ -84,7 +86,11 @@ def copy_steps(
     return None
 
 
-def _is_done(cursor: RoomCursor, step: Step) -> bool:
+def _is_done(room: Room, cursor: RoomCursor, step: Step) -> bool:
+    if isinstance(step, Placement) and (step.is_late or step.copy.stream < 0):
+        record = room.events.find(step.copy.event.event_id)
+        if (is_placed := bool(record and record.flags & PLACED)) or step.is_late:
+            return is_placed
     if isinstance(step, Placement) and step.copy.stream < 0:
         return (step.copy.event.depth, step.copy.stream) <= cursor.backfilled
     return step.stream < cursor.stream or step.stream <= cursor.live
@@ -219,6 +225,44 @@ def copy_staged_events(shard: Shard, room_id: str, events: list[tuple[str, str, 
     if (room := open_room(shard, room_id)) and room.is_joined:
         for event in events:
             shard.local(Inbox).add_unverified(room_id, *event)
+
+
+@operation("importing.hide_events")
+def hide_events(shard: Shard, room_id: str, version: str, event_ids: list[str]) -> None:
+    """Keep only their redacted form, as for the events of a user whose ban redacts them."""
+    with _copying(shard, room_id, version) as room:
+        for event_id in event_ids:
+            if (record := room.events.find(event_id)) and (entry := room.entry(record.number)):
+                room.events.replace_body(record, redact_event(entry.event, room.version))
+                room.events.save(record)
+                room.ground.forget()
+                room.save_head()
+            shard.pause()
+
+
+@operation("importing.clear_reports")
+def clear_reports(shard: Shard, index: int) -> None:
+    REPORTS.delete_under(shard)
+
+
+@operation("importing.set_debts")
+def set_debts(shard: Shard, room_id: str, first_missed: dict[str, list[str]]) -> None:
+    """Each server is owed our events from the earliest of its event IDs on. No other is owed."""
+    for key, _ in list(DEBTS.under(shard, room_id)):
+        if (server := parts_of(key, str)[0]) not in first_missed:
+            _forget_debt(shard, room_id, server)
+    if room := open_room(shard, room_id):
+        for server, event_ids in first_missed.items():
+            numbers = [record.number for record in map(room.events.find, event_ids) if record]
+            if numbers:
+                _forget_debt(shard, room_id, server)
+            owe(shard, shard.index, server, {room_id: min(numbers, default=room.last_number)})
+            shard.pause()
+
+
+def _forget_debt(shard: Shard, room_id: str, server: str) -> None:
+    for table in DEBTS, REPLAYS, VERSIONS:
+        table.delete(shard, room_id, server)
 
 
 @operation("importing.owed_rooms")

@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+import msgspec
+
 from cairn.accounts.account_data import GLOBAL, TAGS
 from cairn.accounts.memberships import PENDING, remote_membership
 from cairn.accounts.registration_tokens import HOME, RegistrationToken
@@ -14,11 +16,15 @@ from cairn.importing.shard.accounts import (
     copy_filters,
     copy_membership,
     copy_registration_token,
+    drop_account_data,
+    empty_account,
     hold_rows,
+    leave_rooms,
 )
 from cairn.importing.shard.phase import leave_out
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier, CopyPart
+from cairn.importing.synapse.database import among
 from cairn.importing.synapse.events import SourceEvent, read_events
 from cairn.importing.synapse.keys import KeyCopy
 from cairn.importing.synapse.push import read_push_rules
@@ -47,7 +53,7 @@ FROM users WHERE name = %(user)s"""
 
 _ACCOUNT_DATA = f"""
 SELECT * FROM (
-    SELECT '{GLOBAL}', account_data_type AS type, content FROM account_data
+    SELECT text '{GLOBAL}' AS room_id, account_data_type AS type, content FROM account_data
     WHERE user_id = %(user)s AND account_data_type <> '{PUSH_RULES}'
     UNION ALL SELECT room_id, account_data_type, content FROM room_account_data
     WHERE user_id = %(user)s AND account_data_type <> '{TAGS}'
@@ -57,7 +63,7 @@ SELECT * FROM (
     UNION ALL SELECT room_id, '{TAGS}', '{{"tags":{{}}}}' FROM room_tags_revisions r
     WHERE user_id = %(user)s
     AND NOT EXISTS (SELECT FROM room_tags WHERE (user_id, room_id) = (r.user_id, r.room_id))
-) entries WHERE octet_length(content) <= {MAX_ENTRY_BYTES}"""
+) entries WHERE octet_length(content) <= {MAX_ENTRY_BYTES} AND {among("room_id")}"""
 
 _HELD = " UNION ALL ".join(
     f"SELECT '{table}', row_number() OVER (), row_to_json(t)::text FROM {table} t WHERE {owned}"
@@ -76,31 +82,90 @@ class _User(NamedTuple):
     is_barred: bool
     list_version: int
 
+    @property
+    def is_closed(self) -> bool:
+        return self.is_deactivated or self.must_close
+
 
 def accounts_expire(config: SynapseConfig) -> bool:
     return bool(config.setting("account_validity", "enabled"))
 
 
-async def _copy_user(copier: Copier, user_id: str) -> None:
+async def _read_user(copier: Copier, user_id: str) -> _User | None:
+    expires = accounts_expire(copier.config)
+    rows = await copier.database.rows(_ACCOUNT, user=user_id, expires=expires)
+    return _User(*rows[0]) if rows else None
+
+
+async def _read_open_user(copier: Copier, user_id: str) -> _User | None:
+    """A closed one is emptied now, as it may be open again before its own change is copied."""
+    user = await _read_user(copier, user_id)
+    if user and user.is_closed:
+        await copier.writer.call(empty_account, user_id)
+        return None
+    return user
+
+
+async def copy_user(copier: Copier, user_id: str) -> None:
+    if (user := await _read_user(copier, user_id)) is None:
+        return
+    await _copy_identity(copier, user_id, user, keys := KeyCopy(copier, user_id))
+    if user.is_closed:
+        await copier.writer.call(empty_account, user_id)
+        return
+    await keys.copy_devices(user.is_barred, None)
+    await keys.copy_inbox(None)
+    await keys.copy_backups(None)
+    await _copy_settings(copier, user_id, None)
+
+
+async def copy_identity(copier: Copier, name: str) -> None:
+    """The name is a user ID, or the local part of one."""
+    user_id = name if name.startswith("@") else f"@{name}:{copier.config.server_name}"
+    if user := await _read_user(copier, user_id):
+        await _copy_identity(copier, user_id, user, KeyCopy(copier, user_id))
+
+
+async def copy_changed_devices(copier: Copier, user_id: str, device_ids: list[str]) -> None:
+    if user := await _read_open_user(copier, user_id):
+        await (keys := KeyCopy(copier, user_id)).signing_keys()
+        await keys.copy_devices(user.is_barred, device_ids)
+
+
+async def copy_changed_messages(copier: Copier, user_id: str, changed: list[str]) -> None:
+    if await _read_open_user(copier, user_id):
+        messages = [msgspec.json.decode(each, type=tuple[str, int]) for each in changed]
+        await KeyCopy(copier, user_id).copy_inbox(messages)
+
+
+async def copy_changed_backups(copier: Copier, user_id: str, keys: list[str]) -> None:
+    if await _read_open_user(copier, user_id):
+        await KeyCopy(copier, user_id).copy_backups(list(filter(None, keys)))
+
+
+async def copy_changed_settings(copier: Copier, user_id: str, room_ids: list[str]) -> None:
+    await copier.writer.call(drop_account_data, user_id, room_ids)
+    if await _read_open_user(copier, user_id):
+        await _copy_settings(copier, user_id, room_ids)
+
+
+async def _copy_identity(copier: Copier, user_id: str, user: _User, keys: KeyCopy) -> None:
+    """The account's own row, its profile, its cross-signing keys and what is held unused."""
     database, writer, config = copier.database, copier.writer, copier.config
-    [row] = await database.rows(_ACCOUNT, user=user_id, expires=accounts_expire(config))
-    user = _User(*row)
-    is_closed = user.is_deactivated or user.must_close
+    is_closed = user.is_closed
     account = Account(user.created_s * 1000, "", user.is_admin, is_closed, is_erased=user.is_erased)
     may_sign_in = config.allows_passwords and not (is_closed or user.is_barred)
     if may_sign_in and is_imported(user.password_hash):
         account.password_hash = imported_hash(user.password_hash, config.pepper, config.key)
-    keys = KeyCopy(copier, user_id)
     signing_keys = {} if is_closed else await keys.signing_keys()
     profile = await _read_profile(copier, user_id)
-    copy = AccountCopy(account, profile, signing_keys, user.list_version, user.must_close)
+    copy = AccountCopy(account, profile, signing_keys, user.list_version)
     await writer.write(copy_account, user_id, copy)
     localpart = localpart_of(user_id)
     if localpart != localpart.lower():
         await writer.write(add_spelling, f"@{localpart.lower()}:{config.server_name}", user_id)
     if not is_closed:
-        await keys.copy_all(user.is_barred)
-        await _copy_settings(copier, user_id)
+        await keys.copy_trusted_keys()
     held = await database.rows(
         _HELD,
         user=user_id,
@@ -121,11 +186,13 @@ async def _read_profile(copier: Copier, user_id: str) -> bytes:
     return clean_json(text or "{}")
 
 
-async def _copy_settings(copier: Copier, user_id: str) -> None:
+async def _copy_settings(copier: Copier, user_id: str, room_ids: list[str] | None) -> None:
     database, writer = copier.database, copier.writer
-    async for rows in database.pages(_ACCOUNT_DATA, user=user_id):
+    async for rows in database.pages(_ACCOUNT_DATA, user=user_id, only=room_ids):
         for entries in in_batches((room, kind, clean_json(text)) for room, kind, text in rows):
             await writer.write(copy_account_data, user_id, entries)
+    if room_ids is not None and GLOBAL not in room_ids:
+        return
     if rules := await read_push_rules(database, user_id):
         await writer.write(copy_account_data, user_id, [(GLOBAL, PUSH_RULES, rules)])
     query = "SELECT filter_id::text, filter_json FROM user_filters WHERE full_user_id = %(user)s"
@@ -134,20 +201,21 @@ async def _copy_settings(copier: Copier, user_id: str) -> None:
             await writer.write(copy_filters, user_id, filters)
 
 
-async def _copy_memberships(copier: Copier, user_id: str) -> None:
-    """Invites and knocks in rooms that we are not in, their ends, and what the user forgot."""
-    query = """SELECT event_id, forgotten = 1 FROM local_current_membership c
-    JOIN room_memberships USING (event_id) WHERE c.user_id = %(user)s AND c.membership <> 'join'"""
+async def copy_memberships_in(copier: Copier, room_id: str, user_ids: list[str] | None) -> None:
+    """Invites and knocks in rooms that we are not in, their ends, and what users forgot."""
+    query = f"""SELECT event_id, c.user_id, forgotten = 1 FROM local_current_membership c
+    JOIN room_memberships USING (event_id)
+    WHERE c.room_id = %(room)s AND c.membership <> 'join' AND {among("c.user_id")}"""
     database, name = copier.database, copier.config.server_name
-    async for rows in database.pages(query, user=user_id):
-        forgotten = {event_id for event_id, is_forgotten in rows if is_forgotten}
-        ids = [event_id for event_id, _ in rows]
-        for each in await read_events(database, name, "e.event_id = ANY(%(ids)s)", ids=ids):
+    async for rows in database.pages(query, room=room_id, only=user_ids):
+        members = {event_id: (user_id, is_forgotten) for event_id, user_id, is_forgotten in rows}
+        for each in await read_events(database, name, "e.event_id = ANY(%(ids)s)", ids=[*members]):
+            user_id, is_forgotten = members[each.event_id]
             if each.copy is None:
                 await copier.writer.write(leave_out, each.room_id, [each.event_id])
                 continue
             held = remote_membership(each.copy.event, each.version, _stripped_state(each))
-            held.is_forgotten = each.event_id in forgotten and held.membership not in PENDING
+            held.is_forgotten = bool(is_forgotten) and held.membership not in PENDING
             await copier.writer.write(copy_membership, user_id, each.room_id, held)
 
 
@@ -163,21 +231,29 @@ def _stripped_state(member: SourceEvent) -> list[JsonObject]:
     ]
 
 
-async def _copy_token(copier: Copier, token: str) -> None:
-    [row] = await copier.database.rows(
+async def copy_token(copier: Copier, name: str) -> None:
+    rows = await copier.database.rows(
         """SELECT token, uses_allowed, expiry_time, completed FROM registration_tokens
         WHERE token = %(token)s""",
-        token=token,
+        token=name,
     )
-    await copier.writer.write(copy_registration_token, HOME, RegistrationToken(*row))
+    token = RegistrationToken(*rows[0]) if rows else None
+    await copier.writer.write(copy_registration_token, HOME, name, token)
 
 
 ACCOUNT_PARTS = (
-    CopyPart("accounts", "SELECT name FROM users", _copy_user),
-    CopyPart("registration tokens", "SELECT token FROM registration_tokens", _copy_token),
+    CopyPart("accounts", "SELECT name FROM users", copy_user),
+    CopyPart("registration tokens", "SELECT token FROM registration_tokens", copy_token),
 )
 MEMBERSHIP_PART = CopyPart(
     "invites and past rooms",
-    "SELECT user_id FROM local_current_membership WHERE membership <> 'join'",
-    _copy_memberships,
+    "SELECT room_id FROM local_current_membership WHERE membership <> 'join'",
+    lambda copier, room_id: copy_memberships_in(copier, room_id, None),
+)
+CLOSING_PART = CopyPart(
+    "closed accounts that are still in rooms",
+    """SELECT user_id FROM local_current_membership WHERE membership NOT IN ('leave', 'ban')
+    AND user_id IN (SELECT name FROM users WHERE is_guest <> 0
+        UNION SELECT user_id FROM users_pending_deactivation)""",
+    lambda copier, user_id: copier.writer.write(leave_rooms, user_id),
 )

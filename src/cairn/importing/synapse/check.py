@@ -2,7 +2,6 @@
 
 from humanfriendly import format_size
 from msgspec import Struct
-from psycopg.sql import Identifier
 
 from cairn.cluster.deployment.home import Charter
 from cairn.cluster.shard.budget_classes import UPLOADS
@@ -10,14 +9,15 @@ from cairn.importing.synapse.config import SynapseConfig, missing_media_folder
 from cairn.importing.synapse.database import Database, server_in
 from cairn.importing.synapse.fence import (
     HANDED_OVER_ALREADY,
-    SEAL_TABLE,
     is_synapse_running,
     read_seal,
 )
-from cairn.importing.synapse.losses import MISSING_FILES, UNKNOWN_TABLES, Loss, count_losses
+from cairn.importing.synapse.losses import MISSING_FILES, Loss, count_losses
+from cairn.importing.synapse.media import UPLOADED_FILES, find_upload
 from cairn.importing.synapse.settings import matching_settings, settings_left_behind
 from cairn.importing.synapse.sizes import fit_in_budget, measure_source
-from cairn.importing.synapse.tables import KNOWN_TABLES, TESTED_RELEASE, TESTED_SCHEMA
+from cairn.importing.synapse.states import PARTIAL_JOINS
+from cairn.importing.synapse.tables import TESTED_RELEASE, TESTED_SCHEMA
 from cairn.protocol.canonical import decode_object
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.hashes import reference_bytes
@@ -30,9 +30,6 @@ SELECT json, coalesce(room_version, '1') FROM (
     SELECT event_id FROM events WHERE {server_in("sender")} = %(server)s
     ORDER BY stream_ordering DESC LIMIT 1
 ) newest JOIN event_json USING (event_id) JOIN rooms USING (room_id)"""
-_PARTIAL_JOINS = """
-SELECT DISTINCT room_id FROM partial_state_rooms JOIN local_current_membership USING (room_id)
-WHERE membership = 'join' ORDER BY 1"""
 
 
 class Findings(Struct):
@@ -76,12 +73,7 @@ async def check_source(
             "or delete old media in Synapse."
         )
     found.losses = await count_losses(database, config)
-    if size.missing_files:
-        text = "uploads whose files are not in the media folder. Fetch any that are in S3 first"
-        found.losses.append(Loss(MISSING_FILES, size.missing_files, text))
-    if unknown := await _unknown_tables(database):
-        text = f"tables that Cairn does not know, whose rows are dropped: {', '.join(unknown)}"
-        found.losses.append(Loss(UNKNOWN_TABLES, len(unknown), text))
+    found.losses += _files_lost(size.missing_files)
     found.is_running = await is_synapse_running(database, config)
     found.events, found.accounts = size.events, size.accounts
     found.files, found.file_bytes = size.files, size.file_bytes
@@ -100,15 +92,23 @@ async def _wrong_schema(database: Database) -> str | None:
     return f"Synapse's schema is {version}, and Cairn reads only {TESTED_SCHEMA}. Upgrade {remedy}."
 
 
-async def _blockers(database: Database, config: SynapseConfig) -> list[str]:
+async def changing_blockers(database: Database) -> list[str]:
+    """Those that a running Synapse can gain."""
+    if wrong_schema := await _wrong_schema(database):
+        return [wrong_schema]
     blockers = []
     if updates := await database.value("SELECT count(*) FROM background_updates"):
         blockers.append(f"Synapse has {updates} background updates left. Run it until they end.")
-    if partial := await database.column(_PARTIAL_JOINS):
+    if partial := await database.column(PARTIAL_JOINS):
         blockers.append(
             f"Synapse is still fetching the members of {', '.join(partial)}. "
             "Run it until it has them, or else have its own members leave."
         )
+    return blockers
+
+
+async def _blockers(database: Database, config: SynapseConfig) -> list[str]:
+    blockers = await changing_blockers(database)
     if config.setting("matrix_authentication_service", "enabled") or config.setting(
         "experimental_features", "msc3861", "enabled"
     ):
@@ -145,13 +145,13 @@ async def _wrong_key(database: Database, config: SynapseConfig) -> str | None:
     return None
 
 
-async def _unknown_tables(database: Database) -> list[str]:
-    """Those with rows, such as a module's."""
-    tables = await database.column(
-        "SELECT tablename FROM pg_tables WHERE schemaname = ANY(current_schemas(false))"
-    )
-    return [
-        table
-        for table in sorted(set(tables) - KNOWN_TABLES - {SEAL_TABLE})
-        if await database.rows(f"SELECT 1 FROM {Identifier(table).as_string()} LIMIT 1")
-    ]
+async def missing_files(database: Database, config: SynapseConfig) -> list[Loss]:
+    count, query = 0, f"SELECT media_id FROM {UPLOADED_FILES} AND media_length IS NOT NULL"
+    async for rows in database.pages(query):
+        count += sum(find_upload(config, media_id) is None for (media_id,) in rows)
+    return _files_lost(count)
+
+
+def _files_lost(count: int) -> list[Loss]:
+    text = "uploads whose files are not in the media folder. Fetch any that are in S3 first"
+    return [Loss(MISSING_FILES, count, text)] if count else []

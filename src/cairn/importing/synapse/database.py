@@ -1,9 +1,8 @@
-"""The connection to Synapse's PostgreSQL. No transaction outlasts a statement, and only the fence
-may write."""
+"""The connection to Synapse's PostgreSQL. It is read-only, but for the move's own objects."""
 
 import itertools
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Callable
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from typing import Any
 
 import psycopg
@@ -23,8 +22,19 @@ def server_in(column: str) -> str:
     return f"substr({column}, strpos({column}, ':') + 1)"
 
 
+def among(column: str) -> str:
+    """SQL for whether a column's text is in the list `only`, for which None means any."""
+    return f"(%(only)s::text[] IS NULL OR {column} = ANY(%(only)s::text[]))"
+
+
 class Database:
-    def __init__(self, connection: psycopg.AsyncConnection[SqlRow]) -> None:
+    def __init__(
+        self,
+        connection: psycopg.AsyncConnection[SqlRow],
+        another: Callable[[], AbstractAsyncContextManager["Database"]],
+    ) -> None:
+        self.another = another
+        """Opens a second connection."""
         self._connection = connection
         self._cursors = itertools.count()
 
@@ -55,6 +65,16 @@ class Database:
             await self.rows("SET LOCAL synchronous_commit = on")
             yield
 
+    @asynccontextmanager
+    async def snapshot(self) -> AsyncIterator[None]:
+        """All reads see one moment. A crash may undo the writes, even after the end."""
+        async with self._connection.transaction():
+            await self.rows(
+                """SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ WRITE;
+                SET LOCAL synchronous_commit = off"""
+            )
+            yield
+
 
 @asynccontextmanager
 async def connect_database(config: SynapseConfig, url: str | None) -> AsyncIterator[Database]:
@@ -69,9 +89,10 @@ async def connect_database(config: SynapseConfig, url: str | None) -> AsyncItera
         async with connection:
             await connection.execute(
                 "SET default_transaction_read_only = on; SET client_encoding = 'UTF8';"
-                "SET jit = off; SET statement_timeout = 0; SET cursor_tuple_fraction = 1"
+                "SET jit = off; SET statement_timeout = 0; SET cursor_tuple_fraction = 1;"
+                "SET idle_in_transaction_session_timeout = 0"
             )
-            yield Database(connection)
+            yield Database(connection, lambda: connect_database(config, url))
     except psycopg.Error as error:
         raise SetupError(
             f"Synapse's database failed: {str(error).strip()}\n"

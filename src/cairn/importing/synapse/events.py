@@ -69,6 +69,13 @@ async def read_events(
     return [_source_event(row, server_name, latest_ms) for row in rows if row[2] in ROOM_VERSIONS]
 
 
+async def read_versions(database: Database, room_ids: list[str]) -> dict[str, str]:
+    """Rooms of unknown versions are left out."""
+    query = "SELECT room_id, coalesce(room_version, '1') FROM rooms WHERE room_id = ANY(%(ids)s)"
+    rows = await database.rows(query, ids=room_ids)
+    return {room_id: version for room_id, version in rows if version in ROOM_VERSIONS}
+
+
 def _source_event(row: SqlRow, server_name: str, latest_ms: int) -> SourceEvent:
     event_id, room_id, version, stream, depth, received_ms, json, metadata, group, *marks = row
     is_rejected, is_current, redacted_by, has_effect, is_hidden, is_extremity = marks

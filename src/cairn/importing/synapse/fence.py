@@ -1,16 +1,20 @@
-"""Keeping Synapse from running while it is copied, and for good once it has handed over.
+"""Keeping Synapse from writing: for a moment at a cutover, and for good once it has handed over.
 
-Synapse refuses a database whose `schema_compat_version` is beyond its own. The seal raises that,
-in one transaction with a row of ours. The decision is a compare-and-swap on that row, so of a
-cutover and an abort only one can succeed.
+A trigger on each of Synapse's tables takes a shared lock on an empty table of ours, the *permit*.
+The decision is one transaction that drops the permit. While that transaction is open it is the
+fence: Synapse's writes wait. If it commits they fail, and if it ends in any other way they go on.
+So no crash leaves Synapse fenced, and no decision follows a fence that was lifted in between.
 
-Synapse reads that version only as it starts. One that was paused or cut off from its database looks
-stopped, and reconnects later. So the seal also has every table refuse writes. It must be every one:
-if only events were refused, Synapse would acknowledge a peer's transaction and drop its events.
+The trigger must be on every table. If only events were refused, Synapse would acknowledge a peer's
+transaction and drop its events. Raising `schema_compat_version` also keeps Synapse from starting.
 """
 
 import secrets
+from contextlib import suppress
 from typing import NamedTuple
+
+import psycopg
+from psycopg.errors import LockNotAvailable
 
 from cairn.cluster.deployment.home import SetupError
 from cairn.importing.synapse.config import SynapseConfig
@@ -18,10 +22,25 @@ from cairn.importing.synapse.database import APPLICATION, Database
 from cairn.importing.synapse.tables import KNOWN_TABLES
 
 SEAL_TABLE = "cairn_move"
-_REFUSE_WRITE = "cairn_move_refuse_write"
+PERMIT_TABLE, CHANGES_TABLE = "cairn_move_permit_to_write", "cairn_move_changes"
+OUR_TABLES = frozenset((SEAL_TABLE, PERMIT_TABLE, CHANGES_TABLE))
 OUT_OF_REACH = 1_000_000
+LOCK_PATIENCE_S = 2
+"""Synapse's writes queue behind a lock that is waited for. Autovacuum gives way after a second."""
+LOCK_ATTEMPTS = 5
+FENCE_S = 7
+"""PostgreSQL ends a fence that has stood for so long."""
 _LOCK = int.from_bytes(b"cairn")
 HANDED_OVER_ALREADY = "This Synapse has handed over to a Cairn cluster, which is final."
+_LOCKED = "A long transaction, such as pg_dump's, holds a lock in Synapse's database. Try later."
+_OUR_TRIGGERS = f"pg_trigger WHERE starts_with(tgname, '{SEAL_TABLE}_')"
+_END_WRITES = f"""DROP TABLE IF EXISTS {PERMIT_TABLE};
+UPDATE schema_compat_version SET compat_version = compat_version + {OUT_OF_REACH}
+WHERE compat_version < {OUT_OF_REACH}"""
+_ALLOW_WRITES = f"""CREATE TABLE IF NOT EXISTS {PERMIT_TABLE} ();
+GRANT SELECT ON {PERMIT_TABLE} TO PUBLIC;
+UPDATE schema_compat_version SET compat_version = compat_version - {OUT_OF_REACH}
+WHERE compat_version > {OUT_OF_REACH}"""
 
 
 class Seal(NamedTuple):
@@ -32,8 +51,14 @@ class Seal(NamedTuple):
 
 async def exclude_other_commands(database: Database) -> None:
     """Until the connection ends."""
-    if not await database.value("SELECT pg_try_advisory_lock(%(lock)s)", lock=_LOCK):
+    if not await _try_briefly(database, f"SELECT pg_advisory_lock({_LOCK})"):
         raise SetupError("Another cairn move is at work on this Synapse. Stop it, or wait for it.")
+
+
+async def next_run(database: Database) -> int:
+    """A number above that of every earlier command. It waits for any fence that one has left."""
+    async with database.writing():
+        return int(await database.value(f"UPDATE {SEAL_TABLE} SET run = run + 1 RETURNING run"))
 
 
 async def is_synapse_running(database: Database, config: SynapseConfig) -> bool:
@@ -46,23 +71,51 @@ async def is_synapse_running(database: Database, config: SynapseConfig) -> bool:
     return bool(sessions)
 
 
+async def refuse_if_running(database: Database, config: SynapseConfig) -> None:
+    if await is_synapse_running(database, config):
+        raise SetupError(
+            "Synapse is running, or something else is connected to its database in its role. "
+            "Stop Synapse and all of its workers, or begin the move with --synapse-url."
+        )
+
+
 async def read_seal(database: Database) -> Seal | None:
     if not await database.value("SELECT to_regclass(%(table)s)", table=SEAL_TABLE):
         return None
     return Seal(*(await database.rows(f"SELECT attempt, is_handed_over FROM {SEAL_TABLE}"))[0])
 
 
-async def seal_synapse(database: Database, config: SynapseConfig) -> Seal:
-    """It replaces any earlier seal, whose cluster can then never take over."""
-    await refuse_if_running(database, config)
-    seal = Seal(secrets.token_hex(16), False)
+async def is_decided(database: Database, attempt: str) -> bool:
+    """It waits for the end of any fence, so a commit that is on its way cannot belie a no."""
+    query = f"SELECT is_handed_over FROM {SEAL_TABLE} WHERE attempt = %(it)s FOR UPDATE"
     async with database.writing():
-        await _remove_seal(database)
-        await database.rows(f"CREATE TABLE {SEAL_TABLE} (attempt text, is_handed_over boolean)")
-        await database.rows(f"GRANT SELECT ON {SEAL_TABLE} TO PUBLIC")
-        await database.rows(f"INSERT INTO {SEAL_TABLE} VALUES (%(it)s, false)", it=seal.attempt)
-        await _shift_version(database, OUT_OF_REACH)
-        await _forbid_writes(database)
+        return bool(await database.value(query, it=attempt))
+
+
+async def seal_synapse(database: Database) -> Seal:
+    """Synapse may still write. This replaces any earlier seal, whose cluster cannot take over."""
+    await unseal_synapse(database)
+    seal = Seal(secrets.token_hex(16), False)
+    await alter(
+        database,
+        f"""CREATE TABLE {SEAL_TABLE} (attempt text, is_handed_over boolean, run bigint);
+        GRANT SELECT ON {SEAL_TABLE} TO PUBLIC;
+        INSERT INTO {SEAL_TABLE} VALUES ('{seal.attempt}', false, 0); {_ALLOW_WRITES}""",
+    )
+    query = "SELECT name FROM unnest(%(names)s::text[]) name WHERE to_regclass(name) IS NOT NULL"
+    lock = f"LOCK TABLE {PERMIT_TABLE} IN ACCESS SHARE MODE;"
+    names = sorted(KNOWN_TABLES - {"schema_compat_version"})
+    for table in await database.column(query, names=names):
+        occasion = f"BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON {table}"
+        await add_trigger(database, "fence", occasion, lock)
+    return seal
+
+
+async def seal_stopped_synapse(database: Database, config: SynapseConfig) -> Seal:
+    """One that is only paused looks stopped. It can write nothing when it wakes."""
+    await refuse_if_running(database, config)
+    seal = await seal_synapse(database)
+    await alter(database, _END_WRITES)
     try:
         await refuse_if_running(database, config)  # It may have started just before the commit.
     except SetupError:
@@ -72,48 +125,81 @@ async def seal_synapse(database: Database, config: SynapseConfig) -> Seal:
 
 
 async def unseal_synapse(database: Database) -> None:
-    async with database.writing():
-        await _remove_seal(database)
-
-
-async def hand_over_synapse(database: Database, seal: Seal) -> None:
-    async with database.writing():
-        decision = f"UPDATE {SEAL_TABLE} SET is_handed_over = true WHERE attempt = %(it)s"
-        if not await database.rows(f"{decision} RETURNING 1", it=seal.attempt):
-            raise SetupError("The move was aborted.")
-
-
-async def _remove_seal(database: Database) -> None:
+    """The first transaction decides. The others each lock one table, as Synapse may be running."""
     if await read_seal(database) is None:
         return
-    if await database.value(f"DELETE FROM {SEAL_TABLE} RETURNING is_handed_over"):
-        raise SetupError(HANDED_OVER_ALREADY)
-    await database.rows(f"DROP TABLE {SEAL_TABLE}")
-    await database.rows(f"DROP FUNCTION {_REFUSE_WRITE} CASCADE")
-    await _shift_version(database, -OUT_OF_REACH)
-
-
-async def _forbid_writes(database: Database) -> None:
-    await database.rows(
-        f"""CREATE FUNCTION {_REFUSE_WRITE}() RETURNS trigger LANGUAGE plpgsql
-        AS $$ BEGIN RAISE 'This database was sealed by cairn move'; END $$"""
+    async with database.writing():
+        if await database.value(f"UPDATE {SEAL_TABLE} SET attempt = '' RETURNING is_handed_over"):
+            raise SetupError(HANDED_OVER_ALREADY)
+        await database.rows(_ALLOW_WRITES)
+    removals = await database.column(
+        f"""SELECT concat('DROP TRIGGER ', tgname, ' ON ', tgrelid::regclass) FROM {_OUR_TRIGGERS}
+        UNION ALL SELECT concat('DROP FUNCTION ', oid::regproc) FROM pg_proc
+        WHERE starts_with(proname, '{SEAL_TABLE}_') ORDER BY 1 DESC"""
     )
-    query = "SELECT name FROM unnest(%(names)s::text[]) name WHERE to_regclass(name) IS NOT NULL"
-    for table in await database.column(query, names=sorted(KNOWN_TABLES)):
-        await database.rows(
-            f"""CREATE TRIGGER {_REFUSE_WRITE} BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE
-            ON {table} EXECUTE FUNCTION {_REFUSE_WRITE}()"""
+    for statement in (*removals, f"DROP TABLE IF EXISTS {', '.join(OUR_TABLES)}"):
+        await alter(database, statement)
+
+
+async def add_trigger(database: Database, name: str, occasion: str, body: str) -> None:
+    name = f"{SEAL_TABLE}_{name}"
+    await alter(
+        database,
+        f"""CREATE OR REPLACE FUNCTION {name}() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN {body} RETURN NULL; END $$;
+        CREATE TRIGGER {name} {occasion} EXECUTE FUNCTION {name}()""",
+    )
+
+
+async def count_triggers(database: Database) -> int:
+    """Those of ours that are in force."""
+    return int(await database.value(f"SELECT count(*) FROM {_OUR_TRIGGERS} AND tgenabled = 'O'"))
+
+
+async def alter(database: Database, statements: str) -> None:
+    """In one transaction, which holds up Synapse only briefly."""
+    for _ in range(LOCK_ATTEMPTS):
+        if await _try_briefly(database, statements):
+            return
+    raise SetupError(_LOCKED)
+
+
+async def _try_briefly(database: Database, statements: str) -> bool:
+    with suppress(LockNotAvailable):
+        async with database.writing():
+            await database.rows(f"SET LOCAL lock_timeout = '{LOCK_PATIENCE_S}s'; {statements}")
+        return True
+    return False
+
+
+class Fence:
+    """It needs a connection of its own."""
+
+    def __init__(self, database: Database, attempt: str) -> None:
+        self._database = database
+        self._attempt = attempt
+
+    async def put_up(self) -> None:
+        """Returns once every write that Synapse had begun has ended."""
+        rows = self._database.rows
+        await rows(
+            f"""BEGIN READ WRITE; SET LOCAL synchronous_commit = on;
+            SET LOCAL lock_timeout = '{LOCK_PATIENCE_S}s';
+            SET LOCAL idle_in_transaction_session_timeout = '{FENCE_S}s'"""
         )
+        decision = f"UPDATE {SEAL_TABLE} SET is_handed_over = true WHERE attempt = %(it)s"
+        try:
+            if not await rows(f"{decision} RETURNING 1", it=self._attempt):
+                raise SetupError("The move was aborted.")
+            await rows(_END_WRITES)
+        except LockNotAvailable as error:
+            raise SetupError(_LOCKED) from error
 
+    async def decide(self) -> None:
+        """Only `is_decided` tells the outcome."""
+        with suppress(psycopg.Error):
+            await self._database.rows("COMMIT")
 
-async def _shift_version(database: Database, by: int) -> None:
-    shift = "UPDATE schema_compat_version SET compat_version = compat_version + %(by)s"
-    await database.rows(shift, by=by)
-
-
-async def refuse_if_running(database: Database, config: SynapseConfig) -> None:
-    if await is_synapse_running(database, config):
-        raise SetupError(
-            "Synapse is running, or something else is connected to its database in its role. "
-            "Stop Synapse and all of its workers first."
-        )
+    async def lift(self) -> None:
+        with suppress(psycopg.Error):  # Without its connection there is no fence.
+            await self._database.rows("ROLLBACK")

@@ -10,19 +10,21 @@ from collections import defaultdict
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import pairwise
 
+from cairn.cluster.deployment.home import SetupError
 from cairn.importing.shard.model import Debt, Delta, Placement, Step
 from cairn.importing.synapse.copier import Copier
-from cairn.importing.synapse.events import SourceEvent, read_events
+from cairn.importing.synapse.events import SourceEvent, read_events, read_versions
 from cairn.importing.synapse.peers import read_debts
 from cairn.importing.synapse.room_feed import RoomFeed
-from cairn.importing.synapse.states import read_current_changes, read_deltas
+from cairn.importing.synapse.states import PARTIAL_JOINS, read_current_changes, read_deltas
 from cairn.importing.writer import several_at_once
-from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.runtime.clock import now_ms
 
 WINDOW_EVENTS = 2000
 END_OF_STREAM = 2**62
+WHOLE_STREAM = -END_OF_STREAM, END_OF_STREAM
 
 
 @dataclass(slots=True)
@@ -36,6 +38,7 @@ class _RoomPart:
 class _Window:
     through: int
     rooms: dict[str, _RoomPart]
+    versions: dict[str, str]
     becoming_current: set[str]
     deltas: dict[int, Delta]
     arrived_ms: int
@@ -46,14 +49,20 @@ class HistoryCopy:
     def __init__(self, copier: Copier) -> None:
         self._copier = copier
         self._database = copier.database
-        self._versions: dict[str, str] = {}
+        self._first, self._last = WHOLE_STREAM
         self._backfilled_to: dict[str, int] = {}
         """For rooms with backfilled events that may be still to copy: the greatest depth."""
         self._debts: list[tuple[str, Debt]] = []
 
-    async def run(self, after: int) -> AsyncIterator[tuple[int, int]]:
-        """Yields each position up to which all is copied, and how many events that added."""
-        await self._prepare()
+    async def run(
+        self, after: int, bounds: tuple[int, int], owed_from: int
+    ) -> AsyncIterator[tuple[int, int]]:
+        """Yields each position up to which all is copied, and how many events that added.
+
+        `bounds` are the lowest and the highest position to copy.
+        """
+        self._first, self._last = bounds
+        await self._prepare(owed_from)
         window = await self._read(after)
         while window is not None:
             reading = asyncio.create_task(self._read(window.through))
@@ -65,22 +74,34 @@ class HistoryCopy:
             done, window = window, await reading
             yield done.through, sum(len(room.events) for room in done.rooms.values())
 
-    async def _prepare(self) -> None:
+    async def copy_positions(self, positions: list[int], but_rooms: set[str]) -> None:
+        """These rising positions, for a copy that follows. Rooms pass over what they have had."""
+        after = positions[0] - 1
+        for position, following in pairwise([*positions, END_OF_STREAM]):
+            if following > after + WINDOW_EVENTS:
+                window = await self._read_between(after, position, now_ms())
+                await several_at_once(window.rooms.keys() - but_rooms, partial(self._write, window))
+                after = following - 1
+
+    async def _prepare(self, owed_from: int) -> None:
         rows = self._database.rows
-        versions = await rows("SELECT room_id, coalesce(room_version, '1') FROM rooms")
-        self._versions = {room: version for room, version in versions if version in ROOM_VERSIONS}
+        if joining := await rows(
+            f"""SELECT room_id FROM local_current_membership WHERE room_id IN ({PARTIAL_JOINS})
+            AND membership = 'join' AND event_stream_ordering <= %(last)s""",
+            last=self._last,
+        ):
+            raise SetupError(f"Synapse is still joining {joining[0][0]}. Run this command again.")
         depths = await rows(
             """SELECT room_id, max(topological_ordering) FROM events
             WHERE stream_ordering < 0 AND NOT outlier GROUP BY 1"""
         )
         self._backfilled_to = {row[0]: row[1] for row in depths}
-        self._debts = await read_debts(self._copier)
+        self._debts = await read_debts(self._copier, owed_from)
 
     async def _read(self, after: int) -> _Window | None:
-        if after == END_OF_STREAM:
+        if after >= self._last:
             return None
-        database, rooms = self._database, defaultdict[str, _RoomPart](_RoomPart)
-        [(count, last, arrived_ms)] = await database.rows(
+        [(count, last, arrived_ms)] = await self._database.rows(
             """SELECT count(*), max(stream_ordering), min(received_ts) FROM (
                 SELECT * FROM events WHERE stream_ordering > %(after)s
                 ORDER BY stream_ordering LIMIT %(limit)s) next""",
@@ -88,6 +109,10 @@ class HistoryCopy:
             limit=WINDOW_EVENTS,
         )
         through = last if count == WINDOW_EVENTS else END_OF_STREAM
+        return await self._read_between(after, min(through, self._last), arrived_ms or 0)
+
+    async def _read_between(self, after: int, through: int, arrived_ms: int) -> _Window:
+        database, rooms = self._database, defaultdict[str, _RoomPart](_RoomPart)
         events = await read_events(
             database,
             self._copier.config.server_name,
@@ -106,16 +131,22 @@ class HistoryCopy:
             rooms[room_id].steps.append(debt)
         groups = {each.copy.group for each in events if each.copy and each.copy.group}
         busiest_first = sorted(rooms.items(), key=lambda item: -len(item[1].events))
+        versions = await read_versions(database, list(rooms))
+        times_ms = (each.copy.received_ms for each in events if each.copy)
         return _Window(
             through,
-            {room_id: part for room_id, part in busiest_first if room_id in self._versions},
+            {room_id: part for room_id, part in busiest_first if room_id in versions},
+            versions,
             becoming_current,
             await read_deltas(database, groups),
-            min(arrived_ms or 0, now_ms()),
+            min(arrived_ms, now_ms(), *times_ms),
         )
 
     async def _write(self, window: _Window, room_id: str) -> None:
-        part, feed = window.rooms[room_id], RoomFeed(self._copier, room_id, self._versions[room_id])
+        part, feed = (
+            window.rooms[room_id],
+            RoomFeed(self._copier, room_id, window.versions[room_id]),
+        )
         copies = await feed.placeable(part.events)
         placements = (
             Placement(copy.stream, copy, copy.event.event_id in window.becoming_current)
@@ -128,7 +159,7 @@ class HistoryCopy:
         deepest = max(copy.event.depth for copy in copies) - 1
         if deepest >= self._backfilled_to[room_id]:
             deepest = self._backfilled_to.pop(room_id)
-        await feed.send_with_history(steps, window.deltas, window.arrived_ms, deepest)
+        await feed.send_with_history(steps, window.deltas, window.arrived_ms, deepest, self._first)
 
 
 def _stream_of(debt: tuple[str, Debt]) -> int:

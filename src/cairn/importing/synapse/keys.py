@@ -12,9 +12,11 @@ from cairn.importing.shard.accounts import (
     copy_inbox,
     copy_room_keys,
     copy_trusted_keys,
+    drop_devices,
+    drop_messages,
 )
 from cairn.importing.synapse.copier import Copier
-from cairn.importing.synapse.database import SqlRow
+from cairn.importing.synapse.database import SqlRow, among
 from cairn.importing.synapse.stored_json import clean_json, read_json
 from cairn.importing.writer import in_batches
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
@@ -22,7 +24,7 @@ from cairn.protocol.signing import signed_bytes, with_signature
 from cairn.runtime.clock import now_ms
 from cairn.services.accounts.tokens import hash_token
 
-_DEVICES = """
+_DEVICES = f"""
 SELECT device_id, display_name, coalesce(last_seen, 0), coalesce(ip, ''), key_json,
     ARRAY(SELECT ARRAY[algorithm || ':' || key_id, k.key_json] FROM e2e_one_time_keys_json k
         WHERE (k.user_id, k.device_id) = (d.user_id, d.device_id) ORDER BY ts_added_ms, key_id),
@@ -37,7 +39,7 @@ SELECT device_id, display_name, coalesce(last_seen, 0), coalesce(ip, ''), key_js
         WHERE (a.user_id, a.device_id) = (d.user_id, d.device_id) AND a.puppets_user_id IS NULL
         ORDER BY a.id DESC)
 FROM devices d LEFT JOIN e2e_device_keys_json USING (user_id, device_id)
-WHERE user_id = %(user)s AND hidden IS NOT TRUE"""
+WHERE user_id = %(user)s AND hidden IS NOT TRUE AND {among("device_id")}"""
 
 _NEWEST_KEYS = """SELECT DISTINCT ON (keytype) keytype, keydata FROM e2e_cross_signing_keys
 WHERE user_id = %(user)s ORDER BY keytype, stream_id DESC"""
@@ -48,6 +50,17 @@ FROM e2e_cross_signing_signatures s, LATERAL (
     SELECT keydata FROM e2e_cross_signing_keys WHERE user_id = target_user_id
     AND keytype = 'master' ORDER BY stream_id DESC LIMIT 1) newest
 WHERE s.user_id = %(user)s AND target_user_id <> s.user_id"""
+
+_INBOX = """SELECT device_id, stream_id, message_json FROM device_inbox
+JOIN devices USING (user_id, device_id) WHERE user_id = %(user)s AND hidden IS NOT TRUE"""
+
+_ROOM_KEYS = """SELECT version, room_id, session_id, coalesce(first_message_index, 0),
+    coalesce(forwarded_count, 0), is_verified IS TRUE, session_data FROM """
+_OWN_ROOM_KEYS = "(SELECT * FROM e2e_room_keys WHERE user_id = %(user)s) own"
+_CHANGED_ROOM_KEYS = f"""(
+    SELECT (key->>0)::bigint, key->>1, key->>2 FROM unnest(%(only)s::text[]::json[]) key
+) changed(version, room_id, session_id)
+LEFT JOIN {_OWN_ROOM_KEYS} USING (version, room_id, session_id)"""
 
 
 class KeyCopy:
@@ -71,38 +84,48 @@ class KeyCopy:
         keys = {usage: read_json(text) for usage, text in rows}
         return {usage: self._signed(key, _public_half(key)) for usage, key in keys.items()}
 
-    async def copy_all(self, is_barred: bool) -> None:
-        user_id, pages, write = self._user_id, self._database.pages, self._writer.write
-        async for rows in pages(_DEVICES, user=user_id, now=now_ms()):
+    async def copy_devices(self, is_barred: bool, only: list[str] | None) -> None:
+        gone = set(only or ())
+        pages = self._database.pages(_DEVICES, user=self._user_id, now=now_ms(), only=only)
+        async for rows in pages:
+            gone -= {row[0] for row in rows}
             for devices in in_batches(self._device(row, is_barred) for row in rows):
-                await write(copy_devices, user_id, devices)
-        inbox = """SELECT device_id, stream_id, message_json FROM device_inbox
-        JOIN devices USING (user_id, device_id) WHERE user_id = %(user)s AND hidden IS NOT TRUE"""
-        async for rows in pages(inbox, user=user_id):
-            for messages in in_batches((name, at, clean_json(text)) for name, at, text in rows):
-                await write(copy_inbox, user_id, messages)
-        async for rows in pages(_TRUSTED, user=user_id):
-            for keys in in_batches(filter(None, map(self._trusted_key, rows))):
-                await write(copy_trusted_keys, user_id, keys)
-        versions = """SELECT version, algorithm, auth_data, coalesce(etag, 0), deleted <> 0
-        FROM e2e_room_keys_versions WHERE user_id = %(user)s"""
-        for version, algorithm, auth, etag, is_deleted in await self._database.rows(
-            versions, user=user_id
-        ):
-            backup = Backup(version, algorithm, clean_json(auth), etag=etag)
-            if not is_deleted:
-                await self._copy_room_keys(backup)
-            await write(copy_backup, user_id, backup, is_deleted)
+                await self._writer.write(copy_devices, self._user_id, devices)
+        for device_ids in in_batches(gone):
+            await self._writer.call(drop_devices, self._user_id, device_ids)
 
-    async def _copy_room_keys(self, backup: Backup) -> None:
-        query = """SELECT room_id, session_id, coalesce(first_message_index, 0),
-            coalesce(forwarded_count, 0), is_verified IS TRUE, session_data
-        FROM e2e_room_keys WHERE user_id = %(user)s AND version = %(version)s"""
-        async for rows in self._database.pages(query, user=self._user_id, version=backup.version):
-            for keys in in_batches(map(_room_key, rows)):
-                backup.count += len(keys)
-                backup.size += sum(key.size for key in keys)
-                await self._writer.write(copy_room_keys, self._user_id, backup.version, keys)
+    async def copy_inbox(self, only: list[tuple[str, int]] | None) -> None:
+        """`only` has devices and positions."""
+        gone, query = set(only or ()), _INBOX + " AND stream_id = ANY(%(positions)s)" * bool(only)
+        positions = [position for _, position in gone]
+        async for rows in self._database.pages(query, user=self._user_id, positions=positions):
+            gone -= {(name, at) for name, at, _ in rows}
+            for messages in in_batches((name, at, clean_json(text)) for name, at, text in rows):
+                await self._writer.write(copy_inbox, self._user_id, messages)
+        for delivered in in_batches(gone):
+            await self._writer.call(drop_messages, self._user_id, delivered)
+
+    async def copy_trusted_keys(self) -> None:
+        async for rows in self._database.pages(_TRUSTED, user=self._user_id):
+            for keys in in_batches(filter(None, map(self._trusted_key, rows))):
+                await self._writer.write(copy_trusted_keys, self._user_id, keys)
+
+    async def copy_backups(self, only: list[str] | None) -> None:
+        """`only` has JSON arrays of a version, a room and a session."""
+        user_id, write = self._user_id, self._writer.write
+        versions = await self._database.rows(
+            """SELECT version, algorithm, auth_data, coalesce(etag, 0), deleted <> 0
+            FROM e2e_room_keys_versions WHERE user_id = %(user)s""",
+            user=user_id,
+        )
+        for version, algorithm, auth, etag, is_deleted in versions:
+            backup = Backup(version, algorithm, clean_json(auth), etag=etag)
+            await write(copy_backup, user_id, backup, is_deleted)
+        query = _ROOM_KEYS + (_OWN_ROOM_KEYS if only is None else _CHANGED_ROOM_KEYS)
+        if versions:
+            async for rows in self._database.pages(query, user=user_id, only=only):
+                for keys in in_batches((row[0], _room_key(row[1:])) for row in rows):
+                    await write(copy_room_keys, user_id, keys)
 
     def _device(self, row: SqlRow, is_barred: bool) -> DeviceCopy:
         device_id, name, seen_ms, address, keys, one_time, fallbacks, tokens = row
@@ -147,6 +170,8 @@ def _public_half(key: JsonObject) -> str:
 
 def _room_key(row: SqlRow) -> RoomKey:
     room_id, session_id, first, forwarded, is_verified, text = row
+    if text is None:
+        return RoomKey(room_id, session_id, (False, 0, 0), b"")
     key = {
         "first_message_index": first,
         "forwarded_count": forwarded,

@@ -3,11 +3,14 @@
 from collections.abc import Callable
 
 from msgspec import Struct
+from psycopg.sql import Identifier
 
 from cairn.importing.synapse.accounts import IS_BARRED, accounts_expire
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.database import Database
+from cairn.importing.synapse.fence import OUR_TABLES
 from cairn.importing.synapse.push import USABLE_PUSHERS
+from cairn.importing.synapse.tables import KNOWN_TABLES
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.runtime.clock import now_ms
 
@@ -73,6 +76,10 @@ _IN_DATABASE = {
         ('purge_history', 'purge_room', 'shutdown_and_purge_room', 'redact_all_events')""",
         "purges and mass redactions that Synapse has not finished. They stay as they are",
     ),
+    "replicas": (
+        "pg_stat_replication WHERE coalesce(sync_state, '') NOT IN ('sync', 'quorum')",
+        "replicas of the database that may lag. One that is promoted could let Synapse run again",
+    ),
     "room-versions": (
         "rooms WHERE room_version <> ALL(%(versions)s)",
         "rooms of experimental versions, which are dropped",
@@ -121,6 +128,9 @@ async def count_losses(database: Database, config: SynapseConfig) -> list[Loss]:
             Loss(name, await database.value(f"SELECT count(*) FROM {rows}", **values), text)
         )
     losses += (Loss(name, count(config), text) for name, (count, text) in _IN_SETTINGS.items())
+    unknown = await _unknown_tables(database)
+    text = f"tables that Cairn does not know, whose rows are dropped: {', '.join(unknown)}"
+    losses.append(Loss(UNKNOWN_TABLES, len(unknown), text))
     return [loss for loss in losses if loss.count]
 
 
@@ -131,3 +141,15 @@ def damaged_rooms(left_out: dict[str, int]) -> list[Loss]:
         f"such as {', '.join(sorted(left_out)[:5])}. They are copied without those"
     )
     return [Loss(DAMAGED_ROOMS, len(left_out), text)] if left_out else []
+
+
+async def _unknown_tables(database: Database) -> list[str]:
+    """Those with rows, such as a module's."""
+    tables = await database.column(
+        "SELECT tablename FROM pg_tables WHERE schemaname = ANY(current_schemas(false))"
+    )
+    return [
+        table
+        for table in sorted(set(tables) - KNOWN_TABLES - OUR_TABLES)
+        if await database.rows(f"SELECT 1 FROM {Identifier(table).as_string()} LIMIT 1")
+    ]

@@ -15,14 +15,24 @@ from cairn.accounts.media.moderation import quarantine, quarantine_content
 from cairn.accounts.media.writing import Draft
 from cairn.cluster.budget.pacing import Lane
 from cairn.cluster.deployment.home import SetupError
-from cairn.importing.shard.media import begin_file, copy_chunk, copy_reservation
+from cairn.importing.shard.media import begin_file, copy_chunk, copy_reservation, drop_upload
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier, CopyPart
+from cairn.importing.writer import several_at_once
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import now_ms
 from cairn.services.media.transfer import CHUNK_BYTES, described
 
 UPLOADED_FILES = "local_media_repository WHERE url_cache IS NULL"
+QUARANTINE_KEYS = {
+    "local_media_repository": "concat(sha256, ' /', media_id)",
+    "remote_media_cache": "concat(sha256, ' ', media_origin, '/', media_id)",
+}
+_QUARANTINED = [
+    f"SELECT {key} FROM {table} WHERE quarantined_by IS NOT NULL"
+    for table, key in QUARANTINE_KEYS.items()
+]
+_SAME_CONTENT = " UNION ".join(f"{query} AND sha256 = %(digest)s" for query in _QUARANTINED)
 _MEDIA_ID = re.compile(r"[A-Za-z0-9_-]{5,255}")
 
 
@@ -35,15 +45,19 @@ def find_upload(config: SynapseConfig, media_id: str) -> Path | None:
     return None
 
 
-async def _copy_upload(copier: Copier, media_id: str) -> None:
+async def copy_upload(copier: Copier, media_id: str) -> None:
     config, writer = copier.config, copier.writer
-    [(kind, name, user_id, length, created_ms, is_public)] = await copier.database.rows(
+    rows = await copier.database.rows(
         f"""SELECT media_type, upload_name, user_id, media_length, coalesce(created_ts, 0),
             NOT authenticated FROM {UPLOADED_FILES} AND media_id = %(id)s""",
         id=media_id,
     )
     medium = f"{config.server_name}/{media_id}"
     index = shard_of_medium(medium, config.server_name, writer.cluster.shard_count)
+    if not rows:
+        await writer.call(drop_upload, index, medium, media_id)
+        return
+    [(kind, name, user_id, length, created_ms, is_public)] = rows
     # A file with no uploader would count as cached, and be evicted.
     file = described(kind, name, user_id or f"@:{config.server_name}")
     file.used_ms, file.is_public = created_ms, is_public
@@ -52,7 +66,7 @@ async def _copy_upload(copier: Copier, media_id: str) -> None:
             await writer.write(copy_reservation, index, medium, file.uploader, until_ms)
     elif path := find_upload(config, media_id):
         draft = Draft(media_id, medium, ORIGINAL, file, path.stat().st_size)
-        if await writer.cluster.call(begin_file, index, draft):
+        if await writer.call(begin_file, index, draft):
             await _copy_bytes(copier, index, draft, path)
 
 
@@ -74,24 +88,26 @@ async def _copy_bytes(copier: Copier, index: int, draft: Draft, path: Path) -> N
                 ) from refusal
 
 
-async def _copy_quarantine(copier: Copier, subject: str) -> None:
-    cluster, name = copier.writer.cluster, copier.config.server_name
+async def copy_quarantine(copier: Copier, subject: str) -> None:
+    """The subject is one of `QUARANTINE_KEYS`. Its quarantine may have been lifted."""
+    writer, database, name = copier.writer, copier.database, copier.config.server_name
     digest, _, medium = subject.partition(" ")
-    medium = name + medium if medium.startswith("/") else medium
-    index = shard_of_medium(medium, name, cluster.shard_count)
-    file = await copier.writer.write(quarantine, index, medium, True)
+    origin, _, media_id = medium.partition("/")
+    table = "remote_media_cache WHERE media_origin = %(origin)s" if origin else UPLOADED_FILES
+    query = f"SELECT quarantined_by FROM {table} AND media_id = %(id)s"
+    is_on = await database.value(query, origin=origin, id=media_id) is not None
+    medium = f"{origin or name}/{media_id}"
+    index = shard_of_medium(medium, name, writer.cluster.shard_count)
+    file = await writer.write(quarantine, index, medium, is_on)
     if content := file.digest if file else bytes.fromhex(digest):
-        await cluster.call_all(quarantine_content, [content], True)
+        is_on = is_on or bool(await database.rows(_SAME_CONTENT, digest=content.hex()))
+        await several_at_once(
+            range(writer.cluster.shard_count),
+            lambda each: writer.call(quarantine_content, each, [content], is_on),
+        )
 
 
 MEDIA_PARTS = (
-    CopyPart("uploads", f"SELECT media_id FROM {UPLOADED_FILES}", _copy_upload),
-    CopyPart(
-        "quarantined files",
-        f"""SELECT concat(sha256, ' /', media_id) FROM {UPLOADED_FILES}
-        AND quarantined_by IS NOT NULL
-        UNION SELECT concat(sha256, ' ', media_origin, '/', media_id) FROM remote_media_cache
-        WHERE quarantined_by IS NOT NULL""",
-        _copy_quarantine,
-    ),
+    CopyPart("uploads", f"SELECT media_id FROM {UPLOADED_FILES}", copy_upload),
+    CopyPart("quarantined files", " UNION ".join(_QUARANTINED), copy_quarantine),
 )

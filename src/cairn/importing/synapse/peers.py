@@ -1,6 +1,7 @@
 """Copying what Synapse knew of other servers: their keys, what it owed them, and what it had
 acknowledged but not yet handled."""
 
+from collections import defaultdict
 from contextlib import suppress
 
 from cairn.federation.key_store import Keys, PublicKey, merge_keys, read_keys, store_keys
@@ -8,9 +9,9 @@ from cairn.federation.send.shard.absences import write_off
 from cairn.federation.transactions import MAX_EDUS
 from cairn.importing.shard.accounts import copy_deliveries, owe_device_update
 from cairn.importing.shard.model import Debt
-from cairn.importing.shard.rooms import copy_staged_events, owed_rooms
+from cairn.importing.shard.rooms import copy_staged_events, owed_rooms, set_debts
 from cairn.importing.synapse.copier import Copier, CopyPart
-from cairn.importing.synapse.database import server_in
+from cairn.importing.synapse.database import Database, server_in
 from cairn.importing.synapse.stored_json import read_json
 from cairn.importing.writer import in_batches, several_at_once
 from cairn.protocol.canonical import decode_object, encode_canonical
@@ -23,13 +24,13 @@ from cairn.services.accounts.to_device import EDU_TYPE, delivery_name
 
 LAST_MOMENTS_MS = 600_000
 """Before the stop. Synapse may not have answered a transaction that it began to handle in them."""
+LAST_MESSAGES = 10_000
+"""Such a transaction's to-device messages are looked for among so many."""
 
 # A server is owed what follows its last success. All are owed what the sender had not reached.
 _OWED = f"""
 WITH recent AS (
-    SELECT coalesce(max(stream_ordering), 0) + 1 AS first FROM events
-    WHERE stream_ordering > 0 AND received_ts < (
-        SELECT received_ts - %(owed_for)s FROM events ORDER BY stream_ordering DESC LIMIT 1)
+    SELECT %(owed_from)s::bigint AS first
 ), behind AS (
     SELECT room_id, destination, coalesce(last_successful_stream_ordering, 0) + 1 AS first,
         stream_ordering AS last
@@ -55,6 +56,13 @@ WITH recent AS (
 )
 SELECT room_id, least(first, last), array_agg(destination) FROM owed GROUP BY 1, 2 ORDER BY 2"""
 
+# Several, as one that was placed late has a higher number here than those that follow it.
+_FIRST_MISSED = """
+SELECT ARRAY(SELECT event_id FROM events WHERE room_id = room AND stream_ordering >= first
+    AND NOT outlier ORDER BY stream_ordering LIMIT 10)
+FROM unnest(%(rooms)s::text[], %(streams)s::bigint[]) WITH ORDINALITY debts(room, first, place)
+ORDER BY place"""
+
 _UNCONVERTED = """device_lists_changes_in_room c WHERE NOT converted_to_destinations
 AND (c.stream_id, c.room_id) > (
     SELECT stream_id, room_id FROM device_lists_changes_converted_stream_position)"""
@@ -71,26 +79,57 @@ _LAST_RECEIVED = f"""device_federation_inbox
 WHERE received_ts > (SELECT max(received_ts) FROM device_federation_inbox) - {LAST_MOMENTS_MS}"""
 
 
-async def read_debts(copier: Copier) -> list[tuple[str, Debt]]:
+async def first_owed(database: Database) -> int:
+    """The position from which events are new enough to be owed."""
+    query = """SELECT coalesce(max(stream_ordering), 0) + 1 FROM events
+    WHERE stream_ordering > 0 AND received_ts < (
+        SELECT received_ts - %(owed_for)s FROM events ORDER BY stream_ordering DESC LIMIT 1)"""
+    return int(await database.value(query, owed_for=OWED_FOR_MS))
+
+
+async def read_debts(copier: Copier, owed_from: int) -> list[tuple[str, Debt]]:
     """Each with its room, in the order of the stream."""
-    values = {"owed_for": OWED_FOR_MS, "server": copier.config.server_name}
+    values = {"owed_from": owed_from, "server": copier.config.server_name}
     return [
         (room_id, Debt(first, list(filter(is_server_name, servers))))
         for room_id, first, servers in await copier.database.rows(_OWED, **values)
     ]
 
 
-async def _announce_debts(copier: Copier, _: str) -> None:
-    """Each server that a room owes events is marked as absent, so a sender catches it up."""
+async def copy_debts(copier: Copier, owed_from: int) -> None:
+    """They replace the debts that were copied with the events, to keep cuts from what is owed.
+
+    Each server that a room owes events is marked as absent, so a sender catches it up.
+    """
+    writer, debts = copier.writer, await read_debts(copier, owed_from)
+    missed: dict[str, dict[str, list[str]]] = {
+        room_id: {} for _, room_ids in await _owed_rooms(copier) for room_id in room_ids
+    }
+    starts = await copier.database.column(
+        _FIRST_MISSED,
+        rooms=[room_id for room_id, _ in debts],
+        streams=[debt.stream for _, debt in debts],
+    )
+    for (room_id, debt), event_ids in zip(debts, starts, strict=True):
+        for server in debt.servers:
+            missed.setdefault(room_id, {}).setdefault(server, []).extend(event_ids)
+    await several_at_once(missed, lambda room_id: writer.write(set_debts, room_id, missed[room_id]))
 
     async def mark(owed: tuple[str, list[str]]) -> None:
-        await copier.writer.write(write_off, owed[0], dict.fromkeys(owed[1]), [])
+        await writer.write(write_off, owed[0], dict.fromkeys(owed[1]), [])
 
-    for index in range(copier.writer.cluster.shard_count):
-        await several_at_once((await copier.writer.cluster.call(owed_rooms, index)).items(), mark)
+    await several_at_once(await _owed_rooms(copier), mark)
 
 
-async def _copy_server_keys(copier: Copier, server: str) -> None:
+async def _owed_rooms(copier: Copier) -> list[tuple[str, list[str]]]:
+    by_server = defaultdict[str, list[str]](list)
+    for owed in await copier.writer.cluster.call_all(owed_rooms):
+        for server, room_ids in owed.items():
+            by_server[server] += room_ids
+    return list(by_server.items())
+
+
+async def copy_server_keys(copier: Copier, server: str) -> None:
     rows = await copier.database.rows(
         """SELECT key_id, verify_key, coalesce(ts_valid_until_ms, 0) FROM server_signature_keys
         WHERE server_name = %(server)s AND verify_key IS NOT NULL""",
@@ -138,7 +177,9 @@ async def _copy_deliveries(copier: Copier, origin: str) -> None:
         ORDER BY received_ts DESC LIMIT {MAX_EDUS}""",
         origin=origin,
     )
-    query = "SELECT DISTINCT user_id FROM device_inbox WHERE strpos(message_json, %(end)s) > 0"
+    query = f"""SELECT DISTINCT user_id FROM (
+        SELECT * FROM device_inbox ORDER BY stream_id DESC LIMIT {LAST_MESSAGES}
+    ) newest WHERE strpos(message_json, %(end)s) > 0"""
     for user_id in await copier.database.column(query, end=f':{origin}"'):
         names = [delivery_name(origin, message_id, user_id) for message_id in message_ids]
         await copier.writer.write(copy_deliveries, user_id, origin, names)
@@ -157,14 +198,12 @@ async def _copy_staged_events(copier: Copier, room_id: str) -> None:
             await copier.writer.write(copy_staged_events, room_id, batch)
 
 
-PEER_PARTS = (
-    CopyPart("unsent events", "SELECT text 'all'", _announce_debts),
-    CopyPart(
-        "other servers' keys",
-        """SELECT server_name FROM server_keys_json
-        UNION SELECT server_name FROM server_signature_keys""",
-        _copy_server_keys,
-    ),
+SERVER_KEY_PART = CopyPart(
+    "other servers' keys",
+    "SELECT server_name FROM server_keys_json UNION SELECT server_name FROM server_signature_keys",
+    copy_server_keys,
+)
+QUEUE_PARTS = (
     CopyPart(
         "unsent to-device messages",
         "SELECT destination FROM device_federation_outbox",

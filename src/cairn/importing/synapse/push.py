@@ -1,12 +1,14 @@
 """Copying push rules and pushers."""
 
+from cairn.importing.shard.pushers import copy_pushers, start_pushers_at
 from cairn.importing.synapse.copier import Copier, CopyPart
 from cairn.importing.synapse.database import Database
 from cairn.importing.synapse.stored_json import read_json
+from cairn.importing.writer import several_at_once
 from cairn.protocol.canonical import JsonObject, encode_canonical
+from cairn.rooms.sync.catch_up import current_position
 from cairn.rooms.views.default_rules import MASTER, default_rules
-from cairn.services.push.notifier import token_for_now
-from cairn.services.push.pushers import MAX_PUSHERS, Pusher, add_pusher, claim_pushkey
+from cairn.services.push.pushers import MAX_PUSHERS, Pusher, claim_pushkey
 
 _KINDS = {1: "underride", 2: "sender", 3: "room", 4: "content", 5: "override"}
 """By priority class. A row of another class changes the actions of a predefined rule."""
@@ -57,7 +59,6 @@ def _own_rule(kind: str, path: str, conditions: list[JsonObject]) -> JsonObject:
 
 
 async def _copy_pushers(copier: Copier, user_id: str) -> None:
-    """Each starts at the end of the copied history, so no phone hears of that again."""
     rows = await copier.database.rows(
         f"""SELECT app_id, pushkey, device_id, ts / 1000, data, json_strip_nulls(json_build_object(
             'kind', kind, 'app_id', app_id, 'pushkey', pushkey, 'lang', lang,
@@ -66,13 +67,19 @@ async def _copy_pushers(copier: Copier, user_id: str) -> None:
         FROM {USABLE_PUSHERS} WHERE user_name = %(user)s ORDER BY id""",
         user=user_id,
     )
-    progress = await token_for_now(copier.writer.cluster, user_id)
+    pushers = []
     for app_id, pushkey, device_id, created_s, text, fields in rows:
         data = read_json(text or "{}")
         shown = encode_canonical(fields | {"data": data})
-        pusher = Pusher(app_id, pushkey, device_id, created_s, data.get("url", ""), shown)
+        pushers.append(Pusher(app_id, pushkey, device_id, created_s, data.get("url", ""), shown))
         await copier.writer.write(claim_pushkey, pushkey, app_id, user_id, True)
-        await copier.writer.write(add_pusher, user_id, pusher, progress)
+    await copier.writer.write(copy_pushers, user_id, pushers)
+
+
+async def start_pushers(copier: Copier) -> None:
+    """At the end of the copied history, so no phone hears of that again."""
+    now = await copier.writer.cluster.call_all(current_position)
+    await several_at_once(range(len(now)), lambda at: copier.writer.call(start_pushers_at, at, now))
 
 
 PUSHER_PART = CopyPart("pushers", "SELECT user_name FROM pushers", _copy_pushers)

@@ -26,6 +26,7 @@ from cairn.importing.synapse.states import deltas_behind, read_deltas, read_diff
 from cairn.importing.writer import in_batches
 
 _BACKFILLED = """e.room_id = %(room)s AND e.stream_ordering < 0 AND NOT e.outlier
+AND e.stream_ordering >= %(first)s
 AND (e.topological_ordering, e.stream_ordering) > (%(depth)s::bigint, %(stream)s::bigint)
 AND e.topological_ordering <= %(deepest)s ORDER BY e.topological_ordering, e.stream_ordering
 LIMIT %(limit)s"""
@@ -64,9 +65,12 @@ class RoomFeed:
                 await (self._supply_group(lack) if lack.group else self.supply(lack.event_ids))
 
     async def send_with_history(
-        self, steps: list[Step], deltas: dict[int, Delta], arrived_ms: int, deepest: int
+        self, steps: list[Step], deltas: dict[int, Delta], arrived_ms: int, deepest: int, first: int
     ) -> None:
-        """Like `send`, with the backfilled events up to a depth merged in among the live ones."""
+        """Like `send`, with the backfilled events up to a depth merged in among the live ones.
+
+        Those below the position `first` were fetched during the copy, and come late.
+        """
         database, room_id = self._copier.database, self.room[0]
         depth, stream = (await self._writer.cluster.call(room_cursor, room_id)).backfilled
         while page := await self._read(
@@ -75,6 +79,7 @@ class RoomFeed:
             depth=depth,
             stream=stream,
             deepest=deepest,
+            first=first,
             limit=ROWS_PER_PAGE,
         ):
             depth, stream = page[-1].depth, page[-1].stream

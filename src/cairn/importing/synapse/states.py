@@ -13,6 +13,9 @@ GENERATIONS = 3
 LONGEST_BATCH = 1000
 """Of the positions that Synapse fills in one transaction."""
 
+PARTIAL_JOINS = """SELECT room_id FROM partial_state_rooms p WHERE EXISTS (
+    SELECT FROM local_current_membership WHERE room_id = p.room_id AND membership = 'join')"""
+
 _DELTAS = """
 SELECT edge.state_group, edge.prev_state_group, s.type, s.state_key, s.event_id
 FROM state_group_edges edge LEFT JOIN LATERAL (

@@ -1,0 +1,266 @@
+"""Following a running Synapse. Triggers queue the keys of changed rows, which are read afresh.
+
+A change leaves the queue in the transaction whose snapshot it was copied from, and that commits
+after the shards have. So a crash only repeats work.
+"""
+
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+from cairn.importing.synapse import accounts, media, peers, push, rooms
+from cairn.importing.synapse.copier import Copier
+from cairn.importing.synapse.database import Database
+from cairn.importing.synapse.fence import CHANGES_TABLE, add_trigger, alter
+from cairn.importing.synapse.history import HistoryCopy
+from cairn.importing.synapse.states import PARTIAL_JOINS
+from cairn.importing.synapse.tables import HELD_TABLES
+from cairn.importing.writer import several_at_once
+
+CHANGES_PER_STEP = 5000
+
+CopyChanged = Callable[[Copier, str, list[str]], Awaitable[None]]
+"""Takes a subject's key, and the items of it that changed. The subject may be gone."""
+
+
+class Watch(NamedTuple):
+    table: str
+    key: str = "user_id"
+    item: str = "''"
+    occasion: str = "INSERT OR UPDATE OR DELETE"
+    condition: str = "true"
+
+
+class Followed(NamedTuple):
+    name: str
+    copy: CopyChanged
+    watches: list[Watch]
+
+
+def _whole(copy: Callable[[Copier, str], Awaitable[None]]) -> CopyChanged:
+    return lambda copier, key, _: copy(copier, key)
+
+
+def _each(tables: str, key: str = "user_id", item: str = "''") -> list[Watch]:
+    return [Watch(table, key, item) for table in tables.split()]
+
+
+def _changing(columns: str) -> str:
+    return f"INSERT OR DELETE OR UPDATE OF {columns}"
+
+
+_PLACING = "INSERT OR UPDATE OF outlier"
+_EVENTS = "events"
+_EVENT_WATCHES = [
+    Watch("events", "room_id", "stream_ordering", _PLACING, "stream_ordering > 0 AND NOT outlier"),
+    Watch("current_state_delta_stream", "room_id", "stream_id", "INSERT"),
+]
+_OF_ROOMS = [
+    Followed(
+        "late events",
+        rooms.copy_late_events,
+        [
+            Watch("events", "room_id", "event_id", "INSERT", "stream_ordering < 0 AND NOT outlier"),
+            Watch("events", "room_id", "event_id", "UPDATE OF outlier", "NOT outlier"),
+        ],
+    ),
+    Followed(
+        "state",
+        rooms.copy_state_keys,
+        _each("current_state_events", "room_id", "json_build_array(type, state_key)"),
+    ),
+    Followed(
+        "extremities", _whole(rooms.copy_extremities), _each("event_forward_extremities", "room_id")
+    ),
+    Followed("hidden", rooms.hide_senders, _each("room_ban_redactions", "room_id", "user_id")),
+    Followed(
+        "receipts", rooms.copy_receipts_of, _each("receipts_linearized", "room_id", "user_id")
+    ),
+    Followed(
+        "transactions",
+        rooms.copy_transactions_of,
+        [Watch("event_txn_id_device_id", "room_id", "event_id", "INSERT")],
+    ),
+]
+_MEMBERSHIPS = Followed(
+    "memberships",
+    accounts.copy_memberships_in,
+    [
+        Watch("local_current_membership", "room_id", "user_id"),
+        Watch("room_memberships", "room_id", "user_id", "UPDATE OF forgotten"),
+    ],
+)
+_OTHERS = [
+    Followed(
+        "accounts",
+        _whole(accounts.copy_user),
+        [
+            Watch("users", "name"),
+            *_each("erased_users users_pending_deactivation account_validity"),
+        ],
+    ),
+    Followed(
+        "identities",
+        _whole(accounts.copy_identity),
+        [
+            Watch("profiles", "full_user_id"),
+            Watch("delayed_events", "user_localpart"),
+            *_each("device_lists_stream e2e_cross_signing_keys e2e_cross_signing_signatures"),
+            *(Watch(table) for table in HELD_TABLES if table != "delayed_events"),
+        ],
+    ),
+    Followed(
+        "devices",
+        accounts.copy_changed_devices,
+        [
+            Watch("devices", item="device_id"),
+            Watch("e2e_cross_signing_signatures", item="target_device_id"),
+            *_each("access_tokens refresh_tokens e2e_device_keys_json", item="device_id"),
+            *_each("e2e_one_time_keys_json e2e_fallback_keys_json", item="device_id"),
+        ],
+    ),
+    Followed(
+        "inboxes",
+        accounts.copy_changed_messages,
+        _each("device_inbox", item="json_build_array(device_id, stream_id)"),
+    ),
+    Followed(
+        "backups",
+        accounts.copy_changed_backups,
+        [
+            Watch("e2e_room_keys_versions"),
+            Watch("e2e_room_keys", item="json_build_array(version, room_id, session_id)"),
+        ],
+    ),
+    Followed(
+        "settings",
+        accounts.copy_changed_settings,
+        [
+            Watch("account_data"),
+            Watch("user_filters", "full_user_id"),
+            *_each("push_rules push_rules_enable", "user_name"),
+            *_each("room_account_data room_tags room_tags_revisions", item="room_id"),
+        ],
+    ),
+    Followed(
+        "pushers",
+        _whole(push.PUSHER_PART.copy),
+        [
+            Watch("pushers", "user_name", occasion=_changing("ts, data, enabled, device_id")),
+            Watch("devices", occasion="DELETE"),
+            Watch("users", "name"),
+            Watch("users_pending_deactivation"),
+        ],
+    ),
+    Followed("tokens", _whole(accounts.copy_token), _each("registration_tokens", "token")),
+    Followed("aliases", _whole(rooms.copy_alias), _each("room_aliases", "room_alias")),
+    Followed("listings", _whole(rooms.copy_listing), _each("rooms", "room_id")),
+    Followed("blocks", _whole(rooms.copy_block), _each("blocked_rooms", "room_id")),
+    Followed(
+        "reports",
+        _whole(rooms.copy_reports),
+        _each("event_reports room_reports user_reports", "'all'"),
+    ),
+    Followed(
+        "keys",
+        _whole(peers.copy_server_keys),
+        _each("server_keys_json server_signature_keys", "server_name"),
+    ),
+    Followed(
+        "uploads",
+        _whole(media.copy_upload),
+        [Watch("local_media_repository", "media_id", occasion=_changing("media_length"))],
+    ),
+    Followed(
+        "quarantine",
+        _whole(media.copy_quarantine),
+        [
+            Watch(table, key, "''", _changing("quarantined_by"), "quarantined_by IS NOT NULL")
+            for table, key in media.QUARANTINE_KEYS.items()
+        ],
+    ),
+]
+WATCHES = {_EVENTS: _EVENT_WATCHES} | {
+    each.name: each.watches for each in (*_OF_ROOMS, _MEMBERSHIPS, *_OTHERS)
+}
+
+# Synapse rewrites a room's states and verdicts when a partial join completes. Till then it waits.
+_DUE = f"{CHANGES_TABLE} WHERE part = %(part)s AND key NOT IN ({PARTIAL_JOINS})"
+_TAKE = f"""DELETE FROM {CHANGES_TABLE}
+WHERE ctid = ANY(ARRAY(SELECT ctid FROM {_DUE} LIMIT %(limit)s)) RETURNING key, item"""
+_EXPIRED = f"""INSERT INTO {CHANGES_TABLE}
+SELECT 'accounts', user_id, '' FROM account_validity
+WHERE expiration_ts_ms BETWEEN %(since)s AND %(now)s
+UNION SELECT 'devices', user_id, device_id FROM refresh_tokens
+WHERE least(expiry_ts, ultimate_session_expiry_ts) BETWEEN %(since)s AND %(now)s"""
+
+
+async def watch_changes(database: Database) -> None:
+    """Purges are refused from now on, as a copied event cannot be taken back."""
+    await alter(
+        database,
+        f"""CREATE TABLE {CHANGES_TABLE} (part text, key text, item text);
+        CREATE INDEX ON {CHANGES_TABLE} (part); GRANT INSERT ON {CHANGES_TABLE} TO PUBLIC""",
+    )
+    refusal = "RAISE 'Nothing can be purged while cairn move copies this database';"
+    await add_trigger(database, "no_purge", "BEFORE DELETE ON events FOR EACH ROW", refusal)
+    watches = [(part, watch) for part, some in WATCHES.items() for watch in some]
+    for number, (part, (table, key, item, occasion, condition)) in enumerate(watches):
+        body = "".join(
+            f"""IF TG_OP <> '{without}' THEN INSERT INTO {CHANGES_TABLE}
+            SELECT '{part}', {key}, coalesce(({item})::text, '') FROM (SELECT {row}.*) changed
+            WHERE {key} IS NOT NULL AND {condition}; END IF;"""
+            for row, without in (("OLD", "INSERT"), ("NEW", "DELETE"))
+        )
+        when = f"AFTER {occasion} ON {table} FOR EACH ROW"
+        await add_trigger(database, f"watch_{number}", when, body)
+
+
+async def queue_expiries(database: Database, since_ms: int, now_ms: int) -> None:
+    """Accounts and refresh tokens end with no write for a trigger to see."""
+    async with database.writing():
+        await database.rows(_EXPIRED, since=since_ms, now=now_ms)
+
+
+async def count_changes(database: Database) -> int:
+    return int(await database.value(f"SELECT count(*) FROM {CHANGES_TABLE}"))
+
+
+async def copy_changes(copier: Copier) -> int:
+    """At least all that were committed before the call. Gives their number."""
+    async with copier.database.snapshot():
+        total = await follow_rooms(copier)
+    for part in _OTHERS:
+        count = CHANGES_PER_STEP
+        while count == CHANGES_PER_STEP:
+            async with copier.database.snapshot():
+                total += (count := await _copy_some(copier, part))
+    if total > CHANGES_PER_STEP:  # Or the next round would pass over all the deleted rows.
+        await copier.database.rows(f"VACUUM (TRUNCATE false, SKIP_LOCKED) {CHANGES_TABLE}")
+    return total
+
+
+async def follow_rooms(copier: Copier) -> int:
+    """In the caller's snapshot, so that no receipt or state names an event that is not copied."""
+    database, history, total = copier.database, HistoryCopy(copier), 0
+    waiting = set(await database.column(PARTIAL_JOINS))
+    query = f"SELECT DISTINCT item::bigint FROM {_DUE} ORDER BY 1"
+    async for rows in database.pages(query, part=_EVENTS):
+        await history.copy_positions([position for (position,) in rows], waiting)
+        total += len(rows)
+    await database.rows(f"DELETE FROM {_DUE}", part=_EVENTS)
+    for part in (*_OF_ROOMS, _MEMBERSHIPS):
+        if part is _MEMBERSHIPS:
+            await copier.writer.await_posts()
+        while count := await _copy_some(copier, part):
+            total += count
+    return total
+
+
+async def _copy_some(copier: Copier, part: Followed) -> int:
+    changed = defaultdict[str, set[str]](set)
+    rows = await copier.database.rows(_TAKE, part=part.name, limit=CHANGES_PER_STEP)
+    for key, item in rows:
+        changed[key].add(item)
+    await several_at_once(changed, lambda key: part.copy(copier, key, sorted(changed[key])))
+    return len(rows)
