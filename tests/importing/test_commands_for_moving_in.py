@@ -103,8 +103,8 @@ def test_only_one_server_can_run_and_an_abort_leaves_synapse_as_it_was(world):
     first, second = (synapse.standby(name=name, takes_ports=False) for name in ("first", "second"))
     synapse.await_no_rows("background_updates")
     assert "Synapse is running" in refusal(first, "start", *source)
-    assert "still answers" in refusal(first, "start", *source, "--synapse-url", synapse.client_url)
     synapse.retire()
+    assert "not answer" in refusal(first, "start", *source, "--synapse-url", synapse.client_url)
     assert "has begun" in refusal(first, "cutover", *source)
 
     before = everything_in(synapse), routines_in(synapse)

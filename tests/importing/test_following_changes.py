@@ -104,7 +104,7 @@ def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
             [ada.ok("GET", path) for path in (block, f"{ADMIN}/registration_tokens")],
             [bob.ok("GET", f"/rooms/{q(room)}/event/{q(e)}")["content"] for e in (regret, spam)],
             ada.ok("GET", f"{ADMIN}/event_reports")["event_reports"],
-            list(ada.devices_of(bob)),
+            list(ada.devices_of(bob.id)),
             (section(whole, "leave", other), kinds(whole["to_device"])),
             (download(deleted)[0], download(pardoned), download(large) == (200, bytes(3 << 20))),
         )

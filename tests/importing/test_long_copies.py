@@ -4,6 +4,7 @@ import signal
 import threading
 
 from tests.importing.generated_history import GeneratedHistory
+from tests.importing.test_one_signer import Talker
 from tests.move.moving_rig import tracebacks
 from tests.rigs.basics import outcome_of, q, until
 from tests.rigs.members import Member
@@ -32,7 +33,7 @@ def test_a_database_of_seven_times_the_budget_never_exceeds_it(world):
     synapse, ada, rooms = synapse_with_history(world, 3, 7000, body_bytes, **shape)
     assert sum(len(room.messages) for room in rooms) * body_bytes > budget_bytes
     assert synapse.sql("SELECT pg_database_size('postgres')")[0][0] > 7 * budget_bytes
-    cairn = synapse.standby("--budget", budget_bytes)
+    cairn = ada.server = synapse.start().standby("--budget", budget_bytes, takes_ports=False)
     days = cairn.json("move", "check", "--from-synapse", synapse.config_file)["days_of_history"]
     sizes, is_done = [], threading.Event()
 
@@ -42,7 +43,15 @@ def test_a_database_of_seven_times_the_budget_never_exceeds_it(world):
 
     threading.Thread(target=watch, daemon=True).start()
     world.cleanups.callback(is_done.set)
-    cairn.must("move", "start", "--from-synapse", synapse.config_file, timeout=500)
+    cairn.must(
+        "move",
+        "start",
+        "--from-synapse",
+        synapse.config_file,
+        "--synapse-url",
+        synapse.client_url,
+        timeout=500,
+    )
     cairn.must("move", "cutover")
     assert budget_bytes / 3 < max(sizes) <= budget_bytes
 
@@ -63,8 +72,10 @@ def test_a_database_of_seven_times_the_budget_never_exceeds_it(world):
 
 def test_the_copy_resumes_after_its_command_its_nodes_or_postgres_are_killed(world):
     synapse, ada, rooms = synapse_with_history(world, 6, 11_000, 50)
-    cairn = synapse.standby("--nodes", 3, "--budget", "5GB")
+    cairn = ada.server = synapse.start().standby("--nodes", 3, "--budget", "5GB", takes_ports=False)
     start = "move", "start", "--from-synapse", synapse.config_file
+    start += "--synapse-url", synapse.client_url
+    talker = Talker(world, bob := Member(synapse, "bob"), bob.room())
 
     def copied():
         return cairn.json("move", "status", "--from-synapse", synapse.config_file)["copied_events"]
@@ -95,7 +106,10 @@ def test_the_copy_resumes_after_its_command_its_nodes_or_postgres_are_killed(wor
     cairn.kill(cairn.nodes()[0])
     code, said = outcome_of(command, 170)
     assert code == 0, said
+    talker.stop()
     cairn.must("move", "cutover")
+    bob.server = cairn
+    assert talker.is_heard_once_by(bob)
     for room in rooms:
         assert ada.state_ids(room.id) == room.state
         history = ada.history(room.id)

@@ -18,7 +18,7 @@ from tests.rigs.basics import outcome_of, q, until
 from tests.rigs.members import Member, text
 from tests.rigs.moving_in import OldServer
 from tests.rigs.servers import environment, kill_group
-from tests.rigs.web import call
+from tests.rigs.web import call, raw
 
 PAUSING = """
 import os, signal
@@ -93,7 +93,7 @@ def test_a_rehearsal_and_a_cutover_fail_no_request_of_a_member_or_a_peer(world):
     ada.server = cairn = synapse.begin_live_move()
     synapse.gate.target, began = cairn.port, time.time()
     talkers = [Talker(world, member, room_id) for member in (ada, pat)]
-    assert call(cairn.port, "GET", "/ready")[0] == 200
+    assert raw(cairn.port, "GET", "/ready", None, {})[0] == 200
     assert call(cairn.port, "GET", "/_matrix/../_synapse/metrics")[1]["errcode"] == "M_UNRECOGNIZED"
 
     made = [room_id]

@@ -8,7 +8,7 @@ from sim.remote.federation import Federation
 from sim.target import Target
 from tests.move.moving_rig import tracebacks
 from tests.rigs.members import PASSWORD, text
-from tests.rigs.moving_in import OldServer
+from tests.rigs.moving_in import OldServer, both_ways
 from tests.rigs.waiting import eventually
 
 
@@ -20,7 +20,8 @@ def edus(server, kind):
     return [edu["content"] for edu in server.edus if edu["edu_type"] == kind]
 
 
-async def test_what_was_owed_or_acknowledged_arrives_after_the_cutover(world):
+@both_ways
+async def test_what_was_owed_or_acknowledged_arrives_after_the_cutover(world, way):
     synapse = await asyncio.to_thread(OldServer(world).start)
     target = Target.of(synapse)
     ada = await Client(target).register("ada", PASSWORD)
@@ -35,6 +36,7 @@ async def test_what_was_owed_or_acknowledged_arrives_after_the_cutover(world):
             """destinations WHERE last_successful_stream_ordering
             IS DISTINCT FROM (SELECT max(stream_ordering) FROM events)""",
         )
+        await asyncio.to_thread(synapse.copy_so_far, way)
         federation.kill(away)
         federation.kill(dead)
         missed = [f"missed {number}" for number in range(40)]
@@ -67,7 +69,7 @@ async def test_what_was_owed_or_acknowledged_arrives_after_the_cutover(world):
             server.edus.clear()
         federation.commons.requests.clear()
 
-        cairn = await asyncio.to_thread(synapse.standby)
+        cairn = await asyncio.to_thread(synapse.yield_ports if way == "live" else synapse.standby)
         await asyncio.to_thread(cairn.must, "move", "start", "--from-synapse", synapse.config_file)
         await asyncio.to_thread(cairn.must, "move", "cutover", "--rehearse")
         assert not federation.commons.requests

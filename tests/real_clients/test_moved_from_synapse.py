@@ -1,6 +1,7 @@
-"""matrix-js-sdk and matrix-nio go on talking, with no new sign-in, after a move from Synapse."""
+"""matrix-js-sdk and matrix-nio go on talking, with no new sign-in, throughout a move from Synapse."""
 
 import asyncio
+import itertools
 
 from tests.move.moving_rig import tracebacks
 from tests.real_clients.conversation import Conversation
@@ -17,14 +18,16 @@ class ConversationInTurn(Conversation):
 
 
 async def test_real_clients_and_a_real_peer_go_on(world, sign_in):
-    synapse, peer = OldServer(world), world.synapse()
+    synapse, peer = world.gated(OldServer(world)), world.synapse()
     await asyncio.to_thread(world.start)
     _, *guests = [await register(synapse, name) for name in ("ada", "bob", "cy")]
     guests.append(await register(peer, "pat"))
+    cairn = await asyncio.to_thread(synapse.begin_live_move)
+    synapse.gate.target = cairn.port
     desk, bot, phone, far = devices = await asyncio.gather(
-        sign_in("js", synapse.client_url, "ada"),
-        sign_in("nio", synapse.client_url, "bob"),
-        sign_in("js", synapse.client_url, "cy", 10),
+        sign_in("js", cairn.client_url, "ada"),
+        sign_in("nio", cairn.client_url, "bob"),
+        sign_in("js", cairn.client_url, "cy", 10),
         sign_in("js", peer.client_url, "pat"),
     )
     recovery_key = await desk.set_up_recovery()
@@ -36,7 +39,11 @@ async def test_real_clients_and_a_real_peer_go_on(world, sign_in):
     texts, files = await talk.go_round("on Synapse")
     await desk.await_backup()
 
-    cairn = await asyncio.to_thread(synapse.move)
+    command, rounds = cairn.begin("move", "cutover"), itertools.count()
+    while command.poll() is None:
+        await talk.go_round(f"at the cutover, {next(rounds)}")
+    assert command.returncode == 0, command.stdout.read()
+    await asyncio.to_thread(synapse.stop)
 
     await talk.go_round("on Cairn")
     laptop = await sign_in("js", cairn.client_url, "ada")

@@ -80,14 +80,18 @@ class OldServer(Synapse):
 
     def move(self, *accepted, settings=None):
         """The manual's steps, or the rest of a live move. Gives the new server, on our ports."""
-        if (new := self.follower) is None:
-            self.retire()
-            new = self.standby(settings=settings)
-            new.must("move", "start", "--from-synapse", self.config_file)
-        new.must("move", "cutover", *(f"--accept={loss}" for loss in accepted))
         if self.follower:
-            parallel(lambda server: server.stop(), (self, new))
-            new.port, new.federation_port = self.port, self.federation_port
-            new.settings |= settings or {}
-            new.up()
+            self.follower.must("move", "cutover", *(f"--accept={loss}" for loss in accepted))
+            return self.yield_ports(settings)
+        self.retire()
+        new = self.standby(settings=settings)
+        new.must("move", "start", "--from-synapse", self.config_file)
+        new.must("move", "cutover", *(f"--accept={loss}" for loss in accepted))
         return new
+
+    def yield_ports(self, settings=None):
+        """Stop, and restart the cluster of the live move on our ports."""
+        parallel(lambda server: server.stop(), (self, new := self.follower))
+        new.port, new.federation_port = self.port, self.federation_port
+        new.settings |= settings or {}
+        return new.up()

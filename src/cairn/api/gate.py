@@ -111,9 +111,7 @@ class Gate:
         usher = self._usher
         if usher.stage is Stage.SERVING and (answer := await self._serve(request)):
             return answer
-        if request.path == HEALTH or (
-            request.path == READY and self._synapse and self._synapse.url
-        ):
+        if request.path == HEALTH:
             return await dispatch(self._router, request)
         while monotonic_s() < request.deadline_s and not is_abandoned():
             if usher.stage is Stage.SERVING:
@@ -162,8 +160,7 @@ class Gate:
             body = await _body_of(request)
             await usher.announce()
             if (peer := usher.peer) is None:
-                synapse = self._synapse
-                return await synapse.forward(request, body, _is_read(request)) if synapse else None
+                return await self._to_synapse(request, body)
             address = await peer.reach(request.header("authorization") or "")
             if is_abandoned():  # Connecting may have shown that its sender is a removed machine.
                 return None
@@ -183,6 +180,13 @@ class Gate:
             return refusal(error)
         except Unavailable:
             return _come_back() if is_sent and not _is_repeatable(request) else None
+
+    async def _to_synapse(self, request: Request, body: Body) -> Answer | None:
+        if self._synapse is None or not await self._synapse.is_serving():
+            return None
+        if request.path == READY:
+            return await dispatch(self._router, request)
+        return await self._synapse.forward(request, body, _is_read(request))
 
     async def _from_other_cluster(self, envelope: Envelope, body: Body) -> Answer:
         request = _Forwarded(self._front, envelope, body)

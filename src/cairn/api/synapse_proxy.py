@@ -48,7 +48,7 @@ _OWN_HEADERS = ("connection", "date", "keep-alive", "transfer-encoding")
 
 class SynapseProxy:
     def __init__(self, access: Access, name: str) -> None:
-        self.url = ""
+        self._url = ""
         self._access = access
         self._key = route.FRONT_PREFIX + name.encode()
         self._tasks = Tasks()
@@ -74,12 +74,15 @@ class SynapseProxy:
         watching.cancel()
         self._let_go()
 
+    async def is_serving(self) -> bool:
+        """Ask for each request, or Synapse could answer a client that Cairn has answered."""
+        await self._refresh()
+        return bool(self._url) and not self._has_moved_in
+
     async def forward(self, request: Request, body: Body, is_read: bool) -> Answer | None:
         """None if the request should wait, and be tried again."""
-        # After the request's arrival, or Synapse could answer a client that Cairn has answered.
-        await self._refresh()
         may_repeat = is_read or (request.method == "PUT" and bool(_SEND.fullmatch(request.path)))
-        if not self.url or self._has_moved_in or (self._is_holding() and not may_repeat):
+        if self._is_holding() and not may_repeat:
             return None
         _check(request)
         try:
@@ -129,7 +132,7 @@ class SynapseProxy:
         headers |= {"x-forwarded-for": request.peer_address(), "x-forwarded-proto": "https"}
         return await self._session.request(
             request.method,
-            URL(self.url + request.target, encoded=True),
+            URL(self._url + request.target, encoded=True),
             headers=headers | {_LOOP_MARK: "1"},
             data=body or None,
             allow_redirects=False,
@@ -156,11 +159,11 @@ class SynapseProxy:
             if not Standing.parse(None, arrival).is_arriving:
                 self._let_go()
                 return
-            self.url = (url or b"").decode()
+            self._url = (url or b"").decode()
             if (hold or b"") != self._hold:
                 self._hold, self._held_at = hold or b"", monotonic_s()
             report = self._hold and self._hold + (route.BUSY if self._open_writes else route.IDLE)
-            if self.url and report != self._reported:
+            if self._url and report != self._reported:
                 await log.commit([Change(put=[(self._key, report or route.IDLE)])])
                 self._reported = report
 

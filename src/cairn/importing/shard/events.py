@@ -22,7 +22,7 @@ from cairn.rooms.inbox import arrivals
 from cairn.rooms.intake.ingest import take_place
 from cairn.rooms.model import ACCEPTED, REJECTED, SOFT_FAILED, StateVersion
 from cairn.rooms.room import Room
-from cairn.rooms.store.imported_places import note_place
+from cairn.rooms.store.imported_places import note_late_place, note_place
 from cairn.rooms.store.record import REDACTED
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.write import provisional, redactions
@@ -145,6 +145,8 @@ def _commit(
         cursor.backfilled = event.depth, copy.stream
     if arrival.cursor is None:
         note_place(room.shard, room.prefix, head.last_slot, cursor.live, cursor.backfilled)
+    elif step.is_late:
+        note_late_place(room.shard, room.room_id, event.depth, copy.stream, arrival.cursor)
     ROOM_CURSORS.put(room.shard, room.room_id, value=cursor)
 
 

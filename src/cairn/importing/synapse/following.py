@@ -49,6 +49,7 @@ def _changing(columns: str) -> str:
     return f"INSERT OR DELETE OR UPDATE OF {columns}"
 
 
+_ERASURES = Followed("erasures", _whole(accounts.copy_identity), _each("erased_users"))
 _PLACING = "INSERT OR UPDATE OF outlier"
 _EVENTS = "events"
 _EVENT_WATCHES = [
@@ -96,7 +97,7 @@ _OTHERS = [
         _whole(accounts.copy_user),
         [
             Watch("users", "name"),
-            *_each("erased_users users_pending_deactivation account_validity"),
+            *_each("users_pending_deactivation account_validity"),
         ],
     ),
     Followed(
@@ -181,7 +182,7 @@ _OTHERS = [
     ),
 ]
 WATCHES = {_EVENTS: _EVENT_WATCHES} | {
-    each.name: each.watches for each in (*_OF_ROOMS, _MEMBERSHIPS, *_OTHERS)
+    each.name: each.watches for each in (_ERASURES, *_OF_ROOMS, _MEMBERSHIPS, *_OTHERS)
 }
 
 # Synapse rewrites a room's states and verdicts when a partial join completes. Till then it waits.
@@ -242,18 +243,25 @@ async def copy_changes(copier: Copier) -> int:
 
 async def follow_rooms(copier: Copier) -> int:
     """In the caller's snapshot, so that no receipt or state names an event that is not copied."""
-    database, history, total = copier.database, HistoryCopy(copier), 0
+    database, history = copier.database, HistoryCopy(copier)
+    total = await _copy_all(copier, _ERASURES)
+    await copier.writer.await_posts()  # An erasure hides nothing from those who joined before it.
     waiting = set(await database.column(PARTIAL_JOINS))
     query = f"SELECT DISTINCT item::bigint FROM {_DUE} ORDER BY 1"
     async for rows in database.pages(query, part=_EVENTS):
         await history.copy_positions([position for (position,) in rows], waiting)
         total += len(rows)
     await database.rows(f"DELETE FROM {_DUE}", part=_EVENTS)
-    for part in (*_OF_ROOMS, _MEMBERSHIPS):
-        if part is _MEMBERSHIPS:
-            await copier.writer.await_posts()
-        while count := await _copy_some(copier, part):
-            total += count
+    for part in _OF_ROOMS:
+        total += await _copy_all(copier, part)
+    await copier.writer.await_posts()  # Rooms tell accounts of memberships.
+    return total + await _copy_all(copier, _MEMBERSHIPS)
+
+
+async def _copy_all(copier: Copier, part: Followed) -> int:
+    total = 0
+    while count := await _copy_some(copier, part):
+        total += count
     return total
 
 

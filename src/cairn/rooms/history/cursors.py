@@ -12,7 +12,9 @@ from cairn.cluster.shard.eras import Eras
 from cairn.protocol.errors import invalid_param
 from cairn.rooms.model import Cursor
 from cairn.rooms.room import Room
-from cairn.rooms.store.imported_places import slots_at
+from cairn.rooms.store.event_store import LIVE
+from cairn.rooms.store.imported_places import late_boundary, next_imported_slot, slots_at
+from cairn.rooms.store.schema import NUMBER_BYTES
 
 _CURSOR = "(?:[0-9a-f]{2}){0,1024}"
 _POSITIONS = "p[0-9]{1,19}(?:[_.][0-9]{1,19})?"
@@ -47,7 +49,12 @@ def position_from(room: Room, token: str, *, is_older_end: bool = False) -> int:
 def cursor_from(room: Room, token: str, *, is_older_end: bool = False) -> Cursor:
     if imported := SYNAPSE_TOKEN.fullmatch(token):
         place = int(imported["depth"] or 0), int(imported["stream"])
+        if boundary := late_boundary(room.shard, room.room_id, *place):
+            return boundary
         if slots := slots_at(room.shard, room.prefix, *place):
+            following = next_imported_slot(room.shard, room.prefix, slots[1])
+            if following and not is_older_end:  # After whatever has filled a gap before it.
+                return following.to_bytes(NUMBER_BYTES) + LIVE
             return room.order.boundary_after(slots[0] if is_older_end else slots[1])
         if room.head.cut:
             return room.order.boundary_after(0)

@@ -5,7 +5,7 @@ from bisect import bisect_left, bisect_right
 
 from cairn.cluster.sealed import SealedTable
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Retention
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.rooms.store.schema import PREFIX_BYTES
 from cairn.storage.engine import prefix_end
 
@@ -21,11 +21,29 @@ IMPORTED_PLACES = SealedTable(
 )
 """By room and slot: the last stream position, and the last `Backfilled`. Neither ever falls."""
 
+LATE_PLACES = Records(
+    711,
+    "places of events imported late",
+    bytes,
+    Retention(Keep.FLOOR, "A row for each event that Synapse backfilled during the move."),
+)
+"""By room, and depth and stream position: the cursor of an event that was put in a gap."""
 _PLACE = struct.Struct(">qqq")
 
 
 def note_place(shard: Shard, prefix: bytes, slot: int, stream: int, backfilled: Backfilled) -> None:
     IMPORTED_PLACES.put(shard, prefix + slot.to_bytes(8), _PLACE.pack(stream, *backfilled))
+
+
+def note_late_place(shard: Shard, room_id: str, depth: int, stream: int, cursor: bytes) -> None:
+    LATE_PLACES.put(shard, room_id, f"{depth} {stream}", value=cursor)
+
+
+def late_boundary(shard: Shard, room_id: str, depth: int, stream: int) -> bytes | None:
+    """A token lies just after the event that it names, or just before the next position's."""
+    if cursor := LATE_PLACES.get(shard, room_id, f"{depth} {stream}"):
+        return cursor + b"\0"
+    return LATE_PLACES.get(shard, room_id, f"{depth} {stream + 1}")
 
 
 def slots_at(shard: Shard, prefix: bytes, depth: int, stream: int) -> tuple[int, int] | None:
@@ -50,6 +68,11 @@ def slots_at(shard: Shard, prefix: bytes, depth: int, stream: int) -> tuple[int,
     first = bisect_left(slots, place_from(last), key=place_from)
     rows = IMPORTED_PLACES.scan(shard, prefix + first.to_bytes(8), end, 1) or newest
     return int.from_bytes(rows[0][0][PREFIX_BYTES:]), last
+
+
+def next_imported_slot(shard: Shard, prefix: bytes, slot: int) -> int | None:
+    rows = IMPORTED_PLACES.scan(shard, prefix + (slot + 1).to_bytes(8), prefix_end(prefix), 1)
+    return int.from_bytes(rows[0][0][PREFIX_BYTES:]) if rows else None
 
 
 def drop_places(shard: Shard, prefix: bytes, cut: int) -> None:
