@@ -146,6 +146,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [continuous-backup](continuous-backup.md) | An instant twice a second with no pause, and replies that wait for it |
 | [cheap-moves](cheap-moves.md) | Why a move on busy cores never ended, and what it costs now |
 | [moving-in](moving-in.md) | Taking a Synapse's word for its rooms, inside the budget and through crashes |
+| [moving-in-live](moving-in-live.md) | Following a Synapse that serves, and a fence that no crash leaves standing |
 | [cutover-holds-and-relays](cutover-holds-and-relays.md) | Open requests, the key, and an exhaustive search of the handover |
 | [refusing-a-slow-cutover](refusing-a-slow-cutover.md) | No hold before the seal, and an end to every wait |
 

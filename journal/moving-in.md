@@ -1,7 +1,7 @@
 # Moving in from Synapse
 
 **Problem.** A server's rooms, sessions and keys are in Synapse's database, which may be several times the budget. Members and other
-servers must notice nothing but an outage, and the two servers must never both sign. The [manual](../docs/moving-from-synapse.md) has the steps.
+servers must notice nothing but a pause, and the two servers must never both sign. The [manual](../docs/moving-from-synapse.md) has the steps.
 
 ## Choices
 
@@ -11,8 +11,7 @@ servers must notice nothing but an outage, and the two servers must never both s
 | In what order? | All rooms together, by Synapse's stream | Room by room, which touched 2.6 pages an event against 0.16, and would fill the budget with one room's past |
 | Who remembers? | The shard. It commits a cursor with each event, and answers a step with the state group or auth events that it lacks | A reader that tracks what it has sent, whose memory would grow with the database and be lost in a crash (reasoned) |
 | What holds the budget? | The governor. Events keep Synapse's times, and the copy obeys the published pace | Planning a cut and copying only anchors before it. In the prototype that was 1.8 times as fast, but it is a second way to compact, and rests on an estimate |
-| What stops Synapse? | Raising `schema_compat_version` when the copy starts | Locking its role out, which needs a superuser. Sealing only at the cutover would let it run in between, and leave the copy stale |
-| And one that never stopped? | A trigger on each of its tables, which refuses every write | The version alone, which Synapse reads only as it starts. One that was paused while its connections ended looked stopped, woke after the copy, and acknowledged a message that the cutover lost. Comparing stream positions at the cutover would miss later writes, and those with no stream. With triggers on every table, a peer's transaction gets a 500 |
+| What stops Synapse? | A trigger on each of its tables, and a raised `schema_compat_version`. See [the live move](moving-in-live.md) | The version alone, which Synapse reads only as it starts. One that was paused while its connections ended looked stopped, woke after the copy, and acknowledged a message that the cutover lost |
 | Old sync tokens | Position zero | An error, which matrix-js-sdk retries for ever, or a first sync, which omits left rooms |
 | To-device messages | They keep Synapse's positions, in an era before the shard's first | A table from old positions to new |
 | Passwords | bcrypt stays, with the pepper encrypted beside each hash | Hashing again at sign-in, which would be a second writer of passwords |
@@ -33,12 +32,3 @@ One run each, of one node, with PostgreSQL 15 and the command on the same 4 core
 
 Each cutover took under 2 s. A cold disk was not tried.
 The tests of rooms, peers, keys and real clients also passed once with two event persisters and two federation senders. The suite leaves that out, as it would need Redis.
-
-## Towards a live copy
-
-This is reasoned, and none of it is built.
-
-- Everything but events is a `CopyPart`, which copies one subject by its key. Triggers can fill a queue of parts and keys. Each part must then also remove what its subject has lost.
-- Events follow from the stream's cursor. Those that change behind it, as when an outlier gets its place, need the queue too.
-- The reader keeps nothing about a room, so each node could run one for its own shards.
-- `fence.py` would seal at the cutover, and lock Synapse's role out. Its decision stays as it is.

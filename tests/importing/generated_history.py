@@ -14,7 +14,7 @@ MEMBER, DAY_MS = "m.room.member", 86_400_000
 _COLUMNS = {
     "events": "stream_ordering, event_id, room_id, type, state_key, sender, depth, "
     "topological_ordering, origin_server_ts, received_ts, processed, outlier",
-    "event_json": "event_id, room_id, internal_metadata, json",
+    "event_json": "event_id, room_id, internal_metadata, json, format_version",
     "event_to_state_groups": "event_id, state_group",
     "state_group_edges": "state_group, prev_state_group",
     "state_groups_state": "state_group, room_id, type, state_key, event_id",
@@ -87,7 +87,7 @@ class GeneratedHistory:
             self._change_state(room, kind, key)
         place = room.depth, room.depth, time_ms, time_ms, True, False
         rows["events"].append((self.stream, event.id, room.id, kind, key, sender, *place))
-        rows["event_json"].append((event.id, room.id, "{}", json.dumps(event.pdu)))
+        rows["event_json"].append((event.id, room.id, "{}", json.dumps(event.pdu), 3))
         rows["event_to_state_groups"].append((event.id, room.group))
 
     def _change_state(self, room, kind, key):
@@ -109,4 +109,13 @@ class GeneratedHistory:
                 with connection.cursor().copy(f"COPY {table} ({columns}) FROM STDIN") as copy:
                     for row in self.rows.pop(table):
                         copy.write_row(row)
-            connection.execute("ANALYZE")
+            connection.execute(
+                f"""SELECT setval('events_stream_seq', {self.stream}),
+                    setval('state_group_id_seq', {self.group});
+                UPDATE stream_positions SET stream_id = {self.stream} WHERE stream_name = 'events';
+                UPDATE federation_stream_position SET stream_id = {self.stream}
+                    WHERE type = 'events';
+                UPDATE stats_incremental_position SET stream_id = {self.stream};
+                UPDATE user_directory_stream_pos SET stream_id = {self.stream};
+                ANALYZE"""
+            )

@@ -63,7 +63,6 @@ class World(NamedTuple):
     is_aborted: bool = False
     has_changes: bool = True
     """Synapse has acknowledged a write that the copy lacks."""
-    has_queues: bool = False
     shards_importing: int = 2
     is_holding: bool = False
     has_key: bool = False
@@ -81,8 +80,6 @@ def outcomes(world, run, step, flaw):
                 answer = FAILED
         case "catch_up" | "copy_last_changes" if may_copy:
             after = world._replace(has_changes=False)
-        case "copy_queues" if may_copy:
-            after = world._replace(has_queues=True)
         case "catch_up" if flaw == "takes an earlier run's writes" and world.shards_importing:
             after, answer = world._replace(has_changes=True), FAILED
         case "hold_writes" | "release_writes":
@@ -92,8 +89,6 @@ def outcomes(world, run, step, flaw):
         case "decide" | "lift_fence":
             if world.fence == run or (step == "decide" and flaw == "decides without the fence"):
                 after = world._replace(fence=0, is_decided=world.is_decided or step == "decide")
-        case "is_importing" if is_connected:
-            answer = world.shards_importing == 2
         case "end_import":
             after = world._replace(shards_importing=0)
         case "install_key":
@@ -107,7 +102,7 @@ def outcomes(world, run, step, flaw):
 
 def successors(world, flaw):
     if not (world.fence or world.is_decided):
-        yield world._replace(has_changes=True, has_queues=False)
+        yield world._replace(has_changes=True)
         if not world.lock:
             yield world._replace(is_aborted=True)
     yield from (world._replace(lock=0), world._replace(fence=0))
@@ -137,7 +132,7 @@ def search(flaw=None):
     while waiting:
         world = waiting.pop()
         if world.has_key or world.shards_importing < 2:
-            assert world.is_decided and world.has_queues, world
+            assert world.is_decided, world
         if world.is_decided:
             assert not (world.has_changes or world.is_aborted), world
         assert not (world.has_key and world.shards_importing), world

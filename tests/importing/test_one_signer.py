@@ -159,7 +159,7 @@ def test_a_fault_before_the_decision_leaves_synapse_serving_and_one_after_it_cai
     kill_group(command)
     talker.await_more()
 
-    command = cutover_paused_before(cairn, "copy_queues")
+    command = cutover_paused_before(cairn, "end_import")
     assert cairn.json("move", "status")["phase"] == "handed over"
     crash_cairn()
     kill_group(command)

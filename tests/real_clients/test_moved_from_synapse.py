@@ -1,4 +1,4 @@
-"""matrix-js-sdk and matrix-nio go on talking, with no new sign-in, throughout a move from Synapse."""
+"""matrix-js-sdk and matrix-nio talk, with no new sign-in, throughout a move from Synapse."""
 
 import asyncio
 import itertools

@@ -30,7 +30,7 @@ from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 from cairn.storage.log import Change, read_keys
 
-CONNECT_TIMEOUT_S = 5.0
+CONNECT_TIMEOUT_S, READ_TIMEOUT_S = 5.0, 600.0
 SETTLE_INTERVAL_S = 3.0
 _MAIN = "from cairn.cli.main import main; main()"
 _LOOP_MARK = "x-cairn-standby"
@@ -54,7 +54,7 @@ class SynapseProxy:
         self._tasks = Tasks()
         self._turn = asyncio.Lock()
         self._next_read: asyncio.Task[None] | None = None
-        self._has_moved_in = False
+        self._is_over = False
         self._hold, self._held_at = b"", math.inf
         self._reported: bytes | None = None
         self._open_writes = 0
@@ -62,14 +62,14 @@ class SynapseProxy:
         self._session: aiohttp.ClientSession | None = None
 
     async def attend(self, usher: Usher, settles: bool) -> None:
-        """For as long as the cluster stands by for a server that is no other cluster."""
+        """For as long as the cluster stands by for Synapse."""
         while usher.stage is Stage.STARTING:
             await usher.changed(SETTLE_INTERVAL_S)
         watching = Tasks()
         watching.repeat(self._refresh, route.POLL_S)
         if settles:
             watching.repeat(self._settle, SETTLE_INTERVAL_S)
-        while usher.stage is Stage.STANDING_BY and usher.peer is None:
+        while usher.stage is Stage.STANDING_BY and not self._is_over:
             await usher.changed(SETTLE_INTERVAL_S)
         watching.cancel()
         self._let_go()
@@ -77,7 +77,7 @@ class SynapseProxy:
     async def is_serving(self) -> bool:
         """Ask for each request, or Synapse could answer a client that Cairn has answered."""
         await self._refresh()
-        return bool(self._url) and not self._has_moved_in
+        return bool(self._url) and not self._is_over
 
     async def forward(self, request: Request, body: Body, is_read: bool) -> Answer | None:
         """None if the request should wait, and be tried again."""
@@ -122,7 +122,7 @@ class SynapseProxy:
         self._session = self._session or aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0),
             cookie_jar=aiohttp.DummyCookieJar(),
-            timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S),
+            timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),
             skip_auto_headers=("accept-encoding", "content-type", "user-agent"),
             auto_decompress=False,
         )
@@ -139,7 +139,7 @@ class SynapseProxy:
         )
 
     def _let_go(self) -> None:
-        self._has_moved_in = True
+        self._is_over = True
         while self._repeatable:
             self._repeatable.pop().reschedule(0)
 
@@ -156,7 +156,8 @@ class SynapseProxy:
             self._next_read, log = None, self._access.log
             keys = ARRIVAL_KEY, route.SYNAPSE_URL_KEY, route.HOLD_KEY
             arrival, url, hold = await read_keys(log, *keys)
-            if not Standing.parse(None, arrival).is_arriving:
+            now = Standing.parse(None, arrival).arrival
+            if now is None or now.handover or not now.is_import:
                 self._let_go()
                 return
             self._url = (url or b"").decode()
@@ -170,7 +171,7 @@ class SynapseProxy:
     async def _settle(self) -> None:
         """In case the cutover's command has died. If it lives, this one finds Synapse taken."""
         home, is_late = self._access.home, monotonic_s() > self._held_at + SETTLE_INTERVAL_S
-        if self._hold and is_late and not self._has_moved_in and home.synapse_file.exists():
+        if self._hold and is_late and not self._is_over and home.synapse_file.exists():
             command = sys.executable, "-P", "-c", _MAIN, "move", "settle", "--dir", home.path
             await (await asyncio.create_subprocess_exec(*command, stdin=DEVNULL)).wait()
 

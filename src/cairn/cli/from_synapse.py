@@ -22,7 +22,12 @@ from cairn.importing.operator import ImportOperator, ImportStatus
 from cairn.importing.synapse.check import Findings
 from cairn.importing.synapse.config import SynapseConfig, read_config
 from cairn.importing.synapse.database import connect_database
-from cairn.importing.synapse.fence import exclude_other_commands, unseal_synapse
+from cairn.importing.synapse.fence import (
+    FENCE_S,
+    LONG_FENCE_S,
+    exclude_other_commands,
+    unseal_synapse,
+)
 from cairn.importing.synapse.losses import LOSS_NAMES, Loss
 from cairn.move.cutover import Refused
 from cairn.node.settings_file import load_settings
@@ -105,12 +110,14 @@ def cut_over(
     accepted: Sequence[str],
     is_rehearsal: bool,
     is_forced: bool,
+    may_pause_long: bool,
 ) -> ImportStatus:
     _check_names(accepted)
 
     async def work(operator: ImportOperator) -> ImportStatus:
         await _require_running(operator.access)
-        pause_s = await operator.cut_over(accepted, is_rehearsal, is_forced)
+        fence_s = LONG_FENCE_S if may_pause_long else FENCE_S
+        pause_s = await operator.cut_over(accepted, is_rehearsal, is_forced, fence_s)
         return msgspec.structs.replace(await operator.status(), pause_s=pause_s)
 
     return _operate(directory, source, work)

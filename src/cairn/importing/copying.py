@@ -13,7 +13,7 @@ from cairn.importing.synapse.following import copy_changes, follow_rooms
 from cairn.importing.synapse.history import WHOLE_STREAM, HistoryCopy
 from cairn.importing.synapse.losses import DAMAGED_ROOMS, damaged_rooms
 from cairn.importing.synapse.media import MEDIA_PARTS
-from cairn.importing.synapse.peers import QUEUE_PARTS, SERVER_KEY_PART, copy_debts
+from cairn.importing.synapse.peers import DELIVERY_PART, QUEUE_PARTS, SERVER_KEY_PART
 from cairn.importing.synapse.push import PUSHER_PART, start_pushers
 from cairn.importing.synapse.rooms import DIRECTORY_PARTS, room_part
 from cairn.importing.writer import several_at_once
@@ -56,6 +56,7 @@ async def copy_everything(
         await copier.writer.await_posts()  # Rooms tell of memberships and of avatars.
         await copy_parts(MEMBERSHIP_PART, names_events=True)
         await copy_parts(*DIRECTORY_PARTS, PUSHER_PART, SERVER_KEY_PART, *MEDIA_PARTS)
+        await copy_parts(*QUEUE_PARTS, CLOSING_PART)
     if live:
         progress.stage = "the latest changes"
         await catch_up(copier)
@@ -77,12 +78,12 @@ async def note_damage(copier: Copier, progress: ImportProgress) -> None:
     progress.note_losses([DAMAGED_ROOMS], damaged_rooms(left_out))
 
 
-async def copy_queues(copier: Copier, progress: ImportProgress) -> None:
-    """The work that Synapse has left undone. Only once it can do no more."""
-    await copy_debts(copier, progress.owed_from)
-    for part in (*QUEUE_PARTS, CLOSING_PART):
-        async for keys in _subjects(copier, part, ""):
-            await several_at_once(keys, partial(part.copy, copier))
+async def copy_last_moments(copier: Copier) -> None:
+    """What depends on where Synapse stops. Doing this again replaces it."""
+    async for origins in _subjects(copier, DELIVERY_PART, ""):
+        await several_at_once(origins, partial(DELIVERY_PART.copy, copier))
+    await open_shards(copier)
+    await copier.writer.await_posts()
     await start_pushers(copier)
 
 

@@ -29,12 +29,6 @@ class Steps(Protocol):
 
     async def lift_fence(self) -> None: ...
 
-    async def is_importing(self) -> bool:
-        """False once any shard has ended its import."""
-
-    async def copy_queues(self) -> None:
-        """What Synapse owed others. It changes too fast to follow, and is now final."""
-
     async def end_import(self) -> None: ...
 
     async def install_key(self) -> None: ...
@@ -62,8 +56,6 @@ async def settle(steps: Steps) -> bool:
     if not await steps.is_decided():
         await steps.release_writes()
         return False
-    if await steps.is_importing():
-        await steps.copy_queues()
     await steps.end_import()
     await steps.install_key()
     return True

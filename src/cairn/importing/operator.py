@@ -23,6 +23,7 @@ from cairn.importing.synapse.check import Findings, changing_blockers, check_sou
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.database import Database
+from cairn.importing.synapse.debts import first_owed
 from cairn.importing.synapse.fence import (
     FENCE_S,
     Fence,
@@ -44,7 +45,6 @@ from cairn.importing.synapse.losses import (
     Loss,
     count_losses,
 )
-from cairn.importing.synapse.peers import first_owed
 from cairn.importing.synapse.running import require_durable_commits, require_synapse_at
 from cairn.importing.taking_over import Takeover
 from cairn.importing.writer import Writer, patiently
@@ -54,8 +54,8 @@ from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.tasks import Tasks
 
 TELL_INTERVAL_S = 2.0
-HUNG_S = 30
-"""PostgreSQL drops a cutover's command that is silent for so long, so that a node can settle it."""
+STOPPED_FENCE_S = 86_400
+"""No write waits behind that fence."""
 _START_AFRESH = "Erase this standby and create a new one, to move in again."
 
 
@@ -143,7 +143,7 @@ class ImportOperator:
                 tasks.cancel()
 
     async def cut_over(
-        self, accepted: Collection[str], is_rehearsal: bool, is_forced: bool
+        self, accepted: Collection[str], is_rehearsal: bool, is_forced: bool, fence_s: int
     ) -> float | None:
         """Gives the seconds for which a running Synapse's writes waited."""
         database = self._database
@@ -155,18 +155,19 @@ class ImportOperator:
             await queue_expiries(database, progress.live.began_ms, now_ms())
             progress.note_losses([MISSING_FILES], await missing_files(database, self._config))
         elif not seal.is_handed_over:
+            fence_s = STOPPED_FENCE_S
             await refuse_if_running(database, self._config)
         progress.accepted.update(accepted)
-        async with self._takeover(progress, is_forced) as (steps, review):
+        async with self._takeover(progress, is_forced, fence_s) as (steps, review):
             if not seal.is_handed_over:
                 await review()
             has_moved = await cut_over(steps, is_rehearsal)
-        if not (has_moved or is_rehearsal):
-            raise SetupError(
-                f"The last changes were not copied within {FENCE_S} s, or the connection broke. "
-                "Nothing was handed over. Try again."
-            )
         pause_s = monotonic_s() - steps.fenced_at
+        if not (has_moved or (is_rehearsal and pause_s < fence_s)):
+            raise SetupError(
+                f"The last changes were not copied within {fence_s} s, or the connection broke. "
+                "Nothing was handed over. Try again, perhaps with --long-pause."
+            )
         return round(pause_s, 3) if progress.live and pause_s > 0 else None
 
     async def settle(self) -> None:
@@ -176,7 +177,7 @@ class ImportOperator:
         if seal is None or seal.attempt != progress.attempt:
             await patiently(lambda: release_writes(self.access.log))
             return
-        async with self._takeover(progress, False) as (steps, _):
+        async with self._takeover(progress, False, FENCE_S) as (steps, _):
             await settle(steps)
 
     async def _seal(self, found: Findings, is_live: bool) -> ImportProgress:
@@ -197,17 +198,23 @@ class ImportOperator:
     @asynccontextmanager
     async def _copier(self, bytes_per_s: float) -> AsyncIterator[Copier]:
         await patiently(lambda: pairing.adopt_terms(self.access))
-        async with Writer(self.access, bytes_per_s, await next_run(self._database)) as writer:
+        run = await next_run(self._database)
+        async with (
+            self._database.dropped_if_silent(),
+            Writer(self.access, bytes_per_s, run) as writer,
+        ):
             await open_shards(copier := Copier(self._config, self._database, writer))
             yield copier
 
     @asynccontextmanager
     async def _takeover(
-        self, progress: ImportProgress, is_forced: bool
+        self, progress: ImportProgress, is_forced: bool, fence_s: int
     ) -> AsyncIterator[tuple[Takeover, Callable[[], Awaitable[None]]]]:
         async with self._copier(math.inf) as copier, self._database.another() as second:
-            await self._database.rows(f"SET idle_session_timeout = '{HUNG_S}s'")
-            fence, review = Fence(second, progress.attempt), partial(self._review, copier, progress)
+            fence, review = (
+                Fence(second, progress.attempt, fence_s),
+                partial(self._review, copier, progress),
+            )
             yield Takeover(self.access, copier, progress, fence, review, is_forced), review
 
     async def _review(self, copier: Copier, progress: ImportProgress) -> None:

@@ -11,10 +11,11 @@ from cairn.cluster.deployment.home import SetupError
 from cairn.federation.own_keys import new_rotation
 from cairn.importing import copying, route
 from cairn.importing.progress import ImportProgress
-from cairn.importing.shard.phase import end_import
+from cairn.importing.shard.ending import end_import
 from cairn.importing.synapse.copier import Copier
+from cairn.importing.synapse.debts import DebtCopy
 from cairn.importing.synapse.fence import Fence, is_decided
-from cairn.importing.synapse.following import copy_changes
+from cairn.importing.synapse.following import copy_changes, follow_rooms
 from cairn.importing.writer import patiently
 from cairn.move import custody
 from cairn.move.cutover import Handover, Swap
@@ -40,6 +41,7 @@ class Takeover:
         self._progress = progress
         self._fence = fence
         self._review = review
+        self._debts = DebtCopy(copier, progress.owed_from)
         self._is_forced = is_forced
 
     async def is_decided(self) -> bool:
@@ -47,6 +49,9 @@ class Takeover:
 
     async def catch_up(self) -> None:
         if self._progress.live:
+            async with self._copier.database.snapshot():
+                await follow_rooms(self._copier)
+                await self._debts.copy()
             await copying.catch_up(self._copier)
 
     async def hold_writes(self) -> None:
@@ -66,7 +71,8 @@ class Takeover:
     async def copy_last_changes(self) -> None:
         if self._progress.live:
             await copy_changes(self._copier)
-        await self._copier.writer.await_posts()
+        await self._debts.copy()
+        await copying.copy_last_moments(self._copier)
         await self._review()
 
     async def decide(self) -> None:
@@ -74,12 +80,6 @@ class Takeover:
 
     async def lift_fence(self) -> None:
         await self._fence.lift()
-
-    async def is_importing(self) -> bool:
-        return await copying.open_shards(self._copier)
-
-    async def copy_queues(self) -> None:
-        await copying.copy_queues(self._copier, self._progress)
 
     async def end_import(self) -> None:
         await self._copier.writer.cluster.call_all(end_import)

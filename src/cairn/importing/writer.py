@@ -12,6 +12,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.ownership.viewing import POLL_INTERVAL_S, ViewFollower
 from cairn.cluster.shard.operations import Operation, shard_of
+from cairn.importing.shard.ending import set_deferred
 from cairn.importing.shard.phase import call_in_run, count_posts
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
@@ -62,6 +63,17 @@ class Writer:
         call = operation.name, bytes(operation.encode_arguments(args, kwargs))
         result = await self.cluster.call(call_in_run, index, self.run, *call)
         return operation.decode_result(msgspec.Raw(result))
+
+    def deferred(
+        self, operation: Operation[P, None], /, *args: P.args, **kwargs: P.kwargs
+    ) -> bytes:
+        """A call for `defer`."""
+        return bytes(operation.encode_arguments(args, kwargs))
+
+    async def defer(self, name: str, subject: str, calls: dict[str, bytes]) -> None:
+        """Calls of an operation, by item, for the end of the import. An empty one is withdrawn."""
+        for batch in in_batches(calls.items()):
+            await self.write(set_deferred, subject, name, batch)
 
     async def make_room(self, size: int, lane: Lane) -> None:
         """The governor compacts, and publishes the rate that the disks have room for."""

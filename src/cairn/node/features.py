@@ -94,6 +94,7 @@ FEATURES = {
     ),
     "moving in from Synapse": (
         "importing.shard.accounts",
+        "importing.shard.ending",
         "importing.shard.media",
         "importing.shard.pushers",
         "importing.shard.rooms",

@@ -202,7 +202,7 @@ def cutover(
     """Hand the server over to the new cluster. Requests wait for a moment, and none fails."""
     if _is_from_synapse(directory, configs, database, accepted):
         source = source_for(directory, configs, database)
-        now = from_synapse.cut_over(directory, source, accepted, rehearse, force)
+        now = from_synapse.cut_over(directory, source, accepted, rehearse, force, long_pause)
         from_synapse.report(now, as_json)
         return
 

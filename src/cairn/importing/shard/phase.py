@@ -43,13 +43,13 @@ class RoomCursor(Struct, array_like=True):
     state: StateVersion = 0
 
 
-_UNTIL_CUTOVER = Retention(Keep.FLOOR, "Until the cutover from Synapse.")
-ROOM_CURSORS = Records(593, "cursors of imported rooms", RoomCursor, _UNTIL_CUTOVER)
-GROUPS = SealedTable(594, "imported states", _UNTIL_CUTOVER)
+UNTIL_CUTOVER = Retention(Keep.FLOOR, "Until the cutover from Synapse.")
+ROOM_CURSORS = Records(593, "cursors of imported rooms", RoomCursor, UNTIL_CUTOVER)
+GROUPS = SealedTable(594, "imported states", UNTIL_CUTOVER)
 """The state version of each of the source's groups."""
-LEFT_OUT_EVENTS = Records(595, "events left out of an import", bool, _UNTIL_CUTOVER)
+LEFT_OUT_EVENTS = Records(595, "events left out of an import", bool, UNTIL_CUTOVER)
 """By room and event ID: those that the source names, but holds in no usable form."""
-LATEST_RUN = Records(710, "latest run of an import", int, _UNTIL_CUTOVER)
+LATEST_RUN = Records(710, "latest run of an import", int, UNTIL_CUTOVER)
 
 
 def require_importing(shard: Shard) -> None:
@@ -85,16 +85,6 @@ def count_posts(shard: Shard, index: int) -> int | None:
     if any(OUTBOX.under(shard)):
         return None
     return sum(count for _, count in COUNTS.under(shard, "sent"))
-
-
-@operation("importing.end")
-def end_import(shard: Shard, index: int) -> None:
-    set_importing(shard, False)
-    GROUPS.drop(shard, b"", b"\xff")
-    for table in (ROOM_CURSORS.table, LEFT_OUT_EVENTS.table, LATEST_RUN.table):
-        for key, _ in table.under(shard):
-            table.delete(shard, key)
-            shard.pause()
 
 
 @operation("importing.leave_out")

@@ -65,6 +65,10 @@ SELECT * FROM (
     AND NOT EXISTS (SELECT FROM room_tags WHERE (user_id, room_id) = (r.user_id, r.room_id))
 ) entries WHERE octet_length(content) <= {MAX_ENTRY_BYTES} AND {among("room_id")}"""
 
+_CLOSING = """SELECT user_id FROM local_current_membership WHERE membership NOT IN ('leave', 'ban')
+AND user_id IN (SELECT name FROM users WHERE is_guest <> 0
+    UNION ALL SELECT user_id FROM users_pending_deactivation)"""
+
 _HELD = " UNION ALL ".join(
     f"SELECT '{table}', row_number() OVER (), row_to_json(t)::text FROM {table} t WHERE {owned}"
     for table, owned in {**HELD_TABLES, "users": "name = %(user)s AND %(is_unusual)s"}.items()
@@ -231,6 +235,12 @@ def _stripped_state(member: SourceEvent) -> list[JsonObject]:
     ]
 
 
+async def copy_closing(copier: Copier, user_id: str) -> None:
+    must_leave = await copier.database.rows(f"{_CLOSING} AND user_id = %(user)s", user=user_id)
+    call = copier.writer.deferred(leave_rooms, user_id) if must_leave else b""
+    await copier.writer.defer(leave_rooms.name, user_id, {"": call})
+
+
 async def copy_token(copier: Copier, name: str) -> None:
     rows = await copier.database.rows(
         """SELECT token, uses_allowed, expiry_time, completed FROM registration_tokens
@@ -250,10 +260,4 @@ MEMBERSHIP_PART = CopyPart(
     "SELECT room_id FROM local_current_membership WHERE membership <> 'join'",
     lambda copier, room_id: copy_memberships_in(copier, room_id, None),
 )
-CLOSING_PART = CopyPart(
-    "closed accounts that are still in rooms",
-    """SELECT user_id FROM local_current_membership WHERE membership NOT IN ('leave', 'ban')
-    AND user_id IN (SELECT name FROM users WHERE is_guest <> 0
-        UNION SELECT user_id FROM users_pending_deactivation)""",
-    lambda copier, user_id: copier.writer.write(leave_rooms, user_id),
-)
+CLOSING_PART = CopyPart("closed accounts that are still in rooms", _CLOSING, copy_closing)

@@ -2,17 +2,24 @@
 
 import itertools
 from collections.abc import AsyncIterator, Callable
-from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from typing import Any
 
 import psycopg
 
 from cairn.cluster.deployment.home import SetupError
 from cairn.importing.synapse.config import SynapseConfig
+from cairn.runtime.tasks import Tasks
 
 APPLICATION = "cairn move"
 ROWS_PER_PAGE = 1000
 CONNECT_TIMEOUT_S = 10
+SILENCE_S = 30
+_TIMEOUTS = {
+    "connect_timeout": CONNECT_TIMEOUT_S,
+    "keepalives_idle": SILENCE_S,
+    "tcp_user_timeout": 2000 * SILENCE_S,
+}
 
 SqlRow = tuple[Any, ...]
 
@@ -66,6 +73,22 @@ class Database:
             yield
 
     @asynccontextmanager
+    async def dropped_if_silent(self) -> AsyncIterator[None]:
+        """So that a command which hangs, or is cut off, leaves no lock and no snapshot behind."""
+
+        async def speak() -> None:
+            with suppress(psycopg.Error):
+                await self.rows("SELECT")
+
+        for limit in ("idle_session_timeout", "idle_in_transaction_session_timeout"):
+            await self.rows(f"SET {limit} = '{SILENCE_S}s'")
+        (tasks := Tasks()).repeat(speak, SILENCE_S / 10)
+        try:
+            yield
+        finally:
+            tasks.cancel()
+
+    @asynccontextmanager
     async def snapshot(self) -> AsyncIterator[None]:
         """All reads see one moment. A crash may undo the writes, even after the end."""
         async with self._connection.transaction():
@@ -80,7 +103,7 @@ class Database:
 async def connect_database(config: SynapseConfig, url: str | None) -> AsyncIterator[Database]:
     """By `url` if there is one, and otherwise as Synapse does."""
     given = {} if url else config.connection
-    options = {"connect_timeout": CONNECT_TIMEOUT_S, **given, "application_name": APPLICATION}
+    options = {**_TIMEOUTS, **given, "application_name": APPLICATION}
     try:
         # A prepared plan would be chosen without knowing the size of the room or the range.
         connection = await psycopg.AsyncConnection.connect(
@@ -89,8 +112,7 @@ async def connect_database(config: SynapseConfig, url: str | None) -> AsyncItera
         async with connection:
             await connection.execute(
                 "SET default_transaction_read_only = on; SET client_encoding = 'UTF8';"
-                "SET jit = off; SET statement_timeout = 0; SET cursor_tuple_fraction = 1;"
-                "SET idle_in_transaction_session_timeout = 0"
+                "SET jit = off; SET statement_timeout = 0; SET cursor_tuple_fraction = 1"
             )
             yield Database(connection, lambda: connect_database(config, url))
     except psycopg.Error as error:

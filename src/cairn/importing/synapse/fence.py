@@ -28,7 +28,7 @@ OUT_OF_REACH = 1_000_000
 LOCK_PATIENCE_S = 2
 """Synapse's writes queue behind a lock that is waited for. Autovacuum gives way after a second."""
 LOCK_ATTEMPTS = 5
-FENCE_S = 7
+FENCE_S, LONG_FENCE_S = 7, 30
 """PostgreSQL ends a fence that has stood for so long."""
 _LOCK = int.from_bytes(b"cairn")
 HANDED_OVER_ALREADY = "This Synapse has handed over to a Cairn cluster, which is final."
@@ -175,7 +175,8 @@ async def _try_briefly(database: Database, statements: str) -> bool:
 class Fence:
     """It needs a connection of its own."""
 
-    def __init__(self, database: Database, attempt: str) -> None:
+    def __init__(self, database: Database, attempt: str, limit_s: int) -> None:
+        self._limit_s = limit_s
         self._database = database
         self._attempt = attempt
 
@@ -185,7 +186,7 @@ class Fence:
         await rows(
             f"""BEGIN READ WRITE; SET LOCAL synchronous_commit = on;
             SET LOCAL lock_timeout = '{LOCK_PATIENCE_S}s';
-            SET LOCAL idle_in_transaction_session_timeout = '{FENCE_S}s'"""
+            SET LOCAL idle_in_transaction_session_timeout = '{self._limit_s}s'"""
         )
         decision = f"UPDATE {SEAL_TABLE} SET is_handed_over = true WHERE attempt = %(it)s"
         try:

@@ -168,6 +168,24 @@ _OTHERS = [
         _each("server_keys_json server_signature_keys", "server_name"),
     ),
     Followed(
+        "closings",
+        _whole(accounts.copy_closing),
+        [Watch("users", "name"), *_each("users_pending_deactivation local_current_membership")],
+    ),
+    Followed(
+        "outboxes", peers.copy_outbox, _each("device_federation_outbox", "destination", "stream_id")
+    ),
+    Followed(
+        "device updates",
+        _whole(peers.copy_device_updates),
+        _each("device_lists_outbound_pokes device_lists_changes_in_room"),
+    ),
+    Followed(
+        "staging",
+        peers.copy_staging,
+        _each("federation_inbound_events_staging", "room_id", "event_id"),
+    ),
+    Followed(
         "uploads",
         _whole(media.copy_upload),
         [Watch("local_media_repository", "media_id", occasion=_changing("media_length"))],

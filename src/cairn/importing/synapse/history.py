@@ -15,8 +15,8 @@ from itertools import pairwise
 from cairn.cluster.deployment.home import SetupError
 from cairn.importing.shard.model import Debt, Delta, Placement, Step
 from cairn.importing.synapse.copier import Copier
+from cairn.importing.synapse.debts import DebtCopy
 from cairn.importing.synapse.events import SourceEvent, read_events, read_versions
-from cairn.importing.synapse.peers import read_debts
 from cairn.importing.synapse.room_feed import RoomFeed
 from cairn.importing.synapse.states import PARTIAL_JOINS, read_current_changes, read_deltas
 from cairn.importing.writer import several_at_once
@@ -96,7 +96,7 @@ class HistoryCopy:
             WHERE stream_ordering < 0 AND NOT outlier GROUP BY 1"""
         )
         self._backfilled_to = {row[0]: row[1] for row in depths}
-        self._debts = await read_debts(self._copier, owed_from)
+        self._debts = await DebtCopy(self._copier, owed_from).steps()
 
     async def _read(self, after: int) -> _Window | None:
         if after >= self._last:

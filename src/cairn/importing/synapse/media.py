@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import re
+from contextlib import suppress
 from pathlib import Path
 
 from cairn.accounts.media.files import (
@@ -65,9 +66,10 @@ async def copy_upload(copier: Copier, media_id: str) -> None:
         if (until_ms := created_ms + RESERVATION_LIFETIME_MS) > now_ms():
             await writer.write(copy_reservation, index, medium, file.uploader, until_ms)
     elif path := find_upload(config, media_id):
-        draft = Draft(media_id, medium, ORIGINAL, file, path.stat().st_size)
-        if await writer.call(begin_file, index, draft):
-            await _copy_bytes(copier, index, draft, path)
+        with suppress(FileNotFoundError):  # A running Synapse deletes the file before its row.
+            draft = Draft(media_id, medium, ORIGINAL, file, path.stat().st_size)
+            if await writer.call(begin_file, index, draft):
+                await _copy_bytes(copier, index, draft, path)
 
 
 async def _copy_bytes(copier: Copier, index: int, draft: Draft, path: Path) -> None:
