@@ -145,7 +145,6 @@ def search(flaw=None):
 
 def test_one_server_signs_and_it_has_every_acknowledged_write():
     seen = search()
-    print(len(seen), "states")
     assert any(world.has_key and len(world.commands) == 2 for world in seen)
     assert any(world.is_aborted and world.commands for world in seen)
 

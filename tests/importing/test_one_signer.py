@@ -47,7 +47,7 @@ class Talker:
 
     def __init__(self, world, member, room_id):
         self.member, self.room_id = member, room_id
-        self.said, self.failures, self.longest_s = [], [], 0
+        self.said, self.failures, self.waits_s = [], [], []
         self._is_done = threading.Event()
         self._work = world.cleanups.enter_context(ThreadPoolExecutor()).submit(self._talk)
         world.cleanups.callback(self._is_done.set)
@@ -65,7 +65,7 @@ class Talker:
                 self.failures.append((status, reply))
                 reply = self.member.ok("PUT", path, text("talk"))
             self.said.append(reply["event_id"])
-            self.longest_s = max(self.longest_s, time.monotonic() - began_s)
+            self.waits_s.append(time.monotonic() - began_s)
 
     def await_more(self):
         count = len(self.said)
@@ -106,10 +106,8 @@ def test_a_rehearsal_and_a_cutover_fail_no_request_of_a_member_or_a_peer(world):
             made.append(reply["room_id"])
         code, said = outcome_of(command, 10)
         assert code == 0 and "Writes waited" in said, said
-        print(said)
     for talker in talkers:
         talker.stop()
-    print(f"The longest send took {talkers[0].longest_s:.2f} s")
 
     assert sorted(ada.ok("GET", "/joined_rooms")["joined_rooms"]) == sorted(made)
     for talker, member in itertools.product(talkers, (ada, pat)):

@@ -172,7 +172,7 @@ class ImportOperator:
 
     async def settle(self) -> None:
         """Finish or undo a cutover whose command has died."""
-        await exclude_other_commands(self._database)
+        await exclude_other_commands(self._database, is_settling=True)
         seal, progress = await read_seal(self._database), await self._started()
         if seal is None or seal.attempt != progress.attempt:
             await patiently(lambda: release_writes(self.access.log))

@@ -105,8 +105,8 @@ class DebtCopy:
             joined = self._first_joins[room_id].get(server, 0)
             debts.append((room_id, server, min(max(first, joined), last)))
         for room_id, server, first in debts:
-            if is_server_name(server):
-                owed[room_id][server] = min(first, owed[room_id].get(server, first))
+            if is_server_name(server) and first <= owed[room_id].get(server, first):
+                owed[room_id][server] = first
         return owed
 
     async def _forget_changed_joins(self) -> None:

@@ -31,6 +31,10 @@ LOCK_ATTEMPTS = 5
 FENCE_S, LONG_FENCE_S = 7, 30
 """PostgreSQL ends a fence that has stood for so long."""
 _LOCK = int.from_bytes(b"cairn")
+_LOCK_HOLDER = f"""SELECT application_name FROM pg_locks JOIN pg_stat_activity USING (pid)
+WHERE locktype = 'advisory' AND granted AND objid = {_LOCK % 2**32}
+AND datname = current_database()"""
+_SETTLING = f"{APPLICATION} settle"
 HANDED_OVER_ALREADY = "This Synapse has handed over to a Cairn cluster, which is final."
 _LOCKED = "A long transaction, such as pg_dump's, holds a lock in Synapse's database. Try later."
 _OUR_TRIGGERS = f"pg_trigger WHERE starts_with(tgname, '{SEAL_TABLE}_')"
@@ -49,10 +53,15 @@ class Seal(NamedTuple):
     is_handed_over: bool
 
 
-async def exclude_other_commands(database: Database) -> None:
-    """Until the connection ends."""
-    if not await _try_briefly(database, f"SELECT pg_advisory_lock({_LOCK})"):
-        raise SetupError("Another cairn move is at work on this Synapse. Stop it, or wait for it.")
+async def exclude_other_commands(database: Database, is_settling: bool = False) -> None:
+    """Until the connection ends. A node that settles is waited for, as nobody asked it to."""
+    if is_settling:
+        await database.rows(f"SET application_name = '{_SETTLING}'")
+    while not await _try_briefly(database, f"SELECT pg_advisory_lock({_LOCK})"):
+        if is_settling or await database.value(_LOCK_HOLDER) not in (None, _SETTLING):
+            raise SetupError(
+                "Another cairn move is at work on this Synapse. Stop it, or wait for it."
+            )
 
 
 async def next_run(database: Database) -> int:
@@ -64,7 +73,7 @@ async def next_run(database: Database) -> int:
 async def is_synapse_running(database: Database, config: SynapseConfig) -> bool:
     sessions = await database.value(
         """SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()
-        AND usename = coalesce(%(role)s, usename) AND application_name <> %(ours)s""",
+        AND usename = coalesce(%(role)s, usename) AND NOT starts_with(application_name, %(ours)s)""",
         role=config.connection.get("user"),
         ours=APPLICATION,
     )
