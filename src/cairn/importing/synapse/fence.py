@@ -73,7 +73,8 @@ async def next_run(database: Database) -> int:
 async def is_synapse_running(database: Database, config: SynapseConfig) -> bool:
     sessions = await database.value(
         """SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()
-        AND usename = coalesce(%(role)s, usename) AND NOT starts_with(application_name, %(ours)s)""",
+        AND usename = coalesce(%(role)s, usename)
+        AND NOT starts_with(application_name, %(ours)s)""",
         role=config.connection.get("user"),
         ours=APPLICATION,
     )
