@@ -5,6 +5,7 @@ import hashlib
 from bisect import bisect_left, insort
 
 from cairn.runtime.errors import Unavailable
+from cairn.storage import vault
 from cairn.storage.vault import BlobMissing
 from tests.simulation import world
 from tests.simulation.world import rng
@@ -92,7 +93,7 @@ class Log:
         return False
 
 
-class Vault:
+class Vault(vault.Vault):
     def __init__(self, storage):
         self._blobs, self._travel = storage.blobs, storage.travel
 

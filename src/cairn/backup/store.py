@@ -40,7 +40,7 @@ from cairn.cluster.deployment.home import SetupError, write_whole
 from cairn.cluster.directory import Head, Manifest
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
-from cairn.storage.vault import BlobMissing
+from cairn.storage.vault import BlobMissing, Vault
 
 FORMAT_VERSION = 2
 """Format 1 is the same, and never encrypted."""
@@ -133,7 +133,7 @@ class _Label(msgspec.Struct, frozen=True):
     """An empty message under the recovery key, which tells a wrong key from damage."""
 
 
-class BlobFiles:
+class BlobFiles(Vault):
     """One cluster's blobs as plain files: a `Vault`, so that the usual restore path reads it."""
 
     def __init__(self, path: Path, cipher: Aead | None) -> None:

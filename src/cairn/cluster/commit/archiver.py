@@ -18,7 +18,7 @@ from cairn.cluster.commit.replica import RECORDS_PER_READ
 from cairn.cluster.commit.snapshots import Snapshot
 from cairn.cluster.directory import Manifest, Segment
 from cairn.cluster.shard.ages import note_last_write
-from cairn.cluster.shard.blobs import Condemned, Staging, epoch_of, folder_of, listed_blobs
+from cairn.cluster.shard.blobs import Condemned, Staging, epoch_of, folder_of, is_listed
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.timetable import Timetable
 from cairn.runtime.clock import monotonic_s, now_ms
@@ -80,7 +80,8 @@ class Archiver:
         timetable.add(
             self._snapshot_if_due, TICK_S, lambda: bool(condemned.names) or self._is_snapshot_due()
         )
-        timetable.add(self._sweep_and_mend, UPKEEP_INTERVAL_S)
+        tend_blobs = self._vault.caretaker(folder_of(self._shard.index), self._judge_blobs)
+        timetable.add(tend_blobs, UPKEEP_INTERVAL_S)
 
     def _has_untrimmed(self) -> bool:
         return self._holding.sequence > self.manifest.trimmed
@@ -259,14 +260,12 @@ class Archiver:
         await self._vault.put(names[-1], data)
         return len(data)
 
-    async def _sweep_and_mend(self) -> None:
-        shard, folder = self._shard, folder_of(self._shard.index)
-        stored = await self._vault.names(folder)
+    async def _judge_blobs(self, names: list[str]) -> tuple[list[str], list[str]]:
+        """Those that are alive, and those that can never be published."""
+        shard = self._shard
         # Noted before the catalogue is read, so that a blob published meanwhile is in one of them.
-        protected = shard.local(Staging).names | self.manifest.blobs()
-        listed = (await shard.run(lambda: listed_blobs(shard))).keys()
-        unlisted = stored - protected - listed
-        if garbage := [name for name in unlisted if epoch_of(name) <= shard.epoch]:
-            await self._vault.delete(garbage)
-        if live := sorted(self.manifest.blobs() | listed):
-            await self._vault.mend(folder, live)
+        staged, kept = set(shard.local(Staging).names), self.manifest.blobs()
+        kept |= await shard.run(lambda: {n for n in names if is_listed(shard, shard.index, n)})
+        unlisted = (name for name in names if name not in kept and name not in staged)
+        garbage = [name for name in unlisted if epoch_of(name) <= shard.epoch]
+        return [name for name in names if name in kept], garbage

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from cairn.net.rpc.peers import Dialer, Server, remote
-from cairn.storage.vault.fragment import Fragment, FragmentStore, Stripe
+from cairn.storage.vault.fragment import Bookmark, Fragment, FragmentStore, Stripe
 from cairn.storage.vault.peers import NodeList
 from cairn.storage.vault.striped import StripedVault
 
@@ -33,8 +33,15 @@ async def remove(files: FragmentStore, names: Sequence[str], below: Stripe | Non
 
 
 @remote("cluster.list_names")
-async def list_names(files: FragmentStore, folder: str) -> list[str]:
-    return await files.names(folder)
+async def list_names(files: FragmentStore, folder: str, after: str, most: int) -> list[str]:
+    return await files.names(folder, after, most)
+
+
+@remote("cluster.arrivals")
+async def arrivals(
+    files: FragmentStore, folder: str, since: Bookmark | None
+) -> tuple[Bookmark, list[str] | None]:
+    return await files.arrivals(folder, since)
 
 
 @remote("cluster.check_writable")
@@ -48,7 +55,8 @@ async def loss_mark(files: FragmentStore) -> int:
 
 
 def serve_fragments(server: Server, files: FragmentStore) -> None:
-    server.provide(files, store, fetch, describe, remove, list_names, check_writable, loss_mark)
+    server.provide(files, store, fetch, describe, remove, check_writable)
+    server.provide(files, list_names, arrivals, loss_mark)
 
 
 def connect_vault(dialer: Dialer, nodes: NodeList, leaving: NodeList = tuple) -> StripedVault:
@@ -73,8 +81,13 @@ class RemoteFragments:
     async def remove(self, names: Sequence[str], below: Stripe | None) -> None:
         await self.dialer.call(self.address, remove, list(names), below)
 
-    async def names(self, folder: str) -> list[str]:
-        return await self.dialer.call(self.address, list_names, folder)
+    async def names(self, folder: str, after: str, most: int) -> list[str]:
+        return await self.dialer.call(self.address, list_names, folder, after, most)
+
+    async def arrivals(
+        self, folder: str, since: Bookmark | None
+    ) -> tuple[Bookmark, list[str] | None]:
+        return await self.dialer.call(self.address, arrivals, folder, since)
 
     async def check_writable(self) -> None:
         await self.dialer.call(self.address, check_writable)

@@ -1,7 +1,10 @@
 """The vault: immutable, checksummed blobs that survive the loss of any minority of nodes."""
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Protocol
+
+Judge = Callable[[list[str]], Awaitable[tuple[list[str], list[str]]]]
+"""Of some names, gives those that are alive and those that are garbage. The rest can wait."""
 
 
 class BlobMissing(Exception):
@@ -25,7 +28,7 @@ class Vault(Protocol):
         """A checked range of a blob, at a cost that follows the range and not the blob."""
 
     async def delete(self, names: Sequence[str]) -> None:
-        """Remove the fragments on the nodes that answer. `names` finds the rest later."""
+        """Remove the fragments on the nodes that answer. The caretaker finds the rest later."""
 
     async def names(self, folder: str) -> set[str]:
         """Every name in a folder of which any answering node holds a fragment."""
@@ -35,6 +38,16 @@ class Vault(Protocol):
 
         Returns how many of them still could not survive the loss of any minority.
         """
+
+    def caretaker(self, folder: str, judge: Judge) -> Callable[[], Awaitable[None]]:
+        """A step for the folder's owner to repeat, which deletes garbage and mends the rest."""
+
+        async def look_at_everything() -> None:
+            live, garbage = await judge(sorted(await self.names(folder)))
+            await self.delete(garbage)
+            await self.mend(folder, live)
+
+        return look_at_everything
 
     async def audit(self, name: str) -> int:
         """Read every fragment, and count those that answering nodes have lost or damaged.

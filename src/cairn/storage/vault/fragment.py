@@ -46,6 +46,10 @@ Holdings = dict[str, list[Fragment]]
 """The fragments of one blob on each node that answered."""
 
 
+Bookmark = tuple[int, int]
+"""A node's loss mark, and how many fragments it had stored in a folder since it started."""
+
+
 class FragmentStore(Protocol):
     """One node's fragments. Every method raises `Unavailable` if it cannot do as asked."""
 
@@ -61,13 +65,24 @@ class FragmentStore(Protocol):
     async def remove(self, names: Sequence[str], below: Stripe | None) -> None:
         """Remove the blobs' fragments: all of them, or those of lesser stripes."""
 
-    async def names(self, folder: str) -> list[str]: ...
+    async def names(self, folder: str, after: str, most: int) -> list[str]:
+        """The next names in `listing_order`. An empty `after` starts at the first."""
+
+    async def arrivals(
+        self, folder: str, since: Bookmark | None
+    ) -> tuple[Bookmark, list[str] | None]:
+        """The blobs that have gained a fragment since. None if anything may have changed."""
 
     async def check_writable(self) -> None:
         """Succeed only if a `store` is likely to."""
 
     async def loss_mark(self) -> int:
         """A number that changes whenever the node may have lost a fragment."""
+
+
+def listing_order(name: str) -> str:
+    """That of the files, in which a dot ends the name."""
+    return name + "."
 
 
 def checked_part(part: str) -> str:

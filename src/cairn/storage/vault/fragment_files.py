@@ -7,19 +7,23 @@ import os
 import secrets
 import shutil
 import threading
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
-from cairn.runtime.cache import Cache
+from cairn.runtime.cache import Cache, own_size
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.storage.files import sync_directory
 from cairn.storage.vault import fragment_format
-from cairn.storage.vault.fragment import Fragment, Stripe, checked_part, split_name
-from cairn.storage.vault.fragment_format import Damaged, file_name, parse_file_name
+from cairn.storage.vault.fragment import Bookmark, Fragment, Stripe, checked_part, split_name
+from cairn.storage.vault.fragment_format import Damaged, file_name
+from cairn.storage.vault.listing import Listing
 from cairn.storage.vault.usage import VaultUsage
 
 logger = logging.getLogger(__name__)
@@ -27,9 +31,9 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
-LISTINGS = MemoryClass("listings of fragments", 128 * MIB)
-_LISTED_BYTES = 400
-"""For each blob in a listing."""
+LISTINGS = MemoryClass("listings of fragments", 256 * MIB)
+REMEMBERED_ARRIVALS = 1024
+"""In each folder."""
 _listings_lock = threading.Lock()
 """A cache is not safe to change from several threads."""
 MAX_WAITING_BYTES = 256 << 20
@@ -40,8 +44,6 @@ _LEAST_STEP_BYTES = 32 << 10
 """What opening a small file is charged as."""
 _PASSING_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 """These say nothing about the file."""
-
-_Listing = dict[str, list[Fragment]]
 
 
 class FragmentFiles:
@@ -54,8 +56,10 @@ class FragmentFiles:
         self._before_erasing = before_erasing
         self._scratch = directory / ".incoming"
         self.usage = VaultUsage(directory, self._scratch)
-        self._listings: Cache[str, _Listing] = Cache(LISTINGS)
+        self._listings: Cache[str, Listing] = Cache(LISTINGS, own_size)
         """Only fragments that are durable. Guarded by the folder's lock."""
+        self._arrivals: dict[str, deque[tuple[int, str]]] = {}
+        """By folder, the last blobs that gained a fragment, numbered. Guarded likewise."""
         self._unreadable: dict[tuple[str, Fragment], tuple[int, int]] = {}
         """Files that stay on disk but do not count, with the range that could not be read. A wrong
         owner or mode can be put right, so they are not deleted until they are replaced."""
@@ -87,15 +91,20 @@ class FragmentFiles:
         return await _run(self._readers, self._fetch, name, fragment, start, end)
 
     async def describe(self, names: Sequence[str]) -> list[list[Fragment]]:
-        return await _run(self._readers, lambda: [self._describe(name) for name in names])
+        return await _run(self._readers, self._describe, names)
 
     async def remove(self, names: Sequence[str], below: Stripe | None) -> None:
         if self._before_erasing:
             await self._before_erasing()
         await _run(self._writers, self._remove, names, below)
 
-    async def names(self, folder: str) -> list[str]:
-        return await _run(self._readers, self._names, checked_part(folder))
+    async def names(self, folder: str, after: str, most: int) -> list[str]:
+        return await _run(self._readers, self._names, checked_part(folder), after, most)
+
+    async def arrivals(
+        self, folder: str, since: Bookmark | None
+    ) -> tuple[Bookmark, list[str] | None]:
+        return await _run(self._readers, self._arrivals_since, checked_part(folder), since)
 
     async def check_writable(self) -> None:
         if self._has_failed_to_write:
@@ -123,8 +132,8 @@ class FragmentFiles:
     async def _scrub_folder(self, folder: str, bytes_per_s: float) -> int:
         damaged = 0
         await _run(self._readers, self.usage.of(folder).recount)
-        for name, fragment in await _run(self._readers, self._inventory, folder):
-            length = fragment.stripe.fragment_bytes
+        for leaf, fragment in await _run(self._readers, self._inventory, folder):
+            name, length = f"{folder}/{leaf}", fragment.stripe.fragment_bytes
             for start in range(0, length or 1, SCRUB_STEP_BYTES):
                 end = min(start + SCRUB_STEP_BYTES, length)
                 if await self.fetch(name, fragment, start, end) is None:
@@ -152,20 +161,24 @@ class FragmentFiles:
     def _note_loss(self) -> None:
         self._loss_mark = secrets.randbits(63)
 
+    def _lock_of(self, folder: str) -> threading.Lock:
+        return self._locks[hash(folder) % len(self._locks)]
+
     @contextmanager
-    def _listing(self, folder: str) -> Iterator[_Listing]:
-        with self._locks[hash(folder) % len(self._locks)]:
+    def _listing(self, folder: str) -> Iterator[Listing]:
+        with self._lock_of(folder):
             listing = self._listings.get(folder)
             if listing is None:
-                listing = _list(self._root / folder)
+                listing = Listing(self._root / folder)
                 with _listings_lock:
-                    self._listings.put(folder, listing, _LISTED_BYTES * len(listing))
-            count = len(listing)
+                    self._listings.put(folder, listing)
+            size = listing.memory_bytes()
             try:
                 yield listing
             finally:
-                with _listings_lock:
-                    self._listings.charge(folder, _LISTED_BYTES * (len(listing) - count))
+                if more := listing.memory_bytes() - size:
+                    with _listings_lock:
+                        self._listings.charge(folder, more)
 
     def _store(self, name: str, fragment: Fragment, payload: bytes) -> Fragment:
         folder, leaf = split_name(name)
@@ -198,7 +211,7 @@ class FragmentFiles:
                 name, lambda f: f.stripe == fragment.stripe and (name, f) in self._unreadable
             )
         with self._listing(folder) as listing:
-            held = listing.get(leaf, [])
+            held = listing.held(leaf)
             earlier = next((each for each in held if each.stripe == fragment.stripe), fragment)
             if earlier != fragment:
                 return earlier
@@ -207,8 +220,9 @@ class FragmentFiles:
                 sync_directory(self._root)
             self.usage.of(folder).move_in(incoming, file_name(leaf, fragment))
             sync_directory(directory)
-            if fragment not in held:
-                listing[leaf] = [*held, fragment]
+            listing.add(leaf, fragment)
+            arrivals = self._arrivals.setdefault(folder, deque(maxlen=REMEMBERED_ARRIVALS))
+            arrivals.append((arrivals[-1][0] + 1 if arrivals else 1, name))
         return fragment
 
     def _fetch(self, name: str, fragment: Fragment, start: int, end: int) -> bytes | None:
@@ -237,11 +251,15 @@ class FragmentFiles:
     def _has_just_arrived(self, folder: str, leaf: str, fragment: Fragment) -> bool:
         return (self._root / folder / file_name(leaf, fragment)).exists()
 
-    def _describe(self, name: str) -> list[Fragment]:
-        folder, leaf = split_name(name)
-        with self._listing(folder) as listing:
-            held = listing.get(leaf, [])
-        return [each for each in held if self._counts(name, each)] if self._unreadable else held
+    def _describe(self, names: Sequence[str]) -> list[list[Fragment]]:
+        found: list[list[Fragment]] = []
+        for folder, group in groupby(map(split_name, names), itemgetter(0)):
+            with self._listing(folder) as listing:
+                found += [listing.held(leaf) for _, leaf in group]
+        if not self._unreadable:
+            return found
+        pairs = zip(names, found, strict=True)
+        return [[each for each in held if self._counts(name, each)] for name, held in pairs]
 
     def _counts(self, name: str, fragment: Fragment) -> bool:
         failed = self._unreadable.get((name, fragment))
@@ -257,38 +275,39 @@ class FragmentFiles:
     def _drop(self, name: str, is_unwanted: Callable[[Fragment], bool]) -> bool:
         folder, leaf = split_name(name)
         with self._listing(folder) as listing:
-            held = listing.get(leaf, [])
-            for fragment in filter(is_unwanted, held):
+            unwanted = list(filter(is_unwanted, listing.held(leaf)))
+            for fragment in unwanted:
                 self.usage.of(folder).unlink(file_name(leaf, fragment))
+                listing.remove(leaf, fragment)
                 self._unreadable.pop((name, fragment), None)
-            if kept := [each for each in held if not is_unwanted(each)]:
-                listing[leaf] = kept
-            elif listing.pop(leaf, None) and not listing:
+            if unwanted and not listing:
                 with suppress(OSError):
                     self.usage.of(folder).remove_directory()
-        return kept != held
+        return bool(unwanted)
 
-    def _names(self, folder: str) -> list[str]:
+    def _names(self, folder: str, after: str, most: int) -> list[str]:
         with self._listing(folder) as listing:
-            return [f"{folder}/{leaf}" for leaf in listing]
+            leaves = listing.leaves_after(after.partition("/")[2], most)
+        return [f"{folder}/{leaf}" for leaf in leaves]
+
+    def _arrivals_since(
+        self, folder: str, since: Bookmark | None
+    ) -> tuple[Bookmark, list[str] | None]:
+        self._notice_erasure()
+        with self._lock_of(folder):
+            arrivals = list(self._arrivals.get(folder, ()))
+        mark, count = self._loss_mark, arrivals[-1][0] if arrivals else 0
+        if since is None or since[0] != mark or (new := count - since[1]) > len(arrivals):
+            return (mark, count), None
+        return (mark, count), [name for _, name in arrivals[len(arrivals) - new :]]
 
     def _folders(self) -> set[str]:
         on_disk = {entry.name for entry in os.scandir(self._root) if entry.is_dir()}
         return {*on_disk, *(folder for folder, _ in self._listings.items())} - {self._scratch.name}
 
-    def _inventory(self, folder: str) -> list[tuple[str, Fragment]]:
+    def _inventory(self, folder: str) -> Iterator[tuple[str, Fragment]]:
         with self._listing(folder) as listing:
-            return [(f"{folder}/{leaf}", each) for leaf, held in listing.items() for each in held]
-
-
-def _list(directory: Path) -> _Listing:
-    listing: _Listing = {}
-    with suppress(FileNotFoundError):
-        # An earlier process may have renamed a file in and died before it synced.
-        sync_directory(directory)
-        for leaf, fragment in filter(None, map(parse_file_name, os.listdir(directory))):
-            listing.setdefault(leaf, []).append(fragment)
-    return listing
+            return listing.inventory()
 
 
 async def _run(

@@ -5,6 +5,7 @@ The file's name repeats the header, so that listing a directory is a full invent
 
 import os
 import struct
+from itertools import repeat
 
 from msgspec.structs import astuple
 from xxhash import xxh3_64_digest, xxh3_64_intdigest
@@ -30,7 +31,7 @@ def parse_file_name(text: str) -> tuple[str, Fragment] | None:
     """The leaf and the fragment, or None for a file that this version did not write."""
     leaf, *fields = text.split(".")
     try:
-        version, generation, needed, size, checksum, index = (int(each, 16) for each in fields)
+        version, generation, needed, size, checksum, index = map(int, fields, repeat(16))
     except ValueError:
         return None
     if version != FORMAT_VERSION or needed < 1:

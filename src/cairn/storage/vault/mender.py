@@ -14,12 +14,21 @@ from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.storage.vault import BlobMissing
 from cairn.storage.vault.fragment import Fragment, Holdings
-from cairn.storage.vault.peers import Peers
-from cairn.storage.vault.placement import Placement, Redundancy, readable_stripe, spares, stripes
+from cairn.storage.vault.pace import Pace, transfer_cost_s
+from cairn.storage.vault.peers import STRAGGLER_GRACE_S, Peers
+from cairn.storage.vault.placement import (
+    Placement,
+    Redundancy,
+    readable_stripe,
+    redundancy_if_sound,
+    stripes,
+)
 from cairn.storage.vault.reader import Reader
-from cairn.storage.vault.writer import STRAGGLER_GRACE_S, Writer
+from cairn.storage.vault.writer import Writer
 
 SURVEY_BATCH = 64
+SURVEY_COST_S, PLANNING_COST_S = 0.00004, 0.0002
+"""For each blob, and for each that is not plainly sound."""
 FINDINGS = MemoryClass("findings of repairs", 32 * MIB)
 CONCURRENT_REPAIRS = 2
 RECHECK_AFTER_S = 3600.0
@@ -42,17 +51,11 @@ class Mender:
         self._writer = writer
         self._findings: Cache[str, _Findings] = Cache(FINDINGS)
         self._repairing = asyncio.Semaphore(CONCURRENT_REPAIRS)
+        self._pace = Pace()
 
     async def mend(self, folder: str, names: Sequence[str]) -> dict[str, Redundancy]:
         peers, nodes = self._peers, list(self._peers.nodes())
-        marks = await peers.ask(
-            peers.everyone(),
-            lambda node: peers.store_at(node).loss_mark(),
-            lambda marks: len(marks) > spares(len(nodes)),
-            STRAGGLER_GRACE_S,
-        )
-        if len(marks) <= spares(len(nodes)):
-            raise Unavailable(f"Only {len(marks)} of {len(nodes)} storage nodes answer")
+        marks = await peers.ask_majority(lambda node: peers.store_at(node).loss_mark())
         findings, now = self._findings.get(folder), monotonic_s()
         if not findings or findings.circumstances != (nodes, marks) or findings.expires < now:
             findings = _Findings((nodes, marks), now + RECHECK_AFTER_S)
@@ -62,13 +65,30 @@ class Mender:
         unknown = [name for name in dict.fromkeys(names) if name not in known]
         for start in range(0, len(unknown), SURVEY_BATCH):
             batch = unknown[start : start + SURVEY_BATCH]
-            for name, holdings in zip(batch, await self._survey(batch, list(marks)), strict=True):
-                placement = Placement(name, nodes)
-                is_settled = await self._repair(name, placement, holdings)
-                found[name] = placement.redundancy(holdings)
-                if is_settled and len(holdings) == len(marks):
-                    known[name] = found[name]
+            standings, settled = await self.mend_batch(batch, list(marks))
+            found |= standings
+            known.update((name, found[name]) for name in settled)
         return found
+
+    async def mend_batch(
+        self, names: list[str], asked: list[str]
+    ) -> tuple[dict[str, Redundancy], list[str]]:
+        """How each blob stands afterwards, and those for which these nodes can do no more."""
+        await self._pace.take_turn(SURVEY_COST_S * len(names))
+        nodes, answers = list(self._peers.nodes()), await self._survey(names, asked)
+        is_none_leaving = answers.keys() <= set(nodes)
+        found, settled = {}, []
+        for name, *held in zip(names, *answers.values(), strict=True):
+            if is_none_leaving and (sound := redundancy_if_sound(held, len(nodes))):
+                found[name] = sound
+                settled.append(name)
+                continue
+            await self._pace.take_turn(PLANNING_COST_S)
+            placement, holdings = Placement(name, nodes), dict(zip(answers, held, strict=True))
+            if await self._repair(name, placement, holdings):
+                settled.append(name)
+            found[name] = placement.redundancy(holdings)
+        return found, settled if len(answers) == len(asked) else []
 
     async def read_fragments(self, name: str, nodes: Sequence[str]) -> set[str]:
         async def read(node: str) -> list[Fragment]:
@@ -79,7 +99,9 @@ class Mender:
 
     async def audit(self, name: str) -> int:
         peers, placement = self._peers, Placement(name, self._peers.nodes())
-        (holdings,) = await self._survey([name], peers.everyone())
+        holdings = {
+            n: held for n, (held,) in (await self._survey([name], peers.everyone())).items()
+        }
         verdicts = await peers.ask(
             holdings, lambda node: self._intact(name, node, holdings[node]), lambda _: False, 0
         )
@@ -98,14 +120,14 @@ class Mender:
                 intact.append(fragment)
         return intact
 
-    async def _survey(self, names: list[str], nodes: list[str]) -> list[Holdings]:
-        answers = await self._peers.ask(
+    async def _survey(self, names: list[str], nodes: list[str]) -> dict[str, list[list[Fragment]]]:
+        """By node that answers, what it holds of each blob."""
+        return await self._peers.ask(
             nodes,
             lambda node: self._peers.store_at(node).describe(names),
             lambda answers: len(answers) > len(nodes) // 2,
             STRAGGLER_GRACE_S,
         )
-        return [{node: held[i] for node, held in answers.items()} for i in range(len(names))]
 
     async def _repair(self, name: str, placement: Placement, holdings: Holdings) -> bool:
         """Update the blob and its holdings. Says whether there was nothing left to do."""
@@ -128,6 +150,7 @@ class Mender:
         if not plan.indexes:
             return
         async with self._repairing:
+            await self._pace.take_turn(transfer_cost_s(plan.stripe.size))
             self._reader.remember(name, holdings)
             try:
                 data = await self._reader.read(name, 0, None)

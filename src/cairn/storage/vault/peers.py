@@ -1,17 +1,19 @@
 """Asking many storage nodes at once, without waiting on those that are down or slow."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence, Sized
 from typing import Any, TypeVar
 
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault.fragment import FragmentStore
+from cairn.storage.vault.placement import spares
 
 T = TypeVar("T")
 
 NodeList = Callable[[], Sequence[str]]
 
+STRAGGLER_GRACE_S = 0.5
 SHUN_S = 2.0
 ANSWER_TIMEOUT_S = 60.0
 """For a node that is alive, and so keeps its connection, but whose disk has hung."""
@@ -79,6 +81,19 @@ class Peers:
         for node in asking.values():
             self.shun(node)
         return dict(answers)
+
+    async def ask_majority(self, question: Callable[[str], Awaitable[T]]) -> dict[str, T]:
+        """Ask everyone. Raises `Unavailable` unless more than the largest minority answers."""
+        spare = spares(len(self.nodes()))
+        answers = await self.ask(
+            self.everyone(), question, lambda answers: len(answers) > spare, STRAGGLER_GRACE_S
+        )
+        self.require_majority(answers)
+        return answers
+
+    def require_majority(self, answers: Sized) -> None:
+        if len(answers) <= spares(count := len(self.nodes())):
+            raise Unavailable(f"Only {len(answers)} of {count} storage nodes answer")
 
     async def attempt(
         self, node: str, question: Callable[[str], Awaitable[T]], answers: dict[str, T]

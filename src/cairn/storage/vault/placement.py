@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from xxhash import xxh3_64_intdigest
 
-from cairn.storage.vault.fragment import Holdings, Stripe
+from cairn.storage.vault.fragment import Fragment, Holdings, Stripe
 from cairn.storage.vault.fragment_format import file_bytes
 
 DISK_BLOCK_BYTES = 4096
@@ -62,6 +62,26 @@ class Redundancy:
     is_complete: bool
     """It is readable, and every fragment that it lacks may be on a node that is silent."""
     answers: int
+
+
+def redundancy_if_sound(held: Sequence[list[Fragment]], node_count: int) -> Redundancy | None:
+    """A short cut past `Placement`, for the usual blob, which has one stripe and needs no repair.
+
+    `held` is what each answering node holds. None of them may be leaving.
+    """
+    fragments, spare = [fragment for each in held for fragment in each], spares(node_count)
+    if not fragments or len(held) <= spare:
+        return None
+    stripe, count = fragments[0].stripe, len(fragments)
+    indexes = {each.index for each in fragments if each.stripe == stripe}
+    needed, silent = stripe.needed, node_count - len(held)
+    is_sound = (
+        count == len(indexes) == len(held) - held.count([])
+        and count >= max(needed, needed + spare - silent)
+        and disk_bytes(stripe.size, needed, spare)
+        <= disk_bytes(stripe.size, cheapest_needed(stripe.size, len(held), spare), spare)
+    )
+    return Redundancy(count - needed, True, True, len(held)) if is_sound else None
 
 
 class Placement:

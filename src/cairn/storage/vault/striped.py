@@ -1,17 +1,17 @@
 """The vault as stripes of Reed-Solomon fragments across the storage nodes."""
 
 from collections.abc import Awaitable, Callable, Sequence
-from typing import TypeVar
+from weakref import WeakValueDictionary
 
 from cairn.runtime.errors import Unavailable
+from cairn.storage.vault import Judge
+from cairn.storage.vault.caretaker import Caretaker, pages_of_names
 from cairn.storage.vault.fragment import Fingerprint, FragmentStore, checked_part, split_name
 from cairn.storage.vault.mender import Mender
 from cairn.storage.vault.peers import NodeList, Peers
 from cairn.storage.vault.placement import Redundancy, spares
 from cairn.storage.vault.reader import Reader
-from cairn.storage.vault.writer import STRAGGLER_GRACE_S, Writer
-
-T = TypeVar("T")
+from cairn.storage.vault.writer import Writer
 
 
 class StripedVault:
@@ -28,6 +28,7 @@ class StripedVault:
         self._reader = Reader(self._reading)
         self._writer = Writer(self._writing)
         self._mender = Mender(self._writing, self._reader, self._writer)
+        self._caretakers: WeakValueDictionary[str, Caretaker] = WeakValueDictionary()
 
     def parity_cost(self) -> float:
         nodes = len(self._writing.nodes())
@@ -47,18 +48,33 @@ class StripedVault:
         for name in names:
             split_name(name)
             self._reader.forget(name)
-        if names:
-            await self._ask_everyone(lambda store: store.remove(names, None))
+        if not names:
+            return
+        peers, done = self._writing, dict[str, None]()
+        try:
+            done = await peers.ask_majority(lambda node: peers.store_at(node).remove(names, None))
+        finally:
+            for name in names:
+                if caretaker := self._caretakers.get(split_name(name)[0]):
+                    caretaker.note_deletion(name, done.keys())
 
     async def names(self, folder: str) -> set[str]:
         checked_part(folder)
-        return set().union(*await self._ask_everyone(lambda store: store.names(folder)))
+        peers = self._writing
+        nodes = list(await peers.ask_majority(lambda node: peers.store_at(node).loss_mark()))
+        return {name async for page in pages_of_names(peers, folder, nodes) for name in page}
+
+    def caretaker(self, folder: str, judge: Judge) -> Callable[[], Awaitable[None]]:
+        caretaker = Caretaker(folder, judge, self._writing, self._mender, self.delete)
+        self._caretakers[folder] = caretaker
+        return caretaker.tend
 
     async def fingerprints(
         self, names: Sequence[str], *, needs_every_node: bool = False
     ) -> dict[str, set[Fingerprint]]:
         """What the fragments under each name claim to be part of. Empty for a name not stored."""
-        answers = await self._ask_everyone(lambda store: store.describe(names))
+        peers = self._writing
+        answers = (await peers.ask_majority(lambda n: peers.store_at(n).describe(names))).values()
         if needs_every_node and len(answers) < len(self._writing.everyone()):
             raise Unavailable("Every storage node must be running")
         return {
@@ -86,16 +102,3 @@ class StripedVault:
     def close(self) -> None:
         self._writing.close()
         self._reading.close()
-
-    async def _ask_everyone(self, question: Callable[[FragmentStore], Awaitable[T]]) -> list[T]:
-        peers = self._writing
-        spare = spares(len(peers.nodes()))
-        answers = await peers.ask(
-            peers.everyone(),
-            lambda node: question(peers.store_at(node)),
-            lambda answers: len(answers) > spare,
-            STRAGGLER_GRACE_S,
-        )
-        if len(answers) <= spare:
-            raise Unavailable(f"Only {len(answers)} storage nodes answer")
-        return list(answers.values())

@@ -5,10 +5,9 @@ import asyncio
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import coding
 from cairn.storage.vault.fragment import Fragment, Holdings, Stripe, fingerprint_of
-from cairn.storage.vault.peers import Peers
+from cairn.storage.vault.peers import STRAGGLER_GRACE_S, Peers
 from cairn.storage.vault.placement import Placement, Plan, stripes
 
-STRAGGLER_GRACE_S = 0.5
 INLINE_CODING_BYTES = 512 << 10
 
 
