@@ -163,6 +163,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [first-version](first-version.md) | The first whole version beside Synapse, before any work on speed |
 | [known-bugs-of-0.4](known-bugs-of-0.4.md) | What became of each bug and loosened check that the papers of 0.4.0 admitted |
 | [aimed-faults](aimed-faults.md) | Faults that are timed against one request, and which of them the last release fails |
+| [upkeep-at-full-size](upkeep-at-full-size.md) | Sweeps, surveys, filters, ages and `cairn verify`, whose costs grew with the data |
 | [counting-the-disk](counting-the-disk.md) | The vault's use of disk is counted as files come and go, where it was walked |
 | [checking-the-promises](checking-the-promises.md) | A checker written from outside, what it found, and where it was wrong |
 | [runs-of-the-benchmarks](runs-of-the-benchmarks.md) | Each benchmark up to 0.3.1, on one machine and on twelve |

@@ -44,7 +44,8 @@ class Vault(Protocol):
 
         async def look_at_everything() -> None:
             live, garbage = await judge(sorted(await self.names(folder)))
-            await self.delete(garbage)
+            if garbage:
+                await self.delete(garbage)
             await self.mend(folder, live)
 
         return look_at_everything

@@ -4,8 +4,8 @@ The file's name repeats the header, so that listing a directory is a full invent
 """
 
 import os
+import re
 import struct
-from itertools import repeat
 
 from msgspec.structs import astuple
 from xxhash import xxh3_64_digest, xxh3_64_intdigest
@@ -16,6 +16,11 @@ FORMAT_VERSION = 1
 BLOCK_BYTES = 16 << 10
 _CHECKSUM_BYTES = 8
 _HEADER = struct.Struct(">4sBIHQQH")
+_HEX = "[0-9a-f]"
+match_file_name = re.compile(
+    rf"([^.]+)\.{FORMAT_VERSION:x}\.({_HEX}+)\.([1-9a-f]{_HEX}*)" + rf"\.({_HEX}+)" * 3
+).fullmatch
+"""Its first group is the leaf."""
 
 
 class Damaged(Exception):
@@ -29,14 +34,11 @@ def file_name(leaf: str, fragment: Fragment) -> str:
 
 def parse_file_name(text: str) -> tuple[str, Fragment] | None:
     """The leaf and the fragment, or None for a file that this version did not write."""
-    leaf, *fields = text.split(".")
-    try:
-        version, generation, needed, size, checksum, index = map(int, fields, repeat(16))
-    except ValueError:
+    if (match := match_file_name(text)) is None:
         return None
-    if version != FORMAT_VERSION or needed < 1:
-        return None
-    return leaf, Fragment(Stripe(generation, needed, size, checksum), index)
+    leaf, generation, needed, size, checksum, index = match.groups()
+    stripe = Stripe(int(generation, 16), int(needed, 16), int(size, 16), int(checksum, 16))
+    return leaf, Fragment(stripe, int(index, 16))
 
 
 def file_bytes(payload_bytes: int) -> int:

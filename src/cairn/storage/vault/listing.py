@@ -8,7 +8,7 @@ from pathlib import Path
 
 from cairn.storage.files import sync_directory
 from cairn.storage.vault.fragment import Fragment
-from cairn.storage.vault.fragment_format import file_name, parse_file_name
+from cairn.storage.vault.fragment_format import file_name, match_file_name, parse_file_name
 
 _FILE_BYTES = 120
 
@@ -47,8 +47,8 @@ class Listing:
         for at in range(self._end_of(leaf) if leaf else 0, len(self._files)):
             if len(leaves) == most:
                 break
-            if parsed := parse_file_name(self._files[at]):
-                leaves[parsed[0]] = None
+            if match := match_file_name(self._files[at]):
+                leaves[match[1]] = None
         return list(leaves)
 
     def inventory(self) -> Iterator[tuple[str, Fragment]]:
