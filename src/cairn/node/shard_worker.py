@@ -25,6 +25,7 @@ from cairn.node.assignment import (
     run_worker,
 )
 from cairn.node.directories import NodeDirectory
+from cairn.node.filter_warming import WARMING_INTERVAL_S, FilterWarmer
 from cairn.node.garbage import collect_garbage
 from cairn.node.huge_pages import keep_heap_on_huge_pages
 from cairn.node.ports import bind_address
@@ -78,6 +79,7 @@ async def serve(assignment: Assignment) -> None:
     await access.credentials.listen(server, bind_address(charter, identity.address))
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
     tasks.repeat(lambda: post_activity(access, identity.name, []), POST_INTERVAL_S)
+    tasks.repeat(FilterWarmer(worker, engine).warm, WARMING_INTERVAL_S)
     if charter.has_etcd:
         tasks.spawn(_heed_supervisor(worker, access, stopping))
     tasks.spawn(_stop_if_condemned(path, stopping))

@@ -25,18 +25,15 @@ def build_filter(keys: Sequence[bytes], bits_per_key: int) -> bytes:
 
 
 def may_contain(bits: bytes, key_hash: int) -> bool:
-    return bool(sift([(bits, None)], key_hash))
+    size, place, stride = 8 * len(bits), key_hash & 0xFFFFFFFF, key_hash >> 32
+    for _ in _PROBES:
+        bit = place % size
+        if not bits[bit >> 3] >> (bit & 7) & 1:
+            return False
+        place += stride
+    return True
 
 
 def sift(filtered: Iterable[tuple[bytes, T]], key_hash: int) -> list[T]:
     """The items whose filters may contain a key."""
-    passed, first, stride = [], key_hash & 0xFFFFFFFF, key_hash >> 32
-    for bits, item in filtered:
-        size = 8 * len(bits)
-        for probe in _PROBES:
-            bit = (first + probe * stride) % size
-            if not bits[bit >> 3] >> (bit & 7) & 1:
-                break
-        else:
-            passed.append(item)
-    return passed
+    return [item for bits, item in filtered if bits is PASSES_ALL or may_contain(bits, key_hash)]

@@ -38,6 +38,7 @@ class SealedTable(Table):
         dead_rows: Callable[[Shard], RowTest | None] | None = None,
     ) -> None:
         super().__init__(number, name, retention)
+        self.is_filtered = is_filtered
         shape = Shape(self.prefix, codec, is_filtered, group_bytes, is_expiring, dead_rows)
         self._open_tree = partial(Tree, shape=shape)
         SEALED_TABLES.append(self)

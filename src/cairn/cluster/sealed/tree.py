@@ -9,7 +9,15 @@ from typing import Any, TypeVar
 
 from cairn.cluster.sealed.blocks import Block, Codec, ColumnCodec, Decode, Entry, decode_block
 from cairn.cluster.sealed.bloom import PASSES_ALL, sift
-from cairn.cluster.sealed.cache import ABRIDGED_BLOCKS, BLOCKS, INDEXES, NEW_BLOBS, Blob
+from cairn.cluster.sealed.cache import (
+    ABRIDGED_BLOCKS,
+    BLOCKS,
+    INDEXES,
+    LARGE_FILTER_BYTES,
+    NEW_BLOBS,
+    Blob,
+    large_filters,
+)
 from cairn.cluster.sealed.index import Index, decode_index
 from cairn.cluster.sealed.manifest import Manifest, Part, Run
 from cairn.cluster.sealed.packer import UNPACKER
@@ -82,6 +90,7 @@ class Tree:
         self._filtered_runs: list[Run] | None = None
         self._set, self._prefix = shard.store.set, shape.prefix
         self._number = next(_tree_numbers)
+        self._large_filters = large_filters(shard.store.engine)
         self._loading: dict[tuple[object, str, int], asyncio.Task[Any]] = {}
 
     def put(self, key: bytes, value: bytes) -> None:
@@ -139,7 +148,8 @@ class Tree:
         return sift(self._filters, key_hash)
 
     def cached_index(self, part: Part) -> Index | None:
-        return INDEXES.get((self._number, part.blob, part.index_offset))
+        cache, key = self._place_of_index(part)
+        return cache.get(key)
 
     def cached_block(self, part: Part, index: Index, number: int) -> Block | None:
         return BLOCKS.get((self._number, part.blob, index.offsets[number]))
@@ -155,8 +165,10 @@ class Tree:
         for _ in range(min(len(self._cold_filters), FILTERS_AT_ONCE)):
             cold = self._cold_filters.pop()
             if self.manifest.has_blob(cold.blob) and self.cached_index(cold) is None:
-                self._fetching(INDEXES, cold, cold.index_offset, cold.size, decode)
-        return self._load(INDEXES, part, part.index_offset, part.size, decode)
+                cache, key = self._place_of_index(cold)
+                self._fetching(cache, key, cold, cold.index_offset, cold.size, decode)
+        cache, key = self._place_of_index(part)
+        return self._load(cache, key, part, part.index_offset, part.size, decode)
 
     def block(self, part: Part, index: Index, number: int, abridge: Decode | None = None) -> Block:
         codec = self.shape.codec
@@ -172,45 +184,54 @@ class Tree:
             return await UNPACKER.run(work)
 
         start, end = index.offsets[number : number + 2]
-        return self._load(ABRIDGED_BLOCKS if abridge else BLOCKS, part, start, end, decode)
+        cache = ABRIDGED_BLOCKS if abridge else BLOCKS
+        return self._load(cache, (self._number, part.blob, start), part, start, end, decode)
 
     def read_ahead(self, part: Part, index: Index, number: int) -> None:
         async def decode(data: bytes) -> Block:
             return decode_block(bytes(data), self.shape.codec)
 
         if number >= 0 and self.cached_block(part, index, number) is None:
-            self._fetching(BLOCKS, part, index.offsets[number], index.offsets[number + 1], decode)
+            start, end = index.offsets[number : number + 2]
+            self._fetching(BLOCKS, (self._number, part.blob, start), part, start, end, decode)
 
     def change_parts(self, added: list[Part], removed: list[Part]) -> None:
         self.manifest.change(added, removed)
         for part in removed:
-            INDEXES.pop((self._number, part.blob, part.index_offset))
+            cache, key = self._place_of_index(part)
+            cache.pop(key)
             self.merged_bytes.pop(part.blob, None)
             NEW_BLOBS.pop((self._number, part.blob))
 
     def prime(self, part: Part, data: bytes) -> None:
         """Cache a new part, so that no read waits for it."""
         NEW_BLOBS.put((self._number, part.blob), Blob(data))
-        index = decode_index(data[part.index_offset :])
-        INDEXES.put((self._number, part.blob, part.index_offset), index)
+        cache, key = self._place_of_index(part)
+        cache.put(key, decode_index(data[part.index_offset :]))
 
     async def read(self, part: Part, start: int, end: int) -> bytes:
         if (blob := NEW_BLOBS.get((self._number, part.blob))) is not None:
             return blob.data[start:end]
         return await self.shard.host.vault.read(part.blob, start, end - start)
 
+    def _place_of_index(self, part: Part) -> tuple[Cache[Hashable, Index], Hashable]:
+        if self.shape.is_filtered and part.size - part.index_offset >= LARGE_FILTER_BYTES:
+            return self._large_filters, part.blob
+        return INDEXES, (self._number, part.blob, part.index_offset)
+
     def _load(
         self,
         cache: Cache[Hashable, T],
+        key: Hashable,
         part: Part,
         start: int,
         end: int,
         decode: Callable[[bytes], Awaitable[T]],
     ) -> T:
         """Suspends on a miss."""
-        if (cached := cache.get((self._number, part.blob, start))) is not None:
+        if (cached := cache.get(key)) is not None:
             return cached
-        item = self.shard.wait(self._fetching(cache, part, start, end, decode))
+        item = self.shard.wait(self._fetching(cache, key, part, start, end, decode))
         if item is None:
             raise PartReplaced
         return item
@@ -218,6 +239,7 @@ class Tree:
     def _fetching(
         self,
         cache: Cache[Hashable, T],
+        key: Hashable,
         part: Part,
         start: int,
         end: int,
@@ -236,7 +258,7 @@ class Tree:
                 return None
             finally:
                 del self._loading[place]
-            cache.put((self._number, part.blob, start), item)
+            cache.put(key, item)
             return item
 
         if (place := (cache, part.blob, start)) not in self._loading:
