@@ -6,6 +6,7 @@ from itertools import pairwise
 from cairn.monitoring.survey import name_of, survey_shard
 from cairn.rooms.compaction import surveying
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.store import milestones
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, new_room, say
 
@@ -43,3 +44,29 @@ async def test_status_reads_one_record_of_a_room_and_no_body(tmp_path, monkeypat
 
     async with LocalCluster(tmp_path, shards=1) as local:
         await local.on_shard(0, work)
+
+
+async def test_a_new_owner_finds_ages_without_reading_a_record_for_each(tmp_path, monkeypatch):
+    def fill(shard):
+        room = new_room(shard)
+        for number in range(2500):
+            room.head.received_s += 1
+            say(room)
+            shard.pause()
+            if number == 700:
+                compact_room(shard, room.room_id, 500)
+        ends = surveying._stretch_ends(room.head.cut, room.head.last - room.head.cut)
+        assert len(milestones.MILESTONES.get(shard, room.room_id)) <= 2 * samples + 1
+        return [1000 * room.events.record(end).received_s for end in ends]
+
+    samples, read, real = 8, [], surveying._arrival_ms
+    for module in (surveying, milestones):
+        monkeypatch.setattr(module, "MAX_SAMPLES", samples)
+    monkeypatch.setattr(surveying, "_arrival_ms", lambda room, n: read.append(n) or real(room, n))
+    async with LocalCluster(tmp_path, shards=1) as local:
+        truth = await local.on_shard(0, fill)
+        await local.reopen(0)
+        (ages,) = await local.call(surveying.message_ages, 0)
+    assert ages.ends_ms == truth
+    assert len(set(truth)) == samples
+    assert len(set(read)) == 2  # The oldest anchor and the newest event.

@@ -15,13 +15,11 @@ from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.frozen import is_frozen
+from cairn.rooms.store.milestones import LEAST_SPACING, MAX_SAMPLES, MILESTONES, spacing
 from cairn.runtime.cache import FixedCache, fixed_cache
 from cairn.runtime.memory import MIB, MemoryClass
 
-MAX_SAMPLES = 64
 EVENTS_PER_SAMPLE = 16
-MAX_EXACT_STRETCH = 128
-"""Longer ones end at a round number, which the next survey will ask about again."""
 
 _arrivals: "FixedCache[int, int]" = fixed_cache(MemoryClass("times of arrival", 12 * MIB), 80)
 
@@ -104,11 +102,12 @@ def _ages(room: Room) -> Ages:
     head = room.head
     cut, count, size = head.cut, head.last - head.cut, head.message_bytes
     ends = _stretch_ends(cut, count)
+    known_s = MILESTONES.get(room.shard, room.room_id) or {}
     return Ages(
         room_id=room.room_id,
         is_exempt=retention_of(room.shard, room.room_id).is_exempt,
         stretch_bytes=size // max(1, len(ends)),
-        ends_ms=[_arrival_ms(room, number) for number in ends],
+        ends_ms=[1000 * known_s.get(end, 0) or _arrival_ms(room, end) for end in ends],
         oldest_anchor_ms=_arrival_ms(room, head.horizon + 1) if cut > head.horizon else None,
         packed_bytes=packed_size(size, count),
         floor_bytes=floor_size(room),
@@ -121,8 +120,8 @@ def _ages(room: Room) -> Ages:
 def _stretch_ends(cut: int, count: int) -> list[int]:
     samples = min(MAX_SAMPLES, -(-count // EVENTS_PER_SAMPLE))
     ends = [cut + count * step // samples for step in range(1, samples + 1)]
-    if (stretch := count // max(1, samples)) > MAX_EXACT_STRETCH:
-        grid = 1 << (stretch.bit_length() - 1)
+    if count // max(1, samples) > LEAST_SPACING:
+        grid = spacing(count)  # Long stretches end at milestones.
         ends[:-1] = [(end + grid // 2) // grid * grid for end in ends[:-1]]
     return ends
 

@@ -18,6 +18,7 @@ from cairn.rooms.store import schema
 from cairn.rooms.store.cache import new_owner
 from cairn.rooms.store.head import Head
 from cairn.rooms.store.horizon import HORIZONS, SPARED
+from cairn.rooms.store.milestones import LEAST_SPACING, note_milestone
 from cairn.rooms.store.novelty import Novelty
 from cairn.rooms.store.record import (
     AUTH,
@@ -320,6 +321,8 @@ class EventStore:
         head.last += 1
         if not self._import.is_on:  # An import sets the time at which its source had the event.
             head.received_s = max(head.received_s, stamp_ms(self._shard) // 1000)
+        if not head.last % LEAST_SPACING:
+            note_milestone(self._shard, head)
         return Record(head.last, flags, 0, 0, head.current, head.position, head.received_s)
 
     def save(self, record: Record) -> None:
