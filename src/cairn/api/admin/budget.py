@@ -153,7 +153,7 @@ async def reclaim(request: Request) -> Reply:
 
 @route("POST", ADMIN + "/rooms/{room_id}/verify", for_admins)
 async def verify_room(request: Request, room_id: str) -> Reply:
-    peer, anchors = request.param("against"), request.param("anchors") == "true"
+    peer, anchors = request.param("against"), request.param("anchors")
     return await check_room(request.front, await _room_id(request, room_id), peer, anchors)
 
 

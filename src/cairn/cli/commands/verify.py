@@ -23,7 +23,7 @@ def command(room: str | None, against: str | None, directory: Path, as_json: boo
     if not room:
         listed = client.persist("GET", f"{ADMIN}/rooms")
     query = {"against": against} if against else {}
-    action = "verify?" + urlencode(query | ({"anchors": "true"} if room else {}))
+    action = "verify?" + urlencode(query | {"anchors": "true" if room else "later"})
     checks = post_all(client, "Rooms", [room_path(each, action) for each in listed["rooms"]])
     paths = [f"{ADMIN}/fragments/verify?shard={index}" for index in range(listed["shards"])]
     shards = post_all(client, "Fragments", paths)

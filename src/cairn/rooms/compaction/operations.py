@@ -65,7 +65,7 @@ def compact_room(
     room = require_room(shard, room_id)
     if room.head.last - room.head.swept < (keep_newest or 0) and room.head.swept == room.head.cut:
         return Compaction(room_id, 0, 0, None)
-    with _compacting(room), shard.in_background():
+    with compacting(room), shard.in_background():
         cutting.sweep(room)
         cut = cutting.choose_cut(room, keep_newest, before_ms)
         report = Compaction(room_id, cut - room.head.cut, cutting.freed_bytes(room, cut), None)
@@ -79,7 +79,7 @@ def compact_room(
 def expire_anchors(shard: Shard, room_id: str, before_ms: int, dry_run: bool = False) -> int:
     """Drop the anchors of compacted messages. Gives how many events the horizon passed."""
     room = require_room(shard, room_id)
-    with _compacting(room):
+    with compacting(room):
         if not dry_run:
             with shard.in_background():
                 cutting.release_pins(room)
@@ -97,11 +97,17 @@ def reclaim_anchors(shard: Shard, index: int) -> None:
 
 
 @operation("compaction.verify_room")
-def verify_room(shard: Shard, room_id: str, every_digest: bool = False) -> Verification:
-    """Unless `every_digest`, only the latest checkpoint's is recomputed."""
+def verify_room(
+    shard: Shard, room_id: str, every_digest: bool = False, defers_anchors: bool = False
+) -> Verification:
+    """Unless `every_digest`, only the latest checkpoint's is recomputed.
+
+    `defers_anchors`: the caller goes on to `verify_anchors`, which compares them far sooner.
+    """
     room = require_room(shard, room_id)
-    with _compacting(room), shard.in_background():
-        problems = list(islice(verifying.problems(room, every_digest), MAX_PROBLEMS))
+    with compacting(room), shard.in_background():
+        found = verifying.problems(room, every_digest, defers_anchors)
+        problems = list(islice(found, MAX_PROBLEMS))
         if problems:
             DAMAGED.put(shard, room_id.encode(), b"")
         elif DAMAGED.get(shard, room_id.encode()) is not None:
@@ -138,9 +144,9 @@ def checkpoint_state(
 def finish_cuts(shard: Shard) -> None:
     for prefix, _ in cutting.UNSWEPT.under(shard):
         room = shard.local(OpenRooms).by_prefix(prefix)
-        with _compacting(room):
+        with compacting(room):
             cutting.sweep(room)
 
 
-def _compacting(room: Room) -> AbstractContextManager[None]:
+def compacting(room: Room) -> AbstractContextManager[None]:
     return room.shard.lock(("compacting", room.prefix))

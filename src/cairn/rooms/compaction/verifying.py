@@ -1,35 +1,105 @@
 """Checking a room's stored bytes against each other. Each check yields what is wrong, in words."""
 
+from array import array
+from bisect import bisect_left
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 
 from cairn.protocol.auth import check_against_auth_events
 from cairn.protocol.events import Event, compute_event_id, load_event
-from cairn.protocol.names import MEMBER
+from cairn.protocol.names import MEMBER, StateKey
 from cairn.protocol.versions import EventIds
 from cairn.rooms.compaction import folds
 from cairn.rooms.compaction.digest import digest_of
+from cairn.rooms.compaction.expected_anchors import AwaitingAnchors, ExpectedAnchors
 from cairn.rooms.model import END
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints
+from cairn.rooms.store.auth_graph import Node
 from cairn.rooms.store.event_store import MissingEventError
+from cairn.rooms.store.schema import ANCHORS
 from cairn.rooms.store.timeline import MAX_PAGE
 from cairn.rooms.unverified.blank_copies import is_blank
 
 
-def problems(room: Room, every_digest: bool) -> Iterator[str]:
-    checks: list[Callable[[Room], Iterator[str]]] = [
-        lambda room: _checkpoints(room, every_digest),
-        _head,
-        _auth_graph,
-        _extremities,
-        _members,
-        _timeline,
-    ]
+class _SeenNodes:
+    """Hashes of what the auth graph's events were seen to be, in 28 bytes each.
+
+    A large room's links and members would otherwise each cost a block from the vault.
+    """
+
+    def __init__(self) -> None:
+        self._numbers, self._ids, self._keys = array("q"), array("q"), array("q")
+        self._memberships = array("I")
+        self._names: list[str | None] = []
+
+    def add(self, number: int, event_id: str, node: Node) -> None:
+        """In rising order."""
+        if node.membership not in self._names:
+            self._names.append(node.membership)
+        self._numbers.append(number)
+        self._ids.append(hash(event_id))
+        self._keys.append(hash(node.key))
+        self._memberships.append(self._names.index(node.membership))
+
+    def have_ids(self, numbers: tuple[int, ...], event_ids: tuple[str, ...]) -> bool:
+        hashes = {None if (at := self._place_of(n)) is None else self._ids[at] for n in numbers}
+        return hashes == set(map(hash, event_ids))
+
+    def membership_under(self, number: int, key: StateKey) -> str | None:
+        """None unless the event was seen, has that key, and has a membership."""
+        at = self._place_of(number)
+        is_known = at is not None and self._keys[at] == hash(key)
+        return self._names[self._memberships[at or 0]] if is_known else None
+
+    def _place_of(self, number: int) -> int | None:
+        at = bisect_left(self._numbers, number)
+        return at if at < len(self._numbers) and self._numbers[at] == number else None
+
+
+def problems(room: Room, every_digest: bool, defers_anchors: bool) -> Iterator[str]:
+    expected, seen = ExpectedAnchors(), _SeenNodes()
+    yield from _until_missing(
+        _checkpoints(room, every_digest),
+        _head(room),
+        _auth_graph(room, expected, seen),
+        _extremities(room),
+        _members(room, seen),
+        _timeline(room, expected),
+    )
+    if defers_anchors:
+        room.shard.local(AwaitingAnchors)[room.prefix] = expected
+    else:
+        yield from misplaced_anchors(room, expected)
+
+
+def read_expected_anchors(room: Room) -> ExpectedAnchors:
+    """For a room that this owner of the shard has not just checked."""
+    expected = ExpectedAnchors()
+    for _ in _until_missing(_auth_graph(room, expected, _SeenNodes()), _timeline(room, expected)):
+        pass
+    return expected
+
+
+def misplaced_anchors(room: Room, expected: ExpectedAnchors) -> Iterator[str]:
+    for number in expected.unconfirmed():
+        room.shard.pause()
+        try:
+            event_id = _stored_event(room, number).event_id
+        except MissingEventError:
+            continue  # It has been compacted since it was checked.
+        anchor = ANCHORS.get(room.shard, room.events.fingerprint(event_id))  # Past the caches.
+        if (record := room.events.anchored(anchor)) is None:
+            yield f"{room.room_id} lacks {event_id}"
+        elif record.number != number:
+            yield f"The anchor of {event_id} leads to another event"
+
+
+def _until_missing(*checks: Iterator[str]) -> Iterator[str]:
     for check in checks:
         try:
-            yield from check(room)
+            yield from check
         except MissingEventError as error:
             yield str(error)
 
@@ -55,14 +125,18 @@ def _checkpoints(room: Room, every_digest: bool) -> Iterator[str]:
         yield f"The room has {count} of its {room.head.checkpoints} checkpoints"
 
 
-def _auth_graph(room: Room) -> Iterator[str]:
+def _auth_graph(room: Room, expected: ExpectedAnchors, seen: _SeenNodes) -> Iterator[str]:
     """Every state event is stored whole, and so is everything that it cites."""
     for number, node in room.graph.nodes(0):
         room.shard.pause()
-        event = _stored_event(room, number)
-        if room.events.require(event.event_id) != number or event.key != node.key:
-            yield f"State event {number} is not what its anchor and the auth graph say"
-        elif set(map(room.events.require, event.auth_events)) != set(node.auth):
+        event = _checked_event(room, number, expected)
+        seen.add(number, event.event_id, node)
+        if event.key != node.key:
+            yield f"State event {number} is not what the auth graph says"
+        elif not (
+            seen.have_ids(node.auth, event.auth_events)
+            or set(map(room.events.require, event.auth_events)) == set(node.auth)
+        ):
             yield f"The auth graph has the wrong links for {event.event_id}"
         elif room.version.event_ids is EventIds.CHOSEN and _was_never_allowed(room, event):
             yield (
@@ -86,7 +160,7 @@ def _extremities(room: Room) -> Iterator[str]:
         yield "Its forks' states were merged inexactly. They mend as its members send events"
 
 
-def _members(room: Room) -> Iterator[str]:
+def _members(room: Room, seen: _SeenNodes) -> Iterator[str]:
     with room.writing():
         state, claimed = room.current, +Counter(room.head.member_counts)
         servers = Counter(room.joined_servers)
@@ -94,25 +168,36 @@ def _members(room: Room) -> Iterator[str]:
     joined: Counter[str] = Counter()
     for key, number in room.state_items(state):
         room.shard.pause()
-        if (node := room.graph.node(number)).key != key:
-            yield f"The current state has an event of another kind under {key}"
-        elif key[0] == MEMBER:
-            counts[node.membership] += 1
-            joined[key[1].partition(":")[2]] += node.membership == "join"
+        if (membership := seen.membership_under(number, key)) is None:
+            if (node := room.graph.node(number)).key != key:
+                yield f"The current state has an event of another kind under {key}"
+                continue
+            membership = node.membership
+        if key[0] == MEMBER:
+            counts[membership] += 1
+            joined[key[1].partition(":")[2]] += membership == "join"
     if dict(counts) != dict(claimed) or joined != servers:
         yield "The counts of members or servers do not match the current state"
 
 
-def _timeline(room: Room) -> Iterator[str]:
+def _timeline(room: Room, expected: ExpectedAnchors) -> Iterator[str]:
     start = room.cut
     while rows := room.order.rows(start, END, MAX_PAGE, backwards=False):
         for cursor, number in rows:
-            if number and not room.order.is_behind_cut(cursor):
-                event = _stored_event(room, number)
-                if room.events.require(event.event_id) != number:
-                    yield f"The anchor of {event.event_id} leads to another event"
+            if number and number not in expected and not room.order.is_behind_cut(cursor):
+                try:
+                    _checked_event(room, number, expected)
+                except MissingEventError as error:
+                    yield str(error)
             room.shard.pause()
         start = rows[-1][0] + b"\0"
+
+
+def _checked_event(room: Room, number: int, expected: ExpectedAnchors) -> Event:
+    event = _stored_event(room, number)
+    room.events.kept_record(number)
+    expected.expect(number, room.events.fingerprint(event.event_id))
+    return event
 
 
 def _stored_event(room: Room, number: int) -> Event:

@@ -3,13 +3,16 @@
 Anchors are ordered by fingerprint, so checking any room reads those of the whole shard.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from msgspec import Struct
 
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import PAGE_ROWS
+from cairn.rooms.compaction.expected_anchors import ExpectedAnchors
 from cairn.rooms.registry import OpenRooms
 from cairn.rooms.room import Room
+from cairn.rooms.store.event_store import FINGERPRINT_BYTES
 from cairn.rooms.store.head import Head, load_head
 from cairn.rooms.store.record import KEPT, KIND, MARK
 from cairn.rooms.store.schema import ANCHORS, PREFIX_BYTES, RECORDS
@@ -42,11 +45,18 @@ class _Numbers:
         return bool(self._anchored[number >> 3] >> (number & 7) & 1)
 
 
-def mismatches(shard: Shard, prefixes: list[bytes]) -> Iterator[Mismatch]:
-    """The rooms go on meanwhile, so whatever looks wrong is read again before it is given."""
+def mismatches(
+    shard: Shard, prefixes: list[bytes], expected: Mapping[bytes, ExpectedAnchors] | None = None
+) -> Iterator[Mismatch]:
+    """The rooms go on meanwhile, so whatever looks wrong is read again before it is given.
+
+    `expected` has an entry for each room, which is told of the room's anchors on the way.
+    """
     rooms = {prefix: _Numbers(load_head(shard, prefix)) for prefix in prefixes}
-    for _, prefix, number in _anchors(shard, rooms):
+    for fingerprint, prefix, number in _anchors(shard, rooms):
         rooms[prefix].note_anchor(number)
+        if expected:
+            expected[prefix].note_found(number, fingerprint)
     for prefix, numbers in rooms.items():
         yield from _compare_records(shard, prefix, numbers)
     if any(numbers.doubted for numbers in rooms.values()):
@@ -58,11 +68,16 @@ def mismatches(shard: Shard, prefixes: list[bytes]) -> Iterator[Mismatch]:
 
 
 def _anchors(shard: Shard, rooms: dict[bytes, _Numbers]) -> Iterator[tuple[bytes, bytes, int]]:
-    for fingerprint, anchor in ANCHORS.under(shard):
+    start, end = b"", b"\xff" * (FINGERPRINT_BYTES + 1)
+    while start < end:
+        rows, start = ANCHORS.leading(shard, start, end, PAGE_ROWS)
         shard.pause()
-        prefix, number, is_kept = anchor[:PREFIX_BYTES], _number_in(anchor), anchor[-1]
-        if prefix in rooms and (is_kept or number > rooms[prefix].horizon):
-            yield fingerprint, prefix, number
+        for fingerprint, anchor in rows.items():
+            if anchor and (prefix := anchor[:PREFIX_BYTES]) in rooms:
+                shard.pause()
+                number, is_kept = _number_in(anchor), anchor[-1]
+                if is_kept or number > rooms[prefix].horizon:
+                    yield fingerprint, prefix, number
 
 
 def _compare_records(shard: Shard, prefix: bytes, numbers: _Numbers) -> Iterator[Mismatch]:

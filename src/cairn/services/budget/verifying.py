@@ -43,11 +43,15 @@ class ShardCheck(Struct):
 
 
 async def check_room(
-    front: Front, room_id: str, peer: str | None, anchors: bool = False
+    front: Front, room_id: str, peer: str | None, anchors: str | None = None
 ) -> RoomCheck:
-    """Without `anchors`, those are left for `check_fragments`, which reads them once for all."""
-    result = await front.cluster.call(verify_room, room_id)
-    if anchors:
+    """Without `anchors`, each stored event's anchor is looked up, which is slow in a large room.
+
+    "true" reads all the shard's anchors instead. "later" leaves that to `check_fragments`, which
+    does it once for every room.
+    """
+    result = await front.cluster.call(verify_room, room_id, False, anchors in ("true", "later"))
+    if anchors == "true":
         index = shard_of(room_id, front.cluster.shard_count)
         found = await front.cluster.call(verify_anchors, index, room_id)
         result.problems += [problem.removeprefix(f"{room_id}: ") for problem in found]
@@ -96,7 +100,8 @@ async def check_fragments(front: Front, index: int) -> ShardCheck:
 
 @operation("budget.listed")
 def _listed(shard: Shard, index: int) -> list[str]:
-    return list(listed_blobs(shard))
+    with shard.in_background():
+        return list(listed_blobs(shard))
 
 
 async def _compare(front: Front, room_id: str, peer: str, ours: StateBefore) -> str | None:

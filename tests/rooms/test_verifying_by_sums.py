@@ -1,0 +1,71 @@
+"""`cairn verify` looks up no anchor of a sound room, and still names each wrong one."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from cairn.cluster.sealed import settle
+from cairn.rooms.compaction.operations import compact_room, verify_room
+from cairn.rooms.repair.operations import verify_anchors
+from cairn.rooms.store.auth_graph import AuthGraph
+from cairn.rooms.store.event_store import EventStore
+from cairn.rooms.store.schema import ANCHORS, NODES
+from tests.rooms.room_rig import ADA, new_room, say
+
+
+def talk(shard):
+    room, said = new_room(shard), []
+    for number in range(40):
+        said.append(say(room))
+        with room.writing():
+            content = {"membership": "join", "displayname": str(number)}
+            said.append(room.send(ADA, "m.room.member", content, ADA))
+        if number == 30:
+            settle(shard)
+    compact_room(shard, room.room_id, 40)
+    return room, said
+
+
+def test_a_sound_room_needs_no_look_up(on_shard, monkeypatch):
+    def work(shard):
+        room, _ = talk(shard)
+        with monkeypatch.context() as patch:
+            patch.setattr(EventStore, "find", None)
+            patch.setattr(AuthGraph, "node", lambda graph, n: nodes.append(n) or node(graph, n))
+            assert verify_room(shard, room.room_id, defers_anchors=True).problems == []
+            assert verify_anchors(shard, 0) == []
+        assert room.state_number(("m.room.member", ADA)) not in nodes
+
+    nodes, node = [], AuthGraph.node
+    on_shard(work)
+
+
+@pytest.mark.parametrize("pair", [(1, 3), (50, 70)], ids=["state", "messages"])
+def test_swapped_anchors_are_named_by_every_route(on_shard, pair):
+    def work(shard):
+        room, said = talk(shard)
+        ids = [said[place].event.event_id for place in pair]
+        keys = list(map(room.events.fingerprint, ids))
+        for key, other in zip(keys, [ANCHORS.get(shard, key) for key in keys[::-1]], strict=True):
+            ANCHORS.put(shard, key, other)
+        faults = [f"The anchor of {each} leads to another event" for each in ids]
+        assert verify_room(shard, room.room_id).problems == faults
+        named = [f"{room.room_id}: {fault}" for fault in faults]
+        assert verify_anchors(shard, 0) == named  # As on an owner that has just taken over.
+        verify_room(shard, room.room_id, defers_anchors=True)
+        assert verify_anchors(shard, 0, room.room_id) == named
+
+    on_shard(work)
+
+
+def test_a_wrong_link_in_the_auth_graph_is_named(on_shard):
+    def work(shard):
+        room, said = talk(shard)
+        node = room.graph.node(said[5].number)
+        auth = tuple(said[1].number if n == said[3].number else n for n in node.auth)
+        row = msgspec.msgpack.encode(replace(node, auth=auth))
+        NODES.put(shard, room.events.key(said[5].number), row)
+        problems = verify_room(shard, room.room_id, defers_anchors=True).problems
+        assert problems == [f"The auth graph has the wrong links for {said[5].event.event_id}"]
+
+    on_shard(work)
