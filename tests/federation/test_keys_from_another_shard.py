@@ -2,10 +2,15 @@
 
 import asyncio
 from functools import wraps
+from itertools import count
+from types import SimpleNamespace
 
 import orjson
 import pytest
 
+from cairn.federation.send.front import key_order
+from cairn.federation.send.front.key_order import KeyOrder
+from cairn.federation.send.front.parcels import Parcel
 from cairn.federation.send.front.transmitter import Transmitter
 from cairn.federation.send.shard import catch_up
 from cairn.federation.send.shard.absences import write_off
@@ -13,6 +18,7 @@ from cairn.rooms.outbox import outbound_log
 from cairn.rooms.outbox.lanes import Recipients
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu
+from cairn.runtime.tasks import Tasks
 from tests.federation.test_own_outages import rig  # noqa: F401
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import ADA, new_room, say
@@ -34,7 +40,7 @@ async def test_a_message_waits_for_its_senders_shard_to_be_read(rig, monkeypatch
             shard.wait(may_read.wait())
         real(shard, index, *arguments)
 
-    def last_edu(real, shard, index):
+    def last_edus(real, shard, index):
         may_read.set()
         return real(shard, index)
 
@@ -53,7 +59,7 @@ async def test_a_message_waits_for_its_senders_shard_to_be_read(rig, monkeypatch
     home, key = shard_of(ADA), DurableEdu(["b.test"], b'"key"', "")
     monkeypatch.setattr(Transmitter, "_attempt", attempt)
     wrap(outbound_log.subscribe, subscribe)
-    wrap(outbound_log.last_edu, last_edu)
+    wrap(outbound_log.last_edus, last_edus)
     await rig.local.on_shard(home, lambda shard: shard.local(OutboundLog).add_edu(key))
     await rig.local.reopen(home)
     message = await rig.local.on_shard(1 - home, speak)
@@ -64,3 +70,56 @@ async def test_a_message_waits_for_its_senders_shard_to_be_read(rig, monkeypatch
     rig.start()
     await eventually(lambda: len(sent) >= 2)
     assert sent == ["key", "hello"]
+
+
+class Shards:
+    """Three shards on one worker, which answer when the test says so."""
+
+    shard_count, view = 3, SimpleNamespace(plan=[SimpleNamespace(owner="w")] * 3)
+    shard_of = int
+
+    def __init__(self, tasks):
+        self.asked, self.sent, self._numbers = asyncio.Queue(), [], count(1)
+        front = SimpleNamespace(cluster=self)
+        self.order = KeyOrder(front, tasks, lambda parcel, *_: self.sent.append(parcel.number))
+
+    async def call(self, operation, index):
+        self.asked.put_nowait((index, answer := asyncio.Future()))
+        return await answer
+
+    def speak(self, room_id, home):
+        row = Pdu(SimpleNamespace(state_key=None, sender=str(home)), "10")
+        assert self.order.hold(Parcel(0, next(self._numbers), 0, 0.0, row, b""), room_id, [])
+
+
+@pytest.fixture
+async def shards():
+    yield Shards(tasks := Tasks())
+    tasks.cancel()
+
+
+async def test_one_question_frees_a_workers_rooms_but_not_for_a_later_message(shards):
+    for room_id, home in ("!a", 1), ("!b", 2):
+        shards.speak(room_id, home)
+    _, first = await shards.asked.get()
+    shards.speak("!a", 1)
+    first.set_result({0: 0, 1: 0, 2: 7})
+    _, second = await shards.asked.get()
+    await eventually(lambda: shards.sent == [1])
+    shards.order.note_read(2, 7)
+    await eventually(lambda: shards.sent == [1, 2])
+    assert shards.order.first_held() == {0: 3}
+    second.set_result({0: 0, 1: 0, 2: 7})
+    await eventually(lambda: shards.sent == [1, 2, 3])
+
+
+async def test_a_silent_shard_holds_only_its_own_members_and_not_for_good(shards, monkeypatch):
+    monkeypatch.setattr(key_order, "RETRY_S", 0.01)
+    for room_id, home in ("!a", 1), ("!b", 2):
+        shards.speak(room_id, home)
+    (silent, _), (neighbour, answer) = await shards.asked.get(), await shards.asked.get()
+    assert (silent, neighbour) == (1, 2)
+    answer.set_result({2: 0})
+    await eventually(lambda: shards.sent == [2])
+    monkeypatch.setattr(key_order, "PATIENCE_S", 0.0)
+    await eventually(lambda: shards.sent == [2, 1])

@@ -13,6 +13,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
+from weakref import WeakKeyDictionary, WeakValueDictionary
 
 import msgspec
 from msgspec import Raw
@@ -22,7 +23,7 @@ from cairn.cluster.budget.reservations import charge, held, is_overdrawn
 from cairn.cluster.restores import unused_from
 from cairn.cluster.shard.budget_classes import EVERYONE, OUTBOUND
 from cairn.cluster.shard.operations import operation, unhurried
-from cairn.cluster.shard.shard import Batch, Shard
+from cairn.cluster.shard.shard import Batch, Host, Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.net.rpc.connection import Connection, pack
 from cairn.protocol.events import Event
@@ -67,6 +68,7 @@ LOGS = MemoryClass("outbound logs", 192 * MIB)
 ROOM_SERVERS = MemoryClass("servers of rooms", 32 * MIB)
 
 _NOBODY = Recipients()
+_logs_of: WeakKeyDictionary[Host, WeakValueDictionary[int, "OutboundLog"]] = WeakKeyDictionary()
 _encode = msgspec.msgpack.Encoder().encode
 _decode_pdu = msgspec.msgpack.Decoder(Pdu).decode
 
@@ -79,12 +81,13 @@ class _Commit:
     last: int
     unstored: list[Item] = field(default_factory=list)
     urgent_lanes: int = 0
+    last_edu: int = 0
 
 
 class OutboundLog:
     def __init__(self, shard: Shard) -> None:
         self.last_edu = 0
-        """The number of the last `DurableEdu` that may be undelivered."""
+        """The number of the last committed `DurableEdu` that may be undelivered."""
         self._shard = shard
         self._rooms: Cache[str, Recipients] = Cache(ROOM_SERVERS, lambda _, each: each.weight())
         self._cursors = CURSORS.get(shard) or [Cursor() for _ in range(LANES)]
@@ -105,6 +108,8 @@ class OutboundLog:
         shard.tasks.spawn(asyncio.Event().wait()).add_done_callback(self._release_memory)
         self._load()
         self._committed = self.head
+        self._neighbours = _logs_of.setdefault(shard.host, WeakValueDictionary())
+        self._neighbours[shard.index] = self
 
     @property
     def head(self) -> int:
@@ -146,9 +151,10 @@ class OutboundLog:
         if edu.subject:
             edu.place = self._shard.index, unused_from(self._shard), self.head + 1
         self._write(item := _edu_item(edu), edu)
-        self.last_edu = self.head
-        # A room key must reach its sender before the message that it decrypts, from another shard.
-        self._next_commit().urgent_lanes |= item.recipients.mask
+        commit = self._next_commit()
+        commit.last_edu = self.head
+        # The message that a room key decrypts waits at the sender until the key has come.
+        commit.urgent_lanes |= item.recipients.mask
 
     def add_room_edu(self, edu: RoomEdu, is_stored: bool) -> None:
         item = Item(edu.room_id, self.recipients(edu.room_id), pack(edu))
@@ -194,6 +200,12 @@ class OutboundLog:
         subscriber.acknowledge(progress)
         self._push_to(subscriber)
         return 0 if self._make_room() else (self._first + self.head + 1) // 2
+
+    def last_edus(self) -> dict[int, int]:
+        """Of each shard that is open on this worker. A reply needs the worker's lease, and under
+        that lease no other worker has committed to any of them."""
+        logs = self._neighbours.items()
+        return {index: log.last_edu for index, log in logs if log._shard.is_open}
 
     def is_owed(self, room_id: str, server: str) -> bool:
         """Whether the server is not yet known to have taken some event of the room's."""
@@ -272,6 +284,7 @@ class OutboundLog:
         """Rows would wait on their links for the beat anyway, so all its commits share a push."""
         self._committed = commit.last
         self._unstored += commit.unstored
+        self.last_edu = commit.last_edu or self.last_edu
         if commit.urgent_lanes:
             self._push()
             for subscriber in self._subscribers.values():
@@ -464,9 +477,10 @@ def subscribe(
     shard.local(OutboundLog).subscribe(front, shard.call.caller, subscription, mask, after)
 
 
-@operation("federation.last_edu")
-def last_edu(shard: Shard, index: int) -> int:
-    return shard.local(OutboundLog).last_edu
+@unhurried
+@operation("federation.last_edus")
+def last_edus(shard: Shard, index: int) -> dict[int, int]:
+    return shard.local(OutboundLog).last_edus()
 
 
 @unhurried
