@@ -75,7 +75,7 @@ async def test_a_successor_repeats_the_very_transaction_before_any_newer_update(
     await eventually(lambda: sent)
     await queue(rig, [change(20)], kind)
     if is_written_off:
-        waiting = first.service(Sender)._assignment._destinations[PEER]
+        waiting = first.service(Sender)._assignments[0]._destinations[PEER]
         await eventually(lambda: len(list(waiting.parcels())) == 20)
         waiting._transmitter.conduct.is_excused = lambda waiting: False
         waiting.write_off_soon("the outbound log is full")

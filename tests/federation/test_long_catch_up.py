@@ -68,7 +68,7 @@ def distinct_dates():
 
 
 def queue_of(front):
-    return front.service(Sender)._assignment._destinations[PEER]
+    return front.service(Sender)._assignments[0]._destinations[PEER]
 
 
 @pytest.fixture

@@ -7,8 +7,8 @@ from cairn.federation.transactions import Signal, TransactionMaker, pack_signals
 from cairn.protocol.canonical import encode_canonical
 from cairn.rooms.outbox.lanes import (
     LANES,
+    MOST_SENDERS,
     Recipients,
-    fewest_senders,
     lane_of,
     lanes_in,
     share_lanes,
@@ -16,21 +16,23 @@ from cairn.rooms.outbox.lanes import (
 
 
 @pytest.mark.parametrize("nodes", [1, 2, 3, 12, 48])
-def test_each_lane_has_one_sender_and_senders_are_few_and_apart(nodes):
-    shares = share_lanes(
-        [f"node{n}/front{f}" for n in range(nodes) for f in range(2)], fewest_senders(2 * nodes)
-    )
+def test_each_lane_has_one_sender_and_senders_are_apart_with_like_shares(nodes):
+    shares = share_lanes([f"node{n}/front{f}" for n in range(nodes) for f in range(2)])
     assert sorted(n for mask in shares.values() for n in lanes_in(mask)) == list(range(LANES))
-    assert len({front.split("/")[0] for front in shares}) == len(shares) <= max(2, nodes // 3)
+    assert len({front.split("/")[0] for front in shares}) == len(shares) == min(nodes, MOST_SENDERS)
+    assert max(mask.bit_count() for mask in shares.values()) < 1.5 * LANES / len(shares)
 
 
-def test_a_dead_senders_lanes_move_whole_and_another_death_moves_none():
+def test_a_death_moves_only_the_lanes_of_the_dead():
     fronts = [f"node{n}/front{f}" for n in range(12) for f in range(2)]
-    before = share_lanes(fronts, 4)
+    before = share_lanes(fronts)
     for dead in fronts:
-        after = share_lanes([front for front in fronts if front != dead], 4)
+        after = share_lanes([front for front in fronts if front != dead])
         assert sorted(after.values()) == sorted(before.values())
         assert dead in before or after == before
+    for nodes in range(1, 12):
+        after = share_lanes(fronts[: 2 * nodes])
+        assert all(before[front] & ~mask == 0 for front, mask in after.items())
 
 
 def test_a_change_leaves_earlier_recipients_as_they_were():
@@ -76,12 +78,3 @@ def test_merging_keeps_the_last_word_on_each_subject():
     )
     assert pack_signals(signals, 2)[1] == 3
     assert pack_signals(signals, 0) == ([], 0)
-
-
-def test_senders_have_equal_shares_and_only_lose_lanes_to_a_further_one():
-    fronts, before = [f"node{n}/front0" for n in range(12)], {}
-    for senders in range(1, 13):
-        after = share_lanes(fronts, senders)
-        assert {mask.bit_count() - LANES // senders for mask in after.values()} <= {0, 1}
-        assert all(after[front] & ~mask == 0 for front, mask in before.items())
-        before = after

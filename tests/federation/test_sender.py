@@ -7,10 +7,11 @@ import pytest
 
 from cairn.cluster.directory import View
 from cairn.cluster.front import Front
-from cairn.federation.send.front import sender, sender_count
+from cairn.federation.send.front import sender
 from cairn.federation.send.front.transmitter import Transmitter
 from cairn.federation.send.shard.absences import ABSENCES, FIRST_REST_MS, seen
 from cairn.protocol.signing import SigningKey
+from cairn.rooms.outbox.lanes import lane_of, share_lanes
 from cairn.rooms.outbox.outbound_log import CURSORS, ROWS, OutboundLog
 from cairn.rooms.outbox.outbound_rows import DurableEdu
 from cairn.rooms.outbox.subscribers import WINDOW_BYTES
@@ -87,31 +88,28 @@ async def test_with_everything_delivered_it_makes_no_calls(local, monkeypatch):
     assert calls == []
 
 
-async def test_senders_are_added_under_load_and_dropped_after_it_and_nothing_is_lost(
+async def test_lanes_come_and_go_and_a_sender_repeats_nothing_on_those_that_it_keeps(
     local, monkeypatch
 ):
-    async def has_senders(count):
-        await add(local, b"more")
-        return sum(each._assignment is not None for each in local.senders) == count
+    async def send_to_all():
+        for server in servers:
+            rows.append(b"%d" % len(rows))
+            await add(local, rows[-1], server)
+        await eventually(lambda: set(local.delivered) == set(rows))
 
-    await eventually(partial(has_senders, 1))
-    local.gate.clear()
-    rows = [b"%d" % number for number in range(20)]
-    for json in rows:
-        await add(local, json, f"s{json.decode()}.test")
-    with monkeypatch.context() as patch:
-        patch.setattr(load, "busy_share", lambda: 1.0)
-        patch.setattr(sender_count, "SPARE_SHARE", 0.0)
-        patch.setattr(sender_count, "GROW_AFTER_S", 0.1)
-        await eventually(partial(has_senders, 2))
-    local.gate.set()
-    await eventually(partial(is_trimmed, local))
-    assert sorted(json for json in local.delivered if json != b"more") == sorted(rows)
+    monkeypatch.setattr(sender._Assignment, "_acknowledge_if_due", lambda *_, **__: False)
+    names, rows = [front.name for front in local.fronts], []
+    own, servers = share_lanes(names)[names[0]], [f"s{number}.test" for number in range(20)]
+    await send_to_all()
     assert len({each._equipment for each in local.transmitters}) == 2
-    monkeypatch.setattr(load, "busy_share", lambda: 0.0)
-    monkeypatch.setattr(sender_count, "SHRINK_AFTER_S", 0.1)
-    await eventually(partial(has_senders, 1))
-    await eventually(partial(is_trimmed, local))
+    with monkeypatch.context() as patch:
+        patch.setattr(View, "fronts", lambda view: names[:1])
+        await eventually(lambda: [len(each._assignments) for each in local.senders] == [2, 0])
+        await send_to_all()
+    await eventually(lambda: [len(each._assignments) for each in local.senders] == [1, 1])
+    await send_to_all()
+    kept = [row for row, to in zip(rows, servers * 3, strict=True) if own >> lane_of(to) & 1]
+    assert {local.delivered.count(row) for row in kept} == {1}
 
 
 async def test_one_failed_catch_up_doubles_the_rest_once_even_while_pushes_are_held(
@@ -142,10 +140,12 @@ async def test_what_a_dead_sender_held_is_sent_by_the_next(local, monkeypatch):
     await eventually(
         lambda: local.on_shard(0, lambda shard: any(c.behind for c in CURSORS.get(shard)))
     )
-    dead, heir = local.fronts if local.senders[0]._assignment else local.fronts[::-1]
+    is_first = local.senders[0]._assignments[0].mask >> lane_of("b.test") & 1
+    dead, heir = local.fronts if is_first else local.fronts[::-1]
     dead.stop()
     monkeypatch.setattr(View, "fronts", lambda view: [heir.name])
-    await eventually(lambda: heir.service(sender.Sender)._assignment)
+    successor = heir.service(sender.Sender)
+    await eventually(lambda: any(a.mask >> lane_of("b.test") & 1 for a in successor._assignments))
     local.gate.set()
     await eventually(partial(is_trimmed, local))
     assert local.delivered == [b"1", b"2"]

@@ -40,7 +40,6 @@ def to(network, server):
             maker,
             network.web,
             network.discovery,
-            lambda seconds: None,
             OwnFaults(),
         ),
     )

@@ -116,6 +116,7 @@ FEATURES = {
         "migrations.m58_ended_invites",
         "migrations.m69_read_marks",
         "migrations.m61_gap_verdicts",
+        "migrations.m108_sender_count",
     ),
 }
 

@@ -4,54 +4,48 @@ A server belongs to a fixed lane, and a lane to one sender. Shards keep a cursor
 nothing about a server has to be handed over when its sender dies. A set of lanes is a bit mask.
 """
 
-from collections import Counter
 from collections.abc import Iterable, Sequence
-from math import ceil, sqrt
+from functools import lru_cache
+from math import ceil
 
 from xxhash import xxh3_64_intdigest
 
 LANES = 256
+MOST_SENDERS = 16
+"""Each signs every event that it sends, and is pushed to by every shard."""
 
 
 def lane_of(server: str) -> int:
     return xxh3_64_intdigest(server.encode(), seed=LANES) % LANES
 
 
-def fewest_senders(fronts: int) -> int:
-    """Each sender signs every event that it sends, and gets messages from every shard worker, so
-    the fewer the cheaper. But one that starts must shake hands with all of its servers."""
-    return ceil(sqrt(fronts / 2))
+def share_lanes(fronts: Sequence[str]) -> dict[str, int]:
+    """Each sender's lanes. Half of each node's fronts send, so that machines fill evenly.
 
-
-def share_lanes(fronts: Sequence[str], senders: int) -> dict[str, int]:
-    """Each sender's lanes. Senders are on different nodes, where there are enough.
-
-    Lanes go to seats, and seats to fronts by rendezvous hashing. So the front that replaces a dead
-    sender takes just its lanes.
+    Lanes go to a node's seats by rendezvous hashing. So a lost node moves only its own lanes, and
+    gets the same ones back, and a front that replaces a neighbour takes just that one's lanes.
     """
+    on_node: dict[str, list[str]] = {}
+    for front in sorted(fronts):
+        on_node.setdefault(front.partition("/")[0], []).append(front)
+    seats = sorted(
+        (seat, _ranks(f"{node}/{seat}"), front)
+        for node, names in on_node.items()
+        for seat, front in enumerate(names[: ceil(len(names) / 2)])
+    )[:MOST_SENDERS]
     shares: dict[str, int] = {}
-    on_node: Counter[str] = Counter()
-    for seat, lanes in enumerate(_seats(senders)):
-        *_, chosen = min(
-            (on_node[_node_of(front)], xxh3_64_intdigest(front.encode(), seed=seat), front)
-            for front in fronts
-            if front not in shares
-        )
-        shares[chosen] = sum(1 << lane for lane in lanes)
-        on_node[_node_of(chosen)] += 1
+    for lane in range(LANES) if seats else ():
+        _, front = min((ranks[lane], front) for _, ranks, front in seats)
+        shares[front] = shares.get(front, 0) | 1 << lane
     return shares
 
 
-def _seats(count: int) -> list[list[int]]:
-    """Equal parts. A further seat takes some lanes from each of the others, and no more move."""
-    seats = [list(range(LANES))]
-    while len(seats) < min(count, LANES):
-        seats.append([max(seats, key=len).pop() for _ in range(LANES // (len(seats) + 1))])
-    return seats[:count]
-
-
-def _node_of(front: str) -> str:
-    return front.partition("/")[0]
+@lru_cache(maxsize=256)
+def _ranks(seat: str) -> list[tuple[int, int]]:
+    """By lane. Places in an order give more even shares than the hashes, which only break ties."""
+    hashes = [xxh3_64_intdigest(seat.encode(), seed=lane) for lane in range(LANES)]
+    places = {value: place for place, value in enumerate(sorted(hashes))}
+    return [(places[value], value) for value in hashes]
 
 
 def lanes_in(mask: int) -> frozenset[int]:

@@ -9,6 +9,7 @@ import asyncio
 import heapq
 from collections.abc import Callable
 from itertools import count
+from math import sqrt
 
 from cairn.runtime.clock import cpu_s, monotonic_s
 from cairn.runtime.load import load
@@ -33,7 +34,12 @@ class Pacer:
         self._credit_s, self._released_at, self._began_s = BURST_S, monotonic_s(), 0.0
         self._cost_s = SLICE_S / 8
         """Of starting one transaction, as lately measured."""
+        self._early_share = EARLY_SHARE
         self._is_scheduled = False
+
+    def fit_to(self, share_of_servers: float) -> None:
+        """Each of many senders gets less time, or their number would multiply the transactions."""
+        self._early_share = EARLY_SHARE * sqrt(share_of_servers)
 
     def request(self, since: float, start: Callable[[], bool]) -> None:
         """`start` spawns the task that sends, and says whether that must connect first."""
@@ -45,7 +51,7 @@ class Pacer:
     def _release(self) -> None:
         now, waiting = monotonic_s(), self._waiting
         since_s, self._released_at = now - self._released_at, now
-        earned_s = (since_s - load.hold_s(since_s)) * EARLY_SHARE
+        earned_s = (since_s - load.hold_s(since_s)) * self._early_share
         self._credit_s = min(BURST_S, max(0.0, self._credit_s) + earned_s)
         # However long the loop's turns are, servers that are overdue get half of its time.
         overdue, overdue_slice_s = now - self._longest_hold_s, min(since_s / 2, TICK_S)

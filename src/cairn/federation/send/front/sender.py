@@ -20,7 +20,7 @@ from cairn.federation.send.front.blame import OwnFaults
 from cairn.federation.send.front.destination import Destination
 from cairn.federation.send.front.key_order import KeyOrder
 from cairn.federation.send.front.parcels import Context, Parcel
-from cairn.federation.send.front.sender_count import SHORT_SHARE, SenderCount
+from cairn.federation.send.front.sightings import Sightings
 from cairn.federation.send.front.transmitter import Equipment, Transmitter, rest_after
 from cairn.federation.signer import Signer
 from cairn.federation.transactions import TransactionMaker
@@ -39,6 +39,8 @@ ACKNOWLEDGE_INTERVAL_S = 2.0
 MAX_BACKLOGS = 10
 MAX_IDLE_DESTINATIONS = 20_000
 SLICE_S = 0.002
+OVERLOADED_SHARE = 0.8
+"""On a front this busy, a queue may be no fault of its server's."""
 
 _decode_push = msgspec.msgpack.Decoder(Push).decode
 _decode_row = msgspec.msgpack.Decoder(SentRow).decode
@@ -51,10 +53,10 @@ class Sender:
         self._front = front
         self._transmitters: dict[str, Transmitter] = {}
         """They outlast a change of lanes, as each connection took a handshake."""
-        self._assignment: _Assignment | None = None
+        self._assignments: list[_Assignment] = []
+        """At most two, with no lane in common."""
         self._lanes_may_change = asyncio.Event()
         self._fronts: list[str] = []
-        self.count = SenderCount(front, self._lanes_may_change.set)
         self.faults = OwnFaults()
         signer, maker = front.service(Signer), TransactionMaker(front.server_name)
         self._equipment = Equipment(
@@ -62,18 +64,19 @@ class Sender:
             maker,
             web(front),
             remote(front).discovery,
-            self.count.add_work,
             self.faults,
             self.faults.is_in_touch,
         )
         front.cluster.is_shut_in = self.faults.is_shut_in
         front.cluster.on_view.append(self._on_view)
         front.cluster.dialer.handlers[OUTBOUND_PUSH] = self._on_push
+        front.service(Sightings).on_absence = self._on_absence
         front.tasks.spawn(self._follow_lanes())
 
     def backlogs(self) -> list[Backlog]:
         """The few servers whose next event is oldest."""
-        return self._assignment.backlogs() if self._assignment else []
+        backlogs = (backlog for each in self._assignments for backlog in each.backlogs())
+        return heapq.nlargest(MAX_BACKLOGS, backlogs, key=lambda each: each.lag_ms)
 
     def transmitter(self, server: str) -> Transmitter:
         if (found := self._transmitters.get(server)) is None:
@@ -89,35 +92,46 @@ class Sender:
             self._lanes_may_change.set()
 
     def _on_push(self, connection: Connection, number: int, body: Raw) -> None:
-        if self._assignment:
-            self._assignment.receive(_decode_push(body))
+        push = _decode_push(body)
+        for assignment in self._assignments:
+            assignment.receive(push)
+
+    def _on_absence(self, server: str, retry_at: float) -> None:
+        for assignment in self._assignments:
+            assignment.note_absence(server, retry_at)
 
     async def _follow_lanes(self) -> None:
         front, mask = self._front, 0
-        await self.count.first_answer()
         try:
             while True:
                 self._lanes_may_change.clear()
                 self._fronts = front.cluster.view.outward_fronts()
-                shares = share_lanes(self._fronts, self.count.among(len(self._fronts)))
-                if (share := shares.get(front.name, 0)) != mask:
+                if (share := share_lanes(self._fronts).get(front.name, 0)) != mask:
                     self._take_lanes(mask := share)
                 await self._lanes_may_change.wait()
         finally:
-            if self._assignment:
-                self._assignment.end()
+            for assignment in self._assignments:
+                assignment.end()
 
     def _take_lanes(self, mask: int) -> None:
-        front = self._front
-        if not (mask and self._assignment and self._assignment.narrow(mask)):
-            if self._assignment:
-                self._assignment.end()
-            self._assignment = _Assignment(self, front, mask) if mask else None
+        """New lanes get an assignment of their own, so the kept ones neither pause nor repeat."""
+        front, earlier = self._front, self._assignments
+        kept = [each for each in earlier if each.mask & mask]
+        if mask & ~sum(each.mask for each in kept):
+            busy = [each for each in kept if each.has_work()]
+            kept = heapq.nlargest(1, busy, key=lambda each: (each.mask & mask).bit_count())
+        for assignment in earlier:
+            if assignment not in kept:
+                assignment.end()
+                ending = assignment.name, next(_subscriptions), b"", 0
+                front.tasks.spawn(front.cluster.call_all(subscribe, *ending))
+            elif assignment.mask & ~mask:
+                assignment.narrow(assignment.mask & mask)
+        if gained := mask & ~sum(each.mask for each in kept):
+            kept.append(_Assignment(self, front, gained))
+        self._assignments = kept
         for server in [each for each in self._transmitters if not mask >> lane_of(each) & 1]:
             self.forget(server)
-        if not mask:
-            ending = front.cluster.call_all(subscribe, front.name, next(_subscriptions), b"", 0)
-            front.tasks.spawn(ending)
 
 
 @dataclass(slots=True)
@@ -145,7 +159,8 @@ class _Assignment:
     def __init__(self, sender: Sender, front: Front, mask: int) -> None:
         self._sender = sender
         self._front = front
-        self._mask = mask
+        self.name = f"{front.name} {next(_subscriptions)}"
+        self.mask = mask
         self._is_narrowed = False
         self._context = context = Context(front, self._wait_for_all_keys)
         self._key_order = KeyOrder(front, context.tasks, self._release)
@@ -155,26 +170,28 @@ class _Assignment:
         self._readers = Tasks()
         self._start_reading()
         context.tasks.repeat(self._report_progress, 0)
-        context.sightings.on_absence = self._on_absence
         for server, retry_at in context.sightings.retry_at.items():
-            self._on_absence(server, retry_at)
+            self.note_absence(server, retry_at)
 
     def end(self) -> None:
-        self._mask = 0
+        self.mask = 0
         self._readers.cancel()
         self._context.tasks.cancel()
         for destination in self._destinations.values():
             destination.stop()
 
-    def narrow(self, mask: int) -> bool:
-        """Go on with some of the lanes, repeating nothing. False if there are new ones too."""
-        if mask & ~self._mask:
-            return False
-        self._mask, self._is_narrowed = mask, True
+    def has_work(self) -> bool:
+        """Whether starting again would repeat or interrupt anything."""
+        return any(each.is_busy for each in self._destinations.values()) or any(
+            stream.acknowledged.cursor != Cursor(stream.read) for stream in self._streams
+        )
+
+    def narrow(self, mask: int) -> None:
+        """Go on with some of the lanes, repeating nothing."""
+        self.mask, self._is_narrowed = mask, True
         self._start_reading()
         for server in [each for each in self._destinations if not mask >> lane_of(each) & 1]:
             self._destinations.pop(server).stop()
-        return True
 
     def receive(self, push: Push) -> None:
         if push.subscription == (stream := self._streams[push.shard]).subscription:
@@ -185,15 +202,14 @@ class _Assignment:
         queues = (
             (each.server, each.events()) for each in self._destinations.values() if each.is_busy
         )
-        backlogs = (
+        return [
             Backlog(server, len(events), int((now - min(p.arrived_at for p in events)) * 1000))
             for server, events in queues
             if events
-        )
-        return heapq.nlargest(MAX_BACKLOGS, backlogs, key=lambda each: each.lag_ms)
+        ]
 
-    def _on_absence(self, server: str, retry_at: float) -> None:
-        if self._mask >> lane_of(server) & 1:
+    def note_absence(self, server: str, retry_at: float) -> None:
+        if self.mask >> lane_of(server) & 1:
             (self._destinations.get(server) or self._add(server)).note_absence(retry_at)
 
     def _add(self, server: str) -> Destination:
@@ -202,6 +218,7 @@ class _Assignment:
         return added
 
     def _start_reading(self) -> None:
+        self._context.pacer.fit_to(self.mask.bit_count() / LANES)
         self._readers.cancel()
         for stream in self._streams:
             stream.subscription = 0  # No later acknowledgement may speak for earlier lanes.
@@ -222,13 +239,13 @@ class _Assignment:
 
     async def _read(self, stream: _Stream) -> None:
         """Until the shard moves, or the link to it breaks."""
-        front, lanes = self._front, self._mask.to_bytes(LANES // 8)
+        front, lanes = self._front, self.mask.to_bytes(LANES // 8)
         lost = await self._context.sightings.follow(stream.index)
         pushes = stream.pushes = asyncio.Queue()
         lost.add_done_callback(lambda _: pushes.put_nowait(None))
         stream.subscription, stream.received_bytes, stream.servers = next(_subscriptions), 0, {}
         await front.cluster.call(
-            subscribe, stream.index, front.name, stream.subscription, lanes, stream.read
+            subscribe, stream.index, self.name, stream.subscription, lanes, stream.read
         )
         self._sender.faults.note_backlog()
         self._has_news.set()
@@ -250,21 +267,17 @@ class _Assignment:
             if number:
                 stream.read = number
                 self._has_news.set()
-            if (spent_s := monotonic_s() - slice_start) > SLICE_S:
-                self._sender.count.add_work(spent_s)
+            if monotonic_s() - slice_start > SLICE_S:
                 await asyncio.sleep(0)
                 slice_start = monotonic_s()
-        self._sender.count.add_work(monotonic_s() - slice_start)
         self._key_order.note_read(stream.index, push.scanned)
 
     def _release(self, parcel: Parcel, room_id: str, servers: list[str]) -> None:
         """Lanes may have been given up while it was held."""
-        began, mask = monotonic_s(), self._mask
         if self._is_narrowed:
-            servers = [server for server in servers if mask >> lane_of(server) & 1]
+            servers = [server for server in servers if self.mask >> lane_of(server) & 1]
         parcel.arrival = next(self._context.arrivals)
         self._hand_out(parcel, room_id, servers)
-        self._sender.count.add_work(monotonic_s() - began)
 
     async def _wait_for_all_keys(self) -> None:
         await self._key_order.wait_for_keys(range(len(self._streams)))
@@ -286,7 +299,7 @@ class _Assignment:
         """It sleeps while every shard knows that all is delivered."""
         await self._has_news.wait()
         await asyncio.sleep(ACKNOWLEDGE_INTERVAL_S)
-        if load.busy_share() > SHORT_SHARE:
+        if load.busy_share() > OVERLOADED_SHARE:
             self._sender.faults.note_backlog()
         # Reporting the last round's reading leaves out servers that only await their turn.
         cursors = [Cursor(stream.read_earlier) for stream in self._streams]
@@ -302,7 +315,6 @@ class _Assignment:
             is_reported = self._acknowledge_if_due(stream, wants_reply=bool(cursor.behind))
             if is_reported or cursor != Cursor(stream.read):
                 self._has_news.set()
-        self._sender.count.review()
         if len(self._destinations) > MAX_IDLE_DESTINATIONS:
             for server in [name for name, each in self._destinations.items() if not each.is_busy]:
                 del self._destinations[server]
@@ -323,9 +335,7 @@ class _Assignment:
     async def _acknowledge(self, stream: _Stream) -> None:
         progress = Progress(stream.subscription, stream.received_bytes, stream.progress)
         try:
-            needed = await self._front.cluster.call(
-                acknowledge, stream.index, self._front.name, progress
-            )
+            needed = await self._front.cluster.call(acknowledge, stream.index, self.name, progress)
         except Moved:
             return
         except (Unavailable, MatrixError):

@@ -17,7 +17,6 @@ from cairn.federation.web import WebClient
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.signing import SigningKey
 from cairn.runtime.backoff import Backoff
-from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
@@ -50,8 +49,6 @@ class Equipment:
     transactions: TransactionMaker
     web: WebClient
     discovery: Discovery
-    add_work: Callable[[float], None]
-    """Takes the seconds spent in signing and writing."""
     faults: OwnFaults
     is_in_touch: Callable[[], bool] = lambda: True
     """If not, another front may have taken over, and sent newer things already."""
@@ -155,8 +152,6 @@ class Transmitter:
         return await self._write(connection, transaction)
 
     def _write(self, connection: Connection, transaction: Transaction) -> Awaitable[int]:
-        began_s, uri, body = monotonic_s(), transaction.uri, transaction.body
+        uri, body = transaction.uri, transaction.body
         header = authorisation(self._equipment.key(), "PUT", uri, self.server, body)
-        answer = connection.put(uri, header, body)
-        self._equipment.add_work(monotonic_s() - began_s)
-        return answer
+        return connection.put(uri, header, body)
