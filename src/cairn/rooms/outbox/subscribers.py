@@ -1,5 +1,6 @@
 """Pushing a shard's outbound log to one sender."""
 
+from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 
 from msgspec import Raw, Struct
@@ -53,8 +54,10 @@ class Subscriber:
         self._last_pushed = after
         self._acknowledged = Cursor()
         self._sent_bytes = self._received_bytes = self._told = 0
-        self._known: dict[str, Recipients | None] = {}
-        """For each room, the servers that the sender was last told."""
+        self._known: dict[str, tuple[Recipients, int]] = {}
+        """For each room, the servers that the sender was last told: all, or so many of the owed."""
+        self._replayed: dict[str, tuple[Recipients, list[int], list[str]]] = {}
+        """For each room in a replay, the rows that its servers have reached, and they, in order."""
 
     def push(
         self, items: list[Item], first: int, last: int, last_edu: int, unstored: Iterable[Item] = ()
@@ -78,6 +81,8 @@ class Subscriber:
                 rows.append(row)
                 self._last_pushed = number
         self.scanned = number
+        if self._replayed and number >= self._replay_until:
+            self._replayed = {}
         for item in unstored if self._sent_bytes < limit else ():
             if item.recipients.mask & mask and (row := self._row(0, item)):
                 rows.append(row)
@@ -94,7 +99,7 @@ class Subscriber:
             item.unread is not None
             and self._sent_bytes < self._received_bytes + WINDOW_BYTES
             and bool(item.recipients.mask & self.mask)
-            and (number > self._replay_until or bool(self._owed(number, item)))
+            and (number > self._replay_until or self._count_owed(number, item) > 0)
         )
 
     def acknowledge(self, progress: Progress) -> None:
@@ -110,21 +115,27 @@ class Subscriber:
     def _row(self, number: int, item: Item) -> tuple[int, str, list[str] | None, Raw] | None:
         if item.encoded is None:
             return None
-        servers = None
-        if 0 < number <= self._replay_until:
-            servers = self._owed(number, item)
-            if not servers:
-                return None
-            self._known[item.room_id] = None
-        elif self._known.get(item.room_id) is not item.recipients:
-            servers = item.recipients.within(self.lanes)
-            self._known[item.room_id] = item.recipients
+        servers, owed = None, 0
+        if 0 < number <= self._replay_until and not (owed := self._count_owed(number, item)):
+            return None
+        if self._known.get(item.room_id) != (item.recipients, owed):
+            self._known[item.room_id] = item.recipients, owed
+            if owed:
+                servers = self._replayed[item.room_id][2][:owed]
+            else:
+                servers = item.recipients.within(self.lanes)
         self._sent_bytes += len(item.encoded) + (NAME_BYTES * len(servers) if servers else 0)
         return number, item.room_id, servers, item.encoded
 
-    def _owed(self, number: int, item: Item) -> list[str]:
-        return [s for s in item.recipients.within(self.lanes) if self._is_owed(s, number)]
+    def _count_owed(self, number: int, item: Item) -> int:
+        """Of the row's servers. A large room's are looked up once, not for each of its rows."""
+        found = self._replayed.get(item.room_id)
+        if found is None or found[0] is not item.recipients:
+            pairs = sorted((self._reached(s), s) for s in item.recipients.within(self.lanes))
+            found = item.recipients, [at for at, _ in pairs], [server for _, server in pairs]
+            self._replayed[item.room_id] = found
+        return bisect_left(found[1], number)
 
-    def _is_owed(self, server: str, number: int) -> bool:
+    def _reached(self, server: str) -> int:
         cursor = self._cursors[lane_of(server)]
-        return number > cursor.behind.get(server, cursor.number)
+        return cursor.behind.get(server, cursor.number)
