@@ -128,7 +128,7 @@ async def put_with_aiohttp(self, transaction, route):
 
 
 async def send(options, folder, start, port):
-    sender.share_lanes = lambda fronts: {"sender": masks(options)[0]}
+    sender.share_lanes = lambda fronts, senders: {"sender": masks(options)[0]}
     (key := folder / "key").write_text(SigningKey.generate("cairn.test").to_text())
     hosts = {f"s{number}.peers.test": f"localhost:{port}" for number in range(3000)}
     given = {"hosts": hosts, "extra_ca": str(folder / "ca.pem"), "allow_networks": "127.0.0.1/32"}

@@ -17,7 +17,9 @@ from cairn.rooms.outbox.lanes import (
 
 @pytest.mark.parametrize("nodes", [1, 2, 3, 12, 48])
 def test_each_lane_has_one_sender_and_senders_are_apart_with_like_shares(nodes):
-    shares = share_lanes([f"node{n}/front{f}" for n in range(nodes) for f in range(2)])
+    shares = share_lanes(
+        [f"node{n}/front{f}" for n in range(nodes) for f in range(2)], MOST_SENDERS
+    )
     assert sorted(n for mask in shares.values() for n in lanes_in(mask)) == list(range(LANES))
     assert len({front.split("/")[0] for front in shares}) == len(shares) == min(nodes, MOST_SENDERS)
     assert max(mask.bit_count() for mask in shares.values()) < 1.5 * LANES / len(shares)
@@ -25,13 +27,13 @@ def test_each_lane_has_one_sender_and_senders_are_apart_with_like_shares(nodes):
 
 def test_a_death_moves_only_the_lanes_of_the_dead():
     fronts = [f"node{n}/front{f}" for n in range(12) for f in range(2)]
-    before = share_lanes(fronts)
+    before = share_lanes(fronts, MOST_SENDERS)
     for dead in fronts:
-        after = share_lanes([front for front in fronts if front != dead])
+        after = share_lanes([front for front in fronts if front != dead], MOST_SENDERS)
         assert sorted(after.values()) == sorted(before.values())
         assert dead in before or after == before
     for nodes in range(1, 12):
-        after = share_lanes(fronts[: 2 * nodes])
+        after = share_lanes(fronts[: 2 * nodes], MOST_SENDERS)
         assert all(before[front] & ~mask == 0 for front, mask in after.items())
 
 

@@ -2,12 +2,13 @@
 
 import asyncio
 from functools import partial
+from operator import and_
 
 import pytest
 
 from cairn.cluster.directory import View
 from cairn.cluster.front import Front
-from cairn.federation.send.front import sender
+from cairn.federation.send.front import sender, sender_count
 from cairn.federation.send.front.transmitter import Transmitter
 from cairn.federation.send.shard.absences import ABSENCES, FIRST_REST_MS, seen
 from cairn.protocol.signing import SigningKey
@@ -88,6 +89,31 @@ async def test_with_everything_delivered_it_makes_no_calls(local, monkeypatch):
     assert calls == []
 
 
+async def test_senders_are_added_for_many_servers_and_dropped_after_them_and_nothing_is_lost(
+    local, monkeypatch
+):
+    async def has_senders(count):
+        await add(local, b"more", in_first_lane)
+        return sum(bool(each._assignments) for each in local.senders) == count
+
+    in_first_lane = next(name for n in range(9999) if not lane_of(name := f"t{n}.test"))
+    await eventually(partial(has_senders, 1))
+    local.gate.clear()
+    rows = [b"%d" % number for number in range(sender_count.SERVERS_TO_SPREAD)]
+    for json in rows:
+        await add(local, json, f"s{json.decode()}.test")
+    await eventually(partial(has_senders, 2))
+    await eventually(lambda: not and_(*(each._assignments[0].mask for each in local.senders)))
+    local.gate.set()
+    await eventually(partial(is_trimmed, local))
+    assert sorted(json for json in local.delivered if json != b"more") == sorted(rows)
+    assert len({each._equipment for each in local.transmitters}) == 2
+    for name, value in ("SERVERS_TO_SPREAD", 999), ("SILENT_SERVERS", 99), ("GATHER_AFTER_S", 0.1):
+        monkeypatch.setattr(sender_count, name, value)
+    await eventually(partial(has_senders, 1))
+    await eventually(partial(is_trimmed, local))
+
+
 async def test_lanes_come_and_go_and_a_sender_repeats_nothing_on_those_that_it_keeps(
     local, monkeypatch
 ):
@@ -99,7 +125,9 @@ async def test_lanes_come_and_go_and_a_sender_repeats_nothing_on_those_that_it_k
 
     monkeypatch.setattr(sender._Assignment, "_acknowledge_if_due", lambda *_, **__: False)
     names, rows = [front.name for front in local.fronts], []
-    own, servers = share_lanes(names)[names[0]], [f"s{number}.test" for number in range(20)]
+    own, servers = share_lanes(names, 2)[names[0]], [f"s{number}.test" for number in range(20)]
+    await local.call(sender_count.change_senders, 0, 0, 2)
+    await eventually(lambda: [a.mask for a in local.senders[0]._assignments] == [own])
     await send_to_all()
     assert len({each._equipment for each in local.transmitters}) == 2
     with monkeypatch.context() as patch:
@@ -140,12 +168,10 @@ async def test_what_a_dead_sender_held_is_sent_by_the_next(local, monkeypatch):
     await eventually(
         lambda: local.on_shard(0, lambda shard: any(c.behind for c in CURSORS.get(shard)))
     )
-    is_first = local.senders[0]._assignments[0].mask >> lane_of("b.test") & 1
-    dead, heir = local.fronts if is_first else local.fronts[::-1]
+    dead, heir = local.fronts if local.senders[0]._assignments else local.fronts[::-1]
     dead.stop()
     monkeypatch.setattr(View, "fronts", lambda view: [heir.name])
-    successor = heir.service(sender.Sender)
-    await eventually(lambda: any(a.mask >> lane_of("b.test") & 1 for a in successor._assignments))
+    await eventually(lambda: heir.service(sender.Sender)._assignments)
     local.gate.set()
     await eventually(partial(is_trimmed, local))
     assert local.delivered == [b"1", b"2"]

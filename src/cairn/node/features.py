@@ -116,7 +116,6 @@ FEATURES = {
         "migrations.m58_ended_invites",
         "migrations.m69_read_marks",
         "migrations.m61_gap_verdicts",
-        "migrations.m108_sender_count",
     ),
 }
 

@@ -5,8 +5,7 @@ nothing about a server has to be handed over when its sender dies. A set of lane
 """
 
 from collections.abc import Iterable, Sequence
-from functools import lru_cache
-from math import ceil
+from math import ceil, sqrt
 
 from xxhash import xxh3_64_intdigest
 
@@ -19,8 +18,13 @@ def lane_of(server: str) -> int:
     return xxh3_64_intdigest(server.encode(), seed=LANES) % LANES
 
 
-def share_lanes(fronts: Sequence[str]) -> dict[str, int]:
-    """Each sender's lanes. Half of each node's fronts send, so that machines fill evenly.
+def fewest_senders(fronts: int) -> int:
+    """The fewer the cheaper, but one that starts must shake hands with all of its servers."""
+    return ceil(sqrt(fronts / 2))
+
+
+def share_lanes(fronts: Sequence[str], most_senders: int) -> dict[str, int]:
+    """Each sender's lanes. Up to half of each node's fronts send, so that machines fill evenly.
 
     Lanes go to a node's seats by rendezvous hashing. So a lost node moves only its own lanes, and
     gets the same ones back, and a front that replaces a neighbour takes just that one's lanes.
@@ -32,7 +36,7 @@ def share_lanes(fronts: Sequence[str]) -> dict[str, int]:
         (seat, _ranks(f"{node}/{seat}"), front)
         for node, names in on_node.items()
         for seat, front in enumerate(names[: ceil(len(names) / 2)])
-    )[:MOST_SENDERS]
+    )[:most_senders]
     shares: dict[str, int] = {}
     for lane in range(LANES) if seats else ():
         _, front = min((ranks[lane], front) for _, ranks, front in seats)
@@ -40,7 +44,6 @@ def share_lanes(fronts: Sequence[str]) -> dict[str, int]:
     return shares
 
 
-@lru_cache(maxsize=256)
 def _ranks(seat: str) -> list[tuple[int, int]]:
     """By lane. Places in an order give more even shares than the hashes, which only break ties."""
     hashes = [xxh3_64_intdigest(seat.encode(), seed=lane) for lane in range(LANES)]

@@ -20,6 +20,7 @@ from cairn.federation.send.front.blame import OwnFaults
 from cairn.federation.send.front.destination import Destination
 from cairn.federation.send.front.key_order import KeyOrder
 from cairn.federation.send.front.parcels import Context, Parcel
+from cairn.federation.send.front.sender_count import SenderCount
 from cairn.federation.send.front.sightings import Sightings
 from cairn.federation.send.front.transmitter import Equipment, Transmitter, rest_after
 from cairn.federation.signer import Signer
@@ -57,6 +58,7 @@ class Sender:
         """At most two, with no lane in common."""
         self._lanes_may_change = asyncio.Event()
         self._fronts: list[str] = []
+        self._count = SenderCount(front, self._lanes_may_change.set)
         self.faults = OwnFaults()
         signer, maker = front.service(Signer), TransactionMaker(front.server_name)
         self._equipment = Equipment(
@@ -86,6 +88,11 @@ class Sender:
     def forget(self, server: str) -> None:
         self._transmitters.pop(server).abandon()
 
+    def review_count(self) -> None:
+        """Only the first lane's sender does, so that two cannot pull against each other."""
+        if any(each.mask & 1 for each in self._assignments):
+            self._count.review(len(self._transmitters))
+
     def _on_view(self) -> None:
         self.faults.note_in_touch()
         if self._front.cluster.view.outward_fronts() != self._fronts:
@@ -102,11 +109,13 @@ class Sender:
 
     async def _follow_lanes(self) -> None:
         front, mask = self._front, 0
+        await self._count.first_answer()
         try:
             while True:
                 self._lanes_may_change.clear()
                 self._fronts = front.cluster.view.outward_fronts()
-                if (share := share_lanes(self._fronts).get(front.name, 0)) != mask:
+                shares = share_lanes(self._fronts, self._count.among(len(self._fronts)))
+                if (share := shares.get(front.name, 0)) != mask:
                     self._take_lanes(mask := share)
                 await self._lanes_may_change.wait()
         finally:
@@ -298,6 +307,7 @@ class _Assignment:
     async def _report_progress(self) -> None:
         """It sleeps while every shard knows that all is delivered."""
         await self._has_news.wait()
+        self._sender.review_count()
         await asyncio.sleep(ACKNOWLEDGE_INTERVAL_S)
         if load.busy_share() > OVERLOADED_SHARE:
             self._sender.faults.note_backlog()
