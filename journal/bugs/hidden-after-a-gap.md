@@ -27,3 +27,6 @@ Three things keep a banned user out. A refused merge is no extremity. Nothing is
 An event that was tested at two moments had to be forbidden at one. It passed in over 1,200 new rooms of versions 1, 2, 6, 11 and 12, with and without forks, and withheld or shuffled. All ran in one process.
 
 **Tests.** `tests/rooms/test_precautions_end_with_the_gap.py`, and those seeds in `tests/federation/test_timelines_end_as_the_whole_graph.py`.
+
+**A second reader, a model, asked whether the last two guards are bugs.** An ancestor that no extremity leads to is concurrent with the ban, so the ban may come first in a causal order. The specification then soft-fails both events, as the guard does.
+A false state is corrected when its gap closes, unless a cut has fixed it, which is a [limit](../../docs/limits.md#2-state-never-changes) already. Both are by reading.
