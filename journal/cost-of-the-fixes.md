@@ -82,3 +82,16 @@ Disk was not measured. What single fixes cost in disk and availability is in the
 - **A change in the tail.** At 1,000/s the median of the p99s to a remote server rose from 506 to 733 ms, but the older commit alone ranges from 326 to 852.
 - **The highest rate that holds.** No worker took more than half a core. Fronts [answer in rounds](../docs/sync.md#holding-replies-under-load) under load, so dearer work can appear as fewer syncs instead of more CPU.
 - **Other conditions.** There was one seed, a minute of load, no network between the nodes and no node fault. `bulk` and sliding sync were not run.
+
+## From 0.5.0 to 2885d0ef
+
+The same command, with stages of 20 s, a third at 2,000/s, and seed 9101. The host took CPU from every run but the first of 0.5.0, so **no cost is shown**. Every answer was right.
+
+| | `da98e64b` | `2885d0ef` |
+|---|---|---|
+| Time that its cores waited for the host's, s | 0, 170, 109 | 141, 148, 58 |
+| CPU for each event at 500/s, ms | 8.64, 9.68, 9.11 | 8.46, 9.98, 9.12 |
+| The same at 1,000/s | 5.22, 5.81, 5.31 | 5.73, 5.95, 5.39 |
+| The same at 2,000/s | 3.33, 3.80, 3.44 | 3.87, 3.81, 3.50 |
+| Reply p99 at 2,000/s | 104, 383, 98 | 657, 159, 79 |
+| 704 local joins, s | 4.7, 6.4, 5.2 | 4.6, 6.2, 6.4 |

@@ -29,7 +29,7 @@ from cairn.cluster.shard.ages import ago_ms
 from cairn.cluster.shard.budget_classes import EVERYONE, OUTBOUND
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention, parts_of
+from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention, key_of, parts_of
 from cairn.protocol.events import redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import ACCEPTED, Entry
@@ -119,7 +119,7 @@ def owed_to(shard: Shard, room_id: str, server: str, after: int) -> Iterator[Ent
 
 def first_recent(room: StoredRoom) -> int | None:
     """The number of the oldest event, cut or not, that is young enough to be owed."""
-    for _, copy in COPIES.under(room.shard, room.room_id):
+    for copy in _oldest_first(room.shard, room.room_id):
         return copy.entry.number
     too_old = room.events.last_at_time(ago_ms(room.shard, OWED_FOR_MS) // 1000)
     return too_old + 1 if too_old < room.head.last else None
@@ -157,16 +157,23 @@ def follow_redaction(room: StoredRoom, redaction: Entry) -> None:
 
 @job(10.0, queue=COPIES.table)
 def drop_delivered(shard: Shard) -> None:
-    for room_id in _rooms(shard):
-        first = None  # Once there is one, it can only rise.
-        for key, copy in COPIES.under(shard, room_id):
-            first = first or _first_owed(shard, room_id)
-            if copy.is_owed_from(first) and copy.received_ms > ago_ms(shard, OWED_FOR_MS):
-                break
-            _drop(shard, room_id, int.from_bytes(key))
+    with shard.in_background():
+        for room_id in _rooms(shard):
+            first = None  # Once there is one, it can only rise.
+            for copy in _oldest_first(shard, room_id):
+                first = first or _first_owed(shard, room_id)
+                if copy.is_owed_from(first) and copy.received_ms > ago_ms(shard, OWED_FOR_MS):
+                    break
+                _drop(shard, room_id, copy.entry.number)
+                shard.pause()
             shard.pause()
-        shard.pause()
-    _make_room(shard)
+        _make_room(shard)
+
+
+def _oldest_first(shard: Shard, room_id: str, first: int = 0) -> Iterator[Copy]:
+    """Callers usually stop early, so pages start small."""
+    rows = COPIES.table.under(shard, key_of(room_id), key_of(room_id, first), page_rows=1)
+    return (COPIES.decode(value) for _, value in rows)
 
 
 @deletes(OUTBOUND)
@@ -240,16 +247,19 @@ def _make_room(shard: Shard) -> None:
     as other servers are likeliest to have its events.
     """
     short, needed = set(), set[str]()
+    reached: dict[str, int] = {}  # A scan from the start would wade through the deleted rows.
     while _is_too_much(shard, sum((rooms := _rooms(shard)).values())):
         room_id = max(rooms.keys() - needed or rooms, key=rooms.__getitem__)
         first = _first_lacked(shard, room_id)
-        for key, copy in islice(COPIES.under(shard, room_id), DROPPED_AT_ONCE):
+        copies = _oldest_first(shard, room_id, reached.pop(room_id, 0))
+        for copy in islice(copies, DROPPED_AT_ONCE):
             if room_id in needed:
                 short.add(room_id)
             elif copy.is_owed_from(first):
                 needed.add(room_id)
                 break
-            _drop(shard, room_id, int.from_bytes(key))
+            reached[room_id] = copy.entry.number
+            _drop(shard, room_id, copy.entry.number)
         shard.pause()
     for room_id in short:
         logger.warning(

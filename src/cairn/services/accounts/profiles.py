@@ -23,7 +23,10 @@ _FIELD = re.compile(r"[a-z][a-z0-9_.-]*")
 
 async def member_profile(front: Front, user_id: str) -> JsonObject:
     """The fields of a local user's profile that belong in a membership event."""
-    stored = await front.cluster.call(read_profile, user_id)
+    return member_fields(await front.cluster.call(read_profile, user_id))
+
+
+def member_fields(stored: bytes | None) -> JsonObject:
     profile = decode_object(stored) if stored else {}
     return {field: profile[field] for field in MEMBER_FIELDS if profile.get(field)}
 

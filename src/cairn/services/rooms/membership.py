@@ -3,10 +3,12 @@
 from collections.abc import Sequence
 
 from cairn.accounts.joins import begin_join
-from cairn.accounts.memberships import PENDING, membership_in, rooms_of
-from cairn.accounts.profiles import MEMBER_FIELDS
+from cairn.accounts.memberships import PENDING, Membership, membership_in, rooms_of
+from cairn.accounts.profiles import MEMBER_FIELDS, read_profile
 from cairn.accounts.users import read_account
 from cairn.cluster.front import Front
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, encode_canonical, encode_checked
 from cairn.protocol.errors import bad_json, forbidden, invalid_param, not_found
@@ -14,7 +16,7 @@ from cairn.protocol.identifiers import is_room_id, is_user_id, server_of
 from cairn.rooms.actions import members
 from cairn.rooms.actions.members import Elsewhere, NeedsRooms
 from cairn.services.accounts.allowance import Allowances
-from cairn.services.accounts.profiles import member_profile
+from cairn.services.accounts.profiles import member_fields, member_profile
 from cairn.services.membership.front.driver import change_by_handshake
 from cairn.services.membership.front.invites import invite_remote
 
@@ -38,18 +40,19 @@ async def change_membership(
         raise bad_json("Unknown membership")
     content = content | {"membership": membership}
     content.pop(names.JOIN_AUTHORISER, None)
-    if membership in ("invite", "join", "knock") and front.is_local(target):
-        if target != sender and await front.cluster.call(read_account, target) is None:
-            raise not_found(f"There is no user {target}")
-        if target == sender and membership == "join":
-            await note_join(front, sender, room_id, content)
-        profile = await member_profile(front, target)
-        await front.service(Allowances).count(sender, len(encode_canonical(profile)))
-        content = profile | content
+    shows_profile = membership in ("invite", "join", "knock") and front.is_local(target)
     if target == sender:
         if "ban" in only_from:
             raise forbidden("You cannot unban yourself")
-        return await _change_own(front, sender, room_id, content, via)
+        copied = _copied_fields(content) if shows_profile and membership == "join" else None
+        stored, known = await front.cluster.call(begin_own_change, sender, room_id, copied)
+        if shows_profile:
+            content = await _with_profile(front, sender, member_fields(stored), content)
+        return await _change_own(front, sender, room_id, content, via, known)
+    if shows_profile:
+        if await front.cluster.call(read_account, target) is None:
+            raise not_found(f"There is no user {target}")
+        content = await _with_profile(front, sender, await member_profile(front, target), content)
     if membership == "invite" and not front.is_local(target):
         return await invite_remote(front, sender, room_id, target, content)
     encoded = encode_checked(content, strict=False)
@@ -60,15 +63,39 @@ async def change_membership(
 
 async def note_join(front: Front, user_id: str, room_id: str, chosen: JsonObject) -> None:
     """Before any join. `chosen` is the content that the client gave."""
-    copied = [field for field in MEMBER_FIELDS if field not in chosen]
-    await front.cluster.call(begin_join, user_id, room_id, copied)
+    await front.cluster.call(begin_join, user_id, room_id, _copied_fields(chosen))
+
+
+@operation("accounts.begin_own_change")
+def begin_own_change(
+    shard: Shard, user_id: str, room_id: str, copied: list[str] | None
+) -> tuple[bytes | None, Membership | None]:
+    """Gives the user's profile and membership. `copied` is None unless the change is a join."""
+    if copied is not None:
+        begin_join(shard, user_id, room_id, copied)
+    return read_profile(shard, user_id), membership_in(shard, user_id, room_id)
+
+
+def _copied_fields(chosen: JsonObject) -> list[str]:
+    return [field for field in MEMBER_FIELDS if field not in chosen]
+
+
+async def _with_profile(
+    front: Front, payer: str, profile: JsonObject, content: JsonObject
+) -> JsonObject:
+    await front.service(Allowances).count(payer, len(encode_canonical(profile)))
+    return profile | content
 
 
 async def _change_own(
-    front: Front, user_id: str, room_id: str, content: JsonObject, via: Sequence[str]
+    front: Front,
+    user_id: str,
+    room_id: str,
+    content: JsonObject,
+    via: Sequence[str],
+    known: Membership | None,
 ) -> str:
     call, encoded = front.cluster.call, encode_checked(content, strict=False)
-    known = await call(membership_in, user_id, room_id)
     remote = (known.membership, known.place) if known and not known.room_position else ("", None)
     outcome = await call(members.change_own_membership, room_id, user_id, encoded, None, *remote)
     if isinstance(outcome, NeedsRooms):
