@@ -38,8 +38,11 @@ async def dispatch(router: Router, request: Request) -> Answer:
     try:
         route, arguments = router.find(request.method, request.path)
         kind = route.kind
-        needs_backup = changes_credentials(request.method, route.template, arguments)
-        if (lane := lane_of(request)) is None:
+        lane = None
+        if request.method != "GET":
+            needs_backup = changes_credentials(request.method, route.template, arguments)
+            lane = lane_of(request)
+        if lane is None:
             answer = _answer(await route.endpoint(request, **arguments))
         else:
             handle = partial(route.endpoint, request, **arguments)

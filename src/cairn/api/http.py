@@ -27,8 +27,11 @@ T = TypeVar("T")
 
 MAX_JSON_BYTES = MAX_BODY_BYTES
 
-_unquote_again = cached(MemoryClass("decoded queries", MIB))(unquote_plus)
-"""Clients repeat the same inline filter in every `/sync`."""
+
+@cached(MemoryClass("decoded queries", MIB))
+def _unquote_again(name: str, value: str) -> tuple[str, str]:
+    """Clients repeat the same inline filter in every `/sync`."""
+    return unquote_plus(name), unquote_plus(value)
 
 
 @dataclass(frozen=True, slots=True)
@@ -105,7 +108,7 @@ class Request(ABC):
             for field in filter(None, self.query_string.split("&")):
                 name, _, value = field.partition("=")
                 if "%" in field or "+" in field:
-                    name, value = _unquote_again(name), _unquote_again(value)
+                    name, value = _unquote_again(name, value)
                 self._query.setdefault(name, []).append(value)
         return self._query
 

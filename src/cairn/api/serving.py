@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Awaitable, Callable
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from typing import Any
 
@@ -18,6 +19,7 @@ from cairn.runtime.clock import monotonic_s
 
 LONG_POLL = "/sync"
 _FEDERATION = "/_matrix/federation/"
+_USUAL_SYNC = "/_matrix/client/v3/sync"
 _SYNC = re.compile(r"/_matrix/client/(unstable/)?[^/]+/sync")
 """A write's path can end the same way, as with a transaction ID of "sync"."""
 _LONG_READ = re.compile(
@@ -40,42 +42,41 @@ def http_server(
     syncs = Lane("syncs", 2, gives_way=True)
 
     def lane_of(request: FrontRequest) -> Lane:
-        if request.path.endswith(LONG_POLL) and _SYNC.fullmatch(request.path):
+        path = request.path
+        if path == _USUAL_SYNC or (path.endswith(LONG_POLL) and _SYNC.fullmatch(path)):
             request.is_dispensable = request.method == "GET"
             return syncs
-        if request.path.startswith(_FEDERATION):
+        if path.startswith(_FEDERATION):
             # A request whose sender leaves while it is in a lane is never started.
             request.on_hang_up = partial(on_failure, request.header("authorization"))
             return transactions if request.method == "PUT" else reads
         return reads if request.method == "GET" else sends
 
     def serve(request: FrontRequest) -> Awaitable[Answer]:
-        return serve_peer(request) if request.path.startswith(_FEDERATION) else serve_any(request)
+        """Every coroutine around a handler is resumed with it, so a long poll gets none here."""
+        return answer(request) if request.is_dispensable else serve_watching(request)
 
-    async def serve_peer(request: FrontRequest) -> Answer:
-        reply = await serve_any(request)
-        is_late = monotonic_s() - request.arrived_s >= SHORTEST_PATIENCE_S
-        if is_passing_status(reply[0]) or is_late or request.connection.has_hung_up():
-            on_failure(request.header("authorization"))
-        return reply
-
-    async def serve_any(request: FrontRequest) -> Answer:
-        is_get = request.method == "GET"
+    async def serve_watching(request: FrontRequest) -> Answer:
+        is_get, has_hung_up = request.method == "GET", request.connection.has_hung_up
         if is_get and not _LONG_READ.match(request.path):
-            return await answer(request)
-        if request.connection.has_hung_up():  # As after a pause of this process.
-            return 408, (), b""
-        # Only syncs and long reads are cancelled, so that no write is left half done.
-        if (is_get or request.lane is syncs) and request.task is not None:
-            return await answer_unless_left(request, request.task.cancel)
-        with abandoned_if(request.connection.has_hung_up, lambda: request.sender) as withdraw:
-            return await answer_unless_left(request, withdraw)
-
-    async def answer_unless_left(request: FrontRequest, stop: Callable[[], Any]) -> Answer:
-        request.on_hang_up = stop
-        try:
-            return await answer(request)
-        finally:
-            request.on_hang_up = None  # Else a cycle would keep the request in memory.
+            reply = await answer(request)
+        elif has_hung_up():  # As after a pause of this process.
+            reply = 408, (), b""
+        else:
+            # Only syncs and long reads are cancelled, so that no write is left half done.
+            if (is_get or request.lane is syncs) and request.task is not None:
+                watch: AbstractContextManager[Any] = nullcontext(request.task.cancel)
+            else:
+                watch = abandoned_if(has_hung_up, lambda: request.sender)
+            try:
+                with watch as request.on_hang_up:
+                    reply = await answer(request)
+            finally:
+                request.on_hang_up = None  # Else a cycle would keep the request in memory.
+        if request.path.startswith(_FEDERATION):
+            is_late = monotonic_s() - request.arrived_s >= SHORTEST_PATIENCE_S
+            if is_passing_status(reply[0]) or is_late or has_hung_up():
+                on_failure(request.header("authorization"))
+        return reply
 
     return HttpServer(FrontRequest, serve, (sends, transactions, syncs, reads), lane_of)

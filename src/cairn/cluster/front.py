@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from contextvars import ContextVar, copy_context
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.settings import Settings
@@ -57,9 +57,10 @@ class Front:
 
     def service(self, factory: Callable[["Front"], T]) -> T:
         """This front's one instance of a class whose constructor takes the front."""
-        if factory not in self._services:
-            self._services[factory] = factory(self)
-        return cast(T, self._services[factory])
+        service: T | None = self._services.get(factory)
+        if service is None:
+            service = self._services[factory] = factory(self)
+        return service
 
     def start(self) -> None:
         context = copy_context()

@@ -6,10 +6,8 @@ ones are sent as withdrawn. The far end then answers `Abandoned`, unless it has 
 """
 
 import asyncio
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from contextvars import Context, ContextVar, copy_context
-from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from cairn.runtime.errors import Unavailable
@@ -21,14 +19,30 @@ class Abandoned(Unavailable):
     """Nobody waits for this call any more, so it has done nothing."""
 
 
-@dataclass(slots=True)
-class _Guard:
-    has_left: Callable[[], bool]
-    sender: Callable[[], str]
-    upstream: bytes
-    is_lifted: bool = False
-    calls: dict[asyncio.Future[Any], Callable[[], None]] = field(default_factory=dict)
-    """The replies that are awaited, each with the way to withdraw its call."""
+class abandoned_if:
+    """A context manager. It gives a function, which is to be called when the client leaves.
+
+    `upstream` names the connection by which another process has passed the request on.
+    """
+
+    __slots__ = ("_token", "calls", "has_left", "is_lifted", "sender", "upstream")
+
+    def __init__(
+        self, has_left: Callable[[], bool], sender: Callable[[], str] = str, upstream: bytes = b""
+    ) -> None:
+        self.has_left, self.sender, self.upstream = has_left, sender, upstream
+        self.is_lifted = False
+        self.calls: dict[asyncio.Future[Any], Callable[[], None]] = {}
+        """The replies that are awaited, each with the way to withdraw its call."""
+
+    def __enter__(self) -> Callable[[], None]:
+        self._token = _guard.set(self)
+        return self.withdraw_calls
+
+    def __exit__(self, *_: object) -> None:
+        self.is_lifted = True
+        _guard.reset(self._token)
+        del self._token
 
     def withdraw_calls(self) -> None:
         if not self.is_lifted:
@@ -36,23 +50,7 @@ class _Guard:
                 withdraw()
 
 
-_guard: ContextVar[_Guard | None] = ContextVar("guard", default=None)
-
-
-@contextmanager
-def abandoned_if(
-    has_left: Callable[[], bool], sender: Callable[[], str] = str, upstream: bytes = b""
-) -> Iterator[Callable[[], None]]:
-    """Gives a function, which is to be called when the client leaves.
-
-    `upstream` names the connection by which another process has passed the request on.
-    """
-    token = _guard.set(guard := _Guard(has_left, sender, upstream))
-    try:
-        yield guard.withdraw_calls
-    finally:
-        guard.is_lifted = True
-        _guard.reset(token)
+_guard: ContextVar[abandoned_if | None] = ContextVar("guard", default=None)
 
 
 def is_abandoned() -> bool:

@@ -16,7 +16,8 @@ from cairn.runtime.clock import monotonic_s
 
 
 class Meter:
-    used_s = 0.0
+    def __init__(self) -> None:
+        self.used_s = 0.0
 
 
 class EagerTask:

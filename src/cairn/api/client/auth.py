@@ -64,6 +64,8 @@ async def authenticate_writer(
 
 
 def for_members(rate: Rate | None = None, even_expired: bool = False) -> Guard[Requester]:
+    if rate is None and not even_expired:
+        return authenticate
     return partial(authenticate, rate=rate, even_expired=even_expired)
 
 

@@ -38,6 +38,7 @@ _SERVED = attrgetter("served_s")
 
 class Lane(Window):
     def __init__(self, name: str, share: int, gives_way: bool = False) -> None:
+        super().__init__()
         self.share = share
         self.gives_way = gives_way
         """For long-polls. One that starts later brings more news in its reply, so that work is
@@ -54,7 +55,8 @@ class Lane(Window):
         """A request's cost is known only once it ends, so it pays the lane's recent average."""
         self._typical_s += (self.used_s - self._typical_s) / AVERAGED_REQUESTS
         self.used_s = 0.0
-        cost_s = max(self._typical_s, LEAST_COST_S, TURN_S * min(1.0, size / TURN_BYTES))
+        by_size_s = TURN_S * size / TURN_BYTES if size < TURN_BYTES else TURN_S
+        cost_s = max(self._typical_s, LEAST_COST_S, by_size_s)
         self.served_s += cost_s * markup / self.share
         return cost_s
 
@@ -100,7 +102,9 @@ class AdmissionQueue(Generic[R]):
         self._lanes, self._lane_of, self._start = lanes, lane_of, start
         self._loop = asyncio.get_running_loop()
         self._left_s = TURN_S
-        """Of this turn. A new one begins only once it is used up, so a quiet loop has no timer."""
+        """Of this turn. The next is called for once half is used. So a quiet loop has no timer,
+        and requests wait only if many come in one pass of the loop."""
+        self._is_turn_due = False
         self._served_s = 0.0
         """That of the lane that was served last."""
         self._behind_s = 0.0
@@ -110,14 +114,20 @@ class AdmissionQueue(Generic[R]):
         lane = request.lane = self._lane_of(request)
         if self._left_s > 0 and not self.waiting:
             self._pass(request, lane, 0.0)
+            if self._left_s < TURN_S / 2:
+                self._call_for_turn()
             return
         if not lane.waiting:
             # Idleness earns no credit, and time that nobody else wanted is no debt.
             lane.served_s = self._served_s
         lane.waiting.add(request)
-        if not self.waiting:
-            self._loop.call_soon(self._next_turn)
         self.waiting += 1
+        self._call_for_turn()
+
+    def _call_for_turn(self) -> None:
+        if not self._is_turn_due:
+            self._is_turn_due = True
+            self._loop.call_soon(self._next_turn)
 
     def _pass(self, request: R, lane: Lane, waited_s: float) -> None:
         markup = 1.0
@@ -132,7 +142,7 @@ class AdmissionQueue(Generic[R]):
         self._left_s -= max(first_step_s, cost_s)
 
     def _next_turn(self) -> None:
-        self._left_s, now = TURN_S, monotonic_s()
+        self._left_s, self._is_turn_due, now = TURN_S, False, monotonic_s()
         try:
             while self.waiting and self._left_s > 0:
                 lane = min((lane for lane in self._lanes if lane.waiting), key=_SERVED)
@@ -144,4 +154,4 @@ class AdmissionQueue(Generic[R]):
                     self._pass(request, lane, now - request.arrived_s)  # type: ignore[arg-type]
         finally:
             if self.waiting:
-                self._loop.call_soon(self._next_turn)
+                self._call_for_turn()
