@@ -8,7 +8,6 @@ import pytest
 from cairn.api.http import Response
 from cairn.net.http import admission_queue, connection, request, server
 from cairn.net.http.connection import CONNECTIONS, INPUT, OUTPUT
-from cairn.runtime import eager
 from cairn.runtime.memory import MIB
 from tests.rigs.http import bare_server
 from tests.rigs.waiting import eventually
@@ -174,7 +173,7 @@ async def test_a_body_is_refused_only_at_its_deadline(serve, monkeypatch):
 async def offer_at_once(serve, monkeypatch, requests, waited_s=0, credentials=None):
     """Each handler takes `us` on a made-up clock. Gives the requests as started, with the turn."""
     now_s, turn, started = 0.0, 0, []
-    monkeypatch.setattr(eager, "monotonic_s", lambda: now_s)
+    monkeypatch.setattr(server, "monotonic_s", lambda: now_s)
     monkeypatch.setattr(request, "monotonic_s", lambda: 1e9)
     monkeypatch.setattr(admission_queue, "monotonic_s", lambda: 1e9 + waited_s)
 

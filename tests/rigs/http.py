@@ -44,7 +44,7 @@ async def forwarding():
             def data_received(self, data):
                 forwarder.forward(self, data, link)
 
-        accept = partial(Passing, SimpleNamespace(connections=set()))
+        accept = partial(Passing, SimpleNamespace(connections=set(), new_request=None))
         closers.append(await asyncio.get_running_loop().create_server(accept, sock=listener))
 
     def forward_to(far):

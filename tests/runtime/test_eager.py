@@ -1,14 +1,19 @@
 import asyncio
+import gc
+import itertools
+import time
+import weakref
 from contextvars import ContextVar
 
 import pytest
 
-from cairn.runtime.eager import EagerTask, Meter
+from cairn.native.eager import EagerTask
+from cairn.net.http.request import Meter
 
 
 def start(work):
     loop = asyncio.get_running_loop()
-    task = EagerTask(loop, work, Meter())
+    task = EagerTask(loop, work, time.monotonic, [Meter()])
     loop.call_soon(task.start)
     return task
 
@@ -57,3 +62,28 @@ async def test_a_cancellation_is_never_lost(when):
         task.cancel()
     await asyncio.wait_for(ended, 10)
     assert task.done()
+
+
+async def test_every_step_is_charged_and_an_error_reaches_the_loop():
+    loop, meters, reported = asyncio.get_running_loop(), [Meter(), Meter()], asyncio.Future()
+    loop.set_exception_handler(lambda _, report: reported.set_result(report["exception"]))
+
+    async def work():
+        await asyncio.sleep(0)
+        await asyncio.sleep(0.001)
+        raise KeyError
+
+    task = EagerTask(loop, work(), itertools.count().__next__, meters)
+    loop.call_soon(task.start)
+    assert isinstance(await asyncio.wait_for(reported, 10), KeyError)
+    assert task.done() and [meter.used_s for meter in meters] == [3, 3]
+
+
+async def test_a_task_that_nothing_can_wake_is_collected():
+    async def work():
+        await asyncio.Future()
+
+    task = weakref.ref(start(work()))
+    await asyncio.sleep(0)
+    gc.collect()
+    assert task() is None

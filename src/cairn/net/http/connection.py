@@ -6,13 +6,13 @@ that holds the most gives way, so nobody can keep others out by sending or readi
 
 import asyncio
 import ipaddress
-import select
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, Protocol, cast
 
 import httptools
 
+from cairn.native.http import RequestReader, is_hung_up
 from cairn.net.http.request import PIECE_PATIENCE_S, SMALL_BYTES, HttpRequest
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.runtime.clock import monotonic_s
@@ -29,7 +29,6 @@ HEADER_BYTES = 128
 REQUEST_BYTES = 1 * KIB
 
 MAX_HEAD_BYTES = 128 * KIB
-MAX_HEADERS = 100
 MAX_UNREAD_BYTES = 256 * KIB
 """With this much of a body waiting for its handler, the connection is not read."""
 SLICE_BYTES = 16 * KIB
@@ -47,7 +46,7 @@ class Host(Protocol):
     connections: set["Connection"]
 
     @property
-    def new_request(self) -> Callable[["Connection", bytes, dict[bytes, bytes]], HttpRequest]: ...
+    def new_request(self) -> type[HttpRequest]: ...
 
     @property
     def begin(self) -> Callable[[Any], None]:
@@ -70,41 +69,31 @@ def party_of(address: str) -> str:
     return address
 
 
-def has_hung_up(transport: asyncio.Transport) -> bool:
-    """The kernel is asked, since the loop reads a request a turn before the close behind it."""
-    if transport.is_closing():
-        return True
-    poll = select.poll()
-    if link := transport.get_extra_info("socket"):  # A forwarded client has none here.
-        poll.register(link.fileno(), select.POLLRDHUP)
-    return bool(poll.poll(0))
-
-
 class Connection(asyncio.Protocol):
     is_secure = False
-    is_open = False
-    is_full = False
-    """The client is not reading as fast as it is written to."""
-    is_regulated = False
-    """It holds enough input to have reserved memory for it, or to have stopped reading."""
-    is_dismissed = False
-    """Its next reply is its last."""
-    _is_paused = _is_deaf = _is_begun = False
-    _target = _unparsed = _plain_head = _refusal = b""
-    _head_bytes = _unsent_bytes = 0
-    _arriving: HttpRequest | None = None
-    _waiter: "asyncio.Future[None] | None" = None
-    _own: Reservation | None = None
-    _input: Reservation | None = None
-    _output: Reservation | None = None
 
     def __init__(self, host: Host) -> None:
-        self.parser: Any = httptools.HttpRequestParser(self)
+        self.is_open = False
+        self.is_full = False
+        """The client is not reading as fast as it is written to."""
+        self.is_regulated = False
+        """It holds enough input to have reserved memory for it, or to have stopped reading."""
+        self.is_dismissed = False
+        """Its next reply is its last."""
         self.expires_s = monotonic_s() + HEAD_PATIENCE_S
         """When to stop waiting for the client."""
         self.requests: list[HttpRequest] = []
         self._host = host
-        self._headers: dict[bytes, bytes] = {}
+        self._reader = RequestReader(host.new_request, self, self.requests)
+        self._reader.use_parser(httptools.HttpRequestParser(self._reader))
+        self._descriptor: int | None = None
+        self._is_paused = self._is_deaf = self._is_begun = False
+        self._unparsed = self._refusal = b""
+        self._unsent_bytes = 0
+        self._waiter: asyncio.Future[None] | None = None
+        self._own: Reservation | None = None
+        self._input: Reservation | None = None
+        self._output: Reservation | None = None
 
     def write(self, data: bytes) -> None:
         if self.is_open and not self.transport.is_closing():
@@ -117,7 +106,10 @@ class Connection(asyncio.Protocol):
         self.transport.close()
 
     def has_hung_up(self) -> bool:
-        return not self.is_open or has_hung_up(self.transport)
+        """The kernel is asked, as the loop reads a request a turn before the close behind it."""
+        if not self.is_open or self.transport.is_closing():
+            return True
+        return self._descriptor is not None and is_hung_up(self._descriptor)
 
     def note_hang_up(self) -> None:
         for request in self.requests:
@@ -186,8 +178,8 @@ class Connection(asyncio.Protocol):
 
     def regulate(self) -> None:
         """Reserve the input that is held or expected, and read on only if more is wanted."""
-        requests = self.requests
-        size = len(self._unparsed) + self._head_bytes + HEADER_BYTES * len(self._headers)
+        requests, reader = self.requests, self._reader
+        size = len(self._unparsed) + reader.head_bytes + HEADER_BYTES * len(reader.headers)
         for request in requests:
             size += max(request.unread_bytes, request.expected_bytes) + _head_size(request)
         if size <= SMALL_BYTES + REQUEST_BYTES or not self.is_open:
@@ -214,6 +206,8 @@ class Connection(asyncio.Protocol):
         self.transport.set_write_buffer_limits(SMALL_BYTES)
         address = transport.get_extra_info("peername")
         self.peer: str = address[0].removeprefix("::ffff:") if address else ""
+        if link := transport.get_extra_info("socket"):  # A forwarded client has none here.
+            self._descriptor = link.fileno()
         self.is_open = True
         self._host.connections.add(self)
         abort = self.transport.abort
@@ -223,7 +217,6 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_open = self.is_full = False
-        self.parser = None
         self._host.connections.discard(self)
         self.note_hang_up()
         self._stop_reading()
@@ -259,7 +252,7 @@ class Connection(asyncio.Protocol):
             return
         self._parse(data)
         requests = self.requests
-        if len(requests) != 1 or self._is_begun or self._head_bytes or self._is_deaf:
+        if len(requests) != 1 or self._is_begun or self._reader.head_bytes or self._is_deaf:
             self._go_on()
             return
         # The usual case: one small request.
@@ -268,58 +261,22 @@ class Connection(asyncio.Protocol):
         self._is_begun = True
         self._host.begin(requests[0])
 
-    # The parser's callbacks. An exception in one refuses the request.
-
-    def on_url(self, part: bytes) -> None:
-        self._target += part
-
-    def on_header(self, name: bytes, value: bytes) -> None:
-        name, headers = name.lower(), self._headers
-        if name not in headers or name == b"x-forwarded-for":
-            headers[name] = value
-        elif name == b"transfer-encoding":
-            raise ValueError("The body's framing is ambiguous")
-
-    def on_headers_complete(self) -> None:
-        target, headers = self._target, self._headers
-        if len(headers) > MAX_HEADERS:
-            raise ValueError("There are too many headers")
-        self._target, self._headers, self._head_bytes = b"", {}, 0
-        if self.parser.should_upgrade():
-            self._plain_head = _without_upgrade(self.parser, target, headers)
-        else:
-            self._arriving = self._host.new_request(self, target, headers)
-            self.requests.append(self._arriving)
-
-    def on_body(self, chunk: bytes) -> None:
-        request: Any = self._arriving
-        self._head_bytes = 0
-        if request.unread and len(request.unread[-1]) < REQUEST_BYTES:
-            request.unread[-1] += chunk  # Else tiny chunks would take many times their size.
-        else:
-            request.unread.append(chunk)
-        request.unread_bytes += len(chunk)
-
-    def on_message_complete(self) -> None:
-        if self._arriving is not None:
-            self._arriving.is_whole = True
-            self._arriving = None
-        if self._headers:
-            self._headers = {}  # Trailers must not become the next request's headers.
-
     def _parse(self, data: bytes) -> None:
+        reader = self._reader
         # The parser keeps a header line until it ends, so count all input that yields nothing.
-        self._head_bytes += len(data)
+        reader.head_bytes += len(data)
         try:
-            self.parser.feed_data(data)
+            reader.parser.feed_data(data)
         except httptools.HttpParserUpgrade as upgrade:
-            head, self._plain_head = self._plain_head, b""
-            self.parser = httptools.HttpRequestParser(self)
+            head = _without_upgrade(reader.parser, *reader.upgrade)
+            reader.use_parser(httptools.HttpRequestParser(reader))
             self._unparsed = head + data[upgrade.args[0] :] + self._unparsed
-            self._head_bytes = 1  # The head is not done with.
+            reader.head_bytes = 1  # The head is not done with.
+            if not head:
+                self._refuse(_MALFORMED)
         except httptools.HttpParserError:
             self._refuse(_MALFORMED)
-        if self._head_bytes > MAX_HEAD_BYTES:
+        if reader.head_bytes > MAX_HEAD_BYTES:
             self._refuse(_HUGE)
 
     def _go_on(self) -> None:
@@ -345,11 +302,11 @@ class Connection(asyncio.Protocol):
         self._refusal = status
 
     def _stop_reading(self) -> None:
-        if self._arriving is not None:
-            self._arriving.fail(_broken_off)
-        self._is_deaf, self._arriving = True, None
-        self._unparsed = self._target = self._refusal = b""
-        self._headers, self._head_bytes = {}, 0
+        if self._reader.arriving is not None:
+            self._reader.arriving.fail(_broken_off)
+        self._reader.stop()
+        self._is_deaf = True
+        self._unparsed = self._refusal = b""
         self._wake()
 
     def _drop_input(self) -> None:
@@ -410,6 +367,6 @@ def _head_size(request: HttpRequest) -> int:
 def _without_upgrade(parser: Any, target: bytes, headers: dict[bytes, bytes]) -> bytes:
     """A server may ignore `Upgrade` (RFC 9110, 7.8). llhttp will not, so it is given this head."""
     if headers.pop(b"upgrade", None) is None:
-        raise ValueError("This is no proxy")
+        return b""  # It is a CONNECT, and this is no proxy.
     first = b"%b %b HTTP/%b" % (parser.get_method(), target, parser.get_http_version().encode())
     return b"\r\n".join([first, *(b"%b: %b" % header for header in headers.items()), b"", b""])

@@ -14,7 +14,8 @@ from typing import Any, cast
 import msgspec
 from msgspec import Raw
 
-from cairn.net.http.connection import CONNECTIONS, Connection, has_hung_up, party_of
+from cairn.native.http import is_hung_up
+from cairn.net.http.connection import CONNECTIONS, Connection, party_of
 from cairn.net.http.request import PIECE_PATIENCE_S
 from cairn.net.rpc import connection as rpc
 from cairn.runtime.memory import KIB, Reservation
@@ -82,6 +83,7 @@ class NearEnd(_End, asyncio.Protocol):
     ) -> None:
         super().__init__(link, number)
         self.transport, self._forget = connection.transport, forget
+        self._descriptor: int = self.transport.get_extra_info("socket").fileno()
         self._reservation: Reservation | None = None
         self._expiry: asyncio.TimerHandle | None = None
         self._is_over = self._is_deaf = False
@@ -100,7 +102,8 @@ class NearEnd(_End, asyncio.Protocol):
         self._signal(_WIND_UP)
 
     def data_received(self, data: bytes) -> None:
-        if has_hung_up(self.transport):  # The far end would learn of it only after the request.
+        # The far end would learn of a hang-up only after the request.
+        if self.transport.is_closing() or is_hung_up(self._descriptor):
             self.transport.abort()
             return
         self._send(data)

@@ -2,11 +2,11 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Callable
-from typing import Any, Protocol
+from typing import Protocol
 
+from cairn.native.eager import EagerTask
 from cairn.protocol.errors import MatrixError, too_large
 from cairn.runtime.clock import monotonic_s
-from cairn.runtime.eager import EagerTask, Meter
 from cairn.runtime.memory import Reservation
 
 MAX_BODY_BYTES = 1 << 20
@@ -24,7 +24,6 @@ _LOOPBACK = ("127.", "::1")
 class Wire(Protocol):
     """What a request and its reply need of their connection."""
 
-    parser: Any
     peer: str
     is_secure: bool
     is_open: bool
@@ -45,6 +44,13 @@ class Wire(Protocol):
     def break_off(self) -> None: ...
 
 
+class Meter:
+    """The time that some requests' handlers have taken."""
+
+    def __init__(self) -> None:
+        self.used_s = 0.0
+
+
 class Window(Meter, ABC):
     """What a request needs of its lane in the admission queue."""
 
@@ -58,40 +64,43 @@ class Window(Meter, ABC):
 
 
 class HttpRequest:
-    sender = ""
-    """The user or server that it is from, once the handler knows."""
-    is_dispensable = False
-    """Its handler is cancelled if the client leaves."""
-    on_hang_up: Callable[[], None] | None = None
-    on_dismissal: Callable[[], None] | None = None
-    is_whole = False
-    is_answered = False
-    failure: Callable[[], MatrixError] | None = None
-    """Why the body will never be whole."""
-    expected_bytes = 0
-    """Of a body that is being gathered whole."""
-    unread_bytes = 0
-    task: EagerTask | None = None
-    lane: Window
-    meters: tuple[Meter, ...] = ()
-    """Its address's and its sender's, if it had to wait."""
-    _body: bytes | None = None
-
-    def __init__(self, connection: Wire, target: bytes, headers: dict[bytes, bytes]):
+    # No attribute has a default in the class, since CPython takes a slow path for such names.
+    def __init__(
+        self,
+        connection: Wire,
+        method: bytes,
+        target: str,
+        version: str,
+        headers: dict[bytes, bytes],
+        keep_alive: bool,
+    ) -> None:
         self.connection = connection
-        parser = connection.parser
-        self.method: str = parser.get_method().decode()
-        self.is_legacy: bool = parser.get_http_version() != "1.1"
-        self.is_last: bool = self.is_legacy or not parser.should_keep_alive()
-        text = target.decode("latin-1")
-        if text[0] == "h":
-            text = "/" + text.partition("//")[2].partition("/")[2]
-        self.target = text
-        self.path, _, self.query_string = text.partition("?")
+        self.method = method.decode()
+        self.target = target
+        self.path, _, self.query_string = target.partition("?")
         self.headers = headers
+        self.is_legacy = version != "1.1"
+        self.is_last = self.is_legacy or not keep_alive
         self.arrived_s = monotonic_s()
         self.deadline_s = self.arrived_s + PATIENCE_S
+        self.sender = ""
+        """The user or server that it is from, once the handler knows."""
+        self.is_dispensable = False
+        """Its handler is cancelled if the client leaves."""
+        self.on_hang_up: Callable[[], object] | None = None
+        self.on_dismissal: Callable[[], None] | None = None
+        self.is_whole = self.is_answered = False
+        self.failure: Callable[[], MatrixError] | None = None
+        """Why the body will never be whole."""
         self.unread: list[bytes] = []
+        self.unread_bytes = 0
+        self.expected_bytes = 0
+        """Of a body that is being gathered whole."""
+        self.task: EagerTask | None = None
+        self.lane: Window
+        self.meters: tuple[Meter, ...] = ()
+        """Its address's and its sender's, if it had to wait."""
+        self._body: bytes | None = None
 
     def header(self, name: str) -> str | None:
         value = self.headers.get(name.encode())

@@ -15,13 +15,13 @@ from functools import partial
 from pathlib import Path
 from typing import Generic, TypeVar
 
+from cairn.native.eager import EagerTask
 from cairn.net.http.admission_queue import AdmissionQueue, Lane
 from cairn.net.http.connection import Connection
 from cairn.net.http.request import HttpRequest
 from cairn.net.http.responses import Answer, Heads, stream, whole
 from cairn.net.http.tls import SecureConnection, server_context
 from cairn.runtime.clock import monotonic_s
-from cairn.runtime.eager import EagerTask
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 
@@ -105,8 +105,9 @@ class HttpServer(Generic[R]):
 
     def _start(self, request: R) -> None:
         self._running.add(request)
-        request.task = EagerTask(self._loop, self._handle(request), request.lane, *request.meters)
-        request.task.start()
+        meters = (request.lane, *request.meters)
+        task = request.task = EagerTask(self._loop, self._handle(request), monotonic_s, meters)
+        task.start()
 
     async def _handle(self, request: R) -> None:
         connection, is_sent = request.connection, False

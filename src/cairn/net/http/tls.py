@@ -1,9 +1,4 @@
-"""HTTPS connections that take little memory while they are parked.
-
-The `ssl` module does all of TLS, and this only moves bytes between it and the socket. The event
-loop's own layer keeps a large buffer for each connection, and OpenSSL's memory buffers stay as
-large as the most that they ever held. So bytes go through those a slice at a time.
-"""
+"""HTTPS connections, whose handshakes are answered beside the event loop."""
 
 import asyncio
 import contextlib
@@ -12,10 +7,9 @@ from pathlib import Path
 
 from cairn.net.http.connection import Connection, Host
 from cairn.net.http.handshakes import handshakes
+from cairn.net.http.tls_records import Records
 
-RECORD_BYTES = 16 << 10
 MAX_HELLO_BYTES = 20 << 10
-WRITE_SLICE_BYTES = 4 << 10
 _OPENSSL_NAMES = {"P-256": "prime256v1", "P-384": "secp384r1"}
 """Debian 12's Python cannot select X25519."""
 
@@ -31,26 +25,14 @@ def server_context(certificate: Path, key: Path, group: str = "system") -> ssl.S
     return context
 
 
-def encrypt(tls: ssl.SSLObject, outgoing: ssl.MemoryBIO, data: bytes) -> bytes:
-    if len(data) <= WRITE_SLICE_BYTES:
-        tls.write(data)
-        return outgoing.read()
-    whole, records = memoryview(data), []
-    for start in range(0, len(data), WRITE_SLICE_BYTES):
-        tls.write(whole[start : start + WRITE_SLICE_BYTES])
-        records.append(outgoing.read())
-    return b"".join(records)
-
-
 class SecureConnection(Connection):
     is_secure = True
 
     def __init__(self, host: Host, context: ssl.SSLContext, may_withdraw: bool = True) -> None:
         super().__init__(host)
         self._may_withdraw = may_withdraw
-        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
-        self._is_greeted = self._is_agreed = False
+        self._records = Records(context)
+        self._is_greeted = False
         self._loop = asyncio.get_running_loop()
         self._hello = b""
         """While this awaits its answer, the TLS object and its buffers are another thread's."""
@@ -61,15 +43,15 @@ class SecureConnection(Connection):
         if not self.is_open or self.transport.is_closing():
             return
         try:
-            super().write(encrypt(self._tls, self._outgoing, data))
+            Connection.write(self, self._records.encrypt(data))
         except ssl.SSLError:
             self.transport.abort()
 
     def close(self) -> None:
-        if self._is_agreed:
+        if self._is_greeted and self._records.tls.version():  # The handshake is over.
             # It fails once the farewell is written, as the client's own is not waited for.
             with contextlib.suppress(ssl.SSLError):
-                self._tls.unwrap()
+                self._records.tls.unwrap()
         if not self._hello:
             self._send_pending()
         super().close()
@@ -88,9 +70,19 @@ class SecureConnection(Connection):
         super().connection_lost(exc)
 
     def data_received(self, data: bytes) -> None:
-        if self._is_greeted:
-            self._take(data)
+        if not self._is_greeted:
+            self._take_hello(data)
             return
+        records = self._records
+        plain = records.decrypt(data)
+        if records.outgoing.pending:
+            self._send_pending()
+        if plain:
+            Connection.data_received(self, plain)
+        if records.is_over:
+            self.close()
+
+    def _take_hello(self, data: bytes) -> None:
         # Reading goes on, or a client that has given up would be answered all the same.
         self._hello_bytes += len(data)
         if self._hello_bytes > MAX_HELLO_BYTES:
@@ -105,9 +97,9 @@ class SecureConnection(Connection):
         """In a thread. A hello can come in pieces, and the last is costly, so each takes a turn."""
         is_sound = False
         try:
-            self._incoming.write(self._hello)
+            self._records.incoming.write(self._hello)
             with contextlib.suppress(ssl.SSLWantReadError):
-                self._tls.do_handshake()
+                self._records.tls.do_handshake()
             is_sound = True
         except ssl.SSLError:
             pass
@@ -117,7 +109,7 @@ class SecureConnection(Connection):
     def _send_greeting(self, is_sound: bool) -> None:
         later, self._hello, self._after_hello = self._after_hello, b"", b""
         self._hello_bytes -= len(later)
-        self._is_greeted = bool(self._outgoing.pending)
+        self._is_greeted = bool(self._records.outgoing.pending)
         if not is_sound:
             self.close()  # With an alert, which tells the client why.
         elif self._is_greeted:
@@ -125,39 +117,5 @@ class SecureConnection(Connection):
         if later and not self.transport.is_closing():
             self.data_received(later)
 
-    def _take(self, data: bytes) -> None:
-        plain: list[bytes] = []
-        is_over = False
-        try:
-            for start in range(0, len(data), RECORD_BYTES):
-                self._incoming.write(data[start : start + RECORD_BYTES])
-                if is_over := not self._decrypt(plain):
-                    break
-        except ssl.SSLError:
-            self._send_pending()  # An alert, which tells the client why.
-            self.transport.close()
-            return
-        if self._outgoing.pending:
-            self._send_pending()
-        if plain:
-            super().data_received(b"".join(plain))
-        if is_over:
-            self.close()
-
-    def _decrypt(self, plain: list[bytes]) -> bool:
-        """False once the client has said that it will send no more."""
-        try:
-            if not self._is_agreed:
-                self._tls.do_handshake()
-                self._is_agreed = True
-            # A read takes one whole record, so nothing is left behind inside OpenSSL.
-            while self._incoming.pending:
-                if not (record := self._tls.read(RECORD_BYTES)):
-                    return False
-                plain.append(record)
-        except ssl.SSLWantReadError:
-            pass
-        return True
-
     def _send_pending(self) -> None:
-        super().write(self._outgoing.read())
+        super().write(self._records.outgoing.read())

@@ -10,7 +10,7 @@ import ssl
 from concurrent.futures import ThreadPoolExecutor
 from typing import cast
 
-from cairn.net.http.tls import RECORD_BYTES, encrypt
+from cairn.net.http.tls_records import RECORD_BYTES, Records
 
 _OPENING, _FINISHING = ThreadPoolExecutor(1, "tls-opening"), ThreadPoolExecutor(1, "tls-finishing")
 """Apart, so that a server's answer never waits behind all the calls that were started after it."""
@@ -34,8 +34,8 @@ async def start_tls(
 
 class _Layer(asyncio.Protocol):
     def __init__(self, context: ssl.SSLContext, name: str, protocol: asyncio.Protocol) -> None:
-        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_hostname=name)
+        self._records = Records(context, name)
+        self._outgoing = self._records.outgoing
         self._protocol = protocol
 
     async def shake_hands(self, connected: socket.socket) -> None:
@@ -44,12 +44,12 @@ class _Layer(asyncio.Protocol):
             await loop.sock_sendall(connected, self._outgoing.read())
             if not (data := await loop.sock_recv(connected, RECORD_BYTES)):
                 raise ConnectionResetError("The connection ended during its handshake")
-            self._incoming.write(data)
+            self._records.incoming.write(data)
             thread = _FINISHING
 
     def write(self, data: bytes) -> None:
         try:
-            self._transport.write(encrypt(self._tls, self._outgoing, data))
+            self._transport.write(self._records.encrypt(data))
         except ssl.SSLError:
             self.abort()
 
@@ -70,26 +70,17 @@ class _Layer(asyncio.Protocol):
         protocol.connection_lost(exc)
 
     def data_received(self, data: bytes) -> None:
-        for start in range(0, len(data), RECORD_BYTES):
-            self._incoming.write(data[start : start + RECORD_BYTES])
-            while self._incoming.pending and not self.is_closing():
-                try:
-                    record = self._tls.read(RECORD_BYTES)
-                except ssl.SSLWantReadError:
-                    break
-                except ssl.SSLError:
-                    record = b""
-                if record:
-                    self._protocol.data_received(record)
-                else:
-                    self.abort()
+        if plain := self._records.decrypt(data):
+            self._protocol.data_received(plain)
+        if self._records.is_over:
+            self.abort()
         if self._outgoing.pending and not self.is_closing():
             self._transport.write(self._outgoing.read())
 
     def _step(self) -> bool:
         """In a thread. Whether the handshake is complete."""
         try:
-            self._tls.do_handshake()
+            self._records.tls.do_handshake()
         except ssl.SSLWantReadError:
             return False
         return True

@@ -12,9 +12,8 @@ from collections.abc import Hashable
 from typing import TypeVar
 
 from cairn.net.http.connection import party_of
-from cairn.net.http.request import HttpRequest
+from cairn.net.http.request import HttpRequest, Meter
 from cairn.runtime.cache import FixedCache, fixed_cache
-from cairn.runtime.eager import Meter
 from cairn.runtime.memory import MIB, MemoryClass
 
 T = TypeVar("T")
