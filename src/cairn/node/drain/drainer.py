@@ -9,9 +9,11 @@ import msgspec
 from cairn.cluster.commit.ensembles import read_ensembles
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.directory import DRAINED_KEY, VIEW_SPAN, View, parse_drained, parse_view
+from cairn.cluster.ownership.viewing import FRONT_TIMEOUT_S
 from cairn.net.rpc.peers import remote
 from cairn.node.drain.marks import is_mark_of, new_mark, read_marks, remove_mark, set_mark
 from cairn.node.log_parts import LogPart
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.storage.log import single
@@ -47,6 +49,7 @@ class Drainer:
         self._name = access.node
         self._log_part = log_part
         self._run_id = run_id
+        self._started_at = monotonic_s()
         self._turn = asyncio.Lock()
 
     async def tend(self) -> None:
@@ -62,7 +65,7 @@ class Drainer:
                 progress = Progress(True, has_heirs, await self._left(view) if has_heirs else [])
             else:
                 progress = Progress()
-                if self._name in view.drained:
+                if self._name in view.drained and not self._may_list_ended_fronts(view):
                     await remove_mark(self._access.log, self._name, unless_of_run=self._run_id)
             if progress.state != self.progress.state:
                 logger.info("This node is %s", progress.state or "back in service")
@@ -93,10 +96,17 @@ class Drainer:
         return True
 
     async def finish(self) -> None:
-        """Call once the workers have ended. Old marks would skew the plan at a cluster's start."""
-        if self.progress.is_marked:
+        """Call once the workers have ended. If all nodes stop, marks would skew the next plan."""
+        if self.progress.is_marked and not self.progress.has_heirs:
             with suppress(TimeoutError, Unavailable):
                 await asyncio.wait_for(remove_mark(self._access.log, self._name), LOG_PATIENCE_S)
+
+    def _may_list_ended_fronts(self, view: View) -> bool:
+        """Without the mark, those of the last run would be given work again."""
+        return bool(self._fronts_in(view)) and monotonic_s() < self._started_at + FRONT_TIMEOUT_S
+
+    def _fronts_in(self, view: View) -> list[str]:
+        return [front for front in view.fronts() if front.startswith(f"{self._name}/")]
 
     async def _left(self, view: View) -> list[str]:
         own = {name: worker for name, worker in view.workers.items() if worker.node == self._name}
@@ -113,8 +123,8 @@ class Drainer:
         is_leading = any(worker.is_beside_leader for worker in own.values())
         if (not left and await self._log_part.pass_on_lead(heirs)) or is_leading:
             left.append("the lead of the log")
-        fronts = [front for front in view.fronts() if front.startswith(f"{self._name}/")]
-        if any(self.emptied_fronts.get(front) != view.drained[self._name] for front in fronts):
+        mark = view.drained[self._name]
+        if any(self.emptied_fronts.get(front) != mark for front in self._fronts_in(view)):
             left.append("its clients")
         return left
 
