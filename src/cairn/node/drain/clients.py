@@ -21,7 +21,7 @@ from cairn.runtime.tasks import Tasks
 NOTICE_SHARE, SPREAD_SHARE, GRACE_SHARE = 0.1, 0.6, 0.1
 """Of `processes.drain_timeout`: for a load balancer to see `/ready` fail, the most for dismissing
 the connections, and for an idle one to bring a request, whose reply can announce the close."""
-DISMISSALS_PER_S = 100
+DISMISSALS_PER_S = 25
 ROUND_REST_S = 10.0
 
 
