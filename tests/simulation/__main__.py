@@ -31,6 +31,7 @@ def main(seed, mutation=None):
     Connection.__hash__ = world.numbered
     Packer.run = lambda _, work: asyncio.to_thread(work)
     load_report._machine_times = lambda: (0.0, 0.0)
+    load_report.wanted_cpu_s, load_report.cores_mark = load_report.cpu_s, int
     if mutation:
         getattr(mutations, mutation)()
     ledger_writer.COPYING_S, ledger_links.AVOID_S, ledger.FILE_BYTES = 3, 2, 2000

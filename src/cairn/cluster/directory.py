@@ -66,6 +66,11 @@ class LoadReport(msgspec.Struct, array_like=True, frozen=True):
     """The time that a fixed sum takes on the worker's machine. Zero until it is known."""
     work: dict[int, float] = {}
     """By shard. Multiplied by a machine's pace, it is the share of a core needed there."""
+    slowness: float = 1.0
+    """The seconds that it has lately taken to get a second of processor time."""
+    cores: int = 0
+    """Equal for workers that run on the same cores."""
+    is_starved: bool = False
 
 
 class WorkerInfo(msgspec.Struct, frozen=True):
@@ -202,11 +207,22 @@ class View(msgspec.Struct, frozen=True):
             for worker in self.workers.values()
         )
 
+    def most_starved(self) -> int:
+        """How many nodes' work the rest can be given."""
+        count = len(self.answering_nodes() - self.drained.keys())
+        return max(1, count // 4) if count > 2 else 0
+
+    def starved_nodes(self) -> list[str]:
+        """Those that hold no shards and do no sending, for want of processor time."""
+        nodes = {worker.node for worker in self.workers.values() if worker.load.is_starved}
+        return sorted(nodes)[: self.most_starved()] if nodes else []
+
     def outward_fronts(self) -> list[str]:
-        """Those that may be able to reach other servers and are not drained, if there are any."""
+        """Those that may reach other servers and are not drained or starved, if there are any."""
         shut_in = {front for worker in self.workers.values() for front in worker.shut_in}
         able = [front for front in self.fronts() if front not in shut_in] or self.fronts()
-        return [front for front in able if front.partition("/")[0] not in self.drained] or able
+        spared = {*self.drained, *self.starved_nodes()}
+        return [front for front in able if front.partition("/")[0] not in spared] or able
 
     def is_settled(self) -> bool:
         """Whether every shard is being served by the worker that is going to keep it."""

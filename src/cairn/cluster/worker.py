@@ -283,14 +283,16 @@ class Worker:
             callback()
         self._proxy.follow(view)
         if len(view.workers) > 1:
-            self._meter.review([each.shard for each in self._holdings()], self._heartbeat.work)
+            shards = [holding.shard for holding in self._holdings()]
+            self._meter.review(shards, self._heartbeat.work, view)
         for controller in self.controllers:
             if controller.index not in self._heartbeat.handing_over:
                 controller.review(self._tasks)
         self._handovers.review()
 
     def _describe(self, incarnation: str, beat: int) -> WorkerInfo:
-        is_node_drained = self.cluster.view.is_drained(self.identity.node)
+        view, node = self.cluster.view, self.identity.node
+        is_spared = view.is_drained(node) or node in view.starved_nodes()
         return WorkerInfo(
             name=self.identity.name,
             node=self.identity.node,
@@ -299,7 +301,7 @@ class Worker:
             incarnation=incarnation,
             beat=beat,
             timeout_s=float(self.settings.of(FailoverSettings).timeout),
-            is_draining=self._is_draining or self._gives_way or is_node_drained,
+            is_draining=self._is_draining or self._gives_way or is_spared,
             warm=[controller.index for controller in self.controllers if controller.is_warm],
             serving={holding.shard.index: holding.sequence for holding in self._holdings()},
             fronts=self._viewpoint.recent_fronts(),

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import TypeVar
 from weakref import WeakKeyDictionary
 
-from cairn.runtime.clock import monotonic_s
+from cairn.runtime.clock import cpu_s, monotonic_s
 from cairn.runtime.scheduler import scheduler
 
 T = TypeVar("T")
@@ -31,6 +31,8 @@ Turn = Callable[[float], None]
 
 class BackgroundQueue:
     def __init__(self) -> None:
+        self.cpu_s = 0.0
+        """Spent in its slices."""
         self._waiting: deque[Turn] = deque()
         self._free_since = self._looked_at = 0.0
         self._quiet_turns = 0
@@ -76,7 +78,7 @@ class BackgroundQueue:
             loop.call_soon(self._look)
 
     def _run_slice(self, start: float, slice_s: float) -> None:
-        end = start + slice_s
+        end, cpu_before_s = start + slice_s, cpu_s()
         try:
             left_s = max(0.0, end - monotonic_s())
             while self._waiting and left_s >= 0:
@@ -86,6 +88,7 @@ class BackgroundQueue:
                     self._waiting.popleft()
                 left_s = end - monotonic_s()
         finally:
+            self.cpu_s += cpu_s() - cpu_before_s
             self._free_since = monotonic_s()
             self._owed_s = min(max(0.0, self._owed_s - (self._free_since - start)), MAX_OWED_S)
             if self._waiting:

@@ -2,6 +2,7 @@
 
 import math
 import os
+import zlib
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,6 +17,18 @@ def usable_cores() -> int:
         quota, period = Path("/sys/fs/cgroup/cpu.max").read_text().split()
         cores = min(cores, math.ceil(int(quota) / int(period)))
     return cores
+
+
+def cores_mark() -> int:
+    """Equal in processes that may use the same cores of the same machine."""
+    return zlib.crc32(f"{_machine()} {sorted(os.sched_getaffinity(0))}".encode())
+
+
+def _machine() -> str:
+    """Cloned machines may share either part."""
+    with suppress(OSError):
+        return os.uname().nodename + Path("/proc/sys/kernel/random/boot_id").read_text()
+    return os.uname().nodename
 
 
 def machine_busy_s() -> float:

@@ -130,6 +130,11 @@ class Health:
             if report and report.is_link_slow
         ]
         found += [
+            f"{name} is short of processor time, so other nodes have its shards and its sending. "
+            "Look for what else runs on that machine, or on its host."
+            for name in (self.view.starved_nodes() if self.view else ())
+        ]
+        found += [
             f"{name} came back after it was declared lost. What it held is kept in {path}, outside "
             "the budget. If another disk was old or lost then, that may be the only copy of "
             "writes that the cluster lacks. Move it elsewhere, or delete it."

@@ -2,20 +2,30 @@
 
 Work is counted in a unit that does not depend on the machine: a share of a core, divided by the
 time that the machine takes over a fixed sum. So a shard's figure goes with it when it moves.
+Background work is left out: it gives way to requests, and would end soon after a move anyway.
 """
 
+import asyncio
 from collections.abc import Collection, Mapping
 from math import exp
+from operator import sub
 
 import psutil
+from msgspec.structs import replace
 
-from cairn.cluster.directory import LoadReport
+from cairn.cluster.directory import LoadReport, View
+from cairn.cluster.ownership.starvation import Starvation
 from cairn.cluster.shard.shard import Shard
-from cairn.runtime.clock import cpu_s, monotonic_s
+from cairn.runtime.background import background_queue
+from cairn.runtime.clock import cpu_s, monotonic_s, wanted_cpu_s
+from cairn.runtime.cores import cores_mark
 
 WINDOW_S = 1.0
 WORK_MEMORY_S, PACE_MEMORY_S = 15.0, 45.0
 """Long enough that a burst, or a neighbour on the machine's host, moves no shard."""
+FULL_SHARE, FULL_MEMORY_S = 0.8, 2.0
+"""Calls queue at a worker whose live work takes more of its time than this, counting stolen time
+and waits for a core. Its figures then follow the last seconds, and include those waits."""
 MOST_OVERHEAD = 4.0
 """Times the operations' own cost. What is beyond this would be spent with no shard at all."""
 _YARDSTICK = range(1000)
@@ -24,39 +34,60 @@ _YARDSTICK = range(1000)
 class LoadMeter:
     def __init__(self) -> None:
         self.report = LoadReport()
-        self._began, self._cpu_s = monotonic_s(), cpu_s()
-        self._busy_s: dict[Shard, float] = {}
+        self._began, self._clocks = monotonic_s(), _loop_clocks()
+        self._live_s: dict[Shard, float] = {}
+        self._fullness, self._host_slowness = 0.0, 1.0
+        self._starvation = Starvation()
+        self._cores = cores_mark()
         self._pace_samples = 0
         self._machine = _machine_times()
 
-    def review(self, shards: Collection[Shard], known_work: Mapping[int, float]) -> None:
+    def review(
+        self, shards: Collection[Shard], known_work: Mapping[int, float], view: View
+    ) -> None:
         """Call often. `known_work` has the last figure that any owner gave for each shard."""
         now = monotonic_s()
         if (span_s := now - self._began) < WINDOW_S:
             return
-        used_s = cpu_s()
-        self._pace_samples += 1
-        newness = max(1 / self._pace_samples, 1 - exp(-span_s / PACE_MEMORY_S))
-        stretch = self._stretch()
-        pace_s = self.report.pace_s + newness * (stretch * _measure_pace_s() - self.report.pace_s)
+        before, self._clocks = self._clocks, _loop_clocks()
+        used_s, wanted_s, background_s = map(sub, self._clocks, before)
+        live_s = {shard: shard.busy_s - shard.background_s for shard in shards}
+        spent = {shard: live_s[shard] - self._live_s.get(shard, 0.0) for shard in shards}
+        self._began, self._live_s, total_s = now, live_s, sum(spent.values())
         # Calls, commits and pushes are not timed for each shard, but follow its operations.
-        spent = {shard: shard.busy_s - self._busy_s.get(shard, 0.0) for shard in shards}
-        overhead = min((used_s - self._cpu_s) / (sum(spent.values()) or 1.0), MOST_OVERHEAD)
+        overhead = min((used_s - background_s) / (total_s or 1.0), MOST_OVERHEAD)
+        stretch, queueing = self._stretch(), wanted_s / used_s if used_s else 1.0
+        fullness = stretch * queueing * overhead * total_s / span_s
+        weight = 1 - exp(-span_s / FULL_MEMORY_S)
+        self._fullness += weight * (fullness - self._fullness)
+        self._host_slowness += weight * (stretch - self._host_slowness)
+        slowness = self.report.slowness + weight * (stretch * queueing - self.report.slowness)
+        work_memory_s, pace_memory_s = WORK_MEMORY_S, PACE_MEMORY_S
+        if is_full := min(fullness, self._fullness) > FULL_SHARE:
+            stretch *= queueing
+            work_memory_s = pace_memory_s = FULL_MEMORY_S
+        self._pace_samples += 1
+        newness = max(1 / self._pace_samples, 1 - exp(-span_s / pace_memory_s))
+        pace_s = self.report.pace_s + newness * (stretch * _measure_pace_s() - self.report.pace_s)
         scale = stretch * overhead / span_s / pace_s
-        kept = exp(-span_s / WORK_MEMORY_S)
+        kept = exp(-span_s / work_memory_s)
         work = {
             shard.index: kept * known_work.get(shard.index, 0.0) + (1 - kept) * scale * seconds
             for shard, seconds in spent.items()
         }
-        self.report = LoadReport(pace_s, work)
-        self._began, self._cpu_s = now, used_s
-        self._busy_s = {shard: shard.busy_s for shard in shards}
+        report = LoadReport(pace_s, work, slowness, self._cores)
+        is_starved = self._starvation.judge(view, report, is_full, self._host_slowness)
+        self.report = replace(report, is_starved=is_starved)
 
     def _stretch(self) -> float:
         """How much longer work takes because a virtual machine's host runs others meanwhile."""
         before, self._machine = self._machine, _machine_times()
         ran_s, stolen_s = (now - then for now, then in zip(self._machine, before, strict=True))
         return 1 + stolen_s / max(ran_s, WINDOW_S)
+
+
+def _loop_clocks() -> tuple[float, float, float]:
+    return cpu_s(), wanted_cpu_s(), background_queue(asyncio.get_running_loop()).cpu_s
 
 
 def _machine_times() -> tuple[float, float]:

@@ -149,6 +149,8 @@ class Shard:
         """Set this after deleting much, to have the vault's copy shrink soon."""
         self.busy_s = 0.0
         """Time spent in its operations."""
+        self.background_s = 0.0
+        """The part of that which gave way to live work."""
         self.before_cut: Callable[[], None] | None = None
         """It may add writes to each batch."""
         self.awaiting_rows: dict[bytes, set[Hashable]] = {}
@@ -397,7 +399,9 @@ class Shard:
         if self._must_queue():
             self._resuming.append(fiber)
         else:
+            before_s = self.busy_s
             self._switch_to(fiber, slice_s)
+            self.background_s += self.busy_s - before_s
 
     def _switch_to(self, entrant: greenlet | Call, slice_s: float = SLICE_S) -> None:
         if entrant is not self._alone:

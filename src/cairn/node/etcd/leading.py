@@ -18,6 +18,8 @@ def better_leader(view: View, node: str) -> str | None:
             pace_s[worker.node] = worker.load.pace_s
             used = worker.load.pace_s * sum(worker.load.work.values())
             cores[worker.node] = cores.get(worker.node, 0.0) + used
+    if node in view.starved_nodes():
+        return min(cores, key=cores.__getitem__, default=None)
     if node not in pace_s or sum(cores.values()) < BUSY_CORES:
         return None
     faster = [name for name in pace_s if SLOWER_FACTOR * pace_s[name] < pace_s[node]]

@@ -1,0 +1,37 @@
+"""Whether a worker's machine is so short of processor time that others should do its work.
+
+The balancer alone would leave it some shards, its standbys and its sender. Every remote server's
+transactions then wait for those, so one such machine slows the whole cluster.
+"""
+
+import logging
+from math import inf
+from statistics import median
+
+from cairn.cluster.directory import LoadReport, View
+from cairn.runtime.clock import monotonic_s
+
+logger = logging.getLogger(__name__)
+
+STARVED_FACTOR = 1.4
+"""Times the usual machine's slowness. A worker that is full only of its own work gives up none."""
+REST_S = 120.0
+"""Without work, a machine cannot tell how it would cope. So it is tried again after this long."""
+
+
+class Starvation:
+    def __init__(self) -> None:
+        self._until = -inf
+
+    def judge(self, view: View, own: LoadReport, is_full: bool, host_slowness: float) -> bool:
+        """`host_slowness` is the part that stolen time causes, which shows under any load."""
+        loads, now = [worker.load for worker in view.workers.values()], monotonic_s()
+        others = [load.slowness for load in loads if load.pace_s and load.cores != own.cores]
+        bar = STARVED_FACTOR * median(others or [inf])
+        if now < self._until:
+            if host_slowness > bar:
+                self._until = now + REST_S
+        elif is_full and own.slowness > bar and len(view.starved_nodes()) < view.most_starved():
+            logger.warning("This machine is short of processor time. Others take its work.")
+            self._until = now + REST_S
+        return now < self._until
