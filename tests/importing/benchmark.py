@@ -34,7 +34,7 @@ SELECT -id * 1000000 - n, user_id, n, token || n FROM more RETURNING token"""
 class Usage:
     """Samples the CPU seconds and the peak memory of our descendants, by kind of program."""
 
-    KINDS = "shard_worker", "front_worker", "packer", "postgres", "synapse.app", "move", "etcd"
+    KINDS = "node.shard", "node.front", "packer", "postgres", "synapse.app", "move", "etcd"
 
     def __enter__(self):
         self._first, self._last, self.peak_mb = {}, {}, Counter()
@@ -132,8 +132,10 @@ def main(events, room_count, join_every, whole_every, devices, nodes, shards):
         figures["longest_send_s"] = round(max(talker.waits_s), 2)
         synapse.stop()
         began_s = time.monotonic()
-        asyncio.run(sync_all(cairn, tokens, since, min(room_count, ROOMS_EACH)))
+        with Usage() as usage:
+            asyncio.run(sync_all(cairn, tokens, since, min(room_count, ROOMS_EACH)))
         figures["first_replies_s"] = round(time.monotonic() - began_s, 1)
+        figures["cpu_s_for_replies"] = {kind: round(s) for kind, s in usage.cpu_s.items()}
 
         need(talker.is_heard_once_by(ada), "every send")
         need(all(ada.state_ids(room.id) == room.state for room in rooms), "every room's state")

@@ -17,6 +17,8 @@ from cairn.importing.synapse import database
 database.ROWS_PER_PAGE = 3
 from cairn.importing.synapse import history
 history.WINDOW_EVENTS = 7
+from cairn.importing import readers
+readers.count_readers = lambda *_: 2
 """
 
 

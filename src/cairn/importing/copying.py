@@ -2,15 +2,16 @@
 
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, aclosing
 from functools import partial
 
 from cairn.importing.progress import ImportProgress
+from cairn.importing.readers import copy_history
 from cairn.importing.shard.phase import begin_import, count_left_out
 from cairn.importing.synapse.accounts import ACCOUNT_PARTS, CLOSING_PART, MEMBERSHIP_PART
 from cairn.importing.synapse.copier import Copier, CopyPart
 from cairn.importing.synapse.following import copy_changes, follow_rooms
-from cairn.importing.synapse.history import WHOLE_STREAM, HistoryCopy
+from cairn.importing.synapse.history import WHOLE_STREAM, plan_history
 from cairn.importing.synapse.losses import DAMAGED_ROOMS, damaged_rooms
 from cairn.importing.synapse.media import MEDIA_PARTS
 from cairn.importing.synapse.peers import DELIVERY_PART, QUEUE_PARTS, SERVER_KEY_PART
@@ -47,11 +48,12 @@ async def copy_everything(
         await copy_parts(*ACCOUNT_PARTS)
         progress.stage = "events"
         bounds = (live.first_stream, live.last_stream) if live else WHOLE_STREAM
-        history = HistoryCopy(copier)
-        async for stream, count in history.run(progress.stream, bounds, progress.owed_from):
-            progress.stream = stream
-            progress.copied_events += count
-            await save()
+        plan = await plan_history(copier, *bounds, progress.owed_from)
+        async with aclosing(copy_history(copier, plan, progress.stream, progress.events)) as copy:
+            async for stream, count in copy:
+                progress.stream = stream
+                progress.copied_events += count
+                await save()
         await copy_parts(room_part(bounds[0]), names_events=True)
         await copier.writer.await_posts()  # Rooms tell of memberships and of avatars.
         await copy_parts(MEMBERSHIP_PART, names_events=True)

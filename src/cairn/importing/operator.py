@@ -22,7 +22,7 @@ from cairn.importing.route import release_writes, set_synapse_url
 from cairn.importing.synapse.check import Findings, changing_blockers, check_source, missing_files
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier
-from cairn.importing.synapse.database import Database
+from cairn.importing.synapse.database import Database, connect_database
 from cairn.importing.synapse.debts import first_owed
 from cairn.importing.synapse.fence import (
     FENCE_S,
@@ -210,7 +210,10 @@ class ImportOperator:
     async def _takeover(
         self, progress: ImportProgress, is_forced: bool, fence_s: int
     ) -> AsyncIterator[tuple[Takeover, Callable[[], Awaitable[None]]]]:
-        async with self._copier(math.inf) as copier, self._database.another() as second:
+        async with (
+            self._copier(math.inf) as copier,
+            connect_database(self._config, self._database.url) as second,
+        ):
             fence, review = (
                 Fence(second, progress.attempt, fence_s),
                 partial(self._review, copier, progress),

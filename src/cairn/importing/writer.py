@@ -34,11 +34,14 @@ RETRY_S = 0.2
 
 
 class Writer:
-    def __init__(self, access: Access, bytes_per_s: float, run: int) -> None:
+    def __init__(self, access: Access, bytes_per_s: float, run: int, writers: int = 1) -> None:
+        """So many `writers` share the rate."""
+        self.access = access
+        self._writers = writers
         self.run = run
         self.cluster = Cluster("", access.charter.shard_count, access.dialer)
-        self.is_waiting_for_room = False
-        self._bytes_per_s = bytes_per_s
+        self._lane = Lane.WRITES
+        self.bytes_per_s = bytes_per_s
         self._free_at = 0.0
         self._turn = asyncio.Lock()
         self._tasks = Tasks()
@@ -52,6 +55,11 @@ class Writer:
 
     async def __aexit__(self, *_: object) -> None:
         self._tasks.cancel()
+
+    @property
+    def is_waiting_for_room(self) -> bool:
+        view = self.cluster.view
+        return view.is_divided and not (view.pace and view.pace[self._lane])
 
     async def write(self, operation: Operation[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
         await self.make_room(len(msgspec.msgpack.encode(args)), Lane.WRITES)
@@ -78,7 +86,7 @@ class Writer:
     async def make_room(self, size: int, lane: Lane) -> None:
         """The governor compacts, and publishes the rate that the disks have room for."""
         async with self._turn:
-            rate = min(self._bytes_per_s, await self._open_rate(lane))
+            rate = min(self.bytes_per_s, await self._open_rate(lane)) / self._writers
             self._free_at = max(self._free_at, monotonic_s() - BURST_S) + size / rate
             await asyncio.sleep(max(0.0, self._free_at - monotonic_s()))
 
@@ -90,11 +98,10 @@ class Writer:
                 await asyncio.sleep(POSTS_POLL_S)
 
     async def _open_rate(self, lane: Lane) -> int:
-        began_s = monotonic_s()
+        began_s, self._lane = monotonic_s(), lane
         while True:
             view = self.cluster.view
             if view.is_divided and view.pace and view.pace[lane]:
-                self.is_waiting_for_room = False
                 return view.pace[lane]
             if monotonic_s() > self.cluster.heard_at + PATIENCE_S:
                 raise Unavailable("No shard worker answers")
@@ -103,7 +110,6 @@ class Writer:
                     "The budget is full, and compaction frees nothing more. "
                     "Raise it with cairn budget set, and run this command again."
                 )
-            self.is_waiting_for_room = view.is_divided
             await asyncio.sleep(POLL_INTERVAL_S)
 
 

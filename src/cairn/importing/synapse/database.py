@@ -1,8 +1,8 @@
 """The connection to Synapse's PostgreSQL. It is read-only, but for the move's own objects."""
 
 import itertools
-from collections.abc import AsyncIterator, Callable
-from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 from typing import Any
 
 import psycopg
@@ -35,13 +35,8 @@ def among(column: str) -> str:
 
 
 class Database:
-    def __init__(
-        self,
-        connection: psycopg.AsyncConnection[SqlRow],
-        another: Callable[[], AbstractAsyncContextManager["Database"]],
-    ) -> None:
-        self.another = another
-        """Opens a second connection."""
+    def __init__(self, connection: psycopg.AsyncConnection[SqlRow], url: str | None) -> None:
+        self.url = url
         self._connection = connection
         self._cursors = itertools.count()
 
@@ -114,7 +109,7 @@ async def connect_database(config: SynapseConfig, url: str | None) -> AsyncItera
                 "SET default_transaction_read_only = on; SET client_encoding = 'UTF8';"
                 "SET jit = off; SET statement_timeout = 0; SET cursor_tuple_fraction = 1"
             )
-            yield Database(connection, lambda: connect_database(config, url))
+            yield Database(connection, url)
     except psycopg.Error as error:
         raise SetupError(
             f"Synapse's database failed: {str(error).strip()}\n"

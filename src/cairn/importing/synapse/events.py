@@ -69,10 +69,12 @@ async def read_events(
     return [_source_event(row, server_name, latest_ms) for row in rows if row[2] in ROOM_VERSIONS]
 
 
-async def read_versions(database: Database, room_ids: list[str]) -> dict[str, str]:
+async def read_versions(
+    database: Database, room_ids: list[str], condition: str = "true"
+) -> dict[str, str]:
     """Rooms of unknown versions are left out."""
     query = "SELECT room_id, coalesce(room_version, '1') FROM rooms WHERE room_id = ANY(%(ids)s)"
-    rows = await database.rows(query, ids=room_ids)
+    rows = await database.rows(f"{query} AND {condition}", ids=room_ids)
     return {room_id: version for room_id, version in rows if version in ROOM_VERSIONS}
 
 

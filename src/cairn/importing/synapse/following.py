@@ -12,7 +12,7 @@ from cairn.importing.synapse import accounts, media, peers, push, rooms
 from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.database import Database
 from cairn.importing.synapse.fence import CHANGES_TABLE, add_trigger, alter
-from cairn.importing.synapse.history import HistoryCopy
+from cairn.importing.synapse.history import WHOLE_STREAM, HistoryCopy, HistoryPlan
 from cairn.importing.synapse.states import PARTIAL_JOINS
 from cairn.importing.synapse.tables import HELD_TABLES
 from cairn.importing.writer import several_at_once
@@ -261,7 +261,7 @@ async def copy_changes(copier: Copier) -> int:
 
 async def follow_rooms(copier: Copier) -> int:
     """In the caller's snapshot, so that no receipt or state names an event that is not copied."""
-    database, history = copier.database, HistoryCopy(copier)
+    database, history = copier.database, HistoryCopy(copier, HistoryPlan(*WHOLE_STREAM))
     total = await _copy_all(copier, _ERASURES)
     await copier.writer.await_posts()  # An erasure hides nothing from those who joined before it.
     waiting = set(await database.column(PARTIAL_JOINS))

@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import pairwise
+from typing import NamedTuple
 
 from cairn.cluster.deployment.home import SetupError
 from cairn.importing.shard.model import Debt, Delta, Placement, Step
@@ -45,24 +46,54 @@ class _Window:
     """The time of its first event."""
 
 
+@dataclass(frozen=True, slots=True)
+class HistoryPlan:
+    first: int
+    last: int
+    """The lowest and the highest position to copy."""
+    backfilled_to: dict[str, int] = field(default_factory=dict)
+    """For rooms with backfilled events that may be still to copy: the greatest depth."""
+    debts: list[tuple[str, Debt]] = field(default_factory=list)
+
+
+class Share(NamedTuple):
+    """One reader's part of the rooms."""
+
+    number: int
+    of: int
+
+    def has(self, column: str) -> str:
+        """SQL for whether the room ID in a column is in it."""
+        return f"abs(mod(hashtext({column}), {self.of})) = {self.number}"
+
+
+ALL_ROOMS = Share(0, 1)
+
+
+async def plan_history(copier: Copier, first: int, last: int, owed_from: int) -> HistoryPlan:
+    if joining := await copier.database.value(
+        f"""SELECT room_id FROM local_current_membership WHERE room_id IN ({PARTIAL_JOINS})
+        AND membership = 'join' AND event_stream_ordering <= %(last)s""",
+        last=last,
+    ):
+        raise SetupError(f"Synapse is still joining {joining}. Run this command again.")
+    depths = await copier.database.rows(
+        """SELECT room_id, max(topological_ordering) FROM events
+        WHERE stream_ordering < 0 AND NOT outlier GROUP BY 1"""
+    )
+    debts = await DebtCopy(copier, owed_from).steps()
+    return HistoryPlan(first, last, {row[0]: row[1] for row in depths}, debts)
+
+
 class HistoryCopy:
-    def __init__(self, copier: Copier) -> None:
+    def __init__(self, copier: Copier, plan: HistoryPlan, share: Share = ALL_ROOMS) -> None:
         self._copier = copier
         self._database = copier.database
-        self._first, self._last = WHOLE_STREAM
-        self._backfilled_to: dict[str, int] = {}
-        """For rooms with backfilled events that may be still to copy: the greatest depth."""
-        self._debts: list[tuple[str, Debt]] = []
+        self._plan = plan
+        self._share = share
 
-    async def run(
-        self, after: int, bounds: tuple[int, int], owed_from: int
-    ) -> AsyncIterator[tuple[int, int]]:
-        """Yields each position up to which all is copied, and how many events that added.
-
-        `bounds` are the lowest and the highest position to copy.
-        """
-        self._first, self._last = bounds
-        await self._prepare(owed_from)
+    async def run(self, after: int) -> AsyncIterator[tuple[int, int]]:
+        """Yields each position up to which the share is copied, and how many events that added."""
         window = await self._read(after)
         while window is not None:
             reading = asyncio.create_task(self._read(window.through))
@@ -83,55 +114,42 @@ class HistoryCopy:
                 await several_at_once(window.rooms.keys() - but_rooms, partial(self._write, window))
                 after = following - 1
 
-    async def _prepare(self, owed_from: int) -> None:
-        rows = self._database.rows
-        if joining := await rows(
-            f"""SELECT room_id FROM local_current_membership WHERE room_id IN ({PARTIAL_JOINS})
-            AND membership = 'join' AND event_stream_ordering <= %(last)s""",
-            last=self._last,
-        ):
-            raise SetupError(f"Synapse is still joining {joining[0][0]}. Run this command again.")
-        depths = await rows(
-            """SELECT room_id, max(topological_ordering) FROM events
-            WHERE stream_ordering < 0 AND NOT outlier GROUP BY 1"""
-        )
-        self._backfilled_to = {row[0]: row[1] for row in depths}
-        self._debts = await DebtCopy(self._copier, owed_from).steps()
-
     async def _read(self, after: int) -> _Window | None:
-        if after >= self._last:
+        if after >= self._plan.last:
             return None
         [(count, last, arrived_ms)] = await self._database.rows(
             """SELECT count(*), max(stream_ordering), min(received_ts) FROM (
                 SELECT * FROM events WHERE stream_ordering > %(after)s
                 ORDER BY stream_ordering LIMIT %(limit)s) next""",
             after=after,
-            limit=WINDOW_EVENTS,
+            limit=WINDOW_EVENTS * self._share.of,
         )
         through = last if count == WINDOW_EVENTS else END_OF_STREAM
-        return await self._read_between(after, min(through, self._last), arrived_ms or 0)
+        return await self._read_between(after, min(through, self._plan.last), arrived_ms or 0)
 
     async def _read_between(self, after: int, through: int, arrived_ms: int) -> _Window:
         database, rooms = self._database, defaultdict[str, _RoomPart](_RoomPart)
         events = await read_events(
             database,
             self._copier.config.server_name,
-            """e.stream_ordering > %(after)s AND e.stream_ordering <= %(through)s
-            AND NOT e.outlier ORDER BY e.stream_ordering""",
+            f"""e.stream_ordering > %(after)s AND e.stream_ordering <= %(through)s
+            AND NOT e.outlier AND {self._share.has("e.room_id")} ORDER BY e.stream_ordering""",
             after=after,
             through=through,
         )
         for event in events:
             rooms[event.room_id].events.append(event)
-        changes, becoming_current = await read_current_changes(database, after, through)
+        changes, becoming_current = await read_current_changes(
+            database, after, through, self._share.has("room_id")
+        )
         for room_id, steps in changes.items():
             rooms[room_id].steps += steps
-        low, high = (bisect_right(self._debts, at, key=_stream_of) for at in (after, through))
-        for room_id, debt in self._debts[low:high]:
+        low, high = (bisect_right(self._plan.debts, at, key=_stream_of) for at in (after, through))
+        for room_id, debt in self._plan.debts[low:high]:
             rooms[room_id].steps.append(debt)
         groups = {each.copy.group for each in events if each.copy and each.copy.group}
         busiest_first = sorted(rooms.items(), key=lambda item: -len(item[1].events))
-        versions = await read_versions(database, list(rooms))
+        versions = await read_versions(database, list(rooms), self._share.has("room_id"))
         times_ms = (each.copy.received_ms for each in events if each.copy)
         return _Window(
             through,
@@ -153,13 +171,15 @@ class HistoryCopy:
             for copy in copies
         )
         steps = sorted([*part.steps, *placements], key=lambda step: step.stream)
-        if not copies or room_id not in self._backfilled_to:
+        if not copies or room_id not in self._plan.backfilled_to:
             await feed.send(steps, window.deltas, window.arrived_ms)
             return
         deepest = max(copy.event.depth for copy in copies) - 1
-        if deepest >= self._backfilled_to[room_id]:
-            deepest = self._backfilled_to.pop(room_id)
-        await feed.send_with_history(steps, window.deltas, window.arrived_ms, deepest, self._first)
+        if deepest >= self._plan.backfilled_to[room_id]:
+            deepest = self._plan.backfilled_to.pop(room_id)
+        await feed.send_with_history(
+            steps, window.deltas, window.arrived_ms, deepest, self._plan.first
+        )
 
 
 def _stream_of(debt: tuple[str, Debt]) -> int:

@@ -40,7 +40,7 @@ HAVING max(event_id) FILTER (WHERE root = %(new)s)
 _CURRENT_CHANGES = """
 WITH changes AS (
     SELECT * FROM current_state_delta_stream
-    WHERE stream_id > %(after)s::bigint - %(batch)s AND stream_id <= %(through)s
+    WHERE stream_id > %(after)s::bigint - %(batch)s AND stream_id <= %(through)s AND {rooms}
 ), leavings AS (
     SELECT room_id, stream_id FROM changes WHERE type = 'm.room.create' AND event_id IS NULL
 ), moved AS (
@@ -87,12 +87,14 @@ async def read_difference(database: Database, old: int, new: int) -> AsyncIterat
 
 
 async def read_current_changes(
-    database: Database, after: int, through: int
+    database: Database, after: int, through: int, rooms: str
 ) -> tuple[dict[str, list[CurrentChange | Leaving]], set[str]]:
     """For a stretch of the stream: steps by room, and the events that became current on arrival."""
     steps, arriving = defaultdict[str, list[CurrentChange | Leaving]](list), set()
     filling: dict[tuple[str, int], CurrentChange] = {}
-    pages = database.pages(_CURRENT_CHANGES, after=after, through=through, batch=LONGEST_BATCH)
+    pages = database.pages(
+        _CURRENT_CHANGES.format(rooms=rooms), after=after, through=through, batch=LONGEST_BATCH
+    )
     async for rows in pages:
         for room_id, stream, is_own, kind, state_key, event_id in rows:
             if is_own:
