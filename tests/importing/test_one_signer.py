@@ -8,6 +8,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import pytest
+
+from cairn.importing.shard.ending import end_import
+from cairn.importing.shard.phase import begin_import, call_in_run
+from cairn.protocol.errors import MatrixError
+from cairn.rooms.actions.listings import set_published
 from tests.importing.test_commands_for_moving_in import (
     assert_refuses_to_start,
     refusal,
@@ -15,6 +21,7 @@ from tests.importing.test_commands_for_moving_in import (
 )
 from tests.move.moving_rig import tracebacks
 from tests.rigs.basics import outcome_of, q, until
+from tests.rigs.local import LocalCluster
 from tests.rigs.members import Member, text
 from tests.rigs.moving_in import OldServer
 from tests.rigs.servers import environment, kill_group
@@ -199,3 +206,21 @@ def test_an_abort_at_each_phase_leaves_a_running_synapse_as_it_was(world):
     third.must("move", "cutover", "--accept", "sso")
     talker.stop()
     assert not talker.failures and talker.is_heard_once_by(ada)
+
+
+async def test_shards_take_writes_only_from_the_latest_command_and_none_after_the_end(tmp_path):
+    async with LocalCluster(tmp_path, shards=1) as local:
+        arguments = bytes(set_published.encode_arguments(("!room:example.org", True), {}))
+
+        def write(run):
+            return local.cluster.call(call_in_run, 0, run, set_published.name, arguments)
+
+        for run in (1, 2, 1):
+            await local.cluster.call(begin_import, 0, run, 0)
+        await write(2)
+        with pytest.raises(MatrixError, match="has taken over"):
+            await write(1)
+        await local.cluster.call(end_import, 0)
+        await local.cluster.call(begin_import, 0, 3, 0)
+        with pytest.raises(MatrixError, match="No move"):
+            await write(3)

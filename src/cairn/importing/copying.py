@@ -20,10 +20,10 @@ from cairn.importing.synapse.rooms import DIRECTORY_PARTS, room_part
 from cairn.importing.writer import several_at_once
 
 
-async def open_shards(copier: Copier) -> bool:
-    """To this run, and to no earlier one. False if any shard has ended its import."""
+async def open_shards(copier: Copier) -> None:
+    """To this run, and to no earlier one."""
     last_message = await copier.database.value("SELECT last_value FROM device_inbox_sequence")
-    return all(await copier.writer.cluster.call_all(begin_import, copier.writer.run, last_message))
+    await copier.writer.cluster.call_all(begin_import, copier.writer.run, last_message)
 
 
 async def copy_everything(

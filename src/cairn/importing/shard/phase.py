@@ -59,14 +59,13 @@ def require_importing(shard: Shard) -> None:
 
 
 @operation("importing.begin")
-def begin_import(shard: Shard, index: int, run: int, last_position: int) -> bool:
-    """False if it has ended. To-device messages keep the source's positions, up to that last."""
+def begin_import(shard: Shard, index: int, run: int, last_position: int) -> None:
+    """To-device messages keep the source's positions, up to that last."""
     if IMPORTING.get(shard) is False:
-        return False
+        return
     shard.local(Eras).start_after(last_position)
     set_importing(shard, True)
     LATEST_RUN.put(shard, value=max(run, LATEST_RUN.get(shard) or 0))
-    return True
 
 
 @operation("importing.call_in_run")

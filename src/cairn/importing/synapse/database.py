@@ -1,5 +1,6 @@
 """The connection to Synapse's PostgreSQL. It is read-only, but for the move's own objects."""
 
+import asyncio
 import itertools
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
@@ -72,12 +73,13 @@ class Database:
         """So that a command which hangs, or is cut off, leaves no lock and no snapshot behind."""
 
         async def speak() -> None:
+            """Not by a query, which could fall between a BEGIN and its isolation level."""
             with suppress(psycopg.Error):
-                await self.rows("SELECT")
+                await self.rows("SHOW jit")
 
         for limit in ("idle_session_timeout", "idle_in_transaction_session_timeout"):
             await self.rows(f"SET {limit} = '{SILENCE_S}s'")
-        (tasks := Tasks()).repeat(speak, SILENCE_S / 10)
+        (tasks := Tasks()).repeat(lambda: asyncio.shield(speak()), SILENCE_S / 10)
         try:
             yield
         finally:
