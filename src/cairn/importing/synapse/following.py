@@ -221,8 +221,10 @@ async def watch_changes(database: Database) -> None:
         f"""CREATE TABLE {CHANGES_TABLE} (part text, key text, item text);
         CREATE INDEX ON {CHANGES_TABLE} (part); GRANT INSERT ON {CHANGES_TABLE} TO PUBLIC""",
     )
-    refusal = "RAISE 'Nothing can be purged while cairn move copies this database';"
-    await add_trigger(database, "no_purge", "BEFORE DELETE ON events FOR EACH ROW", refusal)
+    refusal = """IF TG_OP = 'DELETE' OR NEW.outlier > OLD.outlier THEN
+    RAISE 'Nothing can be purged while cairn move copies this database'; END IF;"""
+    purging = "AFTER DELETE OR UPDATE OF outlier ON events FOR EACH ROW"
+    await add_trigger(database, "no_purge", purging, refusal)
     watches = [(part, watch) for part, some in WATCHES.items() for watch in some]
     for number, (part, (table, key, item, occasion, condition)) in enumerate(watches):
         body = "".join(
