@@ -18,6 +18,25 @@ So one request that names only the newest event is exact evidence for all the ot
 
 These are counts. The changes were timed only together.
 
+## Measured
+
+`tests/federation/measure_synapse.py` against Synapse 1.167.1 on SQLite, with its stock `rc_federation`. The versions ran alternately, three times each, with all servers on two cores of a busy machine.
+Figures are our events stored a second, or delays from sending to storing. What was stored was always in order.
+
+| Case | 0.5.0 | A question for each event | Now |
+|---|---|---|---|
+| 300 queued in one room | 17.4, 26.7, 17.5 | 8.3, 8.4, 8.3 | 18.0, 19.5, 18.8 |
+| 60 queued, in turns with Synapse's own | 27.4, 26.8, 26.0 | 4.6, 4.6, 4.6 | 14.8, 15.1, 14.4 |
+| 8 a second, in turns with a third server's: median delay | 31, 30, 40 ms | 8.2, 8.5, 8.6 s | 130, 128, 127 ms |
+| 5 a second over 12 rooms: median delay | 31, 36, 29 ms | 36, 42, 48 ms | 32, 42, 42 ms |
+| 45 a second for 30 s, unevenly over 20 rooms | 26.3, 28.3, 24.3 | 17.7, 17.4, 18.0 | 22.6, 25.9, 23.6 |
+| The same: of 1,350, missing once none had come for 40 s | 360, 361, 361 | 0 | 0 |
+| The same: longest delay, of those stored | 17, 15, 20 s | 47, 48, 46 s | 35, 28, 31 s |
+| The same: questions | 0 | 1,377, 1,378, 1,393 | 542, 446, 495 |
+
+This Synapse was itself the limit. It took 1,500 events queued over 20 rooms at 31 and 26 a second from 0.5.0, and at 29 and 25 now. So no real server has shown the new ceiling.
+Talk in turns is still slower than in 0.5.0, since Synapse idles between the end of a short window and the next poll.
+
 ## What it costs
 
 - Synapse sends each listed event back, so the traffic from it about equals the traffic to it.
