@@ -10,8 +10,10 @@ import pytest
 
 from cairn.cluster import directory
 from cairn.cluster.commit import ensembles
+from cairn.cluster.commit.ledger_service import NO_LEDGER
 from cairn.cluster.commit.replica import extend_digest
 from cairn.node import shard_worker
+from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
 from cairn.storage import ledger
 from tests.cluster.ledger_search.search import PromptWire
@@ -26,6 +28,8 @@ class Network:
         self._link_to_c = link_to_c
 
     async def call(self, node, function, *arguments):
+        if node == "c" and self._link_to_c == "only to the supervisor":
+            raise MatrixError(503, NO_LEDGER, "The node's ledger does not answer")
         if function is ensembles.relay_fence and self._link_to_c != "dead":
             node = arguments[0]
         elif node == "c" and self._link_to_c == "refused":
@@ -53,6 +57,11 @@ async def test_the_wait_ends_when_the_silent_nodes_heartbeats_do():
     living = set("abc")
     asyncio.get_running_loop().call_later(0.01, living.remove, "c")
     assert directory.ensemble_key(0) not in await take_over("dead", lambda: living)
+
+
+async def test_a_ledger_that_its_supervisor_gives_up_is_not_awaited():
+    rows = await take_over("only to the supervisor", lambda: set("abc"))
+    assert rows == {directory.tenure_key(0): b"tenure"}
 
 
 async def test_a_hung_supervisor_is_not_awaited_after_one_unanswered_call(tmp_path, monkeypatch):

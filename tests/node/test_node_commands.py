@@ -165,6 +165,7 @@ def test_internal_ports_admit_only_members(start_cairn, authority):
     for address in (
         node.address(),
         node.worker_address(0),
+        node.ledger_address,
         node.log_address,
         node.log_peer_address,
     ):

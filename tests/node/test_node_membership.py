@@ -70,7 +70,7 @@ async def test_up_restarts_workers_and_erased_nodes(start_cairn, tmp_path):
     first, second, _ = server.nodes()
     children = psutil.Process(first.pid).children()
     assert {os.getpgid(child.pid) for child in children} == {first.pid}
-    assert len(children) == 3
+    assert len(children) == 4
     for child in children:
         child.kill()
     await notes.check()
@@ -104,7 +104,7 @@ def test_nothing_outlives_its_parent(start_cairn):
     server = start_cairn(nodes=3)
     launcher = psutil.Process(server.nodes()[0].pid).parent()
     everything = launcher.children(recursive=True)
-    assert len(everything) == 12
+    assert len(everything) == 15
     launcher.kill()
     _, alive = psutil.wait_procs(everything, timeout=5)
     assert not [process for process in alive if is_running(process)]

@@ -65,6 +65,8 @@ async def assert_shut_out(old, present):
     member, outsider = believing(present, present), believing(old, present)
     for node in access.charter.roster.nodes:
         workers = [node.worker_address(0)] if node.is_storage else []
+        if node.is_storage and access.charter.has_etcd:
+            workers.append(node.ledger_address)
         for address in (node.address(), host_address(node, 0), *workers):
             assert await takes_calls(address, member), address
             assert not await takes_calls(address, outsider), address

@@ -6,7 +6,14 @@ import shutil
 from collections import Counter
 
 from cairn.cluster.client import Cluster
-from cairn.cluster.commit.ensembles import Ensemble, Ledgers, relay_fence, serve_ledger
+from cairn.cluster.commit.ensembles import (
+    RELEASE_INTERVAL_S,
+    Ensemble,
+    Ledgers,
+    read_heads,
+    relay_fence,
+)
+from cairn.cluster.commit.ledger_service import serve_ledger
 from cairn.cluster.directory import BUDGET_KEY, COPYING_KEY, ENSEMBLE_SPAN, decode
 from cairn.cluster.ownership.viewing import POLL_INTERVAL_S, ViewFollower
 from cairn.cluster.settings import Settings
@@ -114,7 +121,14 @@ class Trial(logging.Handler):
             server, ledger = Server(), Ledger(self.directory / node, 1 << 20)
             self.boots[node] = ledger.boot
             self.kept.append(tasks := Tasks())
-            serve_ledger(server, ledger, disks.Log(self.storage), tasks)
+            log = disks.Log(self.storage)
+
+            async def release():
+                if not ledger.is_empty:
+                    await ledger.release(await read_heads(log))
+
+            serve_ledger(server, ledger)
+            tasks.repeat(release, RELEASE_INTERVAL_S)
             server.provide(Ledgers(Dialer(None), LEDGERS.__getitem__), relay_fence)
             await server.listen(LEDGERS[node], None)
 

@@ -108,6 +108,8 @@ async def test_a_newer_format_is_refused_and_left_alone(tmp_path, monkeypatch):
     data = path.read_bytes()
     with pytest.raises(UnknownFormat):
         Ledger(tmp_path, ROOMY)
+    with pytest.raises(UnknownFormat):
+        module.check_format(tmp_path)
     assert path.read_bytes() == data
 
 
@@ -142,6 +144,31 @@ async def test_a_release_ends_crowding_and_keeps_later_records(tmp_path):
     assert not (await write(ledger)).is_crowded
     assert ledger.fence(0, 1, 0).entries == [entry(3)]
     assert entry(3) in on_disk(tmp_path)
+
+
+async def test_a_crowded_ledger_that_nobody_empties_turns_its_writers_away(tmp_path):
+    ledger = Ledger(tmp_path, 50)
+    ledger.is_offered = lambda: False
+    assert (await write(ledger, entry(1), entry(2), entry(3))).is_crowded
+    with pytest.raises(Unavailable):
+        await write(ledger)
+    assert len(ledger.fence(0, 1, 0).entries) == 3
+
+
+async def test_appends_that_come_during_a_hold_share_its_sync(tmp_path, monkeypatch):
+    later, frames, real = [], [], os.write
+
+    async def rest(seconds):
+        assert seconds <= module.SYNC_SPACING_S
+        later.extend(ledger.append(ledger.boot, [entry(1, shard)], 60) for shard in (1, 2))
+
+    ledger = Ledger(tmp_path, ROOMY, rest)
+    with monkeypatch.context() as disk:
+        disk.setattr(module.os, "write", lambda to, data: frames.append(data) or real(to, data))
+        await ledger.append(ledger.boot, [entry(1)], 60)
+        await asyncio.gather(*later)
+    assert len(frames) == 1
+    assert [on_disk(tmp_path, shard) for shard in range(3)] == [[entry(1, n)] for n in range(3)]
 
 
 async def test_a_quiet_shard_keeps_its_record_while_the_files_stay_small(tmp_path, monkeypatch):

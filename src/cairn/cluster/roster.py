@@ -5,7 +5,7 @@ import msgspec
 ROSTER_KEY = b"n/roster"
 MAX_STORAGE_NODES = 31
 
-_LOG_CLIENT, _LOG_PEER, _LOG_SPARE, _FIRST_WORKER = 1, 2, 9, 10
+_LOG_CLIENT, _LOG_PEER, _LEDGER, _LOG_SPARE, _FIRST_WORKER = 1, 2, 8, 9, 10
 
 
 class NodeEntry(msgspec.Struct, frozen=True):
@@ -37,6 +37,10 @@ class NodeEntry(msgspec.Struct, frozen=True):
     @property
     def log_peer_address(self) -> str:
         return self.address(_LOG_PEER)
+
+    @property
+    def ledger_address(self) -> str:
+        return self.address(_LEDGER)
 
     @property
     def log_spare_address(self) -> str:

@@ -15,10 +15,12 @@ import os
 import secrets
 import struct
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from math import inf
 from pathlib import Path
 
 import google_crc32c
@@ -36,6 +38,7 @@ FORMAT_VERSION = 1
 FILE_BYTES = 4 << 20
 SYNC_SPACING_S = 0.012
 """At full load. A sync costs much the same however many writers share it."""
+SHORTEST_REST_S = 0.0005
 _HEADER = struct.Struct(">II")
 
 
@@ -71,8 +74,16 @@ class _File:
 
 
 class Ledger:
-    def __init__(self, directory: Path, crowded_bytes: int) -> None:
-        """Its files take up to about twice `crowded_bytes`, and its memory once."""
+    def __init__(
+        self,
+        directory: Path,
+        crowded_bytes: int,
+        rest: Callable[[float], Awaitable[None]] = asyncio.sleep,
+    ) -> None:
+        """Its files take up to about twice `crowded_bytes`, and its memory once.
+
+        `rest` is how it waits for more appends to share a sync.
+        """
         self.draw_boot()
         self.is_offered: Callable[[], bool] = lambda: True
         """Otherwise it answers fences, but takes on no writer and leaves its files as they are."""
@@ -83,7 +94,11 @@ class Ledger:
         self._files: deque[_File] = deque()
         """What is in memory is in these or on its way there. Only the last is written to."""
         self._unwritten: list[Entry] = []
-        self._waiting: list[asyncio.Future[None]] = []
+        self._waiting: list[tuple[asyncio.Future[Receipt], list[int]]] = []
+        """Each with the shards that were refused as fenced."""
+        self._rest = rest
+        self._due_at = inf
+        """The earliest time at which one of those who wait wants the sync to start."""
         self._writing: asyncio.Task[None] | None = None
         self._synced_at = 0.0
         self._spare: Path | None = None
@@ -110,15 +125,24 @@ class Ledger:
         """Fence every writer."""
         self.boot = secrets.token_hex(8)
 
-    async def append(self, boot: str, entries: list[Entry]) -> Receipt:
-        """Return once these, and all that came before them, are on disk."""
-        if boot != self.boot:
-            raise Unavailable("The ledger has restarted")
+    def append(
+        self, boot: str, entries: list[Entry], hold_s: float = 0.0
+    ) -> asyncio.Future[Receipt]:
+        """Done once these, and all that came before them, are on disk.
+
+        The writer lets the sync wait `hold_s` for other writers' appends.
+        """
         least = self._least_epochs
         fenced = [entry.shard for entry in entries if entry.epoch < least.get(entry.shard, 0)]
-        if entries or self._writing:
-            await self._store([entry for entry in entries if entry.shard not in fenced])
-        return Receipt(fenced, self._live_bytes > self._crowded_bytes)
+        if boot != self.boot:
+            return _settled(Unavailable("The ledger has restarted"))
+        if self._is_crowded() and not self.is_offered():
+            return _settled(Unavailable("The ledger is full, and its node makes no room"))
+        if not (entries or self._writing):
+            return _settled(Receipt(fenced, self._is_crowded()))
+        if fenced:
+            entries = [entry for entry in entries if entry.shard not in fenced]
+        return self._store(entries, fenced, hold_s)
 
     def fence(self, shard: int, epoch: int, after: int) -> Testimony:
         """Take no more from this epoch or earlier ones, and give its entries after a number."""
@@ -138,11 +162,14 @@ class Ledger:
             oldest = self._files[0]
             # A quiet shard's few records would keep a whole file, so they are written again.
             if entries := list(oldest.live.values()):
-                await self._store(entries)
+                await self._store(entries, [], 0.0)
                 self._live_bytes -= sum(len(entry.record) for entry in entries)
             self._files.popleft()
             remove = partial(self._remove, oldest.number, is_busy=oldest.size > FILE_BYTES)
             await asyncio.get_running_loop().run_in_executor(self._thread, remove)
+
+    def _is_crowded(self) -> bool:
+        return self._live_bytes > self._crowded_bytes
 
     def _is_wasteful(self) -> bool:
         return sum(file.size for file in self._files) > 2 * (self._live_bytes + FILE_BYTES)
@@ -156,20 +183,25 @@ class Ledger:
     def _start_file(self) -> None:
         self._files.append(_File(self._files[-1].number + 1 if self._files else 0))
 
-    def _store(self, entries: list[Entry]) -> asyncio.Future[None]:
+    def _store(
+        self, entries: list[Entry], fenced: list[int], hold_s: float
+    ) -> asyncio.Future[Receipt]:
         for entry in entries:
             self._keep(entry)
         self._unwritten += entries
-        self._waiting.append(synced := asyncio.get_running_loop().create_future())
+        self._due_at = min(self._due_at, monotonic_s() + hold_s)
+        synced: asyncio.Future[Receipt] = asyncio.get_running_loop().create_future()
+        self._waiting.append((synced, fenced))
         self._writing = self._writing or asyncio.create_task(self._write_all())
         return synced
 
     async def _write_all(self) -> None:
         loop = asyncio.get_running_loop()
         while self._waiting:
-            if (early_s := self._synced_at + load.hold_s(SYNC_SPACING_S) - monotonic_s()) > 0:
-                await asyncio.sleep(early_s)
-            self._synced_at = monotonic_s()
+            due_at = max(self._due_at, self._synced_at + load.hold_s(SYNC_SPACING_S))
+            if (early_s := due_at - monotonic_s()) > SHORTEST_REST_S:
+                await self._rest(min(early_s, SYNC_SPACING_S))
+            self._synced_at, self._due_at = monotonic_s(), inf
             waiting, entries, file = self._waiting, self._unwritten, self._files[-1]
             self._waiting, self._unwritten, failure = [], [], None
             body = msgspec.msgpack.encode(entries)
@@ -186,9 +218,13 @@ class Ledger:
                 self.draw_boot()
                 waiting, self._waiting, self._unwritten = waiting + self._waiting, [], []
                 self._start_file()
-            for synced in waiting:
-                if not synced.done():
-                    synced.set_exception(failure) if failure else synced.set_result(None)
+            for synced, fenced in waiting:
+                if synced.done():
+                    continue
+                if failure:
+                    synced.set_exception(failure)
+                else:
+                    synced.set_result(Receipt(fenced, self._is_crowded()))
         self._writing = None
 
     def _remove(self, number: int, is_busy: bool) -> None:
@@ -221,9 +257,29 @@ class Ledger:
         return self._directory / f"{number}.ledger"
 
 
-def _entries_in(data: bytes) -> Iterator[Entry]:
+def _settled(outcome: Receipt | Unavailable) -> asyncio.Future[Receipt]:
+    future: asyncio.Future[Receipt] = asyncio.get_running_loop().create_future()
+    if isinstance(outcome, Receipt):
+        future.set_result(outcome)
+    else:
+        future.set_exception(outcome)
+    return future
+
+
+def check_format(directory: Path) -> None:
+    """Raise `UnknownFormat` if a ledger could not be opened here."""
+    for path in directory.glob("*.ledger"):
+        with suppress(OSError), path.open("rb") as file:
+            _check_version(file.read(2))
+
+
+def _check_version(data: bytes) -> None:
     if sum(data[:2]) == 255 and data[0] > FORMAT_VERSION:
         raise UnknownFormat("A ledger", data[0], FORMAT_VERSION)
+
+
+def _entries_in(data: bytes) -> Iterator[Entry]:
+    _check_version(data)
     at = 2
     while at + _HEADER.size < len(data):
         size, checksum = _HEADER.unpack_from(data, at)

@@ -17,7 +17,14 @@ from typing import NamedTuple
 import msgspec
 
 from cairn.cluster import directory
-from cairn.cluster.commit import archiver, committer, ensembles, ledger_links, ledger_writer
+from cairn.cluster.commit import (
+    archiver,
+    committer,
+    ensembles,
+    ledger_links,
+    ledger_service,
+    ledger_writer,
+)
 from cairn.cluster.commit.holding import Holding
 from cairn.cluster.directory import Head, Tenure, View
 from cairn.net.rpc.connection import pack
@@ -170,19 +177,19 @@ def _held(ledger):
 
 def _answer(ledger, boots, call):
     """The encoded reply, or None for a refusal."""
-    function = {f.name: f for f in (ensembles.append, ensembles.fence, ensembles.boot_of)}[
-        call.name
-    ]
+    function = {
+        f.name: f for f in (ledger_service.append, ledger_service.fence, ledger_service.boot_of)
+    }[call.name]
     arguments = function.decode_arguments(call.body)
-    if function is ensembles.append:
+    if function is ledger_service.append:
         arguments = boots[int(arguments[0]) - 1], *arguments[1:]
     try:
         result = run_at_once(function.function(ledger, *arguments))
     except Unavailable:
         return None
-    if function is ensembles.boot_of:
+    if function is ledger_service.boot_of:
         result = str(boots.index(result) + 1)
-    elif function is ensembles.fence:
+    elif function is ledger_service.fence:
         result = msgspec.structs.replace(result, boot=str(boots.index(result.boot) + 1))
     return bytes(pack(result))
 

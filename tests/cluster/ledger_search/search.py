@@ -13,7 +13,7 @@ from itertools import combinations
 from typing import NamedTuple
 
 from cairn.cluster import directory
-from cairn.cluster.commit import ensembles
+from cairn.cluster.commit import ensembles, ledger_service
 from cairn.cluster.commit.replica import extend_digest
 from cairn.cluster.directory import Head, Manifest
 from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
@@ -276,7 +276,7 @@ class Search:
         self.seen.add(f"ensemble {ensemble.epoch}.{ensemble.serial}")
         body = bytes(pack((SHARD, ensemble.epoch, head.sequence)))
         testimonies = [
-            (node, self.ledger.step(number, Call("", ensembles.fence.name, body))[1])
+            (node, self.ledger.step(number, Call("", ledger_service.fence.name, body))[1])
             for node, number in zip(self.nodes, ledgers, strict=True)
             if node in ensemble.members and node not in lost
         ]
@@ -293,7 +293,9 @@ class Search:
     def _recover(self, log, heard):
         """What a new owner gets, if it opens, and whether it should have opened."""
         members = _decoded(log, ENSEMBLE, ensembles.Ensemble).members
-        well = [n for n, reply in heard if ensembles.fence.decode_result(reply).boot == members[n]]
+        well = [
+            n for n, reply in heard if ledger_service.fence.decode_result(reply).boot == members[n]
+        ]
         is_due = len(members) - len(well) <= spares(len(self.nodes))
         # An even cluster can do without one node, however many have restarted.
         is_due |= len(members) - len(heard) == 1 and len(self.nodes) % 2 == 0

@@ -121,7 +121,7 @@ def no_guard_at_the_seal(monkeypatch):
 
 def a_restart_keeps_its_boot(monkeypatch):
     append = Ledger.append
-    monkeypatch.setattr(Ledger, "append", lambda self, _, entries: append(self, self.boot, entries))
+    monkeypatch.setattr(Ledger, "append", lambda self, _, *rest: append(self, self.boot, *rest))
 
 
 def a_new_member_gets_no_old_records(monkeypatch):

@@ -6,7 +6,6 @@ With no ensemble named, the log's head is the shard's last record.
 """
 
 import asyncio
-import contextlib
 import secrets
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -15,16 +14,17 @@ import msgspec
 from msgspec.structs import replace
 
 from cairn.cluster import directory
+from cairn.cluster.commit.ledger_service import NO_LEDGER, fence
 from cairn.cluster.commit.replica import extend_digest
 from cairn.cluster.directory import Head
 from cairn.cluster.roster import ROSTER_KEY, Roster
-from cairn.net.rpc.peers import Dialer, Server, remote
+from cairn.net.rpc.peers import Dialer, remote
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.runtime.tasks import Tasks
 from cairn.storage.engine import Row
-from cairn.storage.ledger import Entry, Ledger, Receipt, Testimony
+from cairn.storage.ledger import Entry, Testimony
 from cairn.storage.log import Change, Log, read_key, read_keys
 from cairn.storage.vault.placement import spares
 
@@ -43,23 +43,6 @@ class Ensemble(msgspec.Struct, array_like=True, frozen=True):
     needed: int
     members: dict[str, str]
     """The boot of each node's ledger."""
-
-
-@remote("cluster.boot_of")
-async def boot_of(ledger: Ledger) -> str:
-    if not ledger.is_offered():
-        raise Unavailable("The ledger's node cannot start")
-    return ledger.boot
-
-
-@remote("cluster.append")
-async def append(ledger: Ledger, boot: str, entries: list[Entry]) -> Receipt:
-    return await ledger.append(boot, entries)
-
-
-@remote("cluster.fence")
-async def fence(ledger: Ledger, shard: int, epoch: int, after: int) -> Testimony:
-    return ledger.fence(shard, epoch, after)
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,25 +64,10 @@ async def relay_fence(ledgers: Ledgers, node: str, shard: int, epoch: int, after
     return await ledgers.fence(node, shard, epoch, after)
 
 
-def serve_ledger(
-    server: Server,
-    ledger: Ledger,
-    log: Log,
-    tasks: Tasks,
-    before_erasing: Callable[[], Awaitable[None]] | None = None,
-) -> None:
-    async def release() -> None:
-        if ledger.is_empty or not ledger.is_offered():
-            return
-        # Heads only rise, so an old view of them is safe.
-        (rows,) = await log.glance([directory.HEAD_SPAN])
-        heads = {directory.shard_in(k): directory.decode(v, type=Head).sequence for k, v in rows}
-        if before_erasing:
-            await before_erasing()
-        await ledger.release(heads)
-
-    server.provide(ledger, boot_of, append, fence)
-    tasks.repeat(release, RELEASE_INTERVAL_S)
+async def read_heads(log: Log) -> dict[int, int]:
+    """By shard, the last record that ledgers may forget. Heads only rise, so old ones are safe."""
+    (rows,) = await log.glance([directory.HEAD_SPAN])
+    return {directory.shard_in(k): directory.decode(v, type=Head).sequence for k, v in rows}
 
 
 def is_enough(ensemble: Ensemble, boots: Mapping[str, str], most_bad_disks: int) -> bool:
@@ -176,17 +144,24 @@ async def _hear(
     members = [node for node, boot in ensemble.members.items() if boot != LOST]
     heard: dict[str, Testimony] = {}
     relays: dict[str, set[str]] = {node: set() for node in members}
+    down: set[str] = set()
+
+    async def note(node: str, answer: Awaitable[Testimony]) -> None:
+        try:
+            heard[node] = await answer
+        except MatrixError as refusal:
+            if refusal.errcode == NO_LEDGER:
+                down.add(node)
 
     async def ask(node: str) -> None:
-        heard[node] = await ledgers.fence(node, *question)
+        await note(node, ledgers.fence(node, *question))
 
     async def ask_through(relay: str, node: str) -> None:
-        with contextlib.suppress(MatrixError):
-            address = ledgers.address_of(relay)
-            heard[node] = await ledgers.dialer.call(address, relay_fence, node, *question)
+        address = ledgers.address_of(relay)
+        await note(node, ledgers.dialer.call(address, relay_fence, node, *question))
 
     def unheard_living() -> list[str]:
-        return sorted(living().intersection(members) - heard.keys())
+        return sorted(living().intersection(members) - heard.keys() - down)
 
     def has_enough() -> bool:
         boots = {node: each.boot for node, each in heard.items()}

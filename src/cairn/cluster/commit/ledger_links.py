@@ -9,7 +9,7 @@ from statistics import fmean, median
 
 from msgspec import Raw
 
-from cairn.cluster.commit.ensembles import append, boot_of
+from cairn.cluster.commit.ledger_service import append, boot_of
 from cairn.net.rpc.connection import Connection, pack
 from cairn.net.rpc.peers import Dialer
 from cairn.protocol.errors import MatrixError
@@ -77,7 +77,7 @@ class Link:
             return
         sent_at = self.used_at = monotonic_s()
         self._asked_at.append(self._reviews)
-        self._connection.call(append.name, pack((self.boot, entries))).add_done_callback(note)
+        self._connection.call(append.name, pack((self.boot, entries, 0.0))).add_done_callback(note)
 
 
 @dataclass(frozen=True, slots=True)

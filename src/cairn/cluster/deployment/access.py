@@ -100,10 +100,16 @@ class Access:
             return self.address_of(node)
         return self._supervisor_socket if name == self.node else ""
 
+    def ledger_of(self, node: NodeEntry) -> str:
+        """Where a node's ledger answers. Its private socket lies beside the supervisor's."""
+        is_own = node.name == self.node and self._supervisor_socket
+        run_directory = self._supervisor_socket.rpartition("/")[0]
+        return f"{run_directory}/ledger" if is_own else node.ledger_address
+
     def ledgers(self) -> dict[str, str]:
         """Where to write records, by node. An embedded log is as quick, and needs none."""
         nodes = self.charter.roster.storage() if self.charter.has_etcd else []
-        return {node.name: self.address_of(node) for node in nodes if not node.is_leaving}
+        return {node.name: self.ledger_of(node) for node in nodes if not node.is_leaving}
 
     @cached_property
     def log(self) -> Log:

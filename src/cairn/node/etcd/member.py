@@ -11,7 +11,7 @@ import secrets
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
 
-from cairn.cluster.commit.ensembles import Ledgers, relay_fence, serve_ledger
+from cairn.cluster.commit.ensembles import Ledgers, relay_fence
 from cairn.cluster.commit.proxy import serve_as_commit_proxy
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances
@@ -35,11 +35,11 @@ from cairn.node.etcd.standing import Admission, Founding, Phase, Standing, Ticke
 from cairn.node.etcd.upkeep import shrink_database
 from cairn.node.etcd.wal import DamagedCopy
 from cairn.node.etcd.warden import Warden
+from cairn.node.ledger_process import LedgerProcess
 from cairn.node.set_aside import Keeper
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
-from cairn.storage.ledger import Ledger
 from cairn.storage.log import Change
 from cairn.storage.logs.etcd import is_leader
 from cairn.storage.logs.etcd_requests import OPEN_KEY
@@ -47,8 +47,6 @@ from cairn.storage.logs.etcd_requests import OPEN_KEY
 logger = logging.getLogger(__name__)
 
 RETRY_S = 0.2
-MOST_LEDGER_BYTES = 96 << 20
-"""Of records that wait for the vault. One shard's must fit in one message."""
 UPKEEP_INTERVAL_S = 1.0
 ELECTION_PATIENCE_S = 10.0
 LEADERLESS_ROUNDS = 2
@@ -96,9 +94,13 @@ class Member:
         self._joining = Joining(directory)
         self._keeper = Keeper(access, directory)
         self._wiper = wiping.Wiper(directory, self._control, self._process.kill)
-        crowded_bytes = min(allowances(access.charter).log // 4, MOST_LEDGER_BYTES)
-        self._ledger = Ledger(directory.ledger, crowded_bytes)
-        self._ledger.is_offered = lambda: self._process.has_had_fit_program
+        self._ledger = LedgerProcess(
+            access,
+            directory,
+            on_line,
+            lambda: self._process.has_had_fit_program,
+            self.before_erasing,
+        )
         self._phase = Phase.OUTSIDE
         self._generation: Generation | None = None
         self._tasks = Tasks()
@@ -140,7 +142,7 @@ class Member:
         server.provide(self._copy, fold_base, read_base)
         server.provide(Ledgers(self._dialer, access.supervisor_of), relay_fence)
         serve_as_commit_proxy(server, access.log)
-        serve_ledger(server, self._ledger, access.log, self._tasks, self.before_erasing)
+        self._ledger.start(server)
         self._tasks.repeat(self._look_around, RETRY_S)
         self._tasks.repeat(self._shrink, UPKEEP_INTERVAL_S)
         self._tasks.repeat(self._feel_pulse, UPKEEP_INTERVAL_S)
@@ -158,6 +160,7 @@ class Member:
         self._ticket = ""
         self._tasks.cancel()
         await self._process.kill()
+        await self._ledger.stop()
         await self._auditor.close()
         await self._control.close()
 
@@ -228,7 +231,7 @@ class Member:
             self._ticket, generation = "", founding.generation
             if generation.name in generation.marks:
                 # A silent node's workers may wake, and write to an ensemble that the log forgot.
-                self._ledger.draw_boot()
+                await self._ledger.draw_boot()
             try:
                 await self._process.choose_program(None)
                 await self._keeper.heed(founding.declarations)

@@ -109,7 +109,7 @@ class OwnCopy:
         self._based_database = database
 
     async def fold(self) -> bool:
-        """In another process, as it can take seconds, and this one serves the ledger."""
+        """In another process, as it can take seconds, and heartbeats pass through this one."""
         async with self._folding:
             flags = [] if self._process.is_running else ["--stopped"]
             command = [*python_module(copy_files.__name__), str(self._data), *flags]
