@@ -162,7 +162,6 @@ class Worker:
         server.provide(self._viewpoint, current_view)
         server.provide(self.controllers, read_recent)
         self._handovers.start(server)
-        self._tasks.repeat(self._committer.run, 0)
         self._tasks.repeat(self._ledgers.review, REVIEW_INTERVAL_S)
         self._tasks.repeat(self._beat_in_step, TIMER_SLACK_S)
         self._tasks.repeat(self._tick, TICK_S)
@@ -206,6 +205,7 @@ class Worker:
 
     def halt(self) -> None:
         self._tasks.cancel()
+        self._committer.stop()
         self._close_shards()
 
     @property

@@ -91,6 +91,14 @@ class Cadence:
         return max(held_s, self._round_s / 2 if is_overlapping else 0.0)
 
 
+def cycle_for(spacing_s: float, longest_s: float) -> float:
+    """The period that processes with about this spacing share. Zero for one with CPU to spare."""
+    held_s = min(spacing_s, load.hold_s(longest_s))
+    if held_s < 0.375 * longest_s:
+        return 0.0
+    return longest_s / 2 if held_s < 0.75 * longest_s else longest_s
+
+
 _gatherers: WeakKeyDictionary[asyncio.AbstractEventLoop, Gatherer] = WeakKeyDictionary()
 
 

@@ -16,7 +16,7 @@ from cairn.runtime.clock import monotonic_s
 
 TURN_S = 0.004
 FREE_PASSES = 4
-"""From an operation's end, to the committer, to its round, to the socket."""
+"""From an operation's end, to its round, to the commit proxy, to the socket."""
 FREE_S = 0.004
 """They end sooner if they take this long, as when some task does a step of work in each."""
 

@@ -10,6 +10,7 @@ import shutil
 import tempfile
 from collections import defaultdict
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from typing import NamedTuple
@@ -224,7 +225,15 @@ class Wire:
         return False
 
     async def connect(self, node):
-        return SimpleNamespace(is_open=True, call=lambda name, body: self.ask(node, name, body))
+        def call_at_once(name, body, listener):
+            def tell(reply):
+                error = reply.exception()
+                listener.set_exception(error) if error else listener.set_result(reply.result())
+
+            call(name, body).add_done_callback(tell)
+
+        call = partial(self.ask, node)
+        return SimpleNamespace(is_open=True, call=call, call_at_once=call_at_once)
 
     async def call(self, node, function, *args):
         return function.decode_result(await self.ask(node, function.name, pack(args)))
@@ -264,7 +273,6 @@ class Worker:
         )
         self._committer = committer.Committer(self.wire, self.wire, self.writer)
         self._committer._cadence.spacing_s = lambda *_: 0.0
-        self.tasks.spawn(self._committer.run())
         self.tasks.spawn(self._open())
 
     async def _open(self):

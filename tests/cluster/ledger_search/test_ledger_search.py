@@ -106,8 +106,8 @@ def never_trusting_a_restarted_ledger(monkeypatch):
 
 
 def one_acknowledgement_too_few(monkeypatch):
-    crew, write = ledger_links.Crew, ledger_links.Crew.write
-    monkeypatch.setattr(crew, "write", lambda c, data: write(crew(c.links, c.needed - 1), data))
+    crew, send = ledger_links.Crew, ledger_links.Crew.send
+    monkeypatch.setattr(crew, "send", lambda c, *rest: send(crew(c.links, c.needed - 1), *rest))
 
 
 def no_guard_at_the_seal(monkeypatch):

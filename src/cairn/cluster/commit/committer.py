@@ -3,21 +3,31 @@
 Rounds overlap, as `Cadence` allows. A batch may then be sent before the one that it was built on
 has landed. But the log guards it by the head that this one writes, and ledgers are read by the
 chain of digests. So batches count in order or not at all, and are settled here in that order.
+
+Busy workers start their rounds in phase, by the wall clock, so a ledger wakes and syncs once for
+them all. Only the saving depends on clocks agreeing.
 """
 
 import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+from itertools import repeat
 from math import inf
 
 from cairn.cluster import directory
 from cairn.cluster.commit.ensembles import head_at
 from cairn.cluster.commit.holding import Attempt, Holding
-from cairn.cluster.commit.ledger_writer import LedgerWriter
+from cairn.cluster.commit.ledger_links import Crew
+from cairn.cluster.commit.ledger_writer import LedgerWriter, outcomes_of
 from cairn.cluster.commit.proxy import ProxyRoute
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.commit.replica import extend_digest
 from cairn.cluster.shard.shard import Batch
-from cairn.runtime.batcher import Cadence
-from cairn.runtime.clock import monotonic_s
+from cairn.net.rpc.connection import pack
+from cairn.runtime.batcher import Cadence, cycle_for
+from cairn.runtime.clock import monotonic_s, wall_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 from cairn.storage.ledger import Entry
@@ -29,89 +39,115 @@ TIMER_GRAIN_S = 0.001
 MAX_ROUNDS_IN_FLIGHT = 2
 LEDGER_ROUND_S = 0.02
 """The spacing at full load. Ledgers answer soon, but a round costs a frame and a sync at each."""
+ROUND_S_PER_LEDGER = 0.003
+"""In a large cluster the spacing grows, so that a worker's frames a second do not."""
+SYNC_HOLD_SHARE = 1 / 8
+"""Of a cycle: how long a ledger waits for the other workers' rounds, to sync them together."""
 LINGER_S = 0.04
 """How long the writes of unfinished operations wait for a round that some reply needs."""
 
 
+@dataclass(slots=True, eq=False)
+class _Round:
+    attempts: list[Attempt]
+    """Those whose outcome is still open."""
+    started: float
+    outcomes: dict[Attempt, bool] | None = None
+    """Whether each was applied. One that is left out may yet be, or may have been.
+    None while a try is under way, or is being explained."""
+
+
 class Committer:
+    """A round to aligned ledgers needs no task: a timer sends it, and the last answer lands it."""
+
     def __init__(self, log: Log, proxy: ProxyRoute, ledgers: LedgerWriter) -> None:
         self._ledgers = ledgers
         self._log = log
         self._proxy = proxy
         self._waiting: dict[int, Holding] = {}
-        self._wake = asyncio.Event()
         self._cadence = Cadence()
-        self._last_start = 0.0
+        self._last_start = self._cycle_s = 0.0
         self._wanted_at = inf
+        self._is_needed = self._is_stopped = False
+        self._awaits_landing = False
+        """A batch has no writes of its own, and only waits for those in flight."""
         self._is_retrying = False
         """Whatever was sent behind such a round would be refused, and have to retry in turn."""
-        self._rounds: list[asyncio.Task[None]] = []
+        self._rounds: deque[_Round] = deque()
+        self._timer: asyncio.Handle | None = None
         self._tasks = Tasks()
 
     def add(self, holding: Holding) -> None:
         shard = holding.shard
         self._waiting[shard.index] = holding
-        if self._wanted_at:
-            is_needed = shard.batch.replies or shard.store.pending_bytes > FULL_ROUND_BYTES
-            if is_needed or self._wanted_at == inf:
-                self._wanted_at = 0.0 if is_needed else monotonic_s() + LINGER_S
-                self._wake.set()
+        if self._is_needed:
+            return
+        if shard.batch.replies or shard.store.pending_bytes > FULL_ROUND_BYTES:
+            self._is_needed, self._wanted_at = True, monotonic_s()
+            self._schedule()
+        elif self._wanted_at == inf:
+            self._wanted_at = monotonic_s() + LINGER_S
+            self._schedule()
 
-    async def run(self) -> None:
-        loop = asyncio.get_running_loop()
-        try:
-            while True:
-                self._wake.clear()
-                early_s = self._next_start() - monotonic_s()
-                if early_s <= 0:
-                    self._start_round()
-                    await asyncio.sleep(0)
-                elif early_s == inf:
-                    await self._wake.wait()
-                else:
-                    timer = loop.call_later(max(early_s, TIMER_GRAIN_S), self._wake.set)
-                    await self._wake.wait()
-                    timer.cancel()
-        except asyncio.CancelledError:
-            self._tasks.cancel()
-            raise
+    def stop(self) -> None:
+        self._is_stopped = True
+        self._tasks.cancel()
+        self._schedule()
 
-    def _next_start(self) -> float:
-        most = 1 if self._ledgers.is_starting else MAX_ROUNDS_IN_FLIGHT
-        if self._is_retrying or len(self._rounds) >= most:
-            return inf
-        longest_s = LEDGER_ROUND_S if self._ledgers.crew else 0.0
+    def _schedule(self) -> None:
+        """Set the timer for the next round, or clear it if no round may start."""
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+        if self._wanted_at == inf or not self._may_start():
+            return
+        crew = self._ledgers.crew
+        longest_s = max(LEDGER_ROUND_S, ROUND_S_PER_LEDGER * (crew.needed + 1)) if crew else 0.0
         spacing_s = self._cadence.spacing_s(bool(self._rounds), longest_s)
-        return max(self._wanted_at, self._last_start + spacing_s)
+        self._cycle_s = cycle_s = cycle_for(spacing_s, longest_s)
+        due_at = max(self._wanted_at, self._last_start + spacing_s - cycle_s / 2)
+        early_s, loop = due_at - monotonic_s(), asyncio.get_running_loop()
+        if cycle_s:
+            early_s += -(wall_s() + early_s) % cycle_s
+        if early_s < TIMER_GRAIN_S / 2:
+            self._timer = loop.call_soon(self._start_round)
+        else:
+            self._timer = loop.call_later(max(early_s, TIMER_GRAIN_S), self._start_round)
+
+    def _may_start(self) -> bool:
+        most = 1 if self._ledgers.is_starting else MAX_ROUNDS_IN_FLIGHT
+        return len(self._rounds) < most and not (self._is_retrying or self._is_stopped)
 
     def _start_round(self) -> None:
+        self._timer = None
+        if not self._may_start():
+            return
         if not self._rounds:
             self._ledgers.start()
         started = monotonic_s()
         if attempts := self._gather():
             self._last_start = started
-            self._rounds.append(self._tasks.spawn(self._run_round(attempts, started)))
-
-    async def _run_round(self, attempts: list[Attempt], started: float) -> None:
-        try:
-            await self._commit(attempts)
-            self._cadence.note_round(monotonic_s() - started)
-        finally:
-            self._rounds = [each for each in self._rounds if each is not asyncio.current_task()]
-            self._is_retrying &= bool(self._rounds)
-            self._wake.set()
+            self._rounds.append(round_ := _Round(attempts, started))
+            if not self._log.is_crowded() and (crew := self._ledgers.aligned_crew(attempts)):
+                self._send_to_ledgers(round_, crew)
+            else:
+                self._tasks.spawn(self._try(round_, self._align_and_send))
+        self._schedule()
 
     def _gather(self) -> list[Attempt]:
         attempts: list[Attempt] = []
         size = 0
         waiting, self._waiting = self._waiting, {}
-        self._wanted_at = inf
+        self._wanted_at, self._is_needed = inf, False
         for index, holding in waiting.items():
             shard = holding.shard
             if not shard.is_open:
                 continue
-            if size > FULL_ROUND_BYTES or (holding.in_flight and not shard.store.pending):
-                self._waiting[index], self._wanted_at = holding, 0.0
+            if holding.in_flight and not shard.store.pending:
+                self._waiting[index], self._awaits_landing = holding, True
+            elif size > FULL_ROUND_BYTES:
+                self._waiting[index] = holding
+                self._is_needed, self._wanted_at = True, monotonic_s()
             elif (batch := shard.cut()) is None:
                 continue
             elif not batch.writes:
@@ -121,48 +157,72 @@ class Committer:
                 size += len(attempt.entry.record)
         return attempts
 
-    async def _commit(self, attempts: list[Attempt]) -> None:
+    def _send_to_ledgers(self, round_: _Round, crew: Crew) -> None:
+        entries = pack([attempt.entry for attempt in round_.attempts])
+        hold_s = SYNC_HOLD_SHARE * self._cycle_s
+        crew.send(repeat(entries), hold_s, partial(self._hear_ledgers, round_))
+
+    def _hear_ledgers(self, round_: _Round, fenced: set[int] | None) -> None:
+        self._hear(round_, {} if fenced is None else outcomes_of(round_.attempts, fenced))
+
+    def _hear(self, round_: _Round, outcomes: dict[Attempt, bool]) -> None:
+        """Land what was applied, round by round, up to the first that has something open."""
+        round_.outcomes, rounds = outcomes, self._rounds
+        while rounds and (heard := rounds[0].outcomes) is not None and not self._is_stopped:
+            first, still_open = rounds[0], []
+            first.outcomes = None
+            for attempt in first.attempts:
+                if heard.get(attempt):
+                    _land(attempt.holding, attempt.batch, attempt)
+                elif attempt.holding.shard.is_open:
+                    still_open.append(attempt)
+            if still_open:
+                first.attempts = still_open
+                refused = [attempt for attempt in still_open if attempt in heard]
+                self._tasks.spawn(self._try(first, partial(self._retry, refused)))
+                return
+            rounds.popleft()
+            self._cadence.note_round(monotonic_s() - first.started)
+            self._is_retrying &= bool(rounds)
+            if self._awaits_landing:
+                self._awaits_landing, self._is_needed = False, True
+                self._wanted_at = min(self._wanted_at, monotonic_s())
+            self._schedule()
+
+    async def _try(self, round_: _Round, step: Callable[[_Round], Awaitable[None]]) -> None:
         """A batch lands or its shard closes, since later batches are built on what it wrote."""
         try:
-            outcomes = await self._send(attempts)
-            while self._rounds[0] is not asyncio.current_task():
-                await asyncio.wait([self._rounds[0]])
-            while attempts := await self._settle(attempts, outcomes):
-                self._is_retrying = True
-                await asyncio.sleep(directory.RETRY_S)
-                outcomes = await self._send(attempts)
-        except Exception as error:
-            for attempt in attempts:
-                attempt.holding.shard.host.give_up(attempt.holding.shard, error)
-
-    async def _send(self, attempts: list[Attempt]) -> dict[Attempt, bool]:
-        """Whether each was applied. One that is left out may yet be, or may have been."""
-        attempts = [attempt for attempt in attempts if attempt.holding.shard.is_open]
-        if not attempts or self._log.is_crowded() or self._ledgers.is_crowded:
-            return {}
-        try:
-            crew = await self._ledgers.align(attempts)
-            if not (attempts := [each for each in attempts if each.holding.shard.is_open]):
-                return {}
-            if crew is not None:
-                return await self._ledgers.commit(crew, attempts)
-            outcomes = await self._proxy.commit([attempt.change() for attempt in attempts])
+            await step(round_)
         except Unavailable:
-            return {}
-        return dict(zip(attempts, outcomes, strict=True))
+            self._hear(round_, {})
+        except Exception as error:
+            for attempt in round_.attempts:
+                attempt.holding.shard.host.give_up(attempt.holding.shard, error)
+            self._hear(round_, {})
 
-    async def _settle(
-        self, attempts: list[Attempt], outcomes: dict[Attempt, bool]
-    ) -> list[Attempt]:
-        """Land what was applied, and return the attempts whose outcome is still open."""
-        refused = []
-        for attempt, is_applied in outcomes.items():
-            if is_applied:
-                _land(attempt.holding, attempt.batch, attempt)
-            else:
-                refused.append(attempt)
-        unknown = [each for each in attempts if each not in outcomes and each.holding.shard.is_open]
-        return unknown + await self._explain(refused) if refused else unknown
+    async def _align_and_send(self, round_: _Round) -> None:
+        if self._log.is_crowded() or self._ledgers.is_crowded:
+            raise Unavailable("There is no room for more records")
+        crew = await self._ledgers.align(round_.attempts)
+        round_.attempts = [each for each in round_.attempts if each.holding.shard.is_open]
+        if not round_.attempts:
+            self._hear(round_, {})
+        elif crew is not None:
+            self._send_to_ledgers(round_, crew)
+        else:
+            outcomes = await self._proxy.commit([each.change() for each in round_.attempts])
+            self._hear(round_, dict(zip(round_.attempts, outcomes, strict=True)))
+
+    async def _retry(self, refused: list[Attempt], round_: _Round) -> None:
+        if refused:
+            held_back = await self._explain(refused)
+            round_.attempts = [each for each in round_.attempts if each not in refused] + held_back
+        if not round_.attempts:
+            self._hear(round_, {})
+            return
+        self._is_retrying = True
+        await asyncio.sleep(directory.RETRY_S)
+        await self._align_and_send(round_)
 
     async def _explain(self, refused: list[Attempt]) -> list[Attempt]:
         """A refusal means that an earlier try landed, that we are deposed, a seal, or that the

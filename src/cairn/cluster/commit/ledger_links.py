@@ -2,12 +2,12 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from statistics import fmean, median
 
-from msgspec import Raw
+from msgspec import Raw, Struct
 
 from cairn.cluster.commit.ledger_service import append, boot_of
 from cairn.net.rpc.connection import Connection, pack
@@ -28,6 +28,9 @@ SLOWER_FACTOR, SLOWER_S, AVOID_SLOW_S = 1.5, 0.005, 120.0
 """One that is slower than most by both gives way to another node. Two would hold up every round."""
 QUIET_S = 2.0
 """After this a ledger is called anyway. One that has restarted unnoticed would be of no use."""
+
+Written = Callable[[set[int] | None], None]
+"""Takes the shards that any ledger has fenced, or None if too few ledgers have synced."""
 
 
 class Link:
@@ -58,26 +61,70 @@ class Link:
         self._has_failed |= is_late or not self._connection.is_open
         return not self._has_failed
 
-    def send(self, entries: Raw, heard: Callable[[list[int] | None], None]) -> None:
-        """`heard` gets the shards that were refused as fenced, or None for no answer."""
+    def send(self, entries: Raw, hold_s: float = 0.0, quorum: "_Quorum | None" = None) -> None:
+        if not self._has_failed:
+            self.used_at = monotonic_s()
+            self._asked_at.append(self._reviews)
+            body = pack((self.boot, entries, hold_s))
+            self._connection.call_at_once(append.name, body, _Append(self, quorum, self.used_at))
+        elif quorum:
+            quorum.note_failure()
 
-        def note(reply: asyncio.Future[Raw]) -> None:
-            self._asked_at.popleft()
-            if reply.exception() is not None:
-                self._has_failed = True
-                heard(None)
-                return
-            receipt = append.decode_result(reply.result())
-            self._answers_s.append(monotonic_s() - sent_at)
-            self.is_crowded = receipt.is_crowded
-            heard(None if self._has_failed else receipt.fenced)
 
-        if self._has_failed:
-            heard(None)
-            return
-        sent_at = self.used_at = monotonic_s()
-        self._asked_at.append(self._reviews)
-        self._connection.call(append.name, pack((self.boot, entries, 0.0))).add_done_callback(note)
+class _Append(Struct):
+    """A call that a ledger has yet to answer."""
+
+    link: Link
+    quorum: "_Quorum | None"
+    sent_at: float
+
+    def done(self) -> bool:
+        return False
+
+    def set_result(self, reply: Raw) -> None:
+        link, receipt = self.link, append.decode_result(reply)
+        link._asked_at.popleft()
+        link._answers_s.append(monotonic_s() - self.sent_at)
+        link.is_crowded = receipt.is_crowded
+        if self.quorum and link._has_failed:
+            self.quorum.note_failure()
+        elif self.quorum:
+            self.quorum.note_sync(receipt.fenced)
+
+    def set_exception(self, error: BaseException) -> None:
+        self.link._asked_at.popleft()
+        self.link._has_failed = True
+        if self.quorum:
+            self.quorum.note_failure()
+
+
+class _Quorum:
+    """Counts the answers to one write, and calls back once."""
+
+    __slots__ = ("_fenced", "_lacking", "_on_end", "_spare", "_timer")
+
+    def __init__(self, needed: int, asked: int, on_end: Written) -> None:
+        self._lacking, self._spare = needed, asked - needed
+        self._fenced: list[int] = []
+        self._on_end: Written | None = on_end
+        self._timer = asyncio.get_running_loop().call_later(PATIENCE_S, self._end, None)
+
+    def note_sync(self, fenced: list[int]) -> None:
+        self._fenced += fenced
+        self._lacking -= 1
+        if not self._lacking:
+            self._end(set(self._fenced))
+
+    def note_failure(self) -> None:
+        self._spare -= 1
+        if self._spare < 0:
+            self._end(None)
+
+    def _end(self, fenced: set[int] | None) -> None:
+        if on_end := self._on_end:
+            self._on_end = None
+            self._timer.cancel()
+            on_end(fenced)
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,31 +134,18 @@ class Crew:
     links: tuple[Link, ...]
     needed: int
 
-    async def write(self, entries: Callable[[Link], Raw]) -> set[int]:
+    def send(self, entries: Iterable[Raw], hold_s: float, on_end: Written) -> None:
+        """Give each link its entries. Ledgers may wait `hold_s` for other writers' entries."""
+        quorum = _Quorum(self.needed, len(self.links), on_end)
+        for link, its_entries in zip(self.links, entries, strict=False):
+            link.send(its_entries, hold_s, quorum)
+
+    async def write(self, entries: Iterable[Raw]) -> set[int]:
         """Return once enough have synced their entries. Gives the shards that any has fenced."""
-        done: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-        fenced: set[int] = set()
-        answers = [0, 0]
-
-        def heard(refused: list[int] | None) -> None:
-            answers[refused is None] += 1
-            fenced.update(refused or ())
-            is_enough = answers[0] >= self.needed
-            if is_enough or len(self.links) - answers[1] < self.needed:
-                end(is_enough)
-
-        def end(is_enough: bool) -> None:
-            if not done.done():
-                done.set_result(is_enough)
-
-        for link in self.links:
-            link.send(entries(link), heard)
-        timer = asyncio.get_running_loop().call_later(PATIENCE_S, end, False)
-        try:
-            if not await done:
-                raise Unavailable("Too few ledgers answered")
-        finally:
-            timer.cancel()
+        ended: asyncio.Future[set[int] | None] = asyncio.get_running_loop().create_future()
+        self.send(entries, 0.0, ended.set_result)
+        if (fenced := await asyncio.shield(ended)) is None:
+            raise Unavailable("Too few ledgers answered")
         return fenced
 
 
@@ -137,7 +171,7 @@ class Recruiter:
                 self._avoid_until[node] = now + AVOID_S
                 del self._links[node]
             elif link.is_crowded or now > link.used_at + QUIET_S:
-                link.send(pack([]), lambda _: None)
+                link.send(pack([]))
         # Each worker starts at its own node, so that every ledger has as many writers.
         ring = sorted(alive & addresses.keys(), key=lambda node: (node < self._node, node))
         staying = sum(node not in drained for node in self._links)

@@ -83,13 +83,14 @@ class LedgerWriter:
                 if task.cancelled() or task.exception():
                     raise Unavailable("An ensemble could not be changed")
 
-    async def commit(self, crew: Crew, attempts: list[Attempt]) -> dict[Attempt, bool]:
-        entries = pack([attempt.entry for attempt in attempts])
-        fenced = await crew.write(lambda _: entries)
+    def aligned_crew(self, attempts: list[Attempt]) -> Crew | None:
+        """The crew, if it has room for these and is already the ensemble of all their shards."""
+        crew = self.crew
         for attempt in attempts:
-            if attempt.entry.shard in fenced:
-                _depose(attempt.holding)
-        return {attempt: True for attempt in attempts if attempt.entry.shard not in fenced}
+            holding = attempt.holding
+            if holding.crew is not crew or holding.aligning or not holding.shard.is_open:
+                return None
+        return None if self.is_crowded else crew
 
     def _start_aligning(self, holding: Holding) -> asyncio.Task[None]:
         holding.aligning = holding.aligning or holding.shard.tasks.spawn(self._align(holding))
@@ -114,7 +115,7 @@ class LedgerWriter:
         else:
             # A link that has never failed was sent it all, so an empty call shows that it has it.
             tail, old = pack(holding.unlogged()), holding.crew.links
-            if await crew.write(lambda link: pack([]) if link in old else tail):
+            if await crew.write([pack([]) if link in old else tail for link in crew.links]):
                 _depose(holding)
                 return
         members = {link.node: link.boot for link in crew.links}
@@ -131,6 +132,16 @@ class LedgerWriter:
             _depose(holding)
             raise Unavailable("The shard has a new owner")
         holding.ensemble = holding.crew = None
+
+
+def outcomes_of(attempts: list[Attempt], fenced: set[int]) -> dict[Attempt, bool]:
+    """For attempts that enough ledgers have answered. A shard that was fenced is closed."""
+    outcomes = dict.fromkeys(attempts, True)
+    for attempt in attempts if fenced else ():
+        if attempt.entry.shard in fenced:
+            _depose(attempt.holding)
+            del outcomes[attempt]
+    return outcomes
 
 
 async def leave_ledgers(log: Log, holding: Holding) -> bool:

@@ -13,7 +13,7 @@ import struct
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
-from typing import Any, cast
+from typing import Any, Protocol, cast
 
 import msgspec
 from msgspec import Raw
@@ -80,6 +80,14 @@ def _refusal(body: Raw) -> Exception:
         return Unavailable("The reply was malformed")
 
 
+class Listener(Protocol):
+    """Hears the outcome of one call, as a future would."""
+
+    def done(self) -> bool: ...
+    def set_result(self, reply: Raw, /) -> None: ...
+    def set_exception(self, error: BaseException, /) -> None: ...
+
+
 class Connection(asyncio.Protocol):
     def __init__(self, handlers: Mapping[str, Handler]) -> None:
         self.is_open = False
@@ -92,7 +100,7 @@ class Connection(asyncio.Protocol):
         self._unsent_bytes = 0
         self._is_hurrying = self._is_gathering = False
         self._gatherer = gatherer(self._loop)
-        self._calls: dict[int, tuple[asyncio.Future[Raw], float]] = {}
+        self._calls: dict[int, tuple[Listener, float]] = {}
         """Each with its deadline, on the scale of `_watched_s`."""
         self._awaited: dict[int, Callable[[], None] | None] = {}
         """The far end's calls that are neither answered nor withdrawn, and whom to tell if so."""
@@ -116,7 +124,15 @@ class Connection(asyncio.Protocol):
         self, name: str, body: Raw, can_wait: bool = False, patience_s: float = LONGEST_CALL_S
     ) -> asyncio.Future[Raw]:
         """The reply, or `Unavailable` if the peer goes away, falls silent or is too late."""
-        return self._call(_CALL, name, body, can_wait, patience_s)[1]
+        reply: asyncio.Future[Raw] = self._loop.create_future()
+        self._call(_CALL, name, body, reply, can_wait, patience_s)
+        return reply
+
+    def call_at_once(self, name: str, body: Raw, listener: Listener) -> None:
+        """Like `call`, but neither the frame nor its outcome waits for a pass of the loop."""
+        self._is_hurrying = True  # So that no flush is scheduled.
+        self._call(_CALL, name, body, listener, False, LONGEST_CALL_S)
+        self._flush()
 
     async def call_for_client(
         self, name: str, body: Raw, patience_s: float = LONGEST_CALL_S, is_read: bool = False
@@ -126,7 +142,8 @@ class Connection(asyncio.Protocol):
         A read is also withdrawn if its task is cancelled, or its reply is too late.
         """
         kind = _WITHDRAWN_CALL if is_abandoned() else _CALL
-        number, reply = self._call(kind, name, body, False, patience_s)
+        reply: asyncio.Future[Raw] = self._loop.create_future()
+        number = self._call(kind, name, body, reply, False, patience_s)
         if is_read:
             self._reads.add(number)
         try:
@@ -170,15 +187,14 @@ class Connection(asyncio.Protocol):
                     self.close()
 
     def _call(
-        self, kind: int, name: str, body: Raw, can_wait: bool, patience_s: float
-    ) -> tuple[int, asyncio.Future[Raw]]:
-        reply: asyncio.Future[Raw] = self._loop.create_future()
+        self, kind: int, name: str, body: Raw, reply: Listener, can_wait: bool, patience_s: float
+    ) -> int:
         if not self.is_open:
             reply.set_exception(Unavailable("The connection is closed"))
-            return 0, reply
+            return 0
         if len(body) > MAX_MESSAGE_BYTES:
             reply.set_exception(too_large("The request is too large"))
-            return 0, reply
+            return 0
         self._last_call += 1
         number = -self._last_call if can_wait or name in UNHURRIED else self._last_call
         self._calls[number] = reply, self._watched_s + patience_s
@@ -186,7 +202,7 @@ class Connection(asyncio.Protocol):
         if not self._is_watching:
             self._is_watching, self._silent_pings = True, 0
             self._loop.call_later(PING_INTERVAL_S, self._watch_peer)
-        return number, reply
+        return number
 
     def notify(self, name: str, body: Raw, can_wait: bool = True) -> None:
         self._send(_CALL, 0, name, body, can_wait)
