@@ -46,7 +46,8 @@ class Kind:
     ceiling: int
     """The weight of all calls inside, blocked or not."""
     party_share: int
-    """The weight that one party may have inside from one line."""
+    """The weight that one party may have inside from one line.
+    At most the window, and half the ceiling."""
 
 
 INGEST, READS = Kind(128 << 10, 4 << 20, 128 << 10), Kind(32 << 10, 128 << 10, 4 << 10)
@@ -136,17 +137,11 @@ class CallQueue:
         number: int,
         body: Raw,
     ) -> None:
-        now, policy = monotonic_s(), HELD[name]
-        key = shard, policy.goes_on_from or name, ticket.stage
-        # A refusal of a follow-up would waste the work so far, or cut a streamed reply short.
-        patience_s = inf if ticket.stage is Stage.FOLLOW_UP else policy.patience_s
-        line = self._lines.get(key) or _Line(key)
-        party = line.parties.get(ticket.party) or _Party(ticket.party)
-        if line.turns and self._is_too_long(line, party, now - patience_s):
-            raise retry_later("The server is busy", RETRY_AFTER_MS)
-        self._lines[key], line.parties[party.name] = line, party
-        weight = max(len(body), LEAST_WEIGHT)
-        visitor = _Visitor(start, caller, number, body, weight, now, line, party)
+        if not self._turns and self._inside_weight < self._kind.party_share:
+            self._start_unopposed(name, shard, ticket, start, caller, number, body)
+            return
+        visitor = self._visitor(name, shard, ticket, start, caller, number, body)
+        line, party, weight, now = visitor.line, visitor.party, visitor.weight, visitor.since
         if not self._turns and self._has_room() and self._is_open(line) and self._has_share(party):
             self._admit(visitor)
             return
@@ -166,6 +161,52 @@ class CallQueue:
         long_ago = monotonic_s() - OVERLOADED_AFTER_S
         late = (line for line in self._turns if next(iter(line.turns)).waits_since < long_ago)
         return {line.key[0] for line in late}
+
+    def _start_unopposed(
+        self,
+        name: str,
+        shard: int,
+        ticket: Ticket,
+        start: Start,
+        caller: Connection,
+        number: int,
+        body: Raw,
+    ) -> None:
+        """No limit is near. Most calls then run at once, and only the others are counted."""
+        visitor, is_running = None, True
+
+        def has_run() -> None:
+            nonlocal is_running
+            is_running = False
+            if visitor is not None:
+                self._end(visitor)
+
+        if (running := start(caller, number, body, has_run)) and is_running:
+            visitor = self._visitor(name, shard, ticket, start, caller, number, body)
+            self._inside[visitor] = running
+            self._charge(visitor, visitor.weight)
+
+    def _visitor(
+        self,
+        name: str,
+        shard: int,
+        ticket: Ticket,
+        start: Start,
+        caller: Connection,
+        number: int,
+        body: Raw,
+    ) -> _Visitor:
+        """Find the call's line and party, or refuse it if their wait is too long."""
+        now, policy = monotonic_s(), HELD[name]
+        key = shard, policy.goes_on_from or name, ticket.stage
+        # A refusal of a follow-up would waste the work so far, or cut a streamed reply short.
+        patience_s = inf if ticket.stage is Stage.FOLLOW_UP else policy.patience_s
+        line = self._lines.get(key) or _Line(key)
+        party = line.parties.get(ticket.party) or _Party(ticket.party)
+        if line.turns and self._is_too_long(line, party, now - patience_s):
+            raise retry_later("The server is busy", RETRY_AFTER_MS)
+        self._lines[key], line.parties[party.name] = line, party
+        return _Visitor(start, caller, number, body, max(len(body), LEAST_WEIGHT), now, line, party)
 
     def _is_too_long(self, line: _Line, party: _Party, long_ago: float) -> bool:
         """A party's own backlog turns away only that party."""

@@ -9,7 +9,7 @@ import asyncio
 from collections.abc import Callable
 from functools import partial
 from math import inf
-from weakref import WeakKeyDictionary, WeakSet
+from weakref import WeakSet
 
 from msgspec import Raw
 
@@ -21,12 +21,11 @@ from cairn.runtime.clock import elapsed_s
 class RollCall:
     def __init__(self, on_answer: Callable[[], None]) -> None:
         self._on_answer = on_answer
-        self._present_at: WeakKeyDictionary[Connection, float] = WeakKeyDictionary()
         self._asked: WeakSet[Connection] = WeakSet()
 
     def is_present(self, caller: Connection, since: float) -> bool:
         """If that is not known yet, it is asked."""
-        if self._present_at.get(caller, -inf) >= since:
+        if caller.notes.get(ROLL_CALL, -inf) >= since:
             return True
         if caller not in self._asked:
             self._asked.add(caller)
@@ -37,5 +36,5 @@ class RollCall:
     def _note(self, caller: Connection, asked_at: float, answer: asyncio.Future[Raw]) -> None:
         self._asked.discard(caller)
         if answer.exception() is None:
-            self._present_at[caller] = asked_at
+            caller.notes[ROLL_CALL] = asked_at
             self._on_answer()

@@ -32,9 +32,10 @@ from cairn.cluster.shard.operations import OPERATIONS, Operation
 from cairn.cluster.shard.position_tags import (
     LAST_TAG,
     ROLLED_BACK,
-    CallersTags,
     PositionTags,
     RolledBack,
+    check_last_tag,
+    note_last_tag,
 )
 from cairn.cluster.shard.receipts import run_once
 from cairn.cluster.shard.shard import Call, Shard
@@ -141,7 +142,6 @@ class Worker:
             self.beat,
         )
         self._queues = {kind: CallQueue(kind) for kind in (INGEST, READS)}
-        self._callers_tags = CallersTags()
         self._roll_call = RollCall(self._start_early_calls)
         self._meter = LoadMeter()
         self._time = AgreedTime(identity.node)
@@ -157,7 +157,7 @@ class Worker:
             server.handlers[name] = self._handler_of(operation)
         server.handlers |= subscription_handlers(lambda: self._heartbeat.lease_end, self._shard_at)
         SENDERS[self] = HintSender(self.cluster, self._tasks)
-        server.handlers[LAST_TAG] = self._callers_tags.handle
+        server.handlers[LAST_TAG] = note_last_tag
         server.handlers[RELAY] = Relay(self.cluster, self._tasks).handle
         server.provide(self._viewpoint, current_view)
         server.provide(self.controllers, read_recent)
@@ -340,32 +340,31 @@ class Worker:
         return holding.shard if holding else None
 
     def _handler_of(self, operation: Operation[Any, Any]) -> Handler:
-        return partial(self._on_held_call if operation.name in HELD else self._on_call, operation)
+        policy = HELD.get(operation.name)
+        start = partial(self._start_call, operation, policy is not None and policy.kind is READS)
+        if policy is None:
+            return start
+        name, enter = operation.name, self._queues[policy.kind].enter
 
-    def _on_held_call(
-        self, operation: Operation[Any, Any], caller: Connection, number: int, body: Raw
-    ) -> None:
-        queue, call = self._queues[HELD[operation.name].kind], decode_call(body)
-        start = partial(self._start_call, operation)
-        queue.enter(operation.name, call.shard, call.ticket, start, caller, number, body)
+        def hold(caller: Connection, number: int, body: Raw) -> None:
+            call = decode_call(body)
+            enter(name, call.shard, call.ticket, start, caller, number, body)
+
+        return hold
 
     def _start_early_calls(self) -> None:
         for controller in self.controllers:
             if controller.holding:
                 controller.early_calls.start()
 
-    def _on_call(
-        self, operation: Operation[Any, Any], caller: Connection, number: int, body: Raw
-    ) -> None:
-        self._start_call(operation, caller, number, body)
-
     def _start_call(
         self,
         operation: Operation[Any, Any],
+        is_read: bool,
         caller: Connection,
         number: int,
         body: Raw,
-        has_run: Callable[[], None] = lambda: None,
+        has_run: Callable[[], object] = bool,
     ) -> tuple[Shard, Call] | None:
         envelope = decode_call(body)
         index, call_id = envelope.shard, envelope.call_id
@@ -384,7 +383,7 @@ class Worker:
 
         def work() -> Raw:
             try:
-                self._callers_tags.check(shard, caller)
+                check_last_tag(shard, caller)
                 if call_id:
                     return run_once(shard, call_id, operation, args)
                 shard.call.check_caller()
@@ -403,7 +402,6 @@ class Worker:
                     controller.point_to_owner(caller)
                 caller.refuse(number, error)
 
-        policy = HELD.get(operation.name)
-        call = Call(work, done, caller, number, is_read=policy is not None and policy.kind is READS)
+        call = Call(work, done, caller, number, is_read=is_read)
         shard.start(call)
         return shard, call

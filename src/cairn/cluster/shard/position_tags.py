@@ -8,7 +8,6 @@ it heard. A shard that lacks the tag refuses its calls. After a mere failover, n
 """
 
 import secrets
-from weakref import WeakKeyDictionary
 
 from msgspec import Raw, msgpack
 
@@ -50,14 +49,15 @@ class PositionTags:
         self._tagged = 0
         self._notice = NOTHING
         """Of the latest tag that is committed."""
-        self._told: WeakKeyDictionary[Connection, Raw] = WeakKeyDictionary()
+        self._told = f"{NEW_TAG} {shard.index}"
+        """Where a connection's notes have the last notice that it was sent."""
         shard.before_cut = self._draw
 
     def tell(self, caller: Connection) -> None:
         """Call this ahead of whatever gives the caller a position. The two share a frame."""
-        if self._told.get(caller, NOTHING) is not self._notice:
-            self._told[caller] = self._notice
-            caller.notify(NEW_TAG, self._notice)
+        if (notice := self._notice) is not NOTHING and caller.notes.get(self._told) is not notice:
+            caller.notes[self._told] = notice
+            caller.preface(NEW_TAG, notice)
 
     def _draw(self) -> None:
         shard = self._shard
@@ -71,22 +71,18 @@ class PositionTags:
             shard.batch.callbacks.insert(0, lambda: setattr(self, "_notice", notice))
 
 
-class CallersTags:
-    """The last tags that a worker's callers have named, until their shards confirm them."""
+def note_last_tag(caller: Connection, number: int, body: Raw) -> None:
+    """The tag is kept until its shard confirms it."""
+    index, tag = decode_tag(body)
+    caller.notes.setdefault(LAST_TAG, {})[index] = tag
 
-    def __init__(self) -> None:
-        self._named: WeakKeyDictionary[Connection, dict[int, Tag]] = WeakKeyDictionary()
 
-    def handle(self, caller: Connection, number: int, body: Raw) -> None:
-        index, tag = decode_tag(body)
-        self._named.setdefault(caller, {})[index] = tag
-
-    def check(self, shard: Shard, caller: Connection) -> None:
-        """Call this ahead of each operation, whose arguments may hold positions."""
-        if (named := self._named.get(caller)) and (tag := named.get(shard.index)):
-            if _lacks(shard, tag):
-                raise RolledBack(f"Shard {shard.index} was rolled back")
-            del named[shard.index]
+def check_last_tag(shard: Shard, caller: Connection) -> None:
+    """Call this ahead of each operation, whose arguments may hold positions."""
+    if (named := caller.notes.get(LAST_TAG)) and (tag := named.get(shard.index)):
+        if _lacks(shard, tag):
+            raise RolledBack(f"Shard {shard.index} was rolled back")
+        del named[shard.index]
 
 
 def _lacks(shard: Shard, tag: Tag) -> bool:

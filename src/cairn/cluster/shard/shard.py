@@ -14,11 +14,11 @@ import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Hashable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Protocol, TypeVar, TypeVarTuple, cast
 
 from greenlet import getcurrent, greenlet
+from msgspec import Struct, field
 
 from cairn.cluster.settings import Settings
 from cairn.cluster.shard.overlay import Overlay, Writes
@@ -75,8 +75,7 @@ class Host(Protocol):
     def give_up(self, shard: "Shard", error: BaseException) -> None: ...
 
 
-@dataclass(slots=True)
-class Call:
+class Call(Struct, eq=False):
     """One running operation."""
 
     work: Callable[[], Any]
@@ -100,8 +99,7 @@ class Call:
             raise Abandoned("The caller has given up")
 
 
-@dataclass(slots=True)
-class Batch:
+class Batch(Struct, eq=False):
     """What one commit makes durable, and what is waiting for that."""
 
     writes: Writes = field(default_factory=dict)
@@ -124,6 +122,21 @@ class _Locals(dict[Callable[["Shard"], Any], Any]):
     def __missing__(self, factory: Callable[["Shard"], T]) -> T:
         instance = self[factory] = factory(self._shard)
         return instance
+
+
+class _Lock(Struct):
+    """A context manager. Every command takes locks, so it is no generator."""
+
+    shard: "Shard"
+    key: Hashable
+    is_taken: bool = False
+
+    def __enter__(self) -> None:
+        self.is_taken = self.shard.acquire(self.key)
+
+    def __exit__(self, *_: object) -> None:
+        if self.is_taken:
+            self.shard.release(self.key)
 
 
 class Shard:
@@ -239,15 +252,9 @@ class Shard:
         finally:
             call.is_background = was_background
 
-    @contextmanager
-    def lock(self, key: Hashable) -> Iterator[None]:
+    def lock(self, key: Hashable) -> "_Lock":
         """Take turns with other operations, in order. Re-entrant. Waiting counts as a pause."""
-        is_taken = self.acquire(key)
-        try:
-            yield
-        finally:
-            if is_taken:
-                self.release(key)
+        return _Lock(self, key)
 
     def acquire(self, key: Hashable) -> bool:
         """The first half of `lock`. False if this operation has it already, and must keep it."""

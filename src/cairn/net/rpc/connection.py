@@ -10,7 +10,7 @@ import asyncio
 import logging
 import socket
 import struct
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import Any, Protocol, cast
@@ -57,7 +57,7 @@ NOTHING = Raw(msgspec.msgpack.encode(None))
 UNHURRIED: set[str] = set()
 """The names of calls that no client waits for."""
 
-Handler = Callable[["Connection", int, Raw], None]
+Handler = Callable[["Connection", int, Raw], object]
 """Takes the connection, the number to answer (0 for a notice) and the encoded arguments."""
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -93,6 +93,8 @@ class Connection(asyncio.Protocol):
         self.is_open = False
         self._is_wanted = True
         self.on_close: list[Callable[[Connection], None]] = []
+        self.notes: dict[Hashable, Any] = {}
+        """What handlers remember of the far end, for as long as the connection lasts."""
         self._handlers = handlers
         self._loop = asyncio.get_running_loop()
         self._received = bytearray()
@@ -207,6 +209,10 @@ class Connection(asyncio.Protocol):
     def notify(self, name: str, body: Raw, can_wait: bool = True) -> None:
         self._send(_CALL, 0, name, body, can_wait)
 
+    def preface(self, name: str, body: Raw) -> None:
+        """A small notice that leaves with the message that follows it."""
+        self._unsent.append((_CALL, 0, name, body))
+
     def hurry(self) -> None:
         """Send what is waiting now."""
         self._flush()
@@ -281,19 +287,35 @@ class Connection(asyncio.Protocol):
         if self._onward is not None:
             self._onward._write(data)
             return
+        if not self.is_open:
+            return
         self._silent_pings = 0
-        self._received += data
         messages: list[tuple[int, int, str, Raw]] = []
-        is_sound = self._take_frames(messages)
+        frame = data[_HEADER.size :]
+        is_between_frames = not (self._received or self._announced or self._bytes_to_skip)
+        if is_between_frames and data.startswith(_HEADER.pack(WIRE_VERSION, len(frame))):
+            is_sound = self._take_frame(frame, messages)  # Most reads are one whole frame.
+        else:
+            self._received += data
+            is_sound = self._take_frames(messages)
         # First, or a call that was held up would run though its withdrawal has come with it.
         for kind, number, _, _ in messages:
             if kind == _CALL and number:
                 self._awaited[number] = None
             elif kind == _WITHDRAWAL:
                 self._note_withdrawal(number)
-        for message in messages:
-            if self.is_open:
-                self._dispatch(*message)
+        for kind, number, name, body in messages:
+            if not self.is_open:
+                return
+            if kind in (_CALL, _WITHDRAWN_CALL):
+                try:
+                    self._handlers[name](self, number, body)
+                except Exception as error:
+                    self.refuse(number, error)
+            elif kind != _REPLY:
+                self._take_rare(kind, number, name, body)
+            elif (call := self._calls.pop(number, None)) and not call[0].done():
+                call[0].set_result(body)
         if not is_sound:
             self.close()
 
@@ -320,35 +342,33 @@ class Connection(asyncio.Protocol):
                 break
             frame = bytes(memoryview(received)[_HEADER.size : end])
             del received[:end]
-            try:
-                messages += (decoded := _decode_frame(frame))
-                if decoded and decoded[-1][0] == _ANNOUNCEMENT:
-                    self._announced = msgspec.msgpack.decode(messages.pop()[3], type=int)
-            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-                logger.error("Refused a malformed frame")
+            if not self._take_frame(frame, messages):
                 return False
+        return True
+
+    def _take_frame(self, frame: bytes, messages: list[tuple[int, int, str, Raw]]) -> bool:
+        try:
+            messages += (decoded := _decode_frame(frame))
+            if decoded and decoded[-1][0] == _ANNOUNCEMENT:
+                self._announced = msgspec.msgpack.decode(messages.pop()[3], type=int)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            logger.error("Refused a malformed frame")
+            return False
         return True
 
     def _note_withdrawal(self, number: int) -> None:
         if callback := self._awaited.pop(number, None):
             callback()
 
-    def _dispatch(self, kind: int, number: int, name: str, body: Raw) -> None:
+    def _take_rare(self, kind: int, number: int, name: str, body: Raw) -> None:
         if kind == _WITHDRAWAL:
             return
-        if kind in (_CALL, _WITHDRAWN_CALL):
-            try:
-                self._handlers[name](self, number, body)
-            except Exception as error:
-                self.refuse(number, error)
-        elif kind == _MARKER:
+        if kind == _MARKER:
             marker.raise_to(number)
         elif kind == _PING:
             self._send(_PONG, 0, "", NOTHING)
         elif (call := self._calls.pop(number, None)) and not (reply := call[0]).done():
-            if kind == _REPLY:
-                reply.set_result(body)
-            elif kind == _REFUSAL:
+            if kind == _REFUSAL:
                 reply.set_exception(_refusal(body))
             else:
                 reply.set_exception(Abandoned(name) if kind == _ABANDONED else Unavailable(name))
