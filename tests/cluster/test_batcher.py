@@ -51,3 +51,27 @@ async def test_a_busy_process_sends_on_the_beat_unless_something_is_urgent(monke
     await first.call("hear", pack(3))
     assert heard == [bytes(pack(number)) for number in range(4)]
     assert wire.frames == frames + 1
+
+
+def starts_of_rounds(monkeypatch, share, first_s, late_s):
+    """When a process that always has work means to start rounds, each of which is `late_s` late."""
+    now, starts = first_s, []
+    monkeypatch.setattr(gathering, "wall_s", lambda: now)
+    monkeypatch.setattr(gathering.load, "busy_share", lambda: share)
+    while now < 1000:
+        spacing_s = gathering.load.hold_s(24)
+        starts.append(round(now + gathering.next_round(0, spacing_s, spacing_s, 24)[0], 6))
+        now = starts[-1] + late_s
+    return starts
+
+
+def test_busy_processes_fall_into_phase_and_skip_no_round(monkeypatch):
+    for first_s, late_s in ((0.5, 1), (7, 0), (11, 9), (3, -0.5)):
+        assert starts_of_rounds(monkeypatch, 0.9, first_s, late_s) == list(range(24, 1009, 24))
+    assert starts_of_rounds(monkeypatch, 0.4, 5, 1) == list(range(24, 1009, 12))
+    assert starts_of_rounds(monkeypatch, 0.1, 5, 1) == list(range(5, 1000))
+
+
+def test_a_busy_process_holds_no_round_that_follows_a_lull(monkeypatch):
+    monkeypatch.setattr(gathering.load, "busy_share", lambda: 1.0)
+    assert gathering.next_round(0, -1, 24, 24) == (0, 0)

@@ -91,12 +91,20 @@ class Cadence:
         return max(held_s, self._round_s / 2 if is_overlapping else 0.0)
 
 
-def cycle_for(spacing_s: float, longest_s: float) -> float:
-    """The period that processes with about this spacing share. Zero for one with CPU to spare."""
+def next_round(
+    wanted_in_s: float, allowed_in_s: float, spacing_s: float, longest_s: float
+) -> tuple[float, float]:
+    """How long to wait for a round, and the period of the cycle that it falls on, or zero.
+
+    A busy process rounds its spacing to `longest_s` or to half of that, and follows the wall clock,
+    so that its rounds meet those of others. A round that its spacing does not hold never waits.
+    """
     held_s = min(spacing_s, load.hold_s(longest_s))
-    if held_s < 0.375 * longest_s:
-        return 0.0
-    return longest_s / 2 if held_s < 0.75 * longest_s else longest_s
+    if wanted_in_s >= allowed_in_s or held_s <= 0.375 * longest_s:
+        return max(wanted_in_s, allowed_in_s), 0.0
+    cycle_s = longest_s / 2 if held_s < 0.75 * longest_s else longest_s
+    early_s = max(wanted_in_s, allowed_in_s - cycle_s / 2)
+    return early_s + -(wall_s() + early_s) % cycle_s, cycle_s
 
 
 _gatherers: WeakKeyDictionary[asyncio.AbstractEventLoop, Gatherer] = WeakKeyDictionary()

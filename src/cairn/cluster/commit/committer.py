@@ -26,8 +26,8 @@ from cairn.cluster.commit.records import encode_record
 from cairn.cluster.commit.replica import extend_digest
 from cairn.cluster.shard.shard import Batch
 from cairn.net.rpc.connection import pack
-from cairn.runtime.batcher import Cadence, cycle_for
-from cairn.runtime.clock import monotonic_s, wall_s
+from cairn.runtime.batcher import Cadence, next_round
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 from cairn.storage.ledger import Entry
@@ -104,11 +104,10 @@ class Committer:
         crew = self._ledgers.crew
         longest_s = max(LEDGER_ROUND_S, ROUND_S_PER_LEDGER * (crew.needed + 1)) if crew else 0.0
         spacing_s = self._cadence.spacing_s(bool(self._rounds), longest_s)
-        self._cycle_s = cycle_s = cycle_for(spacing_s, longest_s)
-        due_at = max(self._wanted_at, self._last_start + spacing_s - cycle_s / 2)
-        early_s, loop = due_at - monotonic_s(), asyncio.get_running_loop()
-        if cycle_s:
-            early_s += -(wall_s() + early_s) % cycle_s
+        now, loop = monotonic_s(), asyncio.get_running_loop()
+        early_s, self._cycle_s = next_round(
+            self._wanted_at - now, self._last_start + spacing_s - now, spacing_s, longest_s
+        )
         if early_s < TIMER_GRAIN_S / 2:
             self._timer = loop.call_soon(self._start_round)
         else:
