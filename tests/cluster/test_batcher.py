@@ -2,6 +2,8 @@ import asyncio
 
 from cairn.net.rpc.connection import Connection, pack
 from cairn.runtime import batcher as gathering
+from tests.cluster import ledger
+from tests.rigs.local import LocalCluster
 
 
 class Wire:
@@ -75,3 +77,35 @@ def test_busy_processes_fall_into_phase_and_skip_no_round(monkeypatch):
 def test_a_busy_process_holds_no_round_that_follows_a_lull(monkeypatch):
     monkeypatch.setattr(gathering.load, "busy_share", lambda: 1.0)
     assert gathering.next_round(0, -1, 24, 24) == (0, 0)
+
+
+async def test_an_idle_process_sends_a_busy_one_its_notices_with_the_next_call(monkeypatch):
+    heard = []
+
+    def hear(connection, number, body):
+        heard.append(bytes(body))
+        connection.reply(number, body)
+
+    near, wire = joined({"hear": hear})
+    monkeypatch.setattr(gathering.load, "busy_share", lambda: 0.0)
+    near.far_beat_s = gathering.SHORTEST_BEAT_S
+    assert await near.call("hear", pack(0), can_wait=True) == pack(0)
+    monkeypatch.setattr(gathering, "wall_s", lambda: 0.0)
+    near.far_beat_s = 3600.0
+    for number in (1, 2):
+        near.notify("hear", pack(number))
+        await asyncio.sleep(0.02)
+    await near.call("hear", pack(3))
+    assert heard == [bytes(pack(number)) for number in range(4)]
+    assert wire.frames == 2
+
+
+async def test_a_front_follows_its_workers_beat_up_and_down(tmp_path, monkeypatch):
+    async with LocalCluster(tmp_path) as local:
+        feed = local.feeds.open(ledger.BALANCE, lambda *_: None, lambda _: None)
+        await feed.follow(["a"])
+        shard = local.cluster.shard_of("a")
+        for share in (1.0, 0.0):
+            monkeypatch.setattr(gathering.load, "busy_share", lambda share=share: share)
+            assert await local.feeds.flush([shard], 60)
+            assert bool(local.feeds.connection_to(shard).far_beat_s) == bool(share)

@@ -16,6 +16,8 @@ SHORTEST_BEAT_S = LONGEST_BEAT_S / 16
 LONGEST_ROUND_S = 0.03
 """A slower answer than this is a fault elsewhere, and no reason to hold work here."""
 ROUNDS_REMEMBERED = 8
+EARLY_TIMER_S = 0.002
+"""How early the loop may run a timer."""
 
 Flush = Callable[[], None]
 
@@ -37,27 +39,42 @@ class Gatherer:
         """A beat costs a frame for each listener, so with few of them a long one saves little."""
         self._longest_s = SHORTEST_BEAT_S * listeners
 
+    def beat_s(self) -> float:
+        """Zero while the process has CPU to spare."""
+        hold_s = min(self._longest_s, load.hold_s(LONGEST_BEAT_S))
+        if hold_s < SHORTEST_BEAT_S:
+            return 0.0
+        return SHORTEST_BEAT_S * 2.0 ** floor(log2(hold_s / SHORTEST_BEAT_S))
+
     def schedule(self, flush: Flush) -> None:
         """Call `flush` once, at the next beat. What it gives to a link leaves in that beat."""
         self._due.append(flush)
         self._await_beat()
 
-    def schedule_link(self, flush: Flush) -> None:
-        """Links are flushed last, so that each sends one frame."""
-        self._links.append(flush)
-        self._await_beat()
+    def schedule_link(self, flush: Flush, far_beat_s: float = 0.0) -> None:
+        """Links are flushed last, so that each sends one frame.
+
+        A far end that is busy pays for each frame, however idle this process is. A link to one
+        waits for the longer of the two beats. What is given to it during a beat waits for the
+        next, and so mostly leaves with some call instead.
+        """
+        if far_beat_s:
+            beat_s = max(far_beat_s, self.beat_s())
+            wait_s = beat_s - (wall_s() + EARLY_TIMER_S) % beat_s + EARLY_TIMER_S
+            asyncio.get_running_loop().call_later(wait_s, flush)
+        else:
+            self._links.append(flush)
+            self._await_beat()
 
     def _await_beat(self) -> None:
         if self._is_scheduled:
             return
         self._is_scheduled = True
         loop = asyncio.get_running_loop()
-        hold_s = min(self._longest_s, load.hold_s(LONGEST_BEAT_S))
-        if hold_s < SHORTEST_BEAT_S:
-            loop.call_soon(self._beat)
-        else:
-            beat_s = SHORTEST_BEAT_S * 2 ** floor(log2(hold_s / SHORTEST_BEAT_S))
+        if beat_s := self.beat_s():
             loop.call_later(beat_s - wall_s() % beat_s, self._beat)
+        else:
+            loop.call_soon(self._beat)
 
     def _beat(self) -> None:
         try:

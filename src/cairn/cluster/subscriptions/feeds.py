@@ -54,7 +54,7 @@ class _Source:
         if answer is self.renewal:
             self.renewal = None
         if not answer.cancelled() and answer.exception() is None:
-            seconds = msgspec.msgpack.decode(answer.result())
+            seconds, self.connection.far_beat_s = msgspec.msgpack.decode(answer.result())
             self.lease_end = max(self.lease_end, asked + seconds)
             self.renew_after = max(self.renew_after, asked + max(seconds / 2, REFUSED_REST_S))
 

@@ -1,5 +1,6 @@
 """The calls that a worker answers for its followers, with no operation on any shard."""
 
+import asyncio
 from collections.abc import Callable
 
 import msgspec
@@ -9,6 +10,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.subscriptions.audience import current_beat, end_lease, grant_lease
 from cairn.cluster.subscriptions.hints import HINTS, HintInbox, Parcel
 from cairn.net.rpc.connection import NOTHING, Connection, Handler, pack
+from cairn.runtime.batcher import gatherer
 from cairn.runtime.clock import elapsed_s
 
 RENEW, FLUSH, GIVE_BACK = "renew", "flush", "give back"
@@ -25,7 +27,7 @@ def subscription_handlers(
     def renew(front: Connection, number: int, body: Raw) -> None:
         seconds = max(0.0, min(FRONT_LEASE_S, lease_end() - elapsed_s()))
         grant_lease(front, seconds)
-        front.reply(number, pack(seconds))
+        front.reply(number, pack((seconds, gatherer(asyncio.get_running_loop()).beat_s())))
 
     def flush(front: Connection, number: int, body: Raw) -> None:
         current_beat().queue_all()

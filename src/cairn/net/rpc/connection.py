@@ -95,6 +95,8 @@ class Connection(asyncio.Protocol):
         self.on_close: list[Callable[[Connection], None]] = []
         self.notes: dict[Hashable, Any] = {}
         """What handlers remember of the far end, for as long as the connection lasts."""
+        self.far_beat_s = 0.0
+        """The beat that the far end has asked for, as it is busy."""
         self._handlers = handlers
         self._loop = asyncio.get_running_loop()
         self._received = bytearray()
@@ -377,7 +379,7 @@ class Connection(asyncio.Protocol):
         if can_wait:
             if not (self._is_gathering or self._is_hurrying):
                 self._is_gathering = True
-                self._gatherer.schedule_link(self._end_gathering)
+                self._gatherer.schedule_link(self._end_gathering, self.far_beat_s)
         elif not self._is_hurrying:
             self._is_hurrying = True
             self._loop.call_soon(self._flush)
