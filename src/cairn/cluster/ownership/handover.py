@@ -84,6 +84,8 @@ class Handovers:
     def _next_batch(self) -> dict[int, str]:
         """A busy shard goes alone, so that it waits for no other. Quiet ones go together."""
         own, work = self._cluster.view.workers.get(self._name), self._heartbeat.work
+        if own and own.load.is_starved:  # Each step waits behind its backlog, as its callers do.
+            return dict(self._heartbeat.heirs)
         batch: dict[int, str] = {}
         cores = 0.0
         for index, heir in self._heartbeat.heirs.items():
