@@ -83,6 +83,10 @@ def test_a_brief_or_harmless_wait_for_a_core_changes_nothing(machine, seconds, w
     assert sum(machine.run(seconds, live=0.5, waiting=waiting)) == pytest.approx(0.5, abs=0.01)
 
 
+def test_a_burst_that_fills_a_sound_worker_is_averaged_as_usual(machine):
+    assert sum(machine.run(5, live=1.0)) < 0.7
+
+
 def test_a_machine_is_starved_until_a_while_after_its_host_has_stopped_stealing(machine):
     machine.run(5, live=0.55, stolen_cores=1.7)
     assert machine.meter.report.is_starved

@@ -84,7 +84,7 @@ class Handovers:
     def _next_batch(self) -> dict[int, str]:
         """A busy shard goes alone, so that it waits for no other. Quiet ones go together."""
         own, work = self._cluster.view.workers.get(self._name), self._heartbeat.work
-        if own and own.load.is_starved:  # Each step waits behind its backlog, as its callers do.
+        if self._is_starved():
             return dict(self._heartbeat.heirs)
         batch: dict[int, str] = {}
         cores = 0.0
@@ -97,10 +97,7 @@ class Handovers:
 
     async def _hand_over(self, heirs: dict[int, str]) -> bool:
         """False if the plan could not be changed, as another worker changed it first."""
-        holdings = filter(None, (self.controllers[index].holding for index in heirs))
-        if copying := [each.shard.tasks.spawn(copy_to_log(self._log, each)) for each in holdings]:
-            await asyncio.wait(copying)
-        await self._tell(heirs, catch_up)
+        await self._prepare(heirs)
         self._heartbeat.handing_over = frozenset(heirs)
         try:
             await self.beat()
@@ -119,6 +116,20 @@ class Handovers:
             outcome = "is open" if heir in answered else "is not known to be open"
             logger.info("Shard %d %s at %s after %.0f ms", index, outcome, heir, pause_ms)
         return bool(moved)
+
+    async def _prepare(self, heirs: dict[int, str]) -> None:
+        if self._is_starved():
+            # Each step would wait behind the backlog, which goes with the shards.
+            for index in heirs:
+                self.controllers[index].close()
+            return
+        holdings = filter(None, (self.controllers[index].holding for index in heirs))
+        if copying := [each.shard.tasks.spawn(copy_to_log(self._log, each)) for each in holdings]:
+            await asyncio.wait(copying)
+        await self._tell(heirs, catch_up)
+
+    def _is_starved(self) -> bool:
+        return self._cluster.node in self._cluster.view.starved_nodes()
 
     async def _tell(
         self, heirs: dict[int, str], step: Remote["Handovers", [Sequences], None]

@@ -14,7 +14,7 @@ import psutil
 from msgspec.structs import replace
 
 from cairn.cluster.directory import LoadReport, View
-from cairn.cluster.ownership.starvation import Starvation
+from cairn.cluster.ownership.starvation import Starvation, usual_slowness
 from cairn.cluster.shard.shard import Shard
 from cairn.runtime.background import background_queue
 from cairn.runtime.clock import cpu_s, monotonic_s, wanted_cpu_s
@@ -25,7 +25,10 @@ WORK_MEMORY_S, PACE_MEMORY_S = 15.0, 45.0
 """Long enough that a burst, or a neighbour on the machine's host, moves no shard."""
 FULL_SHARE, FULL_MEMORY_S = 0.8, 2.0
 """Calls queue at a worker whose live work takes more of its time than this, counting stolen time
-and waits for a core. Its figures then follow the last seconds, and include those waits."""
+and waits for a core."""
+SLOWED_FACTOR = 1.2
+"""A full worker that is this much slower than usual reports its last seconds, with those waits.
+If every full worker did, a busy cluster would keep moving shards."""
 MOST_OVERHEAD = 4.0
 """Times the operations' own cost. What is beyond this would be spent with no shard at all."""
 _YARDSTICK = range(1000)
@@ -63,7 +66,8 @@ class LoadMeter:
         self._host_slowness += weight * (stretch - self._host_slowness)
         slowness = self.report.slowness + weight * (stretch * queueing - self.report.slowness)
         work_memory_s, pace_memory_s = WORK_MEMORY_S, PACE_MEMORY_S
-        if is_full := min(fullness, self._fullness) > FULL_SHARE:
+        is_full = min(fullness, self._fullness) > FULL_SHARE
+        if is_full and slowness > SLOWED_FACTOR * usual_slowness(view, self._cores):
             stretch *= queueing
             work_memory_s = pace_memory_s = FULL_MEMORY_S
         self._pace_samples += 1

@@ -19,15 +19,19 @@ REST_S = 120.0
 """Without work, a machine cannot tell how it would cope. So it is tried again after this long."""
 
 
+def usual_slowness(view: View, cores: int) -> float:
+    """Among the workers on other cores than these. Infinite if there are none."""
+    loads = [worker.load for worker in view.workers.values()]
+    return median([load.slowness for load in loads if load.pace_s and load.cores != cores] or [inf])
+
+
 class Starvation:
     def __init__(self) -> None:
         self._until = -inf
 
     def judge(self, view: View, own: LoadReport, is_full: bool, host_slowness: float) -> bool:
         """`host_slowness` is the part that stolen time causes, which shows under any load."""
-        loads, now = [worker.load for worker in view.workers.values()], monotonic_s()
-        others = [load.slowness for load in loads if load.pace_s and load.cores != own.cores]
-        bar = STARVED_FACTOR * median(others or [inf])
+        now, bar = monotonic_s(), STARVED_FACTOR * usual_slowness(view, own.cores)
         if now < self._until:
             if host_slowness > bar:
                 self._until = now + REST_S
