@@ -24,6 +24,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [holds-by-load](holds-by-load.md) | One measure of load for every batch, priorities, and where twelve machines' cores go |
 | [toward-five-thousand](toward-five-thousand.md) | Runs on twelve machines before and after the speed work of 0.6.0 |
 | [deterministic-simulation](deterministic-simulation.md) | The cluster core on a seeded clock, network and disk |
+| [zones](zones.md) | Racks and sites: why only standbys are placed by them |
 | [slow-links](slow-links.md) | A node that is alive behind a slow link, and why it falls silent |
 | [where-a-failover-goes](where-a-failover-goes.md) | Age, not SQLite, and what else delayed recovery |
 | [taking-over-inside-the-lease](taking-over-inside-the-lease.md) | Acting on a closed port without trusting it, and sharing a dead node's clients |

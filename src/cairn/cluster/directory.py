@@ -114,6 +114,7 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     """Its shards for which calls have waited long in the admission queue."""
     is_supervisor_silent: bool = False
     """Its node's ledger then answers nobody."""
+    zone: str = ""
 
 
 class Seat(msgspec.Struct, array_like=True, frozen=True):

@@ -77,6 +77,8 @@ class Roster(msgspec.Struct, frozen=True, omit_defaults=True):
     trust: Trust | None = None
     """None until the first removal: the cluster's authority is trusted."""
     revocation: Revocation | None = None
+    zones: dict[str, str] = {}
+    """By node, evicted ones included. See `deployment.zones`."""
 
     def find(self, name: str) -> NodeEntry | None:
         return next((node for node in self.nodes if node.name == name), None)

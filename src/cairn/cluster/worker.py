@@ -145,6 +145,7 @@ class Worker:
         self._roll_call = RollCall(self._start_early_calls)
         self._meter = LoadMeter()
         self._time = AgreedTime(identity.node)
+        self.zone = ""
         self.reaches_majority = False
         """Its supervisor's word, which its heartbeat passes on."""
         self.is_supervisor_silent = False
@@ -312,6 +313,7 @@ class Worker:
             is_settling=self._is_settling(),
             wall_ms=now_ms(),
             reaches_majority=self.reaches_majority,
+            zone=self.zone,
             is_link_slow=self._is_link_slow,
             is_supervisor_silent=self.is_supervisor_silent,
             is_unplanned=self._heartbeat.is_unplanned,

@@ -20,6 +20,7 @@ from cairn.cluster.deployment.repair import count_unaudited
 from cairn.cluster.deployment.reports import NodeReport, gather_reports
 from cairn.cluster.deployment.roster_edits import LOG_PATIENCE_S, POLL_S, edit_roster
 from cairn.cluster.deployment.total import present_budget
+from cairn.cluster.deployment.zones import require_survivable, with_zones
 from cairn.cluster.roster import NodeEntry, Revocation, Roster
 from cairn.move.cutover import Phase
 from cairn.move.pairing import stored_terms
@@ -49,7 +50,10 @@ UNFINISHED_EXPORT = "exporting"
 Progress = Callable[[str], None]
 
 
-async def add_node(access: Access, node: NodeEntry) -> None:
+async def add_node(
+    access: Access, node: NodeEntry, zone: str = "", accepts_zone_risk: bool = True
+) -> None:
+    """An evicted node that returns keeps its zone, whatever the layout is by then."""
     if node.is_storage and not access.charter.has_etcd:
         raise SetupError(
             "A server created with one storage node cannot gain another. "
@@ -66,15 +70,40 @@ async def add_node(access: Access, node: NodeEntry) -> None:
         if old.name == node.name or old.address() == node.address()
         if old.host != node.host or not _is_here(access.home, old.name)
     ]
-    await _edit(access, lambda nodes: [*nodes, node], revoked)
+
+    def edit(old: Roster) -> Roster:
+        new = with_zones(replace(old, nodes=[*old.nodes, node]), {node.name: zone} if zone else {})
+        if not accepts_zone_risk:
+            require_survivable(new, old)
+        return _revoking(access.home, new, revoked)
+
+    await edit_roster(access, edit)
 
 
-async def remove_nodes(access: Access, names: list[str], progress: Progress) -> None:
+async def set_zones(access: Access, zones: Mapping[str, str] | None, accepts_risk: bool) -> None:
+    """`zones` is by node. None takes every node out of its zone."""
+
+    def edit(old: Roster) -> Roster:
+        new = replace(old, zones={}) if zones is None else with_zones(old, zones)
+        if not accepts_risk:
+            require_survivable(new, old)
+        return new
+
+    await edit_roster(access, edit)
+
+
+async def remove_nodes(
+    access: Access, names: list[str], progress: Progress, accepts_zone_risk: bool = False
+) -> None:
     """Nodes leave the roster only when the others can do without their fragments."""
     await _catch_up(access)
     roster = access.charter.roster
     gone = {name: node for name in names if (node := roster.find_evicted(name))}
     nodes = [find_node(access, name) for name in names if name not in gone]
+    if not accepts_zone_risk:
+        require_survivable(
+            replace(roster, nodes=[n for n in roster.nodes if n not in nodes]), roster
+        )
     if any(node.name in names for node in roster.evicted):
         forget = partial(_without_evicted, frozenset(names))
         await edit_roster(access, lambda old: _revoking(access.home, forget(old), list(gone)))

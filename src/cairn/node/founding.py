@@ -2,7 +2,7 @@
 
 import secrets
 import shutil
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import tomli_w
@@ -13,6 +13,7 @@ from cairn.cluster.deployment.certificates import create_authority
 from cairn.cluster.deployment.home import Charter, Home, SetupError, write_whole
 from cairn.cluster.deployment.key_file import digest_key
 from cairn.cluster.deployment.roster_edits import check_roster
+from cairn.cluster.deployment.zones import require_survivable, with_zones
 from cairn.cluster.quantities import parse_size
 from cairn.cluster.roster import NodeEntry, Roster
 from cairn.node.etcd.binary import find_etcd
@@ -34,6 +35,8 @@ class Founding:
     nodes: list[NodeEntry]
     is_local: bool
     is_standby: bool
+    zones: dict[str, str] = field(default_factory=dict)
+    accepts_zone_risk: bool = False
 
 
 def found(home: Home, founding: Founding, settings: dict[str, Any]) -> Charter:
@@ -87,8 +90,10 @@ def parse_budget(text: str) -> int:
 def _charter(home: Home, founding: Founding) -> Charter:
     if not is_server_name(founding.server_name):
         raise SetupError(f"{founding.server_name!r} is not a server name, such as example.org.")
-    roster = Roster(1, founding.nodes)
+    roster = with_zones(Roster(1, founding.nodes), founding.zones)
     check_roster(roster)
+    if not founding.accepts_zone_risk:
+        require_survivable(roster)
     count = len(roster.storage())
     budget_bytes = founding.budget_bytes
     if budget_bytes is None:

@@ -69,6 +69,12 @@ async def serve(assignment: Assignment) -> None:
         access.supervisor_of,
         access.ledgers,
     )
+
+    def follow_zone() -> None:
+        worker.zone = access.charter.roster.zones.get(assignment.node, "")
+
+    follow_zone()
+    worker.on_view.append(follow_zone)
     server, tasks = Server(), Tasks()
     follower = Follower(worker, server, access)
     worker.start(server)

@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from cairn.cli import options
+from cairn.cli.zone_options import ZONE_LIST, accept_option, parse_zones
 from cairn.cluster.deployment.home import Home
 from cairn.cluster.roster import NodeEntry
 from cairn.node.founding import Founding, found, parse_budget
@@ -18,6 +19,8 @@ from cairn.node.settings_file import load_settings
     "--node", "storage", multiple=True, required=True, metavar="[NAME=]HOST", help="A storage node."
 )
 @click.option("--front", "fronts", multiple=True, metavar="[NAME=]HOST", help="A front-only node.")
+@click.option("--zone", "zones", multiple=True, metavar=ZONE_LIST, help="A rack or site.")
+@accept_option
 @options.engine_option
 @options.budget_option
 @options.shards_option
@@ -31,6 +34,8 @@ def command(
     server_name: str | None,
     storage: tuple[str, ...],
     fronts: tuple[str, ...],
+    zones: tuple[str, ...],
+    accepts_risk: bool,
     engine: str | None,
     budget: str | None,
     shards: int | None,
@@ -57,6 +62,8 @@ def command(
         nodes=nodes,
         is_local=False,
         is_standby=standby,
+        zones=parse_zones(zones),
+        accepts_zone_risk=accepts_risk,
     )
     found(home, founding, load_settings(home.settings_file, overrides) if overrides else {})
     click.echo(f"Created {home.path}. It holds the server's keys, so copy it privately.")

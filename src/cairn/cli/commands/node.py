@@ -13,6 +13,7 @@ from cairn.cli import options
 from cairn.cli.confirming import confirm_side_effect, yes_option
 from cairn.cli.connect import with_access
 from cairn.cli.progress import show_progress
+from cairn.cli.zone_options import ZONE_LIST, accept_option, parse_zones, zone_name
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.roster import NodeEntry, Roster
@@ -81,6 +82,20 @@ def resume(name: str, directory: Path) -> None:
     click.echo(f"{name} is no longer drained." if was_drained else f"{name} is not drained.")
 
 
+@command.command()
+@click.argument("lists", nargs=-1, metavar=f"[{ZONE_LIST}]...")
+@click.option("--clear", is_flag=True, help="Take every node out of its zone.")
+@accept_option
+@options.directory_option
+def zones(lists: tuple[str, ...], clear: bool, accepts_risk: bool, directory: Path) -> None:
+    """Say which nodes share a rack or site. Nodes that are not named stay where they are."""
+    if clear == bool(lists):
+        raise click.UsageError("Give either zones with their nodes, such as east=a,b, or --clear.")
+    wanted = None if clear else parse_zones(lists)
+    with_access(directory, lambda access: changes.set_zones(access, wanted, accepts_risk))
+    click.echo("The cluster has no zones." if clear else "cairn status now shows these zones.")
+
+
 export_option = click.option(
     "--export",
     type=click.Path(path_type=Path, file_okay=False),
@@ -97,6 +112,8 @@ wait_option = click.option(
 @command.command()
 @click.argument("node", metavar="[[NAME=]HOST]", required=False)
 @click.option("--front", is_flag=True, help="Add a node that holds no data.")
+@click.option("--zone", help="Its rack or site. A storage node needs one if the others have one.")
+@accept_option
 @options.directory_option
 @options.port_option
 @options.federation_port_option
@@ -107,6 +124,8 @@ wait_option = click.option(
 def add(
     node: str | None,
     front: bool,
+    zone: str | None,
+    accepts_risk: bool,
     directory: Path,
     port: int,
     federation_port: int,
@@ -118,6 +137,7 @@ def add(
     """Add a node. Under cairn up, give only a name, or nothing."""
     charter = Home.around(directory).read_charter()
     _check_export(export)
+    named = "" if zone is None else zone_name(zone)
     if charter.is_local:
         names = (f"node{number}" for number in itertools.count(len(charter.roster.nodes) + 1))
         taken = {each.name for each in charter.roster.startable()}
@@ -134,19 +154,23 @@ def add(
     else:
         if charter.has_etcd:
             _confirm_nodes(directory, yes, lambda nodes: [*nodes, entry])
-        with_access(directory, lambda access: changes.add_node(access, entry))
+        with_access(directory, lambda access: changes.add_node(access, entry, named, accepts_risk))
     _welcome(directory, name, export, wait)
 
 
 @command.command()
 @click.argument("names", nargs=-1, required=True)
 @options.directory_option
+@accept_option
 @yes_option
-def remove(names: tuple[str, ...], directory: Path, yes: bool) -> None:
+def remove(names: tuple[str, ...], directory: Path, accepts_risk: bool, yes: bool) -> None:
     """Move nodes' data to the others, then drop them. They may be dead."""
     _confirm_nodes(directory, yes, lambda nodes: [n for n in nodes if n.name not in names])
     with show_progress() as progress:
-        with_access(directory, lambda access: changes.remove_nodes(access, list(names), progress))
+        with_access(
+            directory,
+            lambda access: changes.remove_nodes(access, list(names), progress, accepts_risk),
+        )
     click.echo(f"Removed {', '.join(names)}. The cluster no longer needs the data there.")
     for left in (NodeDirectory(Home.around(directory), name) for name in names):
         if os.path.exists(left.log) or kept_copies(left):

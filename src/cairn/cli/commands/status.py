@@ -24,6 +24,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.strangers import find_estranged
+from cairn.cluster.deployment.zones import storage_by_zone
 from cairn.cluster.directory import View
 from cairn.cluster.roster import NodeEntry
 from cairn.monitoring.disk_room import disk_room_warnings
@@ -82,6 +83,10 @@ async def _status(access: Access) -> dict[str, Any]:
         "server_name": charter.server_name,
         "engine": charter.engine,
         "can_lose": health.spare_nodes(),
+        "zones": [
+            {"name": zone, "nodes": names, "can_lose": zone in health.spare_zones()}
+            for zone, names in storage_by_zone(health.roster).items()
+        ],
         "disk_bytes": sum(node["disk_bytes"] for node in nodes),
         "budget_bytes": budget_bytes,
         "problems": _problems(health, nodes),
@@ -188,6 +193,7 @@ def _node(home: Home, health: Health, node: NodeEntry) -> dict[str, Any]:
         "pid": report.pid if report else directory.run.holder(),
         "dir": report.directory if report else str(directory.path),
         "role": node.role,
+        "zone": health.roster.zones.get(node.name),
         "drain": (report and report.drain_state) or None,
         "host": node.host,
         "port": node.port,
@@ -209,6 +215,8 @@ def _show(status: dict[str, Any]) -> None:
     console.print(f"{status['server_name']} is {verdict}.", style=f"bold {style}")
     used, budget = status["disk_bytes"], status["budget_bytes"]
     console.print(f"Storage nodes that it can lose: {status['can_lose']}")
+    if zones := status["zones"]:
+        console.print(f"Zones that it can lose: {_describe_zones(zones)}", soft_wrap=True)
     console.print(f"Disk: {format_size(used)} of {format_size(budget)} ({used / budget:.0%})")
     console.print(f"History: {_describe_history(status['history'])}")
     if (backup := status["backup"]) and backup["has_saved"]:
@@ -219,10 +227,18 @@ def _show(status: dict[str, Any]) -> None:
     for node in status["nodes"]:
         cells = [str(node[key]) for key in ("name", "role", "host", "log", "shards")]
         cells[1] += f", {node['drain']}" if node["drain"] else ""
+        cells[2] += f" in {node['zone']}" if node["zone"] else ""
         table.add_row(*cells, format_size(node["disk_bytes"]), style=None if node["up"] else "red")
     console.print(table)
     if notes := [*status["problems"], *status["warnings"]]:
         console.print("", *notes, sep="\n", soft_wrap=True)
+
+
+def _describe_zones(zones: list[dict[str, Any]]) -> str:
+    needed = [zone["name"] for zone in zones if not zone["can_lose"]]
+    if len(needed) == len(zones):
+        return "none"
+    return f"any one but {' or '.join(needed)}" if needed else "any one"
 
 
 def _describe_history(history: dict[str, Any] | None) -> str:

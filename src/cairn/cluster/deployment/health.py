@@ -19,6 +19,7 @@ from cairn.cluster.deployment.reports import (
     read_absences,
     recorded_disks,
 )
+from cairn.cluster.deployment.zones import storage_by_zone
 from cairn.cluster.directory import VIEW_SPAN, View, parse_view
 from cairn.cluster.ownership.placement import is_resizing
 from cairn.cluster.roster import NodeEntry, Roster
@@ -221,6 +222,14 @@ class Health:
         in_vault = spares(len(self.roster.staying())) - len(self.absent())
         is_known = self.unrepaired == 0 and not (self.unreadable or self._is_renewing_keys())
         return max(0, min(in_log, in_vault)) if is_known else 0
+
+    def spare_zones(self) -> list[str]:
+        """Those that have a storage node up, and any one of which can fail now."""
+        return [
+            zone
+            for zone, names in storage_by_zone(self.roster).items()
+            if 0 < sum(self.reports[name] is not None for name in names) <= self.spare_nodes()
+        ]
 
     def repair_obstacles(self) -> list[str]:
         """Empty only if the shards were counted, and none lacks a fragment that it could have."""

@@ -26,6 +26,8 @@ async def edit_roster(access: Access, edit: Callable[[Roster], Roster]) -> None:
         if (old.nodes, old.evicted) != (first.nodes, first.evicted):
             raise SetupError("Someone else changed the nodes at the same moment. Run this again.")
         new = _without_returned(replace(edit(old), version=old.version + 1))
+        known = {node.name for node in new.startable()}
+        new = replace(new, zones={name: zone for name, zone in new.zones.items() if name in known})
         check_roster(new)
         change = Change([(ROSTER_KEY, stored)], [(ROSTER_KEY, encode(new))])
         if await commit_for_certain(access.log, change):

@@ -168,7 +168,7 @@ class Heartbeat:
         for worker in view.workers.values():
             self.work |= {i: work for i, work in worker.load.work.items() if i in worker.serving}
         wishes = [
-            (w.name, w.is_draining, w.warm, seniority(w), w.is_settling, list(w.serving))
+            (w.name, w.zone, w.is_draining, w.warm, seniority(w), w.is_settling, list(w.serving))
             for w in view.workers.values()
         ]
         # One worker balances, as each has slightly different figures. One that has just joined

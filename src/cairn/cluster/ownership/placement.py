@@ -123,13 +123,18 @@ def _promote(index: int, seat: Seat, workers: Mapping[str, WorkerInfo]) -> Seat:
 def _choose_standbys(
     seats: list[Seat], staying: list[str], workers: Mapping[str, WorkerInfo]
 ) -> None:
-    """Spread each owner's standbys, so that no one worker inherits all of its shards."""
+    """Spread each owner's standbys, so that no one worker inherits all of its shards.
+
+    They go to another zone if there is one, so that a shard keeps a copy when a zone is lost.
+    """
     load = Counter(seat.standby for seat in seats)
     pairs = Counter((seat.owner, seat.standby) for seat in seats)
     for index, seat in enumerate(seats):
         others = [name for name in staying if workers[name].node != workers[seat.owner].node]
         if seat.is_moving or not others:
             continue
+        zone = workers[seat.owner].zone
+        others = [name for name in others if workers[name].zone != zone] or others
         best = min(others, key=lambda name: (load[name] + pairs[seat.owner, name], load[name]))
         if seat.standby not in others or load[seat.standby] > load[best] + 2:
             seats[index] = Seat(seat.owner, best)
