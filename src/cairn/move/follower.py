@@ -48,7 +48,7 @@ class Follower:
         self._partner = old_partner(access)
         self._connected_at = 0.0
         self._samples: deque[tuple[float, int]] = deque(maxlen=RATE_SAMPLES)
-        self._watch = Watch(lambda: worker.log, lambda: worker.cluster.view, worker.beat)
+        self._watch = Watch(lambda: worker.log, worker.cluster, worker.beat)
         self._tasks = Tasks()
         server.provide(inspection.Inspector(worker), *inspection.OFFERED)
         server.provide(self, report_progress, prove_shard)

@@ -7,13 +7,13 @@ from dataclasses import dataclass
 import msgspec
 
 from cairn.cluster import directory
+from cairn.cluster.client import Cluster
 from cairn.cluster.directory import (
     ARRIVAL_KEY,
     DEPARTURE_KEY,
     SEAL_KEY,
     Head,
     Tenure,
-    View,
 )
 from cairn.move.cutover import Arrival, Departure, Phase, Sighting, State, Swap
 from cairn.runtime.clock import monotonic_s
@@ -109,14 +109,16 @@ class Watch:
     def __init__(
         self,
         log: Callable[[], Log],
-        view: Callable[[], View],
+        cluster: Cluster,
         on_change: Callable[[], Awaitable[None]],
     ) -> None:
         self.standing = Standing()
         self.since = monotonic_s()
         """When this process first saw the present standing."""
         self._log = log
-        self._view = view
+        self._cluster = cluster
+        self._has_news = asyncio.Event()
+        cluster.on_view.append(self._compare_view)
         self._on_change = on_change
         self._values: list[bytes | None] = [None, None]
         self._is_handled = False
@@ -130,12 +132,23 @@ class Watch:
         return self.standing.phase in (Phase.READYING, Phase.SEALED)
 
     async def step(self) -> None:
-        view, began_s = self._view(), monotonic_s()
-        if self.is_hurried or [view.departure, view.arrival] != self._values:
+        began_s = monotonic_s()
+        if self.is_hurried or self._differs_from_view():
             await self.refresh()
         elif not self._is_handled:
             await self._handle()
         await (rest_after_poll(began_s) if self.is_hurried else asyncio.sleep(CALM_POLL_S))
+        if self._is_handled and not (self.is_hurried or self._differs_from_view()):
+            self._has_news.clear()
+            await self._has_news.wait()
+
+    def _differs_from_view(self) -> bool:
+        view = self._cluster.view
+        return [view.departure, view.arrival] != self._values
+
+    def _compare_view(self) -> None:
+        if self._differs_from_view():
+            self._has_news.set()
 
     async def refresh(self) -> None:
         async with self._reading:
@@ -143,6 +156,7 @@ class Watch:
             if values != self._values:
                 self._values, self.standing = values, Standing.parse(*values)
                 self.since, self._is_handled = monotonic_s(), False
+                self._has_news.set()
             if not self._is_handled:
                 await self._handle()
 

@@ -88,7 +88,7 @@ class Usher:
         """Start the front's services if, and when, this cluster is the one that signs."""
         self._front = front
         self._target.front = front
-        self._watch = Watch(lambda: self._access.log, lambda: front.cluster.view, self._adapt)
+        self._watch = Watch(lambda: self._access.log, front.cluster, self._adapt)
         if self.stage is not Stage.RETIRED:
             self.tasks.repeat(self._watch.step, HURRIED_POLL_S)
             self.tasks.repeat(self._enquire, ENQUIRY_INTERVAL_S)

@@ -14,11 +14,14 @@ from typing import IO, Protocol
 
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
+from cairn.runtime.tasks import aligned_rest_s
 from cairn.storage.files import memory_file
 
 logger = logging.getLogger(__name__)
 
 POLL_S = 0.03
+OPEN_OUTPUT_POLL_S = 1.0
+"""A child's output closes when the child ends, unless another process has inherited the pipe."""
 RESTARTS = Backoff(0.1, 5.0)
 SETTLED_S = 10.0
 """A child that lived this long is restarted without delay."""
@@ -73,6 +76,7 @@ class Child:
         self.is_serving = False
         self._on_line = on_line
         self._process: Process | None = None
+        self._output_closed = asyncio.Event()
         self._is_wanted = True
 
     @property
@@ -83,7 +87,8 @@ class Child:
         """Start the program now, unless it has been. The task ends with its exit code."""
         program = self.program
         self._process = process = started or spawn(program)
-        _read_lines(process.stdout, self._note_serving)
+        self._output_closed = asyncio.Event()
+        _read_lines(process.stdout, self._note_serving, self._output_closed.set)
         _read_lines(process.stderr, lambda line: self._on_line(program.name, line))
         return asyncio.create_task(self._outlive(process))
 
@@ -121,13 +126,22 @@ class Child:
 
     async def _exit(self) -> None:
         while self.is_running:
-            await asyncio.sleep(POLL_S)
+            if self._output_closed.is_set():
+                await asyncio.sleep(POLL_S)
+                continue
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(aligned_rest_s(OPEN_OUTPUT_POLL_S)):
+                    await self._output_closed.wait()
 
     def _note_serving(self, _line: bytes) -> None:
         self.is_serving = self.is_running
 
 
-def _read_lines(pipe: IO[bytes] | None, on_line: Callable[[bytes], None]) -> None:
+def _read_lines(
+    pipe: IO[bytes] | None,
+    on_line: Callable[[bytes], None],
+    on_end: Callable[[], None] = lambda: None,
+) -> None:
     if pipe is None:
         raise ValueError("The stream was not piped")
     loop = asyncio.get_running_loop()
@@ -143,6 +157,7 @@ def _read_lines(pipe: IO[bytes] | None, on_line: Callable[[bytes], None]) -> Non
         if not data:
             loop.remove_reader(pipe.fileno())
             pipe.close()
+            on_end()
         for line in filter(None, lines):
             on_line(line)
 

@@ -39,7 +39,7 @@ logger = logging.getLogger(__name__)
 P = ParamSpec("P")
 R = TypeVar("R")
 
-STEP_INTERVAL_S = 0.3
+STEP_INTERVAL_S = 0.25
 
 
 class Revoker:

@@ -6,14 +6,18 @@ When even the margin is being used up, caches give back what they hold, and then
 refused.
 """
 
+import re
 import resource
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import AMPLE_BYTES, CLASSES, KIB, MIB, MemoryClass
 
 INTERVAL_S = 0.25
+PLENTY_BYTES, PLENTY_REST_S = 4096 * MIB, 0.9
+"""With so much spare, looks are a second apart: a node cannot use it up in that time."""
 MARGIN_BYTES = 64 * MIB
 """Left for what no class counts, such as a reply that is being put together."""
 GROWTH_SHARE = 1 / 4
@@ -33,10 +37,13 @@ class Fitter:
         self._shed_below = MARGIN_BYTES
         """The allocator keeps what caches drop and uses it again, so a shortage that gets no worse
         is no reason to drop more."""
+        self._rest_until = 0.0
 
     async def fit_classes(self) -> None:
-        if (spare := min(_spare_bytes(), default=None)) is None:
+        if monotonic_s() < self._rest_until or (spare := min(_spare_bytes(), default=None)) is None:
             return
+        if spare > PLENTY_BYTES:
+            self._rest_until = monotonic_s() + PLENTY_REST_S
         must_shed = spare < self._shed_below
         next_line = min(MARGIN_BYTES, spare - SHEDDING_STEP_BYTES)
         self._shed_below = next_line if must_shed else max(self._shed_below, next_line)
@@ -69,7 +76,7 @@ def total_bytes() -> int | None:
     """All that this process and its children may have together, if that can be read."""
     totals = []
     with suppress(OSError, ValueError, KeyError):
-        totals.append(_numbers(PROC / "meminfo")["MemTotal"] * KIB)
+        totals.append(_sum_of(PROC / "meminfo", "MemTotal") * KIB)
     for group in _own_groups():
         with suppress(OSError, ValueError):
             totals.append(int((group / "memory.max").read_text()))
@@ -79,16 +86,15 @@ def total_bytes() -> int | None:
 def _spare_bytes() -> Iterator[int]:
     """Under each limit that can be read: the machine's, the process's, and its control groups'."""
     with suppress(OSError, ValueError, KeyError):
-        yield _numbers(PROC / "meminfo")["MemAvailable"] * KIB
+        yield _sum_of(PROC / "meminfo", "MemAvailable") * KIB
     for kind, field in ((resource.RLIMIT_DATA, "VmData"), (resource.RLIMIT_AS, "VmSize")):
         if (limit := resource.getrlimit(kind)[0]) != resource.RLIM_INFINITY:
             with suppress(OSError, ValueError, KeyError):
-                yield limit - _numbers(PROC / "self/status")[field] * KIB
+                yield limit - _sum_of(PROC / "self/status", field) * KIB
     for group in _own_groups():
         with suppress(OSError, ValueError, KeyError):  # No limit is written as "max".
             limit = int((group / "memory.max").read_text())
-            used = _numbers(group / "memory.stat")
-            yield limit - used["anon"] - used["shmem"]
+            yield limit - _sum_of(group / "memory.stat", "anon", "shmem")
 
 
 def _own_groups() -> list[Path]:
@@ -100,6 +106,10 @@ def _own_groups() -> list[Path]:
     return []
 
 
-def _numbers(path: Path) -> dict[str, int]:
-    rows = (line.split() for line in path.read_text().splitlines())
-    return {row[0].rstrip(":"): int(row[1]) for row in rows if row[1:] and row[1].isdigit()}
+def _sum_of(path: Path, *fields: str) -> int:
+    """Of the numbers on the lines that begin with these names."""
+    pattern = rf"^(?:{'|'.join(fields)}):?\s+(\d+)".encode()
+    numbers = re.findall(pattern, path.read_bytes(), re.MULTILINE)
+    if len(numbers) != len(fields):
+        raise KeyError(fields)
+    return sum(map(int, numbers))

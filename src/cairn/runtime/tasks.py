@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
+from weakref import WeakKeyDictionary
 
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.abandonment import unguarded
@@ -12,6 +13,26 @@ from cairn.runtime.errors import Explained, Unavailable
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+
+GRIDS_S = (1.0, 0.5, 0.25)
+EARLY_WAKE_S = 0.005
+"""A timer may fire this much before its time."""
+_origins: WeakKeyDictionary[asyncio.AbstractEventLoop, float] = WeakKeyDictionary()
+
+
+def aligned_rest_s(interval_s: float) -> float:
+    """Shorten a rest, by half at most, to end together with the process's other periodic rests.
+
+    Waking costs more than most periodic steps do, and steps that run together can share calls.
+    Only multiples of a quarter of a second are aligned. Each process has its own phase.
+    """
+    grid_s = next((each for each in GRIDS_S if interval_s % each == 0), None)
+    if not (interval_s and grid_s):
+        return interval_s
+    loop = asyncio.get_running_loop()
+    now = loop.time()
+    past_s = (now - _origins.setdefault(loop, now) + EARLY_WAKE_S) % grid_s - EARLY_WAKE_S
+    return max(interval_s - past_s, interval_s / 2)
 
 
 class Tasks:
@@ -25,7 +46,7 @@ class Tasks:
         return task
 
     def repeat(self, step: Callable[[], Awaitable[object]], interval_s: float) -> None:
-        """Run `step` for ever, resting `interval_s` after each run, whether or not it failed."""
+        """Run `step` for ever, resting up to `interval_s` after each run, even a failed one."""
 
         async def run() -> None:
             while True:
@@ -33,7 +54,7 @@ class Tasks:
                     await step()
                 except Exception as error:
                     _report(error)
-                await asyncio.sleep(interval_s)
+                await asyncio.sleep(aligned_rest_s(interval_s))
 
         self.spawn(run())
 

@@ -105,6 +105,7 @@ class Home:
         self.farewell_file = self.secrets / "moved.json"
         self.synapse_file = self.secrets / "synapse.json"
         self.nodes = self.path / "nodes"
+        self._last_parsed: tuple[bytes, Charter] | None = None
 
     @classmethod
     def around(cls, path: Path) -> "Home":
@@ -124,7 +125,13 @@ class Home:
             raise
 
     def _read_charter(self, path: Path) -> Charter:
-        text = path.read_bytes()
+        """Every process reads the file twice a second, and it seldom changes."""
+        text, last = path.read_bytes(), self._last_parsed
+        if last is None or last[0] != text:
+            last = self._last_parsed = text, self._parse_charter(path, text)
+        return last[1]
+
+    def _parse_charter(self, path: Path, text: bytes) -> Charter:
         try:
             stamp = msgspec.json.decode(text, type=_Stamp)
             if not OLDEST_FORMAT <= stamp.format <= FORMAT_VERSION:
