@@ -4,13 +4,14 @@ import asyncio
 
 import pytest
 
+from cairn.cluster.commit import proxy
 from cairn.cluster.commit.proxy import ProxyRoute, serve_as_commit_proxy
 from cairn.cluster.directory import View, WorkerInfo
 from cairn.net.rpc.peers import Dialer, Server
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, read_key, single
 from cairn.storage.logs.embedded import EmbeddedLog
-from cairn.storage.logs.grouping import GroupRead
+from cairn.storage.logs.grouping import GroupCommit, GroupRead
 
 
 class Gated:
@@ -74,3 +75,23 @@ async def test_callers_share_a_read_but_never_one_that_began_before_them(log):
     assert await early == [[]]
     assert await late == [[[(b"seal", b"on")]]] * 20
     assert slow.reads == 2
+
+
+async def test_heartbeats_share_one_read_and_a_slow_read_costs_no_renewal(log, monkeypatch):
+    reads = Gated(log)
+    groups, spans = (GroupCommit(log), GroupRead(reads)), [single(b"w0"), single(b"w1")]
+
+    def beat(key, value):
+        return proxy.commit_and_read.function(groups, [Change(put=[(key, value)])], spans)
+
+    reads.gate.set()
+    monkeypatch.setattr(proxy, "READ_BY_S", 60)
+    both = await asyncio.gather(beat(b"w0", b"1"), beat(b"w1", b"1"))
+    assert both == [([True], [[(b"w0", b"1")], [(b"w1", b"1")]])] * 2
+    assert reads.reads == 1
+
+    reads.gate.clear()
+    monkeypatch.undo()
+    assert await beat(b"w0", b"2") == ([True], None)
+    reads.gate.set()
+    assert await groups[1].read(spans[:1]) == [[(b"w0", b"2")]]

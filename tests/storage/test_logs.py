@@ -16,6 +16,7 @@ from cairn.net.rpc.peers import Dialer, Server
 from cairn.node.etcd.binary import find_etcd
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, Change, Span, read_key
+from cairn.storage.logs import etcd
 from cairn.storage.logs.embedded import EmbeddedLog
 from cairn.storage.logs.etcd import REQUIRED_FLAGS, EtcdLog
 from cairn.storage.logs.etcd_requests import OPEN_KEY
@@ -223,3 +224,24 @@ async def test_a_node_knows_that_it_leads_even_while_it_avoids_its_member(tmp_pa
         await eventually(lambda: sum(log.is_led_here() for log in logs) == 1)
         for log in logs:
             await log.close()
+
+
+async def test_an_idle_process_stops_watching_and_its_next_call_avoids_a_dead_member(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(etcd, "IDLE_AFTER_S", 0)
+    with etcd_members(tmp_path, 3) as (members, tls):
+        first, *others = members
+        log = EtcdLog(lambda: list(members), tls, ALLOWANCE)
+        await until_answered(lambda: read_key(log, b"ready"))
+        await eventually(lambda: not log._choice_is_fresh.is_set())
+        members[first].kill()
+        members[first].wait()
+        survivors = EtcdLog(others.copy, tls, ALLOWANCE)
+        await until_answered(lambda: read_key(survivors, b"ready"))
+
+        monkeypatch.setattr(etcd, "STATUS_TIMEOUT_S", 30)
+        await log._prepare()
+        assert log._current in others
+        await log.close()
+        await survivors.close()

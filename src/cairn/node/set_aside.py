@@ -27,7 +27,7 @@ from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.shared_work import SharedWork
 from cairn.storage.files import sync_directory
-from cairn.storage.log import Change, Log, read_key
+from cairn.storage.log import Change, Log, read_key, single
 
 logger = logging.getLogger(__name__)
 
@@ -58,6 +58,7 @@ class Keeper:
             self._known = _decode(directory.declared_lost.read_bytes())
         self._had_ledger = any(directory.ledger.glob("*"))
         self._asked_at: tuple[float, float] | None = None
+        self._heeded_row: bytes | None = None
         self._asking: SharedWork[None] = SharedWork()
         self._heeding = asyncio.Lock()
 
@@ -69,10 +70,16 @@ class Keeper:
         if not self._is_fresh():
             await self._asking.run(None, self.read_declarations)
 
+    async def look_for_declaration(self) -> None:
+        """Cheap, and may miss a new declaration. So it permits no erasing."""
+        (rows,) = await self._access.log.glance([single(DECLARATIONS_KEY)])
+        if rows and rows[0][1] != self._heeded_row:
+            await self.before_erasing()
+
     async def read_declarations(self) -> None:
         began = _now()
-        await self.heed(await read_key(self._access.log, DECLARATIONS_KEY))
-        self._asked_at = began
+        await self.heed(row := await read_key(self._access.log, DECLARATIONS_KEY))
+        self._asked_at, self._heeded_row = began, row
 
     async def heed(self, row: bytes | None) -> None:
         """Set the data aside if the log's row has a new declaration about this node."""

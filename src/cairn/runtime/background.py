@@ -37,6 +37,15 @@ class BackgroundQueue:
         self._free_since = self._looked_at = 0.0
         self._quiet_turns = 0
         self._owed_s = 0.0
+        self._deferring_until = 0.0
+
+    @property
+    def is_deferring(self) -> bool:
+        return monotonic_s() < self._deferring_until
+
+    def defer_for(self, seconds: float) -> None:
+        """Take only the shortest slices of a full loop for so long, however much is owed."""
+        self._deferring_until = monotonic_s() + seconds
 
     def join(self, turn: Turn) -> None:
         self._waiting.append(turn)
@@ -72,7 +81,8 @@ class BackgroundQueue:
         if earned_s >= LONGEST_SLICE_S or self._quiet_turns >= QUIET_TURNS:
             self._owed_s += earned_s
             is_overdue = earned_s >= LONGEST_SLICE_S and self._owed_s > MAX_OWED_S
-            self._run_slice(now, LONGEST_SLICE_S if is_overdue else SHORTEST_SLICE_S)
+            is_long = is_overdue and not self.is_deferring
+            self._run_slice(now, LONGEST_SLICE_S if is_long else SHORTEST_SLICE_S)
         else:
             self._looked_at = now
             loop.call_soon(self._look)

@@ -7,6 +7,7 @@ a while. It gives up soon enough for the next heartbeat to renew the lease in ti
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from typing import TypeVar
 
 from cairn.cluster.directory import View
@@ -22,6 +23,8 @@ T = TypeVar("T")
 
 PATIENCE_S = 0.7
 AVOID_S = 10.0
+READ_BY_S = 0.15
+"""From the start of a call. A later read is left out, so that it cannot cost a lease."""
 
 
 @remote("cluster.commit_in_group")
@@ -29,9 +32,18 @@ async def commit_in_group(groups: GroupCommit, changes: Sequence[Change]) -> lis
     return await groups.commit(changes)
 
 
-@remote("cluster.commit_with_others")
-async def commit_with_others(groups: GroupCommit, changes: Sequence[Change]) -> list[bool]:
-    return await groups.commit_with_others(changes)
+@remote("cluster.commit_and_read")
+async def commit_and_read(
+    groups: tuple[GroupCommit, GroupRead], changes: Sequence[Change], spans: Sequence[Span]
+) -> tuple[list[bool], list[list[Row]] | None]:
+    """For heartbeats. Those that share a commit also share the read that follows it."""
+    (commits, reads), deadline = groups, monotonic_s() + READ_BY_S
+    applied = await commits.commit_with_others(changes)
+    if (left_s := deadline - monotonic_s()) > 0:
+        with suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(left_s):
+                return applied, await reads.read(spans)
+    return applied, None
 
 
 @remote("cluster.read_in_group")
@@ -40,8 +52,10 @@ async def read_in_group(groups: GroupRead, spans: Sequence[Span]) -> list[list[R
 
 
 def serve_as_commit_proxy(server: Server, log: Log) -> None:
-    server.provide(GroupCommit(log), commit_in_group, commit_with_others)
-    server.provide(GroupRead(log), read_in_group)
+    commits, reads = GroupCommit(log), GroupRead(log)
+    server.provide(commits, commit_in_group)
+    server.provide(reads, read_in_group)
+    server.provide((commits, reads), commit_and_read)
 
 
 class ProxyRoute:
@@ -63,11 +77,18 @@ class ProxyRoute:
         nodes = [worker.node for worker in view.workers.values() if worker.is_beside_leader]
         self._address = self._address_of(nodes[0]) if len(set(nodes)) == 1 else ""
 
-    async def commit(self, changes: Sequence[Change], can_wait: bool = False) -> list[bool]:
+    async def commit(self, changes: Sequence[Change]) -> list[bool]:
         if not self.is_open:
             return await self._log.commit(changes)
-        call = commit_with_others if can_wait else commit_in_group
-        return await self._answer(self._dialer.call(self._address, call, changes))
+        return await self._answer(self._dialer.call(self._address, commit_in_group, changes))
+
+    async def commit_and_read(
+        self, changes: Sequence[Change], spans: Sequence[Span]
+    ) -> tuple[list[bool], list[list[Row]] | None]:
+        """Waits a moment for other workers. The rows are from after the commit, if they came."""
+        if not self.is_open:
+            return await self._log.commit(changes), None
+        return await self._answer(self._dialer.call(self._address, commit_and_read, changes, spans))
 
     async def read(self, spans: Sequence[Span]) -> list[list[Row]]:
         if not self.is_open:

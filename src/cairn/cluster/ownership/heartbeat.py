@@ -7,6 +7,7 @@ overlap, given only that monotonic clocks run at about the same rate. No heartbe
 a late copy could hide the one after it.
 """
 
+import asyncio
 import logging
 import math
 import secrets
@@ -21,8 +22,10 @@ from cairn.cluster.commit.proxy import ProxyRoute
 from cairn.cluster.directory import Seat, View, WorkerInfo
 from cairn.cluster.ownership.failure_detector import FailureDetector
 from cairn.cluster.ownership.placement import handovers_in, replan, seniority
+from cairn.runtime.background import background_queue
 from cairn.runtime.clock import elapsed_s
-from cairn.storage.log import Change, Log, single
+from cairn.storage.engine import Row
+from cairn.storage.log import Change, Log, Span, single
 
 logger = logging.getLogger(__name__)
 
@@ -77,9 +80,10 @@ class Heartbeat:
 
     async def beat(self, describe: Callable[[str, int], WorkerInfo], can_wait: bool) -> View:
         """Say that we are alive, do our part in running the cluster, and return its state."""
-        if self.is_member:
-            await self._renew(describe, [self.guard()], [], can_wait)
-        view, stored = await self._look()
+        found = (
+            await self._renew(describe, [self.guard()], [], can_wait) if self.is_member else None
+        )
+        view, stored = await self._look(found)
         if not self.is_member:
             if (holder := stored.get(self.guard()[0])) is None:
                 await self._join(describe)
@@ -116,24 +120,35 @@ class Heartbeat:
         expect: list[tuple[bytes, bytes | None]],
         put: list[tuple[bytes, bytes]],
         can_wait: bool = False,
-    ) -> None:
+    ) -> list[list[Row]] | None:
+        """Gives the rows for the next look, if the commit proxy sent them along."""
         self._beats += 1
         info, sent = describe(self.incarnation, self._beats), elapsed_s()
         beat = (directory.worker_key(self._name), directory.encode(info))
-        if (await self._proxy.commit([Change(expect, [beat, *put])], can_wait))[0]:
+        changes = [Change(expect, [beat, *put])]
+        if can_wait:
+            applied, found = await self._proxy.commit_and_read(changes, self._spans())
+        else:
+            applied, found = await self._proxy.commit(changes), None
+        if applied[0]:
             self.is_member, self.lease_end = True, sent + info.timeout_s * LEASE_SHARE
         elif self.is_member:
             logger.warning("Worker %s was declared dead, and is rejoining", self._name)
             self.is_member, self.lease_end, self._has_applied = False, 0.0, False
             self._on_removed()
+        return found
 
-    async def _look(self) -> tuple[View, dict[bytes, bytes]]:
+    def _spans(self) -> list[Span]:
+        return [directory.VIEW_SPAN, single(self.guard()[0])]
+
+    async def _look(self, found: list[list[Row]] | None = None) -> tuple[View, dict[bytes, bytes]]:
         """The view, and the rows that it was made from, with our incarnation's."""
-        rows, holder = await self._proxy.read([directory.VIEW_SPAN, single(self.guard()[0])])
+        rows, holder = found or await self._proxy.read(self._spans())
         view, expelled = directory.parse_view(rows), directory.expelled_in(rows)
         self.detector.note([*view.workers.values(), *expelled])
         if self._names - view.workers.keys():
             self._lost_at = elapsed_s()
+            background_queue(asyncio.get_running_loop()).defer_for(AFTERMATH_S)
         self._names = set(view.workers)
         return view, dict([*rows, *holder])
 

@@ -1,12 +1,14 @@
 """The calls with which a supervisor runs its own member of etcd."""
 
 from collections.abc import Callable, Sequence
+from math import inf
 from typing import Any
 
 import grpc
 from aetcd import rpc
 
 from cairn.node.etcd.seats import Add, Readdress, Remove, Seat, Step
+from cairn.runtime.clock import elapsed_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, Span
 from cairn.storage.logs.etcd_channel import EtcdChannel, EtcdTls
@@ -16,6 +18,8 @@ CALL_TIMEOUT_S = 3.0
 QUICK_TIMEOUT_S = 0.7
 DEFRAGMENT_TIMEOUT_S = 120.0
 LONGEST_BACKOFF_MS = 100
+RECENT_S = 1.2
+"""A little longer than the rest between two probes of the pulse."""
 _SCHEME = "https://"
 
 
@@ -25,13 +29,26 @@ class Control:
     def __init__(self, address: str, own: Callable[[], EtcdTls]) -> None:
         self._channel = EtcdChannel(address, own, LONGEST_BACKOFF_MS)
         self.is_defragmenting = False
+        self.up_to_date_at = -inf
+        """When the last successful `read` began."""
+        self._status: Any = None
+        self._status_at = -inf
 
     async def status(self, timeout_s: float = QUICK_TIMEOUT_S) -> Any:
-        return await _call(self._channel.stubs.maintenance.Status, rpc.StatusRequest(), timeout_s)
+        began = elapsed_s()
+        status = await _call(self._channel.stubs.maintenance.Status, rpc.StatusRequest(), timeout_s)
+        self._status, self._status_at = status, began
+        return status
+
+    async def recent_status(self) -> Any:
+        """For deciding whether periodic work is due. It may be a second old."""
+        return self._status if elapsed_s() < self._status_at + RECENT_S else await self.status()
 
     async def read(self, key: bytes) -> bytes | None:
         """Succeeds only if there is a quorum, and this member has all that it has committed."""
+        began = elapsed_s()
         reply = await _call(self._channel.stubs.keys.Range, rpc.RangeRequest(key=key))
+        self.up_to_date_at = began
         return next((row.value for row in reply.kvs), None)
 
     async def read_spans(self, spans: Sequence[Span], revision: int) -> Any:

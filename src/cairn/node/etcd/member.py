@@ -39,7 +39,7 @@ from cairn.node.ledger_process import LedgerProcess
 from cairn.node.set_aside import Keeper
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
-from cairn.runtime.tasks import Tasks
+from cairn.runtime.tasks import Tasks, aligned_rest_s
 from cairn.storage.log import Change
 from cairn.storage.logs.etcd import is_leader
 from cairn.storage.logs.etcd_requests import OPEN_KEY
@@ -49,6 +49,7 @@ logger = logging.getLogger(__name__)
 RETRY_S = 0.2
 UPKEEP_INTERVAL_S = 1.0
 ELECTION_PATIENCE_S = 10.0
+COPY_INTERVAL_S = 0.25
 LEADERLESS_ROUNDS = 2
 FOUNDER_PATIENCE_S = 3.0
 """After a node was last heard to be founding. On starved cores it may miss a round."""
@@ -264,8 +265,9 @@ class Member:
             self._pulse.reset()
             self._joining.note_success()
             self._say("voting")
-            while await self._process.outlasts(RETRY_S):
-                await self._keep_copy()
+            while await self._process.outlasts(aligned_rest_s(COPY_INTERVAL_S)):
+                if await self._copy.needs_care():
+                    await self._keep_copy()
             self._say("stopped")
         except _FAILURES as reason:
             if self._phase is Phase.LEARNING:
@@ -389,7 +391,7 @@ class Member:
     async def _audit(self) -> None:
         if self._is_seated:
             await self._auditor.require_sound()
-            await self._keeper.before_erasing()  # So that the status names a node that came back.
+            await self._keeper.look_for_declaration()  # The status names a node that came back.
 
     def _step_aside(self, reason: str) -> None:
         if self._is_seated:

@@ -31,6 +31,7 @@ class OwnCopy:
         self._access = access
         self._process = process
         self._data = process.data
+        self._database = process.data / "member/snap/db"
         self._on_line = on_line
         self._reading, self._folding = asyncio.Lock(), asyncio.Lock()
         self._last_read: tuple[object, Copy | DamagedCopy] | None = None
@@ -86,6 +87,18 @@ class OwnCopy:
             )
         return copy
 
+    async def needs_care(self) -> bool:
+        """Whether `require_base` or `keep_small` may have work."""
+
+        def look() -> bool:
+            try:
+                is_based = self._database.stat().st_ino == self._based_database
+                return not is_based or len(wal.files(self._data)) > 1
+            except OSError:
+                return True
+
+        return await asyncio.to_thread(look)
+
     async def keep_small(self) -> None:
         """Delete the write-ahead files that etcd has released, once the base covers them."""
         if released := await asyncio.to_thread(released_files, self._data):
@@ -100,7 +113,7 @@ class OwnCopy:
 
         They cease to when a snapshot replaces the database, or if one of the files is damaged.
         """
-        database = (await asyncio.to_thread((self._data / "member/snap/db").stat)).st_ino
+        database = (await asyncio.to_thread(self._database.stat)).st_ino
         if database == self._based_database:
             return
         log = await asyncio.to_thread(wal.read, self._data)

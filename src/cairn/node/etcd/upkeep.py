@@ -23,7 +23,7 @@ async def shrink_database(
     control: Control, allowance_bytes: int, rejoin: Callable[[], Awaitable[None]]
 ) -> None:
     """Free pages are used again, so a rewrite pays only after a burst has passed."""
-    status = await control.status()
+    status = await control.recent_status()
     is_wasteful = status.dbSize > max(allowance_bytes // 4, 3 * status.dbSizeInUse)
     is_too_large = status.dbSize > max(allowance_bytes, 1.3 * status.dbSizeInUse)
     if (is_wasteful or is_too_large) and chance.random() < DEFRAGMENT_CHANCE:

@@ -93,10 +93,9 @@ class Warden:
             self._reserved_until = 0.0
 
     async def tend(self) -> None:
-        status = await self._control.status()
-        if not is_leader(status):
+        if not is_leader(await self._control.recent_status()):
             return
-        await self._compact(status)
+        await self._compact(await self._control.status())
         async with self._lock:
             roster, seats = await self._take_stock()
             while step := tidying_step(seats, _addresses(roster)):

@@ -3,11 +3,13 @@
 etcd drops a proposal that was on its way to a leader that died, and says nothing until the call
 times out. So while a call is slow we watch the member, and give up on the call as soon as the
 member falls silent or a new leader is elected. Commits are never retried here.
+A process that is not using the log asks etcd nothing.
 
 A read is answered only once a second member has confirmed it. See `corroboration`.
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -20,6 +22,7 @@ from aetcd import rpc
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.randomness import chance
+from cairn.runtime.tasks import aligned_rest_s
 from cairn.storage.engine import Row
 from cairn.storage.log import Change, Span
 from cairn.storage.logs.corroboration import NOW, Reading, corroborate
@@ -31,6 +34,7 @@ from cairn.storage.logs.etcd_requests import (
     rows_of,
     voters_in,
 )
+from cairn.storage.logs.grouping import SameTurnRead
 from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
 
 logger = logging.getLogger(__name__)
@@ -42,6 +46,7 @@ WATCH_INTERVAL_S = 0.1
 SLOW_CALL_S = 0.2
 STATUS_INTERVAL_S = 1.0
 STATUS_TIMEOUT_S = 0.7
+IDLE_AFTER_S = 3.0
 SLUGGISH_CALL_S, AVOID_S = 1.0, 10.0
 """A member with a slow disk, or one that is catching up, says it is well and answers late."""
 REFUSAL_PAUSE_S = 0.05
@@ -98,6 +103,12 @@ def is_leader(status: Any) -> bool:
     return bool(status.leader == status.header.member_id)
 
 
+async def _wait_for(event: asyncio.Event, patience_s: float) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(patience_s):
+            await event.wait()
+
+
 class EtcdLog:
     def __init__(
         self,
@@ -126,29 +137,29 @@ class EtcdLog:
         self._used_bytes = 0
         self._is_led_here = False
         self._calls: set[_Call] = set()
-        self._check_at = 0.0
+        self._slow_calls: set[_Call] = set()
+        self._used_at = monotonic_s()
+        self._check_is_due = asyncio.Event()
+        self._choice_is_fresh = asyncio.Event()
         self._avoid_until: dict[str, float] = {}
         self._watcher: asyncio.Task[None] | None = None
-        self._reading: asyncio.Task[_Rows] | None = None
-        self._spans: list[Span] = []
+        self._reads = SameTurnRead(self._read_together)
+        self._glances = SameTurnRead(self._glance_together)
 
     async def commit(self, changes: Sequence[Change]) -> list[bool]:
         measure_commit(changes)
+        await self._prepare()
         reply = await self._transact(commit_request(changes))
         return [each.response_txn.succeeded for each in reply.responses]
 
     async def read(self, spans: Sequence[Span]) -> list[list[Row]]:
-        """Reads that start in one turn of the loop share a call: each asks every member."""
-        if self._reading is None:
-            self._spans = []
-            self._reading = asyncio.create_task(self._read_together(self._spans))
-            # Retrieved here, in case every caller has been cancelled.
-            self._reading.add_done_callback(lambda task: task.cancelled() or task.exception())
-        first = len(self._spans)
-        self._spans += spans
-        return (await asyncio.shield(self._reading))[first : first + len(spans)]
+        return await self._reads.read(spans)
 
     async def glance(self, spans: Sequence[Span]) -> list[list[Row]]:
+        return await self._glances.read(spans)
+
+    async def _glance_together(self, spans: list[Span]) -> _Rows:
+        await self._prepare()
         reply = await self._transact(read_request(spans, is_local=True), is_local=True)
         # A member of an earlier generation may still run, and hold writes that were given up.
         if reply.header.cluster_id != self._cluster_id:
@@ -156,7 +167,7 @@ class EtcdLog:
         return rows_of(reply.responses)
 
     async def _read_together(self, spans: list[Span]) -> _Rows:
-        self._reading = None
+        await self._prepare()
         # Two nodes survive no bad disk, and the second may not have started.
         if len(self._endpoints()) <= 2 or len(self._voters) == 1:
             return (await self._read_current(spans)).rows
@@ -167,7 +178,8 @@ class EtcdLog:
                         return rows
         except TimeoutError:
             pass
-        self._lacks_witness, self._check_at = True, 0.0
+        self._lacks_witness = True
+        self._check_is_due.set()
         await asyncio.sleep(REFUSAL_PAUSE_S)
         raise Unavailable("No second member of etcd has confirmed a read")
 
@@ -180,7 +192,8 @@ class EtcdLog:
             return None
         for odd in poll.others:
             logger.warning("The member of etcd at %s gave a wrong answer", odd.member)
-            self._avoid_until[odd.member], self._check_at = monotonic_s() + AVOID_S, 0.0
+            self._avoid_until[odd.member] = monotonic_s() + AVOID_S
+            self._check_is_due.set()
         self._witness = next(each.member for each in poll.agreeing if each.member != first)
         return poll.agreeing[0].rows
 
@@ -209,7 +222,8 @@ class EtcdLog:
         reply = await self._transact(read_request(spans))
         # Before 3.4.42, 3.5.28 and 3.6.9, a leader that was paused can answer from its past.
         if reply.header.cluster_id == cluster_id and reply.header.revision < known:
-            self._check_at, self._past_since = 0.0, self._past_since or monotonic_s()
+            self._past_since = self._past_since or monotonic_s()
+            self._check_is_due.set()
             if monotonic_s() > self._past_since + PAST_ANSWERS_S:
                 self._revision = 0
             raise Unavailable("etcd gave an answer that is older than an earlier one")
@@ -217,9 +231,11 @@ class EtcdLog:
         return Reading(endpoint, reply.header.revision, rows_of(reply.responses))
 
     def is_crowded(self) -> bool:
+        self._note_use()
         return self._used_bytes > self._quota_bytes // 2
 
     def is_led_here(self) -> bool:
+        self._note_use()
         return self._is_led_here
 
     async def close(self) -> None:
@@ -228,11 +244,23 @@ class EtcdLog:
         for member in list(self._members.values()):
             await member.channel.close()
 
-    async def _transact(self, request: Any, is_local: bool = False) -> Any:
+    def _note_use(self) -> None:
+        self._used_at = monotonic_s()
+        if not self._choice_is_fresh.is_set():
+            self._check_is_due.set()
+
+    async def _prepare(self) -> None:
+        """After an idle spell, first see whether the chosen member is still well."""
         if self._watcher is None:
+            self._choice_is_fresh.set()
             self._watcher = asyncio.create_task(self._watch())
+        self._note_use()
+        await _wait_for(self._choice_is_fresh, STATUS_TIMEOUT_S + SLOW_CALL_S)
+
+    async def _transact(self, request: Any, is_local: bool = False) -> Any:
         call = _Call(self._current, self._term, monotonic_s(), asyncio.timeout(ANSWER_TIMEOUT_S))
         self._calls.add(call)
+        alarm = asyncio.get_running_loop().call_later(SLOW_CALL_S, self._note_slow, call)
         try:
             async with call.deadline:
                 member = self._member(call.endpoint)
@@ -243,13 +271,19 @@ class EtcdLog:
             self._note(reply.header, is_local)
             return reply
         finally:
+            alarm.cancel()
             self._calls.discard(call)
+            self._slow_calls.discard(call)
             if (now := monotonic_s()) - call.started > SLUGGISH_CALL_S:
                 self._avoid_until[call.endpoint] = now + AVOID_S
-        self._check_at = 0.0
+        self._check_is_due.set()
         await asyncio.sleep(REFUSAL_PAUSE_S)
         reason = failure.details() if isinstance(failure, grpc.aio.AioRpcError) else "no answer"
         raise Unavailable(f"etcd at {call.endpoint}: {reason}")
+
+    def _note_slow(self, call: _Call) -> None:
+        self._slow_calls.add(call)
+        self._check_is_due.set()
 
     def _note(self, header: Any, is_local: bool) -> None:
         """Terms and revisions begin again in each generation."""
@@ -269,14 +303,19 @@ class EtcdLog:
 
     async def _watch(self) -> None:
         while True:
-            now = monotonic_s()
-            if now >= self._check_at or any(now - c.started > SLOW_CALL_S for c in self._calls):
-                self._check_at = now + STATUS_INTERVAL_S
-                await self._choose_member()
-                if self._lacks_witness or len(self._voters) == 1:
-                    self._lacks_witness = False
-                    self._voters = await self._member(self._current).voters() or []
-            await asyncio.sleep(WATCH_INTERVAL_S)
+            self._check_is_due.clear()
+            await self._choose_member()
+            self._choice_is_fresh.set()
+            if self._lacks_witness or len(self._voters) == 1:
+                self._lacks_witness = False
+                self._voters = await self._member(self._current).voters() or []
+            if self._slow_calls or self._check_is_due.is_set():
+                await asyncio.sleep(WATCH_INTERVAL_S)
+            elif self._calls or monotonic_s() < self._used_at + IDLE_AFTER_S:
+                await _wait_for(self._check_is_due, aligned_rest_s(STATUS_INTERVAL_S))
+            else:
+                self._choice_is_fresh.clear()
+                await self._check_is_due.wait()
 
     async def _choose_member(self) -> None:
         """Use the preferred member if it is well, else the current one, else the quickest."""

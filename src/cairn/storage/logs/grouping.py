@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
 from cairn.runtime.clock import monotonic_s
@@ -139,6 +139,28 @@ class GroupRead:
         async with self._turn:
             spans, self._spans, self._next = list(self._spans), set(), None
             return dict(zip(spans, await self._log.read(spans), strict=True))
+
+
+class SameTurnRead:
+    """Reads that start in one turn of the loop share a call, and wait for no earlier call."""
+
+    def __init__(self, read: Callable[[list[Span]], Awaitable[list[list[Row]]]]) -> None:
+        self._read = read
+        self._spans: list[Span] = []
+        self._next: asyncio.Task[list[list[Row]]] | None = None
+
+    async def read(self, spans: Sequence[Span]) -> list[list[Row]]:
+        if self._next is None:
+            self._next = asyncio.create_task(self._read_for_all())
+            # Retrieved here, in case every caller has been cancelled.
+            self._next.add_done_callback(lambda task: task.cancelled() or task.exception())
+        first = len(self._spans)
+        self._spans += spans
+        return (await asyncio.shield(self._next))[first : first + len(spans)]
+
+    async def _read_for_all(self) -> list[list[Row]]:
+        spans, self._spans, self._next = self._spans, [], None
+        return await self._read(spans)
 
 
 def _fail(entries: list[_Entry], error: Exception) -> None:
