@@ -31,13 +31,13 @@ class Network:
             async def connect(self, address):
                 pass
 
-            async def call(self, address, function, caller, padding):
+            async def call(self, address, function, caller, padding, is_alarm):
                 if (seconds := network.delay(own, address, padding)) is None:
                     raise Unavailable("No answer")
                 if padding and seconds > links.TRIAL_S:
                     raise TimeoutError
                 network.now += seconds
-                return await function.function(network.watches[address], caller, padding)
+                return await function.function(network.watches[address], caller, padding, is_alarm)
 
         peers = {name: name for name in names if name != own}
         return LinkWatch(Dialer(), self.tasks, own, own, lambda: peers)
@@ -290,3 +290,45 @@ async def test_one_of_two_nodes_is_blamed_if_only_its_workers_ports_are_shut(
             await links.is_link_slow.function(watch, f"{name}:1")
         ever_blamed.update(found := await network.blamed_after(1))
     assert (found, ever_blamed) == (blamed, set(blamed))
+
+
+TWELVE = pytest.mark.parametrize("network", ["abcdefghijkl"], indirect=True)
+CALM_AFTER = links.ALERT_ROUNDS + 5
+
+
+@TWELVE
+@pytest.mark.parametrize("dead", ["", "bdfhj"])
+async def test_calm_nodes_probe_few_peers_in_a_round_and_still_know_of_the_majority(network, dead):
+    answered = []
+
+    def delay(one, other, _):
+        if one in dead or other in dead:
+            return None
+        answered.append(one != other)
+        return 0.001
+
+    network.delay = delay
+    await network.blamed_after(CALM_AFTER)
+    living = [watch for name, watch in network.watches.items() if name not in dead]
+    for _ in range(12):
+        answered.clear()
+        assert await network.blamed_after(1) == ""
+        assert sum(answered) <= 4 * len(living)
+        assert all(watch.reaches_majority() for watch in living)
+
+
+@TWELVE
+@pytest.mark.parametrize("calm_rounds", [3, *range(CALM_AFTER, CALM_AFTER + links.ROUNDS_IN_TURN)])
+@pytest.mark.parametrize(
+    ("delay", "rounds"),
+    [
+        (lambda one, other, _: 0.16 * (one != other and "e" in (one, other)), 4),
+        (lambda one, other, _: None if other == "e" != one else 0.001, 12),
+        (lambda one, other, _: None if one == "e" and other not in "ef" else 0.001, 11),
+    ],
+    ids=["slow", "cannot-be-called", "reaches-only-the-next"],
+)
+async def test_calm_nodes_find_trouble_as_soon_as_alert_ones(network, calm_rounds, delay, rounds):
+    assert await network.blamed_after(calm_rounds) == ""
+    network.delay = delay
+    assert await network.blamed_after(rounds) == "e"

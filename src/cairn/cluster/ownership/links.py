@@ -9,6 +9,9 @@ A node that reaches only a minority can store no blob, and one that only a minor
 nobody, though heartbeats may get through. Either is treated alike, if a peer that it does reach
 says that a majority is there. So is a node whose shard workers' ports are shut to a majority.
 A node that reaches no peer hears it through the log, as workers' heartbeats say the same.
+
+While all is well, a node probes the next node by name in every round, and the others in turn. When
+a probe is late or fails, the node probes all its peers at once and tells each to do likewise.
 """
 
 import asyncio
@@ -23,6 +26,7 @@ from typing import NamedTuple
 from cairn.net.rpc.peers import Dialer, accepts_connections, remote
 from cairn.runtime.clock import elapsed_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.randomness import chance
 from cairn.runtime.tasks import Tasks
 
 logger = logging.getLogger(__name__)
@@ -31,6 +35,12 @@ ROUND_S = 0.5
 SAMPLE_LIFE_S = 3.0
 WORKER_LIFE_S, PORT_REST_S = 1.0, 1.5
 """How long a shard worker's word holds, and the rest between tries of its port."""
+CALM_PORT_REST_S = 20.0
+"""At most, while all is well, but for the next node's ports."""
+ROUNDS_IN_TURN = 4
+"""While all is well, each peer is probed once in so many. That is well within a sample's life."""
+ALERT_ROUNDS = 20
+"""For so many after a sign of trouble, every peer is probed in every round."""
 SLOW_TRIP_S, SLOW_FACTOR = 0.15, 4.0
 ROUNDS_TO_BLAME = 3
 ROUNDS_TO_BLAME_A_CUT = 10
@@ -66,6 +76,10 @@ class Verdict:
         self.is_slow = False
         self._slow_rounds = self._calm_rounds = self._cut_rounds = 0
         self._rounds_to_trial = FIRST_ROUNDS_TO_TRIAL
+
+    @property
+    def has_doubts(self) -> bool:
+        return bool(self.is_slow or self._slow_rounds or self._cut_rounds)
 
     @property
     def is_trial_due(self) -> bool:
@@ -122,9 +136,22 @@ class LinkWatch:
         """This node's shard workers, by address."""
         self._majority_heard_at = -inf
         """When one of them last found in the log that another node reaches a majority."""
-        self._ports_due_at: dict[str, float] = {}
+        self._ports_due_at: dict[str, tuple[float, float]] = {}
+        """By peer: when its ports may next be tried, and when they must be."""
         self._shut: set[str] = set()
         """Peers' addresses. One of their workers took no connection when it was last tried."""
+        self._troubled: set[str] = set()
+        """Peers' addresses whose last probe was late or failed."""
+        self._round = 0
+        self._alert_until_round = ALERT_ROUNDS
+        self._unwarned: set[str] = set()
+        """Peers' addresses that have yet to hear of trouble that this node has found."""
+
+    def be_alert(self) -> None:
+        was_calm = self._is_calm()
+        self._alert_until_round = self._round + ALERT_ROUNDS
+        if was_calm:
+            self._probe_each(set(self._peers().values()))
 
     def note_worker(self, address: str) -> None:
         self._listening_at[address] = elapsed_s()
@@ -154,8 +181,40 @@ class LinkWatch:
         if self.verdict.is_slow != was_slow:
             news = "is slow or reaches too few nodes, so it gives its shards to others"
             logger.warning("This node's link %s", "is quick again" if was_slow else news)
+        self._round += 1
+        if self.verdict.has_doubts:
+            self._alert_until_round = self._round + ALERT_ROUNDS
+            self._unwarned = set(self._peers().values())
+        self._probe_each({self._own_address, *self._due_peers()})
+
+    def _is_calm(self) -> bool:
+        return self._round > self._alert_until_round
+
+    def _ring(self) -> list[str]:
+        """The peers' addresses, beginning with the next node's."""
+        peers = self._peers()
+        return [peers[name] for name in sorted(peers, key=lambda n: (n < self._own_name, n))]
+
+    def _due_peers(self) -> list[str]:
+        ring = self._ring()
+        if not self._is_calm():
+            return ring
+        in_doubt = [at for at in ring if at in self._troubled or at not in self._samples]
+        return [*ring[:1], *ring[1 + self._round % ROUNDS_IN_TURN :: ROUNDS_IN_TURN], *in_doubt]
+
+    def _note_trouble(self, address: str) -> None:
+        """A peer that stays dead or slow is no news."""
+        if address not in self._troubled and address != self._own_address:
+            self._troubled.add(address)
+            self._raise_alarm()
+
+    def _raise_alarm(self) -> None:
+        self._unwarned = set(self._peers().values())
+        self.be_alert()
+
+    def _probe_each(self, addresses: set[str]) -> None:
         self._probes = {at: probe for at, probe in self._probes.items() if not probe.done()}
-        for address in {self._own_address, *self._peers().values()} - self._probes.keys():
+        for address in addresses - self._probes.keys():
             self._probes[address] = self._tasks.spawn(self._sample(address))
 
     def _recent(self) -> dict[str, Sample]:
@@ -193,21 +252,36 @@ class LinkWatch:
     async def _sample(self, address: str) -> None:
         was_majority_there = self._is_majority_there()
         was_calling = self._called_at.get(address, -inf) > elapsed_s() - SAMPLE_LIFE_S
+        is_alarm = address in self._unwarned
+        self._unwarned.discard(address)
+        lateness = asyncio.get_running_loop().call_later(SLOW_TRIP_S, self._note_trouble, address)
         try:
             await self._dialer.connect(address)  # A handshake's time is mostly the processor's.
             began = elapsed_s()
-            peer, _ = await self._dialer.call(address, echo, self._own_name, b"")
+            peer, _ = await self._dialer.call(address, echo, self._own_name, b"", is_alarm)
         except Unavailable:
             (self._out_of_reach.add if was_majority_there else self._out_of_reach.discard)(address)
             (self._one_way.add if was_calling else self._one_way.discard)(address)
+            self._note_trouble(address)
             return
+        finally:
+            lateness.cancel()
         now = elapsed_s()
+        if now - began > SLOW_TRIP_S or peer.fails_to_call_back:
+            self._note_trouble(address)
+        else:
+            self._troubled.discard(address)
         self._out_of_reach.discard(address)
         self._one_way.discard(address)
         self._samples[address] = Sample(now - began, peer, now)
-        if address != self._own_address and now >= self._ports_due_at.get(address, -inf):
-            self._ports_due_at[address] = inf
+        if address != self._own_address and self._are_ports_due(address):
+            self._ports_due_at[address] = inf, inf
             self._tasks.spawn(self._try_ports(address, peer.workers))
+
+    def _are_ports_due(self, address: str) -> bool:
+        soonest, latest = self._ports_due_at.get(address, (-inf, -inf))
+        can_wait = self._is_calm() and address not in {*self._ring()[:1], *self._shut}
+        return elapsed_s() >= (latest if can_wait else soonest)
 
     def _shut_minority(self) -> set[str]:
         """If half are shut, too few could take their shards, which open connections may reach.
@@ -222,9 +296,12 @@ class LinkWatch:
             are_open = await asyncio.gather(*map(accepts_connections, workers))
             # If its supervisor takes none either, as while DNS is down, open connections decide.
             is_shut = not all(are_open) and await accepts_connections(address)
+            if is_shut and address not in self._shut:
+                self._raise_alarm()
             (self._shut.add if is_shut else self._shut.discard)(address)
         finally:
-            self._ports_due_at[address] = elapsed_s() + PORT_REST_S
+            now, calm_rest_s = elapsed_s(), chance.uniform(PORT_REST_S, CALM_PORT_REST_S)
+            self._ports_due_at[address] = now + PORT_REST_S, now + calm_rest_s
 
     async def _carries_load(self) -> bool:
         addresses = [self._peers()[name] for name in self._recent()]
@@ -233,7 +310,7 @@ class LinkWatch:
             with contextlib.suppress(Unavailable, TimeoutError):
                 async with asyncio.timeout(TRIAL_S):
                     padding = bytes(TRIAL_BYTES // len(addresses))
-                    await self._dialer.call(address, echo, self._own_name, padding)
+                    await self._dialer.call(address, echo, self._own_name, padding, False)
                 return True
             return False
 
@@ -242,7 +319,10 @@ class LinkWatch:
 
 
 @remote("cluster.echo")
-async def echo(watch: LinkWatch, caller: str, padding: bytes) -> tuple[Echo, bytes]:
+async def echo(watch: LinkWatch, caller: str, padding: bytes, is_alarm: bool) -> tuple[Echo, bytes]:
+    """`is_alarm`: the caller has found a sign of trouble."""
+    if is_alarm:
+        watch.be_alert()
     return watch.answer(caller), padding
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.directory import View
@@ -13,6 +14,8 @@ from cairn.runtime.randomness import chance
 POLL_INTERVAL_S, HURRIED_POLL_S = 0.3, 0.06
 ANSWER_TIMEOUT_S = 1.0
 FRONT_TIMEOUT_S = 3.0
+RETURN_INTERVAL_S, RETURN_PATIENCE_S = 10.0, 0.1
+"""For a front that had to turn to a farther worker, and tries the nearest again."""
 
 
 class Viewpoint:
@@ -59,8 +62,15 @@ class ViewFollower:
         self._name = name
         self._seeds = list(seeds)
         self._home = self._seeds[0]
+        self._return_at = 0.0
 
     async def refresh(self) -> None:
+        if self._home != self._seeds[0] and monotonic_s() > self._return_at:
+            self._return_at = monotonic_s() + RETURN_INTERVAL_S
+            with suppress(Unavailable, TimeoutError):
+                async with asyncio.timeout(RETURN_PATIENCE_S):
+                    self._home = await self._ask(self._seeds[0])
+                return
         try:
             await self._ask(self._home)
         except (Unavailable, TimeoutError):
@@ -87,3 +97,4 @@ class ViewFollower:
         if not answered:
             raise Unavailable("No shard worker answers")
         self._home = self._seeds[0] if self._seeds[0] in answered else answered[0]
+        self._return_at = monotonic_s() + RETURN_INTERVAL_S
