@@ -47,6 +47,9 @@ class Throttle:
         self._front = front
         self._saved_bytes = 0
         self._silent_at_save: list[str] | None = None
+        self._rest_until = 0.0
+        self._read_for: object = None
+        """The budget, roster and workers at the last reading. A change to any ends the rest."""
         front.tasks.repeat(self._tick, TICK_S)
 
     async def _tick(self) -> None:
@@ -54,8 +57,12 @@ class Throttle:
         if not front.is_in_charge():
             self.budget_bytes = 0
             return
+        view, roster, began = front.cluster.view, meter.charter().roster, clock.elapsed_s()
+        circumstances = view.budget_bytes, roster.version, list(view.workers)
         if not self.budget_bytes:
             meter.forget_disks()
+        elif began < self._rest_until and circumstances == self._read_for:
+            return
         gauge, view = await meter.read(), front.cluster.view
         if view.budget_bytes != self.budget_bytes:
             self.budget_bytes = view.budget_bytes
@@ -70,6 +77,8 @@ class Throttle:
         if is_changed or meter.silent_nodes() != self._silent_at_save:
             await meter.save()
             self._saved_bytes, self._silent_at_save = gauge.data, meter.silent_nodes()
+        rest_s = 0.0 if meter.silent_nodes() else gauge.safe_rest_s(len(roster.nodes))
+        self._rest_until, self._read_for = began + rest_s, circumstances
 
 
 @standing

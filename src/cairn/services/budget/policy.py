@@ -25,6 +25,9 @@ LEAD_S = 2.5
 LEAST_HEADROOM, SHRINKING_HEADROOM = 0.02, 0.1
 """Shares of the space that stand for what is left: in an open lane, and while over budget."""
 ANCHOR_SHARE = 0.1
+FASTEST_NODE_BYTES_PER_S = 1 << 30
+"""Several times what a node can take in."""
+LONGEST_READING_REST_S = 2.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -99,6 +102,13 @@ class Gauge:
     def is_crowded(self) -> bool:
         """Whether garbage is about to slow writes."""
         return self._use() > EVICT_ABOVE * self.space
+
+    def safe_rest_s(self, node_count: int) -> float:
+        """For how long the disks need no reading, as no rate of writing could crowd them."""
+        headroom = EVICT_ABOVE * self.space - self._use()
+        if self.is_borrowing or headroom <= 0:
+            return 0.0
+        return min(LONGEST_READING_REST_S, headroom / (node_count * FASTEST_NODE_BYTES_PER_S))
 
     def pace(self, costs: Sequence[float], is_shrinking: bool) -> tuple[int, ...]:
         """Bytes a second for each lane, given what one of its bytes costs on disk at first.
