@@ -65,6 +65,14 @@ async def test_a_burst_drains_before_upkeep_takes_its_share(monkeypatch):
         is_wanted = False
         await share_of_next(2)
 
+    lane.defer_for(5)
+    is_wanted = True
+    lane.join(upkeep)
+    assert 0.02 < await share_of_next(5) < 0.05
+    assert 0.18 < await share_of_next(1) < 0.21
+    is_wanted = False
+    await share_of_next(1)
+
 
 async def test_a_step_that_fails_or_is_cancelled_holds_up_no_other():
     lane = BackgroundQueue()

@@ -12,12 +12,20 @@ class Knot:
         self.end = self
 
 
-@pytest.mark.parametrize("spare_blocks", [0, garbage.SPARE_BLOCKS << 10])
+@pytest.mark.parametrize(
+    ("spare_blocks", "drawn", "expected"),
+    [
+        (0, 0, garbage.WEIGH_EVERY),
+        (garbage.SPARE_BLOCKS << 10, 0, 200),
+        (garbage.SPARE_BLOCKS << 10, 70, 70),
+    ],
+)
 async def test_a_cycle_that_was_set_aside_is_freed_when_memory_or_time_runs_out(
-    monkeypatch, spare_blocks
+    monkeypatch, spare_blocks, drawn, expected
 ):
     monkeypatch.setattr(garbage, "INTERVAL_S", 0)
     monkeypatch.setattr(garbage, "FULL_EVERY", 200)
+    monkeypatch.setattr(garbage.chance, "randrange", lambda _: drawn)
     knot, turns = Knot(), 0
     watched, collecting = (
         weakref.ref(knot),
@@ -31,7 +39,7 @@ async def test_a_cycle_that_was_set_aside_is_freed_when_memory_or_time_runs_out(
     finally:
         collecting.cancel()
         gc.unfreeze()
-    assert turns == pytest.approx(200 if spare_blocks else garbage.WEIGH_EVERY, abs=2)
+    assert turns == pytest.approx(expected, abs=2)
 
 
 async def test_so_is_one_that_holds_a_large_buffer(monkeypatch):

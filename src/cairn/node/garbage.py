@@ -10,10 +10,15 @@ import gc
 import sys
 from itertools import count
 
-INTERVAL_S = 0.2
-FULL_EVERY = 9000
-SAMPLE_EVERY, FEW_OBJECTS = 10, 50
-WEIGH_EVERY, SPARE_BLOCKS = 50, 8_000_000
+from cairn.runtime.background import background_queue
+from cairn.runtime.memory import CLASSES
+from cairn.runtime.randomness import chance
+from cairn.runtime.tasks import aligned_rest_s
+
+INTERVAL_S = 0.25
+FULL_EVERY = 7200
+SAMPLE_EVERY, FEW_OBJECTS = 8, 50
+WEIGH_EVERY, SPARE_BLOCKS = 40, 8_000_000
 """More than full caches take, as a full collection stops a worker for half a second."""
 SPARE_BYTES = 256 << 20
 """A few cycles can hold large buffers, as an error does with the request that it refused."""
@@ -36,22 +41,32 @@ def allocated_bytes() -> int:
     return int(counts[_MAPPED] + counts[_IN_USE])
 
 
+def unexplained_bytes() -> int:
+    """Caches and connections that fill are no sign of garbage, and their classes count them."""
+    return allocated_bytes() - sum(each.used_bytes for each in CLASSES.values() if each.is_counted)
+
+
 async def collect_garbage(spare_blocks: int = SPARE_BLOCKS) -> None:
     """A worker makes almost no cycles, and walking its parked requests would take up to a fifth
     of its time. So new objects are set aside unseen, for as long as samples find few cycles among
     them. What that misses is collected when memory has doubled, or else every half hour.
+    Each process draws its own moment for that, as those that start together would stop together.
     """
-    found, most_blocks, most_bytes = 0, spare_blocks, allocated_bytes() + SPARE_BYTES
+    full_turn, is_due = chance.randrange(FULL_EVERY), False
+    background = background_queue(asyncio.get_running_loop())
+    found, most_blocks, most_bytes = 0, spare_blocks, unexplained_bytes() + SPARE_BYTES
     for turn in count(1):
-        await asyncio.sleep(INTERVAL_S)
+        await asyncio.sleep(aligned_rest_s(INTERVAL_S))
         is_heavy = turn % WEIGH_EVERY == 0 and (
-            sys.getallocatedblocks() > most_blocks or allocated_bytes() > most_bytes
+            sys.getallocatedblocks() > most_blocks or unexplained_bytes() > most_bytes
         )
-        if is_heavy or turn % FULL_EVERY == 0:
+        is_due |= turn % FULL_EVERY == full_turn
+        if is_heavy or (is_due and not background.is_deferring):
+            is_due = False
             gc.unfreeze()
             gc.collect()
             most_blocks = max(2 * sys.getallocatedblocks(), spare_blocks)
-            most_bytes = max(2 * allocated_bytes(), SPARE_BYTES)
+            most_bytes = unexplained_bytes() + max(unexplained_bytes(), SPARE_BYTES)
         elif found > FEW_OBJECTS or turn % SAMPLE_EVERY == 0:
             found = gc.collect(1)
         gc.freeze()
