@@ -24,6 +24,7 @@ from cairn.node.children import Child, Program, python_module
 from cairn.node.directories import NodeDirectory
 from cairn.node.ports import bind_address
 from cairn.protocol.errors import MatrixError
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.runtime.tasks import Tasks
@@ -36,6 +37,9 @@ MOST_LEDGER_BYTES = 96 << 20
 RETRY_S = 0.1
 FENCE_PATIENCE_S = 2.5
 """Just under the silence that ends a connection, so a frozen child is asked only once."""
+RELEASE_AGAIN_S = 10.0
+"""While no head moves, only a record that came late can be released. Asking whether anything may
+be erased costs a message to every member of etcd."""
 STARTING_ROUNDS = 60
 """A child that has not begun to answer after this many rounds is taken to be frozen."""
 
@@ -68,6 +72,8 @@ class LedgerProcess:
         self._tasks = Tasks()
         self._was_offered = self._has_records = False
         self._unanswered_rounds = 0
+        self._released: dict[int, int] = {}
+        self._release_again_at = 0.0
 
     def start(self, server: Server) -> None:
         server.handlers[fence.name] = self._on_fence
@@ -103,8 +109,11 @@ class LedgerProcess:
     async def _release(self) -> None:
         if self._has_records and self._is_offered():
             heads = await read_heads(self._access.log)
-            await self._before_erasing()
-            await self._access.dialer.call(self._address, ledger_worker.release, heads)
+            if heads != self._released or monotonic_s() > self._release_again_at:
+                await self._before_erasing()
+                await self._access.dialer.call(self._address, ledger_worker.release, heads)
+                rest_s = RELEASE_AGAIN_S if heads == self._released else 0
+                self._released, self._release_again_at = heads, monotonic_s() + rest_s
 
     def _on_fence(self, caller: Connection, number: int, body: Raw) -> None:
         self._tasks.spawn(self._pass_fence_on(caller, number, body))
