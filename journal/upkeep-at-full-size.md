@@ -32,3 +32,42 @@ have taken three minutes of every worker's whole loop. The charges are estimates
 | Surveys in a child process | It needs its own connections and roster, to save 2 s of a worker's loop in an hour |
 
 The hourly pass stays. It alone finds a file that another program removed while the folder's listing was not in memory.
+A worker's shards ask on the same tick, so that their calls can share frames. That saving was not measured.
+
+## Anchors' filters
+
+All filters shared a cache of 384 MiB with the other indexes. At 1.9 bytes an anchor, seven workers fill that at about 1.5 billion. Filters of 64 KiB or more now have a class of their own, which holds those of the shards
+that a worker owns or stands by for, and no others (`node/filter_warming.py`). So its size follows the data, up to 2 GiB and within the memory that is spare.
+
+| 5,000 look-ups of absent keys on a new owner of 21 million anchors, three runs | Vault reads | Read | CPU for each |
+|---|---|---|---|
+| The cache is a fifth too small, as it would have become | 1,603 to 1,622 | 303 to 306 MiB | 214 to 235 µs |
+| Cold, as after every takeover before | 183 to 192 | 34 MiB | 42 to 44 µs |
+| Warmed | 12 to 23, all false hits | Under 1 MiB | 22 to 27 µs |
+
+The cost is memory. Standbys double it, to about 320 MB for each of twelve workers at a billion anchors. A standby's filters are loaded only where they fit.
+
+## The governor's ages
+
+A room's ages are 64 samples, and each was a block of records from the vault. The times of round-numbered events are now noted as they arrive, in one row for each room (`rooms/store/milestones.py`).
+For a room of 130,000 messages on a new owner, a survey took 75 reads and 90, 91 and 98 ms. It now takes 3 reads and 4, 5 and 6 ms, and gives the same samples.
+
+It costs a row of up to 1.3 kB, written at most once in 128 events. Keeping the samples in the room's head lost, as the head is written in every commit. A sealed table lost, as it adds blobs to every small server.
+Records are still read for rooms of under about 8,000 events, for events from before the upgrade, and for some samples after a cut has halved a room.
+
+## `cairn verify`
+
+Each event's anchor, each cited event's anchor and each member's node was looked up, and in a large room nearly every look-up read a block. Now the room's check sums hashes of the anchors that it expects, for each 1,024 events.
+The pass over the shard's anchors, which was already made, subtracts those that it finds, and only a stretch that does not come to zero is looked up. Links and members are compared with hashes kept from the same pass, in 28 bytes an event.
+
+| 2 million membership events, on a shard with 20 million other anchors | Before | After |
+|---|---|---|
+| CPU for each event | 1,006 to 1,180 µs, in three samples of 20 s | 104 and 106 µs, in two whole runs |
+| The room | Over 45 minutes, by extrapolation | 285 and 284 s |
+| The shard's anchors | Not measured | 64 and 91 s |
+
+Sorting the look-ups and merging them with the anchors lost on paper: a small room's would still each need a block, and most rooms are small. The second run also fetched blocks ahead, and showed no gain,
+but it shared its cores with more other work. In alternating windows of 6 s, fetching ahead checked 14,080, 27,864 and 27,448 events, against 7,681 (which includes the start), 19,436 and 15,433.
+
+A timeline is checked 500,000 events at a time. The busiest room's 60 million would otherwise pass a call's limit of an hour and start again for ever, and hold up the room's cuts meanwhile.
+What is left is hashing and parsing each event on the worker's loop, so a large room takes about six minutes here. Doing that in child processes is the next step.

@@ -1,15 +1,20 @@
 """`cairn verify` looks up no anchor of a sound room, and still names each wrong one."""
 
+from types import SimpleNamespace
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from cairn.cluster.sealed import settle
+from cairn.rooms.compaction import verifying
 from cairn.rooms.compaction.operations import compact_room, verify_room
-from cairn.rooms.repair.operations import verify_anchors
+from cairn.rooms.repair.operations import damaged_rooms, verify_anchors
 from cairn.rooms.store.auth_graph import AuthGraph
 from cairn.rooms.store.event_store import EventStore
-from cairn.rooms.store.schema import ANCHORS, NODES
+from cairn.rooms.store.schema import ANCHORS, MESSAGES, NODES
+from cairn.services.budget.verifying import _check_in_pieces
+from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, new_room, say
 
 
@@ -36,6 +41,7 @@ def test_a_sound_room_needs_no_look_up(on_shard, monkeypatch):
             assert verify_anchors(shard, 0) == []
         assert room.state_number(("m.room.member", ADA)) not in nodes
 
+    monkeypatch.setattr(verifying, "MANY_EVENTS", 1)
     nodes, node = [], AuthGraph.node
     on_shard(work)
 
@@ -69,3 +75,28 @@ def test_a_wrong_link_in_the_auth_graph_is_named(on_shard):
         assert problems == [f"The auth graph has the wrong links for {said[5].event.event_id}"]
 
     on_shard(work)
+
+
+async def test_a_long_timeline_is_checked_in_pieces_through_a_takeover(tmp_path, monkeypatch):
+    def damage(shard):
+        room, said = talk(shard)
+        numbers = [said[place].number for place in (44, 78)]
+        for number in numbers:
+            MESSAGES.delete(shard, room.events.key(number))
+        return room.room_id, numbers
+
+    async def call(*arguments):
+        calls.append(arguments[0])
+        if len(calls) == 4:
+            await local.reopen(0)
+        return await local.call(*arguments)
+
+    calls, front = [], SimpleNamespace(cluster=SimpleNamespace(call=call))
+    monkeypatch.setattr(verifying, "PIECE_ROWS", 5)
+    monkeypatch.setattr(verifying, "MAX_PAGE", 5)
+    async with LocalCluster(tmp_path, shards=1) as local:
+        room_id, numbers = await local.on_shard(0, damage)
+        problems = (await _check_in_pieces(front, room_id)).problems
+        assert problems == [f"{room_id} lacks the body of event {number}" for number in numbers]
+        assert calls.count(verify_room) == 2
+        assert (await local.call(damaged_rooms, 0)).first == [room_id]

@@ -81,7 +81,13 @@ class Archiver:
             self._snapshot_if_due, TICK_S, lambda: bool(condemned.names) or self._is_snapshot_due()
         )
         tend_blobs = self._vault.caretaker(folder_of(self._shard.index), self._judge_blobs)
-        timetable.add(tend_blobs, UPKEEP_INTERVAL_S)
+
+        async def tend_in_step() -> float:
+            """All of a worker's shards ask on the same tick, so that their calls share frames."""
+            await tend_blobs()
+            return -monotonic_s() % UPKEEP_INTERVAL_S
+
+        timetable.add(tend_in_step, UPKEEP_INTERVAL_S / 4)
 
     def _has_untrimmed(self) -> bool:
         return self._holding.sequence > self.manifest.trimmed

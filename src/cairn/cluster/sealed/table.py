@@ -1,6 +1,7 @@
 """Tables whose older rows live in the vault."""
 
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
+from contextlib import contextmanager
 from functools import partial
 
 from cairn.cluster.sealed.blocks import COLUMNS, Codec, Decode
@@ -84,6 +85,16 @@ class SealedTable(Table):
         Deleted rows may be there, as None. `abridge` may stand in for the codec's `decode`.
         """
         return Reading(self.tree(shard), abridge).leading(start, end, most_hot)
+
+    @contextmanager
+    def reading_ahead(self, shard: Shard) -> Iterator[None]:
+        """For an operation that gets many rows in rising order: later blocks are fetched early."""
+        tree, call = self.tree(shard), shard.call
+        tree.long_reads.append(call)
+        try:
+            yield
+        finally:
+            tree.long_reads = [each for each in tree.long_reads if each is not call]
 
     def overwrite(self, shard: Shard, key: bytes, value: bytes) -> None:
         """Like `put`, and the bytes of earlier values leave the vault in about a day."""

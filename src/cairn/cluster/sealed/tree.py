@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Hashable, Iterator
 from dataclasses import dataclass
 from functools import partial
-from itertools import count
+from itertools import count, pairwise
 from typing import Any, TypeVar
 
 from cairn.cluster.sealed.blocks import Block, Codec, ColumnCodec, Decode, Entry, decode_block
@@ -22,7 +22,7 @@ from cairn.cluster.sealed.index import Index, decode_index
 from cairn.cluster.sealed.manifest import Manifest, Part, Run
 from cairn.cluster.sealed.packer import UNPACKER
 from cairn.cluster.sealed.packing import RowTest
-from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.shard import Call, Shard
 from cairn.cluster.shard.tables import PAGE_ROWS
 from cairn.runtime.background import background_queue
 from cairn.runtime.cache import Cache, Weighed
@@ -35,6 +35,7 @@ T = TypeVar("T", bound=Weighed)
 PRESENT, DELETED = b"\1", b""
 """A hot row's value is the first followed by the real value, or else just the second."""
 FILTERS_AT_ONCE = 32
+BLOCKS_AHEAD = 6
 
 _tree_numbers = count()
 
@@ -84,6 +85,8 @@ class Tree:
         """As last worked out, by part and the counter of the newest drop over it."""
         self.unmerged_runs = min(len(self.manifest.runs), 1)
         """Sealed since the merge policy last had nothing to do."""
+        self.long_reads: list[Call] = []
+        """Operations that are going through many rows in rising order."""
         self._cold_filters = self.manifest.parts() if shape.is_filtered else []
         """Parts from before this owner, whose filters nobody has asked for yet."""
         self._filters: list[tuple[bytes, Run]] = []
@@ -185,6 +188,10 @@ class Tree:
 
         start, end = index.offsets[number : number + 2]
         cache = ABRIDGED_BLOCKS if abridge else BLOCKS
+        if any(call is self.shard.call for call in self.long_reads):
+            for low, high in pairwise(index.offsets[number : number + 2 + BLOCKS_AHEAD]):
+                if (key := (self._number, part.blob, low)) not in cache:
+                    self._fetching(cache, key, part, low, high, decode)
         return self._load(cache, (self._number, part.blob, start), part, start, end, decode)
 
     def read_ahead(self, part: Part, index: Index, number: int) -> None:

@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from cairn.cluster.shard.shard import Shard
+from cairn.rooms.model import START, Cursor
 
 STRETCH = 1024
 
@@ -17,6 +18,10 @@ class ExpectedAnchors:
         self._numbers: dict[int, int] = {}
         """By stretch, a bit for each event."""
         self._differences = Counter[int]()
+        self.unread: Cursor | None = START
+        """Where the reading of the timeline is to go on. None once it has reached the end."""
+        self.later_problems: list[str] = []
+        """Those of every piece after the first, so that a repeated call loses none."""
 
     def __contains__(self, number: int) -> bool:
         return bool(self._numbers.get(number // STRETCH, 0) >> number % STRETCH & 1)

@@ -15,6 +15,7 @@ from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.protocol.errors import invalid_param, not_found
 from cairn.protocol.names import StateKey
 from cairn.rooms.compaction import cutting, expiry, verifying
+from cairn.rooms.compaction.expected_anchors import AwaitingAnchors, ExpectedAnchors
 from cairn.rooms.model import Checkpoint
 from cairn.rooms.registry import OpenRooms, require_room
 from cairn.rooms.room import Room
@@ -102,12 +103,15 @@ def verify_room(
 ) -> Verification:
     """Unless `every_digest`, only the latest checkpoint's is recomputed.
 
-    `defers_anchors`: the caller goes on to `verify_anchors`, which compares them far sooner.
+    `defers_anchors`: the caller goes on to `verify_further` for the rest of a long timeline, and
+    then to `verify_anchors`, which compares the anchors far sooner.
     """
     room = require_room(shard, room_id)
-    with compacting(room), shard.in_background():
-        found = verifying.problems(room, every_digest, defers_anchors)
-        problems = list(islice(found, MAX_PROBLEMS))
+    with compacting(room), shard.in_background(), verifying.reading_ahead(room):
+        deferred = ExpectedAnchors() if defers_anchors else None
+        problems = list(islice(verifying.problems(room, every_digest, deferred), MAX_PROBLEMS))
+        if deferred:
+            shard.local(AwaitingAnchors)[room.prefix] = deferred
         if problems:
             DAMAGED.put(shard, room_id.encode(), b"")
         elif DAMAGED.get(shard, room_id.encode()) is not None:

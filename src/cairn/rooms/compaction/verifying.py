@@ -4,7 +4,8 @@ from array import array
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import ExitStack, contextmanager, suppress
+from math import inf
 
 from cairn.protocol.auth import check_against_auth_events
 from cairn.protocol.events import Event, compute_event_id, load_event
@@ -12,15 +13,20 @@ from cairn.protocol.names import MEMBER, StateKey
 from cairn.protocol.versions import EventIds
 from cairn.rooms.compaction import folds
 from cairn.rooms.compaction.digest import digest_of
-from cairn.rooms.compaction.expected_anchors import AwaitingAnchors, ExpectedAnchors
+from cairn.rooms.compaction.expected_anchors import ExpectedAnchors
 from cairn.rooms.model import END
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints
 from cairn.rooms.store.auth_graph import Node
 from cairn.rooms.store.event_store import MissingEventError
-from cairn.rooms.store.schema import ANCHORS
+from cairn.rooms.store.schema import ANCHORS, AUTH_EVENTS, MESSAGES
 from cairn.rooms.store.timeline import MAX_PAGE
 from cairn.rooms.unverified.blank_copies import is_blank
+
+MANY_EVENTS = 2000
+PIECE_ROWS = 500_000
+"""Of a timeline. A call has an hour, and the room cannot be compacted during one."""
+_GROUP = 64
 
 
 class _SeenNodes:
@@ -32,12 +38,15 @@ class _SeenNodes:
     def __init__(self) -> None:
         self._numbers, self._ids, self._keys = array("q"), array("q"), array("q")
         self._memberships = array("I")
+        self._places: dict[int, int] = {}
+        """Where the numbers of each group begin."""
         self._names: list[str | None] = []
 
     def add(self, number: int, event_id: str, node: Node) -> None:
         """In rising order."""
         if node.membership not in self._names:
             self._names.append(node.membership)
+        self._places.setdefault(number // _GROUP, len(self._numbers))
         self._numbers.append(number)
         self._ids.append(hash(event_id))
         self._keys.append(hash(node.key))
@@ -54,30 +63,40 @@ class _SeenNodes:
         return self._names[self._memberships[at or 0]] if is_known else None
 
     def _place_of(self, number: int) -> int | None:
-        at = bisect_left(self._numbers, number)
+        first = self._places.get(number // _GROUP, 0)
+        at = bisect_left(self._numbers, number, first, min(first + _GROUP, len(self._numbers)))
         return at if at < len(self._numbers) and self._numbers[at] == number else None
 
 
-def problems(room: Room, every_digest: bool, defers_anchors: bool) -> Iterator[str]:
-    expected, seen = ExpectedAnchors(), _SeenNodes()
+def problems(room: Room, every_digest: bool, deferred: ExpectedAnchors | None) -> Iterator[str]:
+    """With `deferred`, the anchors and the rest of a long timeline are noted there for later."""
+    expected, seen = deferred or ExpectedAnchors(), _SeenNodes()
     yield from _until_missing(
         _checkpoints(room, every_digest),
         _head(room),
         _auth_graph(room, expected, seen),
         _extremities(room),
         _members(room, seen),
-        _timeline(room, expected),
+        timeline(room, expected, PIECE_ROWS if deferred else inf),
     )
-    if defers_anchors:
-        room.shard.local(AwaitingAnchors)[room.prefix] = expected
-    else:
+    if not deferred:
         yield from misplaced_anchors(room, expected)
+
+
+@contextmanager
+def reading_ahead(room: Room) -> Iterator[None]:
+    """Other processes then unpack a large room's events while this one checks earlier ones."""
+    with ExitStack() as stack:
+        if room.last_number >= MANY_EVENTS:
+            for table in (AUTH_EVENTS, MESSAGES):
+                stack.enter_context(table.reading_ahead(room.shard))
+        yield
 
 
 def read_expected_anchors(room: Room) -> ExpectedAnchors:
     """For a room that this owner of the shard has not just checked."""
     expected = ExpectedAnchors()
-    for _ in _until_missing(_auth_graph(room, expected, _SeenNodes()), _timeline(room, expected)):
+    for _ in _until_missing(_auth_graph(room, expected, _SeenNodes()), timeline(room, expected)):
         pass
     return expected
 
@@ -180,8 +199,8 @@ def _members(room: Room, seen: _SeenNodes) -> Iterator[str]:
         yield "The counts of members or servers do not match the current state"
 
 
-def _timeline(room: Room, expected: ExpectedAnchors) -> Iterator[str]:
-    start = room.cut
+def timeline(room: Room, expected: ExpectedAnchors, most_rows: float = inf) -> Iterator[str]:
+    start = max(room.cut, expected.unread or room.cut)
     while rows := room.order.rows(start, END, MAX_PAGE, backwards=False):
         for cursor, number in rows:
             if number and number not in expected and not room.order.is_behind_cut(cursor):
@@ -190,7 +209,10 @@ def _timeline(room: Room, expected: ExpectedAnchors) -> Iterator[str]:
                 except MissingEventError as error:
                     yield str(error)
             room.shard.pause()
-        start = rows[-1][0] + b"\0"
+        start = expected.unread = rows[-1][0] + b"\0"
+        if (most_rows := most_rows - len(rows)) <= 0:
+            return
+    expected.unread = None
 
 
 def _checked_event(room: Room, number: int, expected: ExpectedAnchors) -> Event:

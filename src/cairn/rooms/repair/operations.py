@@ -7,12 +7,12 @@ from msgspec import Struct
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.rooms.compaction import verifying
 from cairn.rooms.compaction.expected_anchors import AwaitingAnchors
 from cairn.rooms.compaction.operations import DAMAGED, MAX_PROBLEMS, compacting
-from cairn.rooms.compaction.verifying import misplaced_anchors, read_expected_anchors
 from cairn.rooms.registry import OpenRooms, require_room
 from cairn.rooms.repair import anchors
-from cairn.rooms.store.schema import HEADS
+from cairn.rooms.store.schema import ANCHORS, HEADS
 
 MAX_ROOMS_NAMED = 10
 
@@ -29,11 +29,31 @@ def damaged_rooms(shard: Shard, index: int) -> DamagedRooms:
     return DamagedRooms(len(found), found[:MAX_ROOMS_NAMED])
 
 
+@operation("rooms.verify_further")
+def verify_further(shard: Shard, room_id: str) -> tuple[list[str], bool] | None:
+    """Check the next piece of the timeline that `verify_room` left.
+
+    Gives what is wrong in all such pieces so far, and whether more is left.
+    None if this owner has no check of the room under way, which must then begin again.
+    """
+    room = require_room(shard, room_id)
+    with compacting(room), shard.in_background(), verifying.reading_ahead(room):
+        if (expected := shard.local(AwaitingAnchors).get(room.prefix)) is None:
+            return None
+        problems = expected.later_problems
+        if expected.unread is not None:
+            found = verifying.timeline(room, expected, verifying.PIECE_ROWS)
+            problems += islice(found, MAX_PROBLEMS - len(problems))
+        if problems:
+            DAMAGED.put(shard, room_id.encode(), b"")
+        return problems.copy(), expected.unread is not None and len(problems) < MAX_PROBLEMS
+
+
 @operation("rooms.verify_anchors")
 def verify_anchors(shard: Shard, index: int, room_id: str | None = None) -> list[str]:
     """What is wrong, in words, in one room or in all of the shard's."""
     problems = []
-    with shard.in_background():
+    with shard.in_background(), ANCHORS.reading_ahead(shard):
         prefixes = [prefix for prefix, _ in HEADS.under(shard)]
         if room_id is not None:
             prefixes = [require_room(shard, room_id).prefix]
@@ -48,9 +68,9 @@ def _anchor_faults(shard: Shard, prefixes: list[bytes]) -> Iterator[tuple[str, s
     awaiting, room_at = shard.local(AwaitingAnchors), shard.local(OpenRooms).by_prefix
     expected = {prefix: awaiting.pop(prefix) for prefix in prefixes if prefix in awaiting}
     for prefix in prefixes:
-        if prefix not in expected:
+        if prefix not in expected or expected[prefix].unread is not None:
             with compacting(room := room_at(prefix)):
-                expected[prefix] = read_expected_anchors(room)
+                expected[prefix] = verifying.read_expected_anchors(room)
     for found in anchors.mismatches(shard, prefixes, expected):
         fault = "no anchor" if found.stray is None else "the anchor of another event"
         expected[found.room.prefix].forget(found.number)
@@ -58,5 +78,5 @@ def _anchor_faults(shard: Shard, prefixes: list[bytes]) -> Iterator[tuple[str, s
     for prefix in prefixes:
         shard.pause()
         room = room_at(prefix)
-        for fault in misplaced_anchors(room, expected[prefix]):
+        for fault in verifying.misplaced_anchors(room, expected[prefix]):
             yield room.room_id, fault

@@ -18,7 +18,7 @@ from cairn.protocol.signing import verify_json
 from cairn.rooms.compaction.auditing import StateBefore, states_at_cut
 from cairn.rooms.compaction.digest import StateDigest
 from cairn.rooms.compaction.operations import Verification, verify_room
-from cairn.rooms.repair.operations import verify_anchors
+from cairn.rooms.repair.operations import verify_anchors, verify_further
 from cairn.runtime.errors import Unavailable
 from cairn.services.history.checkpoints import signed_checkpoints
 from cairn.storage.log import single
@@ -50,7 +50,11 @@ async def check_room(
     "true" reads all the shard's anchors instead. "later" leaves that to `check_fragments`, which
     does it once for every room.
     """
-    result = await front.cluster.call(verify_room, room_id, False, anchors in ("true", "later"))
+    result = await (
+        _check_in_pieces(front, room_id)
+        if anchors in ("true", "later")
+        else front.cluster.call(verify_room, room_id)
+    )
     if anchors == "true":
         index = shard_of(room_id, front.cluster.shard_count)
         found = await front.cluster.call(verify_anchors, index, room_id)
@@ -72,6 +76,16 @@ async def check_room(
                 reason = f"The state at {state.event_id} could not be compared: {error.message}"
                 result.problems.append(reason)
     return RoomCheck(result, was_compared)
+
+
+async def _check_in_pieces(front: Front, room_id: str) -> Verification:
+    while True:
+        result = await front.cluster.call(verify_room, room_id, False, True)
+        while piece := await front.cluster.call(verify_further, room_id):
+            later_problems, has_more = piece
+            if not has_more:
+                result.problems += later_problems
+                return result
 
 
 async def check_fragments(front: Front, index: int) -> ShardCheck:
