@@ -51,12 +51,17 @@ class Hub:
     def __init__(self, front: Front) -> None:
         self.front = front
         self.pacer = Pacer(front.settings.of(SyncSettings))
+        front.cluster.on_view.append(self._fit_pacer)
+        self._fit_pacer()
         self.readers: dict[str, Reader] = {}
         self.tails = Tails(front, self._wake_those_with_news)
         self._memberships = front.feeds.open(ROOMS_OF_USER, self._on_moves, self._on_user_lost)
         self._accounts = front.feeds.open(ACCOUNT, self._on_account, self._on_user_lost)
         self.is_stopping = False
         front.tasks.spawn(self._end_polls_on_stop())
+
+    def _fit_pacer(self) -> None:
+        self.pacer.fit_to(len({worker.node for worker in self.front.cluster.view.workers.values()}))
 
     def attach(self, user_id: str, watcher: Watching) -> Reader:
         if user_id not in self.readers:
