@@ -6,7 +6,7 @@ from math import inf
 from operator import attrgetter
 
 from cairn.cluster.shard.budget_classes import FLOOR, WORKING
-from cairn.cluster.shard.operations import job, operation, wake
+from cairn.cluster.shard.operations import job, operation, unhurried, wake
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, key_of_texts, parts_of
 from cairn.protocol.canonical import JsonObject
@@ -128,6 +128,7 @@ def receipt_content(receipts: list[Receipt]) -> JsonObject:
     return content
 
 
+@unhurried
 @operation("rooms.add_receipt", binds_request=True, is_ordered=True)
 def add_receipt(
     shard: Shard, room_id: str, user_id: str, kind: str, event_id: str, thread_id: str

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from math import inf
 
-from cairn.cluster.shard.operations import job, operation, wake
+from cairn.cluster.shard.operations import job, operation, unhurried, wake
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.subscriptions.hints import Hint
 from cairn.protocol.identifiers import server_of
@@ -94,6 +94,7 @@ class Typists:
         ROOM.add(self._shard, room_id, typing)
 
 
+@unhurried
 @operation("rooms.set_typing", is_ordered=True)
 def set_typing(shard: Shard, room_id: str, user_id: str, timeout_ms: int) -> None:
     """For a local user. A timeout of 0 stops it."""
