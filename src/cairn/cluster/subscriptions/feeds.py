@@ -71,6 +71,7 @@ class Feeds:
         self._epochs = [0] * cluster.shard_count
         self._source_of: list[_Source | None] = [None] * cluster.shard_count
         self._sources: dict[Connection, _Source] = {}
+        self._keeping_alive: asyncio.Task[None] | None = None
         self._has_left = False
         cluster.dialer.handlers |= {PUSH: self._on_push, LOST: self._on_lost}
 
@@ -173,7 +174,9 @@ class Feeds:
     def _add_source(self, connection: Connection) -> _Source:
         source = self._sources[connection] = _Source(connection)
         connection.on_close.append(self._remove_source)
-        self.tasks.spawn(self._keep_alive(source))
+        if self._keeping_alive is None or self._keeping_alive.done():
+            self._keeping_alive = self.tasks.spawn(self._keep_alive())
+        source.renew(elapsed_s())
         return source
 
     def _remove_source(self, connection: Connection) -> None:
@@ -183,11 +186,15 @@ class Feeds:
                 self._lose(shard)
                 self._epochs[shard] = 0  # The data may come back from an older copy.
 
-    async def _keep_alive(self, source: _Source) -> None:
-        while source.connection.is_open:
-            if (rest_s := source.renew_after + KEEP_ALIVE_S - elapsed_s()) <= 0:
-                source.renew(elapsed_s())
-            await asyncio.sleep(rest_s if rest_s > 0 else KEEP_ALIVE_S)
+    async def _keep_alive(self) -> None:
+        """Links that are nearly due go with those that are, so that they come to share a timer."""
+        while self._sources:
+            now = elapsed_s()
+            for source in list(self._sources.values()):
+                if source.renew_after + KEEP_ALIVE_S / 2 <= now:
+                    source.renew(now)
+            unasked = [each.renew_after for each in self._sources.values() if not each.renewal]
+            await asyncio.sleep(min(unasked, default=now + FRONT_LEASE_S / 2) + KEEP_ALIVE_S - now)
 
 
 class Feed(Generic[T]):
