@@ -88,8 +88,13 @@ class Unread(msgspec.Struct, array_like=True):
             self.add_many(alert.thread, 1, int(level == HIGHLIGHT), alert.position)
 
     def add_many(self, thread: str, notifications: int, highlights: int, newest: int) -> None:
-        count = self.counts.setdefault(thread, [0, 0, 0])
-        count[:] = count[0] + notifications, count[1] + highlights, max(count[2], newest)
+        if (count := self.counts.get(thread)) is None:
+            self.counts[thread] = [notifications, highlights, newest]
+            return
+        count[0] += notifications
+        count[1] += highlights
+        if newest > count[2]:
+            count[2] = newest
 
     def fold_older_threads(self) -> None:
         if len(self.counts) > MAX_UNREAD_THREADS:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from operator import attrgetter
 
 from msgspec import json
 from xxhash import xxh32_intdigest
@@ -28,6 +29,8 @@ RECOUNT = Backoff(1.0, 60.0)
 FINISHING_S = 15.0
 """How long a sync that must be up to date waits for counts that are being judged."""
 
+_READER = attrgetter("user_id")
+
 
 class Told:
     """The counts that a device was last given, to notice one that changes with no other news."""
@@ -50,7 +53,7 @@ class Told:
             return False
         was = self._totals.get(news.room_id)
         now = self._totals[news.room_id] = unread.totals()
-        if any(receipt.user_id == self._user_id for receipt in news.receipts):
+        if news.receipts and self._user_id in map(_READER, news.receipts):
             return True
         if news.room_id in self._doubted:
             return now != was
