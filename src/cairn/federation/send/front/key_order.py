@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 
 PATIENCE_S = 60.0
 """A shard that stays down must not silence, for good, every room in which its members spoke."""
-LONGEST_REST_S = 0.25
+LONGEST_REST_S = 0.5
 """Between two rounds of questions on a busy front, so that many messages share one."""
 RETRY_S = 0.5
 RELEASED_PER_TURN = 100

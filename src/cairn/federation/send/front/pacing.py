@@ -9,7 +9,6 @@ import asyncio
 import heapq
 from collections.abc import Callable
 from itertools import count
-from math import sqrt
 
 from cairn.runtime.clock import cpu_s, monotonic_s
 from cairn.runtime.load import load
@@ -39,7 +38,7 @@ class Pacer:
 
     def fit_to(self, share_of_servers: float) -> None:
         """Each of many senders gets less time, or their number would multiply the transactions."""
-        self._early_share = EARLY_SHARE * sqrt(share_of_servers)
+        self._early_share = EARLY_SHARE * min(1.0, 2 * share_of_servers)
 
     def request(self, since: float, start: Callable[[], bool]) -> None:
         """`start` spawns the task that sends, and says whether that must connect first."""
