@@ -102,6 +102,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [one-row-for-handshakes](one-row-for-handshakes.md) | Invites, joins, knocks and declines are repeated until settled, in place of timers |
 | [outbound-cursors](outbound-cursors.md) | Sending to thousands of servers with one row for each event |
 | [pushing-to-a-few-senders](pushing-to-a-few-senders.md) | Pushes in place of polls, a small HTTP client, and holds that follow load |
+| [sending-from-every-node](sending-from-every-node.md) | Why the number of senders no longer follows load, and lanes that stay where they are |
 | [letting-the-peer-pull](letting-the-peer-pull.md) | Replaying a backlog to a server that drops what comes too fast |
 | [owed-until-shown](owed-until-shown.md) | What replaced that: an event is delivered when Synapse shows it, not when it answers 200 |
 | [one-question-for-a-window](one-question-for-a-window.md) | Exact evidence for ten events in one request, under Synapse's rate limit |
@@ -130,6 +131,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [tokens-from-a-lost-future](tokens-from-a-lost-future.md) | Noticing a sync token that a restore has rolled back |
 | [sync-from-tails](sync-from-tails.md) | Rendering an event once, and answering `/sync` on the front |
 | [room-chunks](room-chunks.md) | One piece for a room's news, holding replies by load, and tails that outlast a failover |
+| [holding-with-a-reserve](holding-with-a-reserve.md) | Why savings were spent on more replies, and what holding sooner costs |
 | [members-who-fall-behind](members-who-fall-behind.md) | Why the long fault runs failed: pages that got slower with a room's age. Rendering a gap once, and reading gaps ahead |
 | [unread-without-writes](unread-without-writes.md) | Unread counts, push and presence with no write for each member |
 | [pages-that-read-every-room](pages-that-read-every-room.md) | Requests whose cost grew with the account, and what mended them |

@@ -96,3 +96,5 @@ hop and a way to fail. Signing on the shard would put the work on the process th
 A sender also serves clients, so it is the first front to fill. One that stays over 80% busy for 10 s, with sending a real part of that, raises
 the number by half. It falls by one after five calm minutes. The number is a row on the first shard, since all fronts must agree on it. Senders that
 lose lanes keep their queues and connections. This is tested for correctness, and has not been timed on a cluster.
+
+On twelve machines that growth itself made a tail, and [it was replaced](sending-from-every-node.md).

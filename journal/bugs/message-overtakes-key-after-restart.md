@@ -12,6 +12,7 @@ The question is asked after the message was committed, so the answer covers ever
 **Twins covered.** A change of lanes, a failover of the member's shard alone, a slow link to it, and a full window.
 
 **Cost.** A member's message leaves one call later, and up to 50 ms later on a busy server. Each sender asks each shard at most 20 times a second. Pushes have one more field.
+[One question now covers a worker](../sending-from-every-node.md), and waits longer on a busy server.
 While a member's shard is down, the rooms in which they have just spoken send nothing, and catch-ups wait. After a minute the rooms go on without the keys.
 
 **Options that lost.** Asking only after a restart or a failover: a sender learns of a failover later than a client can. Holding the room's whole log: two shards could wait for each other.
