@@ -17,7 +17,8 @@ from cairn.cluster.roster import NodeEntry, Roster
 from cairn.net.http.request import HttpRequest
 from cairn.net.http.server import HttpServer
 from cairn.net.rpc.peers import Dialer, Server, accepts_connections
-from cairn.node.drain.marks import can_be_spared, new_mark, read_marks, set_mark
+from cairn.node.drain.marks import new_mark, read_marks, set_mark
+from cairn.node.drain.sparing import can_be_spared
 from cairn.node.ports import check_ports, local_node, reserve_lanes
 from cairn.storage.ledger import Ledger
 from sim.promises.rig import leads

@@ -10,14 +10,13 @@ from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.deployment.roster_edits import LOG_PATIENCE_S
 from cairn.node.drain.drainer import POLL_S, Progress, advance_drain
 from cairn.node.drain.marks import (
-    can_be_spared,
     is_mark_of,
     new_mark,
-    others_drained,
     read_marks,
     remove_mark,
     set_mark,
 )
+from cairn.node.drain.sparing import can_be_spared, others_drained
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
