@@ -43,6 +43,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [fewer-packets](fewer-packets.md) | Frames on a beat, parked requests in less memory, garbage collection, and naps that did not pay |
 | [cheap-requests](cheap-requests.md) | Eager tasks, a tick and one admission queue, each measured, and a front's floor |
 | [no-native-module](no-native-module.md) | Ed25519 and TLS in Rust save a front 14%, and why they are not kept |
+| [native-edge](native-edge.md) | Where an HTTPS exchange goes, what C and a faster verifier saved, and why batches lost |
 | [memory-in-bytes](memory-in-bytes.md) | Classes of memory, and who gives way when one is full |
 | [forking-workers](forking-workers.md) | Workers share one copy of their imports |
 | [home-fronts](home-fronts.md) | Which front answers a `/sync`. Three ways were built |
@@ -186,7 +187,7 @@ Code that lost a comparison. The server imports none of it.
 | Code | What it is | Told in |
 |---|---|---|
 | [direct_log/](alternatives/direct_log/) | The quorum log. It loses writes when a disk is old, as its `old_disk.py` shows. Last ran at 529f117 | [commit-log](commit-log.md) |
-| [native-edge/](alternatives/native-edge/) | Ed25519 and TLS records in Rust, with a comparison against libsodium. Last ran at ffb4f2f | [no-native-module](no-native-module.md) |
+| [native-edge/](alternatives/native-edge/) | Ed25519 and TLS records in Rust, which last ran at ffb4f2f. OpenSSL called from C, and batches of requests, both for 81ac4a84 | [no-native-module](no-native-module.md), [native-edge](native-edge.md) |
 | [granian_server.py](alternatives/granian_server.py) | HTTP through Granian, whose threads cost more than the requests. Last ran at 6a05902 | [cheaper-fronts](cheaper-fronts.md) |
 | [member_homes.py](alternatives/member_homes.py) | A fixed home front for each member. Last ran at 2753660 | [home-fronts](home-fronts.md) |
 | [packing_on_a_thread.py](alternatives/packing_on_a_thread.py) | Times packing on a thread against packing in a child process | [sealed-tables](sealed-tables.md) |

@@ -53,3 +53,5 @@ It is not kept. Fronts are under half of a cluster's CPU, so both parts save abo
   It offered X25519 too, until a run on Debian's Python 3.11.2 showed that its `set_ecdh_curve` refuses that. Only P-256 had been tested.
 
 HTTP parsing was not built, as there is under 1% to win. The code is in [alternatives/native-edge](alternatives/native-edge/), and last ran at ffb4f2f.
+
+[Later](native-edge.md), dalek came from a wheel, and two small modules were written in C.
