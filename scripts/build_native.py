@@ -1,6 +1,6 @@
 """Compiles each src/cairn/native/NAME.c into the module `cairn.native.NAME`.
 
-Hatchling runs this for a wheel and for an editable install. See docs/developers/native-modules.md.
+See docs/developers/native-modules.md.
 """
 
 import os
@@ -12,12 +12,9 @@ import sysconfig
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from hatchling.builders.hooks.plugin.interface import BuildHookInterface
-
 ROOT = Path(__file__).resolve().parents[1]
 SOURCES = ROOT / "src/cairn/native"
 BUILT = SOURCES / "built"
-ZIG = "ziglang==0.17.1"
 FLAGS = [
     *("-std=gnu11", "-O2", "-g", "-Wall", "-shared", "-fPIC", "-fvisibility=hidden"),
     *("-fstack-protector-strong", "-fwrapv", "-Werror=implicit-function-declaration"),
@@ -57,6 +54,7 @@ def python_headers(scratch: Path) -> Path:
 
 def build() -> None:
     BUILT.mkdir(exist_ok=True)
+    (BUILT / "stamp").unlink(missing_ok=True)  # scripts/install's note of what it built.
     modules = {f"{source.stem}.abi3.so": source for source in SOURCES.glob("*.c")}
     for stale in BUILT.glob("*.so"):
         if stale.name not in modules:
@@ -76,12 +74,5 @@ def build() -> None:
             (scratch / name).replace(BUILT / name)
 
 
-class NativeModules(BuildHookInterface):
-    def dependencies(self) -> list[str]:
-        return [] if system_compiler() else [ZIG]
-
-    def initialize(self, version: str, build_data: dict) -> None:
-        build()
-        build_data["pure_python"] = False
-        build_data["tag"] = f"cp311-abi3-{sysconfig.get_platform().replace('-', '_')}"
-        build_data["artifacts"].append("/src/cairn/native/built/*.so")
+if __name__ == "__main__":
+    build()
