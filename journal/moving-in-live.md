@@ -39,3 +39,26 @@ Triggers queue a part, a key and an item: `devices`, a user, a device. A round d
 A front reads the log after each request arrives, and requests share those reads. With a poll, one front could send Synapse a token that another had just issued, and get a hard logout.
 Sends and reads are never held: at the handover they are dropped and served again, and a send's transaction ID has come along with its event.
 Other writes take Synapse several transactions or have no ID, so fronts hold them and wait for the open ones. Safety does not rest on that wait.
+
+## Measurements
+
+From `python -m tests.importing.benchmark`. One run each, with Synapse, PostgreSQL, the cluster and the clients on the same 4 cores of a busy shared machine. The database fitted in memory.
+The rate is over the whole of `start`. One client sent to Synapse throughout.
+
+| Source | Nodes, readers | Events/s | Synapse's p99, before and during | Longest send at the cutover | Largest shard worker |
+|---|---|---|---|---|---|
+| 120,000 events in 50 rooms | 3, 1 | 3,449 | 71, 86 ms | 0.46 s | 266 MB |
+| The same | 3, 2 | 3,320 | 82, 93 ms | 0.34 s | 266 MB |
+| One room of 300,000 joins, partly beside another test | 1, 1 | 1,695 | 77, 112 ms | 0.49 s | 316 MB |
+
+An event cost about 340 µs in shard workers, standbys included, and 100 µs in the reader. A worker's profile is the ordinary storing of an event, with no peak.
+So one reader cannot pass 10,000 events/s, and `readers.py` shares the rooms among up to eight. **That gained nothing on 4 cores, and is not measured on more.**
+Twelve nodes on those cores had not opened their shards when the command gave up, so it now waits longer. That run was not repeated.
+
+12,000 devices with old tokens, each in five rooms with whole member lists, all had their first reply after 127 s. The aim is 60 s on twelve machines.
+With 3,000 devices, each cost 28 ms in shard workers and 6 ms in fronts. That was not profiled.
+
+With two event persisters, two federation senders and eight clients, none of 2,843 sends failed, was lost or was doubled. The longest took 0.59 s.
+
+Running the tests with rounds back to back found two faults. The command's heartbeat could fall between a `BEGIN` and its isolation level.
+And a purge of only state events deletes no row, so it was not refused.

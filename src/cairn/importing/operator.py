@@ -203,7 +203,8 @@ class ImportOperator:
             self._database.dropped_if_silent(),
             Writer(self.access, bytes_per_s, run) as writer,
         ):
-            await open_shards(copier := Copier(self._config, self._database, writer))
+            copier = Copier(self._config, self._database, writer)
+            await patiently(lambda: open_shards(copier))
             yield copier
 
     @asynccontextmanager
