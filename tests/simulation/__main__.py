@@ -1,4 +1,4 @@
-"""`PYTHONHASHSEED=0 python -m tests.simulation SEED [MUTATION]` replays one trial exactly."""
+"""`PYTHONHASHSEED=0 python -m tests.simulation SEED [MUTATION...]` replays one trial exactly."""
 
 import asyncio
 import json
@@ -11,7 +11,7 @@ from pathlib import Path
 from tests.simulation import world
 
 
-def main(seed, mutation=None):
+def main(seed, *changes):
     world.begin(int(seed))
     # Only now, as these keep the clocks that they find.
     from cairn.cluster.commit import ledger_links, ledger_writer
@@ -32,7 +32,7 @@ def main(seed, mutation=None):
     Packer.run = lambda _, work: asyncio.to_thread(work)
     load_report._machine_times = lambda: (0.0, 0.0)
     load_report.wanted_cpu_s, load_report.cores_mark = load_report.cpu_s, int
-    if mutation:
+    for mutation in changes:
         getattr(mutations, mutation)()
     ledger_writer.COPYING_S, ledger_links.AVOID_S, ledger.FILE_BYTES = 3, 2, 2000
     ledger.sync_directory, os.O_DSYNC = lambda _: None, 0

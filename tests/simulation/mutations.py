@@ -61,3 +61,8 @@ def nodes_keep_draining():
 def a_refusal_is_taken_for_a_death():
     firewalls_refuse()
     controller.ShardController._hold_commits = lambda *_: None
+
+
+def owners_are_stranded():
+    """No fault of the server's. Every fault cuts an owner off, together with a reading front."""
+    trial.Trial.weights = (0, 0, 0, 0, 0, 1)

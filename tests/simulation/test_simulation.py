@@ -32,6 +32,11 @@ def test_no_reply_is_wrong_when_faults_meet_handovers(seed):
     assert outcome["checks"]["handover"] > 10
 
 
+@pytest.mark.parametrize("network", [(), ("firewalls_refuse",)], ids=["silent", "refusing"])
+def test_no_reply_is_stale_when_owners_are_cut_off_with_their_readers(network):
+    assert trial(0, "owners_are_stranded", *network)["wrong"] == {}
+
+
 def test_a_seed_replays_exactly():
     assert trial(8) == trial(8)
 
@@ -39,11 +44,11 @@ def test_a_seed_replays_exactly():
 @pytest.mark.parametrize(
     ("mutation", "kind"),
     [
-        ("reply_without_the_lease", "read"),
+        ("reply_without_the_lease owners_are_stranded", "read"),
         ("front_lease_outlives_the_workers", "feed"),
         ("retries_run_again", "write"),
-        ("a_refusal_is_taken_for_a_death", "feed"),
+        ("a_refusal_is_taken_for_a_death owners_are_stranded", "feed"),
     ],
 )
 def test_a_planted_fault_is_noticed(mutation, kind):
-    assert any(kind in trial(seed, mutation)["wrong"] for seed in range(8))
+    assert any(kind in trial(seed, *mutation.split())["wrong"] for seed in range(8))

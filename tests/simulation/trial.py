@@ -57,6 +57,9 @@ def messages(shard: Shard, room_id: str) -> list[str]:
 
 
 class Trial(logging.Handler):
+    weights = (2, 2, 4, 3, 1, 0)
+    """Of the faults, in the order in which `run` lists them."""
+
     def __init__(self, directory):
         super().__init__(logging.WARNING)
         self.directory = directory
@@ -92,7 +95,7 @@ class Trial(logging.Handler):
             await asyncio.sleep(rng.uniform(1, 4))
             faults = [self.crash, self.freeze, self.partition, self.lose_power, self.copy]
             owner = self.clusters[FRONTS[0]].view.plan[rng.randrange(SHARDS)].owner
-            await rng.choices(faults, [2, 2, 4, 3, 1])[0](owner or rng.choice(WORKERS))
+            await rng.choices([*faults, self.strand], self.weights)[0](owner or rng.choice(WORKERS))
         while not all(task.done() for task in tasks):
             await asyncio.sleep(1)
         audit = self.world.processes[FRONTS[0]].create_task(self.audit())
@@ -184,6 +187,14 @@ class Trial(logging.Handler):
         self.world.reset_crossing_connections()
         await asyncio.sleep(rng.uniform(2, 9))
         self.world.cut_off = set()
+
+    async def strand(self, name):
+        """The partition in which only its lease keeps an owner from giving stale replies."""
+        self.world.cut_off = {name, FRONTS[1]}
+        self.world.reset_crossing_connections()
+        await asyncio.sleep(rng.uniform(6, 9))
+        self.world.cut_off = set()
+        await asyncio.sleep(2)  # So that the reader is back at work before the next.
 
     async def front(self, name):
         cluster = self.clusters[name] = Cluster(name, SHARDS, Dialer(None))
