@@ -15,6 +15,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | Entry | Subject |
 |---|---|
 | [ledgers](ledgers.md) | Records on a majority of ledgers, with etcd for ownership: half the median, and no less CPU |
+| [rounds-in-phase](rounds-in-phase.md) | The ledger in its own process, rounds that share a sync, and a shorter path for a call |
 | [commit-log](commit-log.md) | The first quorum log of our own, which lost writes on an old disk |
 | [one-scribe](one-scribe.md) | Why twelve machines were slower than three, and one etcd transaction for all workers |
 | [overlapping-commits](overlapping-commits.md) | Why a full transaction waited two commits for its reply, and what removing that gained |
