@@ -20,7 +20,7 @@ The balancer saw stolen time only through a memory of 45 s, saw no waits for a c
 | Before | 28.5; 17.5 | 78%; 95% |
 | Starved nodes, with shards handed over one at a time | 18.2; 19.9 | 6%; 35% |
 
-A third run, with all shards handed over together but not closed first, never recovered: its p99 was 21 s. Other work had overloaded all its cores, so it says little.
+Two more runs, with all shards handed over together, never recovered: their p99 was 21 and 19 s. Other work had overloaded all their cores, so they say little.
 **Stolen time has been tried only with made-up clocks,** and so has leaving out background work.
 
 ## Costs

@@ -170,6 +170,10 @@ async def test_the_logs_leader_is_drained_resumed_and_restarted(start_cairn):
         await eventually(lambda: readiness(entry) == 200)
 
         await run("drain", node.name)
+        server.kill(other)
+        assert "do not stop it yet" in (await run("drain", node.name, check=False)).stderr
+        server.restart(other)
+        await healthy(server)
         server.kill(node)
         assert "is down" in (await run("drain", node.name)).stdout
         server.restart(node)

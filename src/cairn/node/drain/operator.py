@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import Health, examine
@@ -37,6 +38,11 @@ async def drain_node(access: Access, name: str, force: bool, say: Callable[[str]
         else:
             say(f"Waiting for another node that can take the work of {name}.")
         await asyncio.sleep(POLL_S)
+    # Another node may have failed meanwhile. New owners have yet to count their fragments.
+    health = replace(await examine(access), unrepaired=0)
+    if not (force or can_be_spared(health, name)):
+        reasons = " ".join(_others_away(health, name) or health.problems())
+        raise SetupError(f"{name} has handed over its work, but do not stop it yet. {reasons}")
     return True
 
 
