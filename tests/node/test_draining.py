@@ -7,8 +7,8 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from cairn.cluster.commit.ensembles import append, boot_of
 from cairn.cluster.commit.ledger_links import Recruiter
+from cairn.cluster.commit.ledger_service import serve_ledger
 from cairn.cluster.deployment.health import Health
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.deployment.reports import NodeReport
@@ -90,7 +90,7 @@ async def test_a_drained_ledger_is_used_only_while_the_others_are_too_few(tmp_pa
     monkeypatch.chdir(tmp_path)
     servers, addresses = {n: Server() for n in "abc"}, {n: f"unix:{n}.socket" for n in "abc"}
     for name, server in servers.items():
-        server.provide(Ledger(tmp_path / name, 1 << 20), boot_of, append)
+        serve_ledger(server, Ledger(tmp_path / name, 1 << 20))
         await server.listen(addresses[name], None)
     recruiter = Recruiter("a", dialer := Dialer(None))
     await crew_becomes("abc", [])
