@@ -105,7 +105,8 @@ def _others_away(health: Health, name: str) -> list[str]:
 
 def _refusal(health: Health, name: str) -> str:
     reasons = _others_away(health, name) or health.problems() or health.repair_obstacles()
-    outcome = "could lose no further node" if health.spare_nodes() else "might stop serving"
+    is_spare = health.spare_nodes() > len(others_drained(health, name))
+    outcome = "could lose no further node" if is_spare else "might stop serving"
     return " ".join(
         [f"Without {name}, the cluster {outcome}.", *reasons, "To drain it anyway, add --force."]
     )
