@@ -28,3 +28,6 @@ on a cold disk, and writers treat it as any slow node. Its first report already 
 as one of ours, or inside a file, waits for the scrub.
 
 **A wrong guess.** I first left `mkdir` outside the count. Each new folder then looked like another program's work, which the test that forbids listings showed.
+
+**On a running node** with 650,000 blobs of 1 kB, on tmpfs, after `kill -9` and a start: the reading equalled `du` to the byte, and ten new blobs each showed in it within 0.21 s.
+`cairn up` said that it was ready only after 68 s, on a badly overloaded machine, because it waits for a survey of every blob.

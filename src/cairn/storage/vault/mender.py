@@ -27,8 +27,8 @@ from cairn.storage.vault.reader import Reader
 from cairn.storage.vault.writer import Writer
 
 SURVEY_BATCH = 64
-SURVEY_COST_S, PLANNING_COST_S = 0.00004, 0.0002
-"""For each blob, and for each that is not plainly sound."""
+SURVEY_COST_S, ANSWER_COST_S, PLANNING_COST_S = 4e-6, 3e-6, 200e-6
+"""For each blob, each node's answer about it, and each blob that is not plainly sound."""
 FINDINGS = MemoryClass("findings of repairs", 32 * MIB)
 CONCURRENT_REPAIRS = 2
 RECHECK_AFTER_S = 3600.0
@@ -74,7 +74,7 @@ class Mender:
         self, names: list[str], asked: list[str]
     ) -> tuple[dict[str, Redundancy], list[str]]:
         """How each blob stands afterwards, and those for which these nodes can do no more."""
-        await self._pace.take_turn(SURVEY_COST_S * len(names))
+        await self._pace.take_turn((SURVEY_COST_S + ANSWER_COST_S * len(asked)) * len(names))
         nodes, answers = list(self._peers.nodes()), await self._survey(names, asked)
         is_none_leaving = answers.keys() <= set(nodes)
         found, settled = {}, []
