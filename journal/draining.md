@@ -40,7 +40,7 @@ The new build changed between its runs. In the first, a stopped node's mark went
 The second was slow while a front let 100 connections a second go. The third had today's 25, and a stage of 75 s instead of 60.
 At 300/s, a shard that moved alone was closed for 39 to 161 ms. **The target, twelve machines at 2,000/s, has not been run.**
 
-`sim.promises` passed `rolling-restart` and `kill-in-drain` on three nodes. The [deterministic simulation](deterministic-simulation.md) drains nodes at random through its other faults. The search of the ledgers does not model the early copy to etcd.
+`sim.promises` passed `rolling-restart` and `kill-in-drain` twice on three nodes, and the first on five. Two of those runs had overloaded cores, where replies took seconds even before any fault. The [deterministic simulation](deterministic-simulation.md) drains nodes at random through its other faults. The search of the ledgers does not model the early copy to etcd.
 
 ## Costs
 
