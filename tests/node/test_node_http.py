@@ -302,8 +302,10 @@ async def test_pipelined_requests_are_answered_in_order_and_share_nothing(serve)
         "Connection: upgrade\r\nUpgrade: h2c\r\nContent-Length: 3\r\n"
         "Transfer-Encoding: chunked\r\n",
         f"X-Note: {'a' * 200_000}\r\n",
+        f"Content-Length: {'0' * 5000}\r\n",
+        "".join(f"X-{number}: 1\r\n" for number in range(101)),
     ],
-    ids=range(5),
+    ids=range(7),
 )
 async def test_an_ambiguous_or_huge_head_reaches_no_handler(serve, headers):
     reader, writer = await connect(serve("PUT", "/x", None), "PUT", headers)

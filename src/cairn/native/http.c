@@ -6,6 +6,7 @@
 #include <string.h>
 
 #define MAX_HEADERS 100
+#define MAX_LENGTH_BYTES 100 /* llhttp allows any number of leading zeros, and `int` does not. */
 #define SHORT_CHUNK_BYTES 1024
 
 static struct {
@@ -76,6 +77,11 @@ static PyObject *lower_case(PyObject *bytes) {
 
 /* The first of a repeated header counts. But it is the last address that our own proxy added. */
 static bool add_header(PyObject *headers, PyObject *name, PyObject *value) {
+    if (PyBytes_CheckExact(value) && PyBytes_Size(value) > MAX_LENGTH_BYTES &&
+        strcmp(PyBytes_AsString(name), "content-length") == 0) {
+        PyErr_SetString(PyExc_ValueError, "The body's length has too many digits");
+        return false;
+    }
     int is_repeated = PySequence_Contains(headers, name);
     if (is_repeated < 0) return false;
     if (!is_repeated || strcmp(PyBytes_AsString(name), "x-forwarded-for") == 0)
