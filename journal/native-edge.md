@@ -81,3 +81,10 @@ Three more pairs, with only the verifier changed, were too starved to show anyth
 ## The build
 
 The modules use the stable ABI, so one wheel serves every Python. The system's compiler is preferred, since `ziglang` unpacks to 413 MB, and takes 6 s for its first file.
+
+## What a second reader, a model, found
+
+- **A wheel built with Python 3.11 would have crashed a front on 3.13, after about four billion requests.** 3.11's macros count references inline, and 3.13 hands out its immortal `b""`
+  without counting, so each request took one off. With the count set low by hand, the process died. `objects.h` now has the running Python count, at the cost of a function call.
+- **A checkout that was updated but not built failed late, with a traceback, or ran the old C.** The build now notes what it compiled, and `cairn` checks that before it opens a directory.
+- **A `Content-Length` with thousands of leading zeros** passed llhttp, and then raised in the admission queue. It is refused with the head.

@@ -5,6 +5,7 @@ See docs/developers/native-modules.md.
 
 import os
 import platform
+import runpy
 import shlex
 import subprocess
 import sys
@@ -15,6 +16,7 @@ from tempfile import TemporaryDirectory
 ROOT = Path(__file__).resolve().parents[1]
 SOURCES = ROOT / "src/cairn/native"
 BUILT = SOURCES / "built"
+STAMP = BUILT / "stamp"
 FLAGS = [
     *("-std=gnu11", "-O2", "-g", "-Wall", "-shared", "-fPIC", "-fvisibility=hidden"),
     *("-fstack-protector-strong", "-fwrapv", "-Werror=implicit-function-declaration"),
@@ -52,27 +54,36 @@ def python_headers(scratch: Path) -> Path:
     return scratch / "usr/include" / python
 
 
+def flags() -> list[str]:
+    return [*FLAGS, *shlex.split(os.environ.get("CFLAGS", ""))]
+
+
+def wanted_stamp() -> str:
+    digest = runpy.run_path(str(SOURCES / "stamp.py"))["digest"]
+    return f"{digest()} {shlex.join(flags())}\n"
+
+
 def build() -> None:
     BUILT.mkdir(exist_ok=True)
-    (BUILT / "stamp").unlink(missing_ok=True)  # scripts/install's note of what it built.
+    STAMP.unlink(missing_ok=True)
     modules = {f"{source.stem}.abi3.so": source for source in SOURCES.glob("*.c")}
     for stale in BUILT.glob("*.so"):
         if stale.name not in modules:
             stale.unlink()
     with TemporaryDirectory(dir=BUILT) as directory:
         scratch = Path(directory)
-        command = [*(system_compiler() or zig_compiler()), *FLAGS]
+        command = [*(system_compiler() or zig_compiler()), *flags()]
         headers = python_headers(scratch)
         # Debian's pyconfig.h includes a file from the directory above.
         command += ["-I", headers, "-idirafter", headers.parent]
-        command += shlex.split(os.environ.get("CFLAGS", ""))
         caches = dict.fromkeys(["ZIG_GLOBAL_CACHE_DIR", "ZIG_LOCAL_CACHE_DIR"], directory)
         for name, source in modules.items():
             compile_one = [*command, source, "-o", scratch / name]
             subprocess.run(compile_one, env=os.environ | caches, check=True)
             # Writing over a library would crash the processes that have it loaded.
             (scratch / name).replace(BUILT / name)
+    STAMP.write_text(wanted_stamp())
 
 
-if __name__ == "__main__":
+if __name__ == "__main__" and not (STAMP.exists() and STAMP.read_text() == wanted_stamp()):
     build()

@@ -17,4 +17,4 @@ class NativeModules(BuildHookInterface):
         native["build"]()
         build_data["pure_python"] = False
         build_data["tag"] = f"cp311-abi3-{sysconfig.get_platform().replace('-', '_')}"
-        build_data["artifacts"].append("/src/cairn/native/built/*.so")
+        build_data["artifacts"] += ["/src/cairn/native/built/*.so", "/src/cairn/native/built/stamp"]

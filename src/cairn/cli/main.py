@@ -10,6 +10,7 @@ import click
 
 from cairn.cli import commands
 from cairn.cluster.deployment.home import SetupError
+from cairn.native.stamp import is_built
 from cairn.runtime.errors import Unavailable
 from cairn.storage.errors import UnknownFormat
 
@@ -34,6 +35,11 @@ class _Commands(click.Group):
         return super().parse_args(ctx, args)
 
     def invoke(self, ctx: click.Context) -> Any:
+        if not is_built():
+            raise click.ClickException(
+                "Cairn's compiled modules are missing or out of date. "
+                "Run scripts/install in the checkout, or install Cairn again."
+            )
         try:
             return super().invoke(ctx)
         except (SetupError, UnknownFormat, PermissionError) as error:

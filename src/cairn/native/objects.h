@@ -5,6 +5,19 @@
 #include <stddef.h>
 #include <structmember.h>
 
+/* The running Python does the counting. The macros of 3.11 know nothing of later releases' immortal
+ * objects, such as b"", and would wear their counts down to zero. */
+#undef Py_INCREF
+#undef Py_XINCREF
+#undef Py_DECREF
+#undef Py_XDECREF
+#undef Py_NewRef
+#undef Py_XNewRef
+#define Py_INCREF(object) Py_IncRef((PyObject *)(object))
+#define Py_DECREF(object) Py_DecRef((PyObject *)(object))
+#define Py_XINCREF Py_INCREF
+#define Py_XDECREF Py_DECREF
+
 /* For a struct whose references to Python objects lie together, from `first` to `last`.
  * They are None, and never NULL, both before the object is set up and after it is cleared. */
 #define OWNS_REFERENCES(Type, first, last)                                                         \
