@@ -1,9 +1,12 @@
 import random
+from types import SimpleNamespace
 
+import msgspec
 import orjson
 import pytest
 
 from cairn.federation.transactions import Signal, TransactionMaker, pack_signals
+from cairn.net.rpc.connection import pack
 from cairn.protocol.canonical import encode_canonical
 from cairn.rooms.outbox.lanes import (
     LANES,
@@ -13,6 +16,8 @@ from cairn.rooms.outbox.lanes import (
     lanes_in,
     share_lanes,
 )
+from cairn.rooms.outbox.outbound_rows import Cursor, Push
+from cairn.rooms.outbox.subscribers import Item, Subscriber
 
 
 @pytest.mark.parametrize("nodes", [1, 2, 3, 12, 48])
@@ -80,3 +85,30 @@ def test_merging_keeps_the_last_word_on_each_subject():
     )
     assert pack_signals(signals, 2)[1] == 3
     assert pack_signals(signals, 0) == ([], 0)
+
+
+def test_a_replay_gives_each_server_just_the_rows_that_it_lacks():
+    rng, servers = random.Random(2), [f"s{number}.test" for number in range(60)]
+    cursors = [Cursor(rng.randrange(100, 200)) for _ in range(LANES)]
+    for server in servers[:10]:
+        cursors[lane_of(server)].behind[server] = rng.randrange(100)
+    rooms, items, owed = {name: Recipients(rng.sample(servers, 20)) for name in "abc"}, [], set()
+    for number in range(1, 301):
+        room_id = rng.choice("abc")
+        if rng.random() < 0.1:
+            rooms[room_id] = rooms[room_id].changed(rng.choice(servers), rng.random() < 0.5)
+        items.append(Item(room_id, rooms[room_id], pack(number)))
+        for server in filter(rooms[room_id].__contains__, servers):
+            cursor = cursors[lane_of(server)]
+            if number > cursor.behind.get(server, cursor.number):
+                owed.add((number, server))
+    pushes, named, sent = [], {}, set()
+    link = SimpleNamespace(notify=lambda _, body: pushes.append(body))
+    subscriber = Subscriber(link, 0, 1, (1 << LANES) - 1, 0, cursors)
+    for last in range(30, 301, 30):
+        subscriber.push(items, 1, last, 0, [rng.choice(items[:last])])
+    for body in pushes:
+        for number, room_id, names, _ in msgspec.msgpack.decode(body, type=Push).rows:
+            named[room_id] = names or named[room_id]
+            sent |= {(number, server) for server in named[room_id] if number}
+    assert sent == owed
