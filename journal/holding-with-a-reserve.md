@@ -41,3 +41,6 @@ Replies a second at 2,000/s, in the same world with fixed holds. The chosen rule
 ## Typing and receipts from members
 
 These calls now wait for a frame that leaves anyway, as do their replies. A hint would save the reply too, but could not refuse a non-member, and a start and a stop through two fronts could swap.
+
+Five nodes took 800 events/s on clocks slowed five times, with the change off and on in turn. Each such request caused 1.63 and 1.74 frames without it, and 0.31 and 0.39 with it.
+Roll calls rose from 87 and 86 frames a second to 128 and 99, probably as a member's requests overlap more. The machine was too crowded to show a change in CPU.

@@ -32,6 +32,7 @@ The threshold of 48 was lowered to suit. One run each, with every answer right. 
 
 **This world does not show the gain.** With 150 servers, sending is little work, and the fullest front is as full as before. That no front fills at 3,000 servers is an estimate.
 The shared allowance and a rest of twice the length between questions came after this run.
+With those, two of five sending nodes were killed at 300 events/s. Every event reached every healthy server, with a p99 of 1.6 s on clocks slowed three times.
 
 **Costs.** More senders sign each event: about 4.7 in place of 2.4, or 0.3 cores at 5,000/s (estimated). A busy worker's answer waits for its beat, so a message waits longer for its keys.
 That time counts towards `federation.longest_hold`. A sender that has gained lanes signs some events twice until it gives them back.
