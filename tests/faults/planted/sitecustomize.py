@@ -42,6 +42,7 @@ def late_news():
         self._proxy = SimpleNamespace(
             commit=partial(late, self, self._proxy.commit),
             read=partial(late, self, self._proxy.read),
+            commit_and_read=partial(late, self, self._proxy.commit_and_read),
         )
 
     start, heartbeat.Heartbeat.__init__ = heartbeat.Heartbeat.__init__, start_late
