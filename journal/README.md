@@ -41,6 +41,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [leased-pushes](leased-pushes.md) | How fronts answer without a call and are never stale, and ownership without a coordinator |
 | [short-turns](short-turns.md) | Pacing, garbage collection and timers on a busy worker |
 | [cheaper-fronts](cheaper-fronts.md) | The HTTP server, lingering, shared frames and held replies, each undone and measured |
+| [quiet-nodes](quiet-nodes.md) | What an idle cluster spends: polls, calls to etcd, link probes, and full collections |
 | [fewer-packets](fewer-packets.md) | Frames on a beat, parked requests in less memory, garbage collection, and naps that did not pay |
 | [cheap-requests](cheap-requests.md) | Eager tasks, a tick and one admission queue, each measured, and a front's floor |
 | [no-native-module](no-native-module.md) | Ed25519 and TLS in Rust save a front 14%, and why they are not kept |

@@ -88,3 +88,11 @@ def test_queues_cost_no_history_while_uploads_are_over_their_share():
     assert full.excess() == 0
     assert full.pace(COSTS, False)[1] > 0
     assert full.undivided().room() == gauge(room, uploads + queues).undivided().room()
+
+
+def test_disks_go_unread_only_while_no_writing_could_crowd_them():
+    gigabyte = 1 << 30
+    assert Gauge(600 * gigabyte, 100 * gigabyte).safe_rest_s(12) == 2
+    assert Gauge(600 * gigabyte, 510 * gigabyte).safe_rest_s(12) == 0.5
+    assert Gauge(600 * gigabyte, 520 * gigabyte).safe_rest_s(12) == 0
+    assert Gauge(600 * gigabyte, gigabyte, is_borrowing=True).safe_rest_s(12) == 0

@@ -32,7 +32,7 @@ from cairn.node.ports import bind_address
 from cairn.node.settings import ProcessSettings
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
-from cairn.runtime.tasks import Tasks
+from cairn.runtime.tasks import Tasks, aligned_rest_s
 from cairn.storage.engines import open_engine
 from cairn.storage.engines.directory import is_condemned
 
@@ -122,7 +122,7 @@ async def _heed_supervisor(worker: Worker, access: Access, stopping: Stopping) -
             worker.reaches_majority = False
             failures += 1
         worker.is_supervisor_silent = bool(failures)
-        await asyncio.sleep(ROUND_S)
+        await asyncio.sleep(aligned_rest_s(ROUND_S))
     stopping.is_requested.set()
     logger.warning("The supervisor does not answer. Leaving the shards to other nodes.")
 
@@ -130,7 +130,7 @@ async def _heed_supervisor(worker: Worker, access: Access, stopping: Stopping) -
 async def _stop_if_condemned(engine: Path, stopping: Stopping) -> None:
     """The supervisor starts this worker again, with an empty engine that it then restores."""
     while not is_condemned(engine):
-        await asyncio.sleep(REFRESH_INTERVAL_S)
+        await asyncio.sleep(aligned_rest_s(REFRESH_INTERVAL_S))
     logger.warning("The engine is damaged. Rebuilding it.")
     stopping.is_requested.set()
 

@@ -28,6 +28,7 @@ from cairn.rooms.views.summary import NAME
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import aligned_rest_s
 from cairn.services.push import gateway
 from cairn.services.push.pushers import (
     PUSHED_USERS,
@@ -87,7 +88,7 @@ class Notifier:
             while True:
                 with suppress(Unavailable, MatrixError):  # Pushers outlast a failover.
                     await self._feed.follow([key])
-                await asyncio.sleep(FOLLOW_INTERVAL_S)
+                await asyncio.sleep(aligned_rest_s(FOLLOW_INTERVAL_S))
         finally:
             self._on_users(key, {}, is_first=True)
             del self._running[key]
