@@ -1,4 +1,8 @@
-"""`cairn node`."""
+"""`cairn node`.
+
+`run` becomes the supervisor, and keeps whatever this module imports. So the other commands import
+their large modules themselves.
+"""
 
 import itertools
 import os
@@ -18,16 +22,13 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.roster import NodeEntry, Roster
 from cairn.cluster.settings import Settings
-from cairn.node import changes
 from cairn.node.directories import NodeDirectory, RunDirectory
-from cairn.node.drain.operator import drain_node, resume_node
 from cairn.node.launcher import borrow
 from cairn.node.ports import local_node
 from cairn.node.set_aside import kept_copies
 from cairn.node.settings_file import apply_overrides, load_settings_apart
 from cairn.node.start import run_node
 from cairn.runtime.errors import Unavailable
-from cairn.services.budget.loss import loss_at
 
 NEW_SECRETS = (
     "That changes the admin secret, Prometheus's token and the signing key. Afterwards, copy "
@@ -64,6 +65,8 @@ def run(directory: Path, name: str | None, overrides: tuple[str, ...]) -> None:
 @click.option("--force", is_flag=True, help="Even if the cluster could then lose no further node.")
 def drain(name: str, directory: Path, force: bool) -> None:
     """Move a node's work and clients to the others, so that it can be stopped unnoticed."""
+    from cairn.node.drain.operator import drain_node
+
     with show_progress() as say:
         is_up = with_access(directory, lambda access: drain_node(access, name, force, say))
     if is_up:
@@ -78,6 +81,8 @@ def drain(name: str, directory: Path, force: bool) -> None:
 @options.directory_option
 def resume(name: str, directory: Path) -> None:
     """Let a drained node take work and clients again."""
+    from cairn.node.drain.operator import resume_node
+
     was_drained = with_access(directory, lambda access: resume_node(access, name))
     click.echo(f"{name} is no longer drained." if was_drained else f"{name} is not drained.")
 
@@ -89,6 +94,8 @@ def resume(name: str, directory: Path) -> None:
 @options.directory_option
 def zones(lists: tuple[str, ...], clear: bool, accepts_risk: bool, directory: Path) -> None:
     """Say which nodes share a rack or site. Nodes that are not named stay where they are."""
+    from cairn.node import changes
+
     if clear == bool(lists):
         raise click.UsageError("Give either zones with their nodes, such as east=a,b, or --clear.")
     wanted = None if clear else parse_zones(lists)
@@ -135,6 +142,8 @@ def add(
     yes: bool,
 ) -> None:
     """Add a node. Under cairn up, give only a name, or nothing."""
+    from cairn.node import changes
+
     charter = Home.around(directory).read_charter()
     _check_export(export)
     named = "" if zone is None else zone_name(zone)
@@ -165,6 +174,8 @@ def add(
 @yes_option
 def remove(names: tuple[str, ...], directory: Path, accepts_risk: bool, yes: bool) -> None:
     """Move nodes' data to the others, then drop them. They may be dead."""
+    from cairn.node import changes
+
     _confirm_nodes(directory, yes, lambda nodes: [n for n in nodes if n.name not in names])
     with show_progress() as progress:
         with_access(
@@ -191,6 +202,8 @@ def replace(
     name: str, host: str | None, directory: Path, export: Path | None, wait: bool | None
 ) -> None:
     """Put an empty node in the place of a dead one."""
+    from cairn.node import changes
+
     _check_export(export)
     if host and Home.around(directory).read_charter().is_local:
         raise click.UsageError("Under cairn up, every node is on this machine: leave --host out.")
@@ -208,6 +221,8 @@ def replace(
 @options.directory_option
 def lost(names: tuple[str, ...], directory: Path) -> None:
     """Stop waiting for nodes that are gone for good. Use it when status asks for them."""
+    from cairn.node import changes
+
     with show_progress() as progress:
         with_access(directory, lambda access: changes.give_up_on(access, list(names), progress))
     click.echo(f"The cluster is serving. Now replace or remove: {', '.join(names)}")
@@ -217,6 +232,7 @@ def _confirm_nodes(
     directory: Path, yes: bool, edit: Callable[[list[NodeEntry]], list[NodeEntry]]
 ) -> None:
     """Each storage node takes part of the budget for its log, and their number sets the parity."""
+    from cairn.services.budget.loss import loss_at
 
     async def describe(access: Access) -> str | None:
         present = access.charter.roster
@@ -241,11 +257,15 @@ def _is_same(held: NodeEntry, wanted: NodeEntry, is_local: bool) -> bool:
 
 
 def _check_export(export: Path | None) -> None:
+    from cairn.node import changes
+
     if export and any(export.glob("*")) and not (export / changes.UNFINISHED_EXPORT).exists():
         raise SetupError(f"{export} is not empty. Give --export a new directory.")
 
 
 def _welcome(directory: Path, name: str, export: Path | None, wait: bool | None) -> None:
+    from cairn.node import changes
+
     home = Home.around(directory)
     if export:
         changes.export_home(home, export)
@@ -260,6 +280,8 @@ def _welcome(directory: Path, name: str, export: Path | None, wait: bool | None)
 
 
 def _see_off(directory: Path) -> None:
+    from cairn.node import changes
+
     home = Home.around(directory)
     nodes = home.read_charter().roster.startable()
     if home.nodes.exists() and not any((home.nodes / node.name).is_dir() for node in nodes):
