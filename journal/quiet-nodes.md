@@ -18,7 +18,7 @@ We had suspected heartbeats. They are 3.4 commits a second. Most of the leader's
 | The pulse's linearizable reads | 12 | 0 | A rising revision and the audit's read stand in |
 | Reads of the view, each on two members | 5.6 | 3.4 | The commit proxy reads once after each commit of heartbeats |
 | Calls over the network for heartbeats | 75 | 37 | The reply carries that view |
-| Reads of declarations, each on two members | 12 | DECL | Only before a release that could erase something, or every 10 s |
+| Reads of declarations, each on two members | 12 | About 1, reasoned | Only before a release that could erase something, or every 10 s |
 | Link probes | 262 | 84 | The next node in every round and the others in turn, until one probe is late |
 | The governor's readings of disks | 44 | 10 | It rests for as long as 1 GiB/s on every node would take to crowd the disks, and 2 s at most. This budget was 20 GB |
 | Views fetched from another node | 30 | 0 | A front that had once turned to a distant worker never came back |
@@ -27,7 +27,7 @@ We had suspected heartbeats. They are 3.4 commits a second. Most of the leader's
 Three changes remove no call. A process's periodic steps now wake together (`aligned_rest_s`), so its glances at the log share one call. The charter is parsed only when its bytes change.
 Spare memory, which was a fifth of an idle front's samples, is read once a second while over 4 GiB is spare.
 
-TOTALS
+With the probe on, one run each, and before the changes to declarations and spare memory: 2.38 cores fell to 1.73, and 35,500 wake-ups of threads a second to 23,500. That ratio does not reach the target.
 
 ## After a loss, and full collections
 
