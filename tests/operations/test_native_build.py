@@ -14,6 +14,7 @@ def test_a_checkout_that_needs_a_build_says_so(tmp_path, change):
     native = tmp_path / "cairn/native"
     if change == "never built":
         shutil.rmtree(native / "built")
+        (tmp_path / "vodozemac.py").write_text("raise ImportError")  # 0.5.0 did not install it.
     elif change == "module lost":
         (native / "built/http.abi3.so").unlink()
     elif change == "source changed":

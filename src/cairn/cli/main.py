@@ -9,10 +9,7 @@ from typing import Any
 import click
 
 from cairn.cli import commands
-from cairn.cluster.deployment.home import SetupError
 from cairn.native.stamp import is_built
-from cairn.runtime.errors import Unavailable
-from cairn.storage.errors import UnknownFormat
 
 
 class _Commands(click.Group):
@@ -40,6 +37,11 @@ class _Commands(click.Group):
                 "Cairn's compiled modules are missing or out of date. "
                 "Run scripts/install in the checkout, or install Cairn again."
             )
+        # Only now, since a checkout that lacks its build may lack new libraries too.
+        from cairn.cluster.deployment.home import SetupError
+        from cairn.runtime.errors import Unavailable
+        from cairn.storage.errors import UnknownFormat
+
         try:
             return super().invoke(ctx)
         except (SetupError, UnknownFormat, PermissionError) as error:
