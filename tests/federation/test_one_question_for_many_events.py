@@ -120,3 +120,10 @@ async def test_a_full_window_does_not_wait_for_quiet_rooms_turns(rig, peer):
         await eventually(lambda: len(peer.bodies()) == 2)
         await say_live(rig.local, peer, BODIES[1:30], first.event.room_id)
         await eventually(lambda: peer.bodies() == ["first", *BODIES[:30]])
+
+
+@pytest.mark.parametrize("rejected", [BODIES[:30], BODIES[10:11]], ids=["all", "a window's last"])
+async def test_no_event_waits_for_the_repeat_of_one_that_was_rejected(rig, peer, rejected):
+    await talk(rig, peer, BODIES[:31])
+    peer.rejected = rejected
+    assert (await delivered(rig, peer), peer.pushed) == (BODIES[:31], 31)

@@ -155,12 +155,22 @@ class Questions:
 
     async def has_judged(self, event: Event, *, was_pushed: bool = True) -> Answer:
         """Whether the server shows the event or has rejected it, or None if it does not say."""
-        event_id = event.event_id
         try:
             is_shown = await self._shows(event, was_pushed)
-            if is_shown is not False or self.is_silent:
-                return is_shown or None
-            uri = endpoint("v1/event_auth/{}/{}", event.room_id, event_id)
+        except _StillJoining:
+            return None
+        if is_shown is not False or self.is_silent:
+            return is_shown or None
+        return await self.withholds(event)
+
+    async def withholds(self, event: Event) -> bool | None:
+        """Whether it has stored the event and hides it, or None until its join has ended.
+
+        Synapse hides a rejected event, and a redaction of an event that it lacks.
+        """
+        event_id = event.event_id
+        uri = endpoint("v1/event_auth/{}/{}", event.room_id, event_id)
+        try:
             return await self._holds(event_id) and await self._knows(uri, event_id) is False
         except _StillJoining:
             return None

@@ -37,6 +37,8 @@ WINDOW_EVENTS = PULLED_EVENTS + 1
 POLL = Backoff(0.05, 1.0, factor=1.5)
 UNHURRIED_POLL = 5
 """The step of `POLL` between rooms in which nothing waits. Others begin by their batch's size."""
+LATE_POLL = 8
+"""The step from which a poll also asks whether the event was rejected, which is rare."""
 RESEND_S = 10.0
 TRIES, FEW_TRIES = 12, 2
 """Few do if the server refuses all questions, has stored a later event and so is not stuck, or
@@ -203,18 +205,23 @@ class Window:
         questions, resend_at = self._questions, monotonic_s() + RESEND_S
         polls = count(len(sent).bit_length())
         while await questions.are_needed():
-            await POLL.wait(next(polls))
+            await POLL.wait(poll := next(polls))
             if self._is_urgent() or not questions.turns.locked():
                 listed = await self._list(sent)
                 shown = [pdu for pdu in sent[:-1] if pdu in (listed or ())]
                 if may_slide and shown and listed == sent and len(self.parcels) > len(sent):
                     return shown
-                if is_shown := listed != [] and await questions.shows(sent[-1]):
+                is_shown = listed != [] and await questions.shows(sent[-1])
+                if is_shown or (is_shown is False and await self._is_withheld(sent[-1], poll)):
                     return shown + sent[-1:]
                 if monotonic_s() > resend_at:
                     return None if is_shown is None else shown
             self.is_late = True
         return sent
+
+    async def _is_withheld(self, pdu: Pdu, poll: int) -> bool:
+        is_worth_asking = (pdu.event.redacts or poll >= LATE_POLL) and not self._questions.is_silent
+        return bool(is_worth_asking and await self._questions.withholds(pdu.event))
 
     async def _list(self, sent: list[Pdu]) -> list[Pdu] | None:
         """The same question finds waiting events that it has from others, and drops them."""
