@@ -1,5 +1,6 @@
 """A key that its owner no longer supplies is taken from the room's servers, for the past only."""
 
+import asyncio
 from urllib.parse import quote
 
 import pytest
@@ -124,7 +125,8 @@ async def test_a_joins_answer_cannot_plant_a_key(cairn, peers, new_user, denier)
     if denier == "another server":
         # What was left out is tried again, and the host's word counts for no more then.
         asked = honest.lacks = Counted(honest.lacks)
-        cairn.run("key", "retry", old.room.id)
+        # The peers share this loop, and one that stands still for 3 s counts as away.
+        await asyncio.to_thread(cairn.run, "key", "retry", old.room.id)
         await eventually(lambda: asked.times > 1, 60)
         assert await alice.state(old.room.id) == expected
 
