@@ -1,10 +1,11 @@
 """Once a gap has closed, an event has the verdict that it would have had without the gap."""
 
 import random
+from unittest.mock import patch
 
 import pytest
 
-from cairn.rooms.gaps import cited_hashes
+from cairn.rooms.gaps import cited_hashes, late_extremities
 from cairn.rooms.model import ACCEPTED, SOFT_FAILED
 from tests.rooms.room_rig import ADA, Branch, receive
 from tests.rooms.test_closing_gaps import EVE, MOD, TROLL, WAYS, across, fill, peopled
@@ -107,5 +108,28 @@ def test_an_outlier_proves_the_age_of_its_parent(on_shard, way, is_true, expecte
         receive(room, branch.member(TROLL, "ban", ADA))
         fill(room, way, true if is_true else false, outlier)
         assert verdicts(room, true) == {expected}
+
+    on_shard(check)
+
+
+def test_a_chain_in_which_each_event_needs_the_last_is_lifted_in_one_pass(on_shard):
+    def check(shard):
+        branch = Branch(room := peopled(shard))
+        receive(room, branch.event(ADA, "m.room.join_rules", {"join_rule": "invite"}, ""))
+        receive(room, branch.member(TROLL, "leave"), branch.member(TROLL, "invite", EVE))
+        receive(room, branch.member(TROLL))
+        _, old, events = ban_beside_a_leave(room)
+        receive(room, *events)
+        missed, chain, inviter = old.say(EVE), [], TROLL
+        across(room, old.say(TROLL), state_of(room, old))
+        for guest in (f"@u{number}:evil.test" for number in range(20)):
+            chain += old.member(guest, "invite", inviter), old.member(guest)
+            inviter = guest
+        receive(room, *chain)
+        assert verdicts(room, *chain) == {SOFT_FAILED}
+        with patch.object(late_extremities, "find", wraps=late_extremities.find) as find:
+            receive(room, missed)
+        assert verdicts(room, *chain) == {ACCEPTED}
+        assert sum(len(call.args[1]) for call in find.call_args_list) < 3 * len(chain)
 
     on_shard(check)

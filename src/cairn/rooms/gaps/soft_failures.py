@@ -178,15 +178,25 @@ def retry(room: StoredRoom, failures: list[tuple[int, int]], closing: Closing) -
 def _show_as_if_in_order(
     room: StoredRoom, failures: list[tuple[int, int, Moment]], tips_behind: dict[int, set[int]]
 ) -> set[int]:
-    """Gives those that it has shown. Pauses."""
-    cases, shown = [(number, moment.tips) for number, _, moment in failures], set[int]()
-    added = late_extremities.find(room, cases, tips_behind)
-    for (number, at, moment), late in zip(failures, added, strict=True):
+    """Gives those that it has shown. Pauses.
+
+    An event may need one that has just been shown. So a refused event gets a walk of its own, until
+    such a walk is in vain. Otherwise a chain would take a pass for each link.
+    """
+
+    def shows(number: int, at: int, moment: Moment, late: set[int]) -> bool:
         if (late or moment.had_stale) and number not in shown:
             tips = late.union(moment.tips).difference(*(tips_behind[each] for each in late))
             if _passes(room, room.events.kept_record(number), at, tips):
                 room.shard.atomically(latecomers.show, room, number)
                 shown.add(number)
+        return number in shown
+
+    cases, shown = [(number, moment.tips) for number, _, moment in failures], set[int]()
+    added, walks_help = late_extremities.find(room, cases, tips_behind), True
+    for failure, case, late in zip(failures, cases, added, strict=True):
+        if not shows(*failure, late) and shown and walks_help:
+            walks_help = shows(*failure, late_extremities.find(room, [case], tips_behind)[0])
         room.shard.pause()
     return shown
 
