@@ -51,3 +51,18 @@ Talk in turns is still slower than in 0.5.0, since Synapse idles between the end
 - **A stored child as proof of its parents.** The child may have come by a pull from a third server, which we do not see.
 - **Windows across a third server's events.** With six of ours in turns with five of theirs, one more reply is the event that a full queue keeps. Its pull goes to that server, and misses our first.
 - **Windows of over 11.** They would raise the ceiling, but then every pull would have to be answered as [after a stall](owed-until-shown.md#after-a-long-stall), and a third server's burst would reorder more.
+
+## A second reading
+
+A model that had not written this read Synapse's walk again, and found it exact. Hidden history and partial state give redacted copies, whose IDs are the same. Soft-failed events are listed, and no push would change their verdict.
+Rejected events and some redactions are left out, which is safe but [was slow](bugs/hidden-events-held-their-room.md). Against Synapse 1.167.1, whose database was read afterwards:
+
+| Case | Outcome |
+|---|---|
+| Three servers, 318 events queued and 120 live, with the stock `rc_federation`, compaction and a cut of 8 s. Two senders were killed, or Synapse, or none. One run hid the exact questions | All stored, in five runs of five, after 52 to 72 s |
+| Two servers talk at once with `joined` visibility, while a proxy drops 12% of transactions and 70% of pulls. Versions 1, 11 and 12, the last during a partial-state join | All 300 stored in each |
+| 31 events in doubt, through compaction and a kill | Pushed again after 2, 21, 46 and 96 s. Once the proxy was opened, two questions ended the doubts |
+
+In the first case, with a client that only synced, 16 events never came in its syncs, and 14 syncs were `limited`. Synapse had fetched each of the 16 as a parent, and such an event keeps its place among backfilled ones.
+In another run, a client that paged back 100 events at each `limited` sync still lacked three. Paging afterwards gave them all. No queue need be full for that, so the manual's limit on order now names the wider case.
+Its [shorter proof](owed-until-shown.md#what-no-server-can-avoid) covers a third server that we do not control. Where all the senders are Cairn, each could first wait for the others' events to be shown. That was not built.

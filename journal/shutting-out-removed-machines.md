@@ -79,5 +79,7 @@ After a removal, the old cluster's port takes no secret. The new cluster's takes
 Clusters that 0.5.0 paired exchange lists at their first connection after both are upgraded.
 
 **What remains is inherent.** A cluster that has had no message from the other since before a removal sees exactly what it would see had there been none, and then it must accept that machine. The same holds for a cluster that has only an earlier invitation. Making the removal wait for it would not shorten that time.
+A second reader, a model, found that this holds, and added its consequence to the manual: in that time the machine can announce a list of its own, which cannot be told from a true removal.
+That reader also removed and replaced storage nodes of both clusters during a move, under traffic. No event was lost or repeated. With a directory for each machine, a replaced machine's disk opened neither port 7 and 13 s after its successor started.
 
 **Cost.** One more round trip for each connection between the clusters. Each front of a cluster that was a standby, or has begun a move, reads one key of the log a second. `cairn node remove` takes a second longer there, or a few if the other cluster is gone.
