@@ -33,7 +33,7 @@ A false state is corrected when its gap closes, unless a cut has fixed it, which
 
 **A third reader, a model, looked for a gain to a banned user.** In 1,200 small random graphs, events came shuffled, by push or scrollback, with true or false states. Where no resolution could drop the ban or kick, nothing was gained.
 In ten graphs the new code showed a message that none of 25 causal orders showed. In all ten, another member's accepted event had dropped the ban from the current state, so the sender could have said the same again.
-One more graph shows a fault that is older than this fix. A peer's false state drops the ban for a while, as the manual's limits allow. When the gap closes and the ban returns, a message that was soft-failed before is shown, though its corrected state has the ban.
+In one more graph, in the old code too, a false state had dropped the ban, as the manual's limits allow. The parent closed two gaps, and between their corrections a soft-failed message was shown, though its true state has the ban. Sent a moment earlier than that parent, it would have been shown anyway.
 
 **The passes were quadratic.** In a chain of invites and joins, each needs the one before, so each pass showed one event. A refused event now gets a walk of its own, until such a walk is in vain.
 One run each: 200 and 400 events took 3.2 and 12.4 s of CPU before, and 400 and 800 take 6.1 and 7.8 s now. Most of that is resolution, which starts afresh for each event until a conflict has 200 keys.
