@@ -57,3 +57,5 @@ Sending fronts also made one when their caches and connections had filled. Bytes
 
 etcd is now the largest part. The audit makes 13 linearizable reads a second, and under load the declarations are still read once a second on each node. Workers still ask their member for its status once a second, and fronts ask for the view at each heartbeat.
 Idle memory has not changed. A member of etcd takes 110 MB with eleven peers.
+**Under load on twelve real machines, with these changes, the leader still sent 140 messages a second to each member,** and each member held 220 to 290 MB. The counts above are of an idle cluster, so the callers under load have yet to be counted.
+A later attempt to time old and new in turn gave no figures: on the overloaded machine, neither build had twelve nodes ready in time.
