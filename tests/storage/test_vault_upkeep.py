@@ -2,13 +2,15 @@
 
 import asyncio
 import random
+import shutil
 
 import pytest
 
+from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import caretaker, fragment_files, pace
 from cairn.storage.vault.fragment import Fragment, Stripe
 from cairn.storage.vault.placement import Placement, redundancy_if_sound, stripes
-from tests.storage.test_vault import DATA, make_nodes  # noqa: F401
+from tests.storage.test_vault import DATA, make_nodes, scrub  # noqa: F401
 
 
 class Owner:
@@ -96,6 +98,53 @@ async def test_a_node_that_returns_gets_what_it_missed(owner, rounds):
     assert sum("narrow" in path.name for path in owner.nodes.paths()) == 5
     await owner.round()
     assert await owner.round() == set()
+
+
+async def test_a_node_that_is_silent_for_the_pass_that_it_caused_gets_another(owner):
+    async def lose_the_majority():
+        if nodes.calls[-1][1] == "names":
+            nodes.down = set(nodes.names)
+
+    nodes, usual = owner.nodes, owner.nodes.before_call
+    await nodes.files["n0"].store("s0/unpublished", Fragment(Stripe(0, 1, 1, 7), 0), b"x")
+    nodes.files.pop("n0").close()
+    nodes.before_call = lose_the_majority
+    with pytest.raises(Unavailable):
+        await owner.round()
+    nodes.before_call, nodes.down = usual, {"n0"}
+    await owner.round()
+    nodes.down = set()
+    await owner.round()
+    assert owner.on_disk() == owner.live
+
+
+async def test_a_deletion_that_a_node_misses_during_a_survey_is_repeated(owner, monkeypatch):
+    async def survey_and_delete(*arguments):
+        found = await survey(*arguments)
+        owner.nodes.down = {"n0"}
+        owner.live.remove("s0/brief")
+        await owner.vault.delete(["s0/brief"])
+        owner.nodes.down = set()
+        return found
+
+    survey = owner.vault._mender.mend_batch
+    await owner.keep("s0/brief", data=DATA)
+    with monkeypatch.context() as patch:
+        patch.setattr(owner.vault._mender, "mend_batch", survey_and_delete)
+        await owner.round()
+    await owner.round()
+    assert owner.on_disk() == owner.live
+
+
+async def test_a_copy_of_a_fragment_made_by_hand_stops_no_upkeep(owner):
+    path, count = owner.nodes.paths()[0], len(owner.nodes.paths())
+    path.with_name(f"Copy of {path.name}").write_bytes(path.read_bytes())
+    shutil.copytree(path.parent, path.parent.with_suffix(".bak"))
+    owner.nodes.files.pop("n0").close()
+    owner.nodes.erase(["n1"])
+    await owner.round()
+    assert len(owner.nodes.paths()) == count + 1
+    assert await scrub(owner.nodes.files["n0"]) == 0
 
 
 async def test_an_erased_disk_is_refilled(owner):

@@ -18,7 +18,7 @@ from cairn.cluster.commit.replica import RECORDS_PER_READ
 from cairn.cluster.commit.snapshots import Snapshot
 from cairn.cluster.directory import Manifest, Segment
 from cairn.cluster.shard.ages import note_last_write
-from cairn.cluster.shard.blobs import Condemned, Staging, epoch_of, folder_of, is_listed
+from cairn.cluster.shard.blobs import Condemned, Staging, folder_of, is_listed, was_written_by
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.timetable import Timetable
 from cairn.runtime.clock import monotonic_s, now_ms
@@ -273,5 +273,5 @@ class Archiver:
         staged, kept = set(shard.local(Staging).names), self.manifest.blobs()
         kept |= await shard.run(lambda: {n for n in names if is_listed(shard, shard.index, n)})
         unlisted = (name for name in names if name not in kept and name not in staged)
-        garbage = [name for name in unlisted if epoch_of(name) <= shard.epoch]
+        garbage = [name for name in unlisted if was_written_by(name, shard.epoch)]
         return [name for name in names if name in kept], garbage

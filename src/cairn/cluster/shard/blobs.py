@@ -39,6 +39,14 @@ def epoch_of(name: str) -> int:
     return int(name.partition("/")[2].partition("-")[0])
 
 
+def was_written_by(name: str, last_epoch: int) -> bool:
+    """By that epoch or an earlier one. False for a file that somebody has renamed by hand."""
+    try:
+        return epoch_of(name) <= last_epoch
+    except ValueError:
+        return False
+
+
 def shard_of_blob(name: str) -> int:
     return int(name.partition("/")[0].removeprefix("s"))
 

@@ -40,24 +40,28 @@ class Caretaker:
         self._silences: dict[str, int] = {}
         self._in_doubt: set[str] = set()
         """Blobs to look at in the next round."""
+        self._partly_deleted: set[str] = set()
+        """Apart from those, as a survey that began before a deletion cannot settle the blob."""
         self._pass_due = 0.0
         """A pass also comes by the clock, for files that another program has moved."""
 
     async def tend(self) -> None:
         await self._follow_nodes()
+        self._in_doubt |= self._partly_deleted
+        self._partly_deleted.clear()
         if self._in_doubt:
             await self._look_at(sorted(self._in_doubt))
         if monotonic_s() >= self._pass_due:
             nodes = self._answering()
             async for page in pages_of_names(self._peers, self._folder, nodes):
-                for failed in set(self._answering()).difference(nodes):
-                    del self._bookmarks[failed]
+                for absent in self._bookmarks.keys() - nodes:
+                    del self._bookmarks[absent]  # So its return starts another pass.
                 await self._look_at(page)
             self._pass_due = monotonic_s() + RECHECK_AFTER_S * chance.uniform(0.75, 1)
 
     def note_deletion(self, name: str, done_by: Set[str]) -> None:
         if not self._bookmarks.keys() <= done_by:
-            self._in_doubt.add(name)
+            self._partly_deleted.add(name)
 
     async def _follow_nodes(self) -> None:
         peers, bookmarks = self._peers, self._bookmarks

@@ -7,7 +7,7 @@ from typing import Protocol
 import msgspec
 from xxhash import xxh3_64_intdigest
 
-_PART = re.compile(r"[A-Za-z0-9-]{1,160}")
+NAME_PART = re.compile(r"[A-Za-z0-9-]{1,160}")
 
 
 class Stripe(msgspec.Struct, array_like=True, frozen=True, order=True):
@@ -86,7 +86,7 @@ def listing_order(name: str) -> str:
 
 
 def checked_part(part: str) -> str:
-    if not _PART.fullmatch(part):
+    if not NAME_PART.fullmatch(part):
         raise ValueError(f"{part!r} cannot be part of a blob's name")
     return part
 

@@ -21,7 +21,14 @@ from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.storage.files import sync_directory
 from cairn.storage.vault import fragment_format
-from cairn.storage.vault.fragment import Bookmark, Fragment, Stripe, checked_part, split_name
+from cairn.storage.vault.fragment import (
+    NAME_PART,
+    Bookmark,
+    Fragment,
+    Stripe,
+    checked_part,
+    split_name,
+)
 from cairn.storage.vault.fragment_format import Damaged, file_name
 from cairn.storage.vault.listing import Listing
 from cairn.storage.vault.usage import VaultUsage
@@ -132,6 +139,8 @@ class FragmentFiles:
     async def _scrub_folder(self, folder: str, bytes_per_s: float) -> int:
         damaged = 0
         await _run(self._readers, self.usage.of(folder).recount)
+        if not NAME_PART.fullmatch(folder):
+            return 0  # Another program made it, and it only takes space.
         for leaf, fragment in await _run(self._readers, self._inventory, folder):
             name, length = f"{folder}/{leaf}", fragment.stripe.fragment_bytes
             for start in range(0, length or 1, SCRUB_STEP_BYTES):

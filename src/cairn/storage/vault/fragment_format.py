@@ -10,7 +10,7 @@ import struct
 from msgspec.structs import astuple
 from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
-from cairn.storage.vault.fragment import Fragment, Stripe
+from cairn.storage.vault.fragment import NAME_PART, Fragment, Stripe
 
 FORMAT_VERSION = 1
 BLOCK_BYTES = 16 << 10
@@ -18,7 +18,8 @@ _CHECKSUM_BYTES = 8
 _HEADER = struct.Struct(">4sBIHQQH")
 _HEX = "[0-9a-f]"
 match_file_name = re.compile(
-    rf"([^.]+)\.{FORMAT_VERSION:x}\.({_HEX}+)\.([1-9a-f]{_HEX}*)" + rf"\.({_HEX}+)" * 3
+    rf"({NAME_PART.pattern})\.{FORMAT_VERSION:x}\.({_HEX}+)\.([1-9a-f]{_HEX}*)"
+    + rf"\.({_HEX}+)" * 3
 ).fullmatch
 """Its first group is the leaf."""
 
