@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from cairn.cluster.sealed import settle
 from cairn.rooms.compaction import verifying
 from cairn.rooms.compaction.operations import compact_room, verify_room
-from cairn.rooms.repair.operations import damaged_rooms, verify_anchors
+from cairn.rooms.repair.operations import damaged_rooms, verify_anchors, verify_further
 from cairn.rooms.store.auth_graph import AuthGraph
 from cairn.rooms.store.event_store import EventStore
 from cairn.rooms.store.schema import ANCHORS, MESSAGES, NODES
@@ -64,6 +64,17 @@ def test_swapped_anchors_are_named_by_every_route(on_shard, pair):
     on_shard(work)
 
 
+def test_a_body_that_is_no_longer_json_is_named(on_shard):
+    def work(shard):
+        room, said = talk(shard)
+        key = room.events.key(said[78].number)
+        MESSAGES.put(shard, key, MESSAGES.get(shard, key)[:-1])
+        (problem,) = verify_room(shard, room.room_id).problems
+        assert said[78].event.event_id in problem
+
+    on_shard(work)
+
+
 def test_a_wrong_link_in_the_auth_graph_is_named(on_shard):
     def work(shard):
         room, said = talk(shard)
@@ -100,3 +111,39 @@ async def test_a_long_timeline_is_checked_in_pieces_through_a_takeover(tmp_path,
         assert problems == [f"{room_id} lacks the body of event {number}" for number in numbers]
         assert calls.count(verify_room) == 2
         assert (await local.call(damaged_rooms, 0)).first == [room_id]
+
+
+def test_a_new_owner_reads_its_rooms_again_in_pieces(on_shard, monkeypatch):
+    def work(shard):
+        room, said = talk(shard)
+        ANCHORS.delete(shard, room.events.fingerprint(said[78].event.event_id))
+        calls = 1
+        while (problems := verify_anchors(shard, 0)) is None:
+            calls += 1
+        assert problems == [f"{room.room_id}: Event {said[78].number} has no anchor"]
+        assert calls >= 40 // 5
+
+    monkeypatch.setattr(verifying, "PIECE_ROWS", 5)
+    monkeypatch.setattr(verifying, "MAX_PAGE", 5)
+    on_shard(work)
+
+
+async def test_a_second_check_and_a_cut_hide_nothing_from_the_first(tmp_path, monkeypatch):
+    def damage(shard):
+        room, said = talk(shard)
+        MESSAGES.delete(shard, room.events.key(said[74].number))
+        return room.room_id, said[74].number
+
+    async def call(operation, *arguments):
+        if operation is verify_further and not overtaken:
+            await local.call(compact_room, room_id, 8)
+            overtaken.append(await local.call(verify_room, room_id, False, True))
+        return await local.call(operation, *arguments)
+
+    overtaken, front = [], SimpleNamespace(cluster=SimpleNamespace(call=call))
+    monkeypatch.setattr(verifying, "PIECE_ROWS", 5)
+    monkeypatch.setattr(verifying, "MAX_PAGE", 5)
+    async with LocalCluster(tmp_path, shards=1) as local:
+        room_id, number = await local.on_shard(0, damage)
+        problems = (await _check_in_pieces(front, room_id)).problems
+        assert problems == overtaken[0].problems == [f"{room_id} lacks the body of event {number}"]

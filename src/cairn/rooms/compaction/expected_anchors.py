@@ -20,8 +20,8 @@ class ExpectedAnchors:
         self._differences = Counter[int]()
         self.unread: Cursor | None = START
         """Where the reading of the timeline is to go on. None once it has reached the end."""
-        self.later_problems: list[str] = []
-        """Those of every piece after the first, so that a repeated call loses none."""
+        self.timeline_problems: list[str] = []
+        """Those of every piece, so that a repeated call or another check misses none."""
 
     def __contains__(self, number: int) -> bool:
         return bool(self._numbers.get(number // STRETCH, 0) >> number % STRETCH & 1)

@@ -16,6 +16,7 @@ from cairn.protocol.errors import invalid_param, not_found
 from cairn.protocol.names import StateKey
 from cairn.rooms.compaction import cutting, expiry, verifying
 from cairn.rooms.compaction.expected_anchors import AwaitingAnchors, ExpectedAnchors
+from cairn.rooms.compaction.verifying import MAX_PROBLEMS
 from cairn.rooms.model import Checkpoint
 from cairn.rooms.registry import OpenRooms, require_room
 from cairn.rooms.room import Room
@@ -23,7 +24,6 @@ from cairn.rooms.store import checkpoints, schema
 from cairn.rooms.write import failures
 
 MAX_ROWS = 1000
-MAX_PROBLEMS = 20
 OLD_VERDICTS = 61
 """The migration that must read a room's messages before a cut frees them."""
 

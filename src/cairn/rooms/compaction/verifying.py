@@ -23,6 +23,7 @@ from cairn.rooms.store.schema import ANCHORS, AUTH_EVENTS, MESSAGES
 from cairn.rooms.store.timeline import MAX_PAGE
 from cairn.rooms.unverified.blank_copies import is_blank
 
+MAX_PROBLEMS = 20
 MANY_EVENTS = 2000
 PIECE_ROWS = 500_000
 """Of a timeline. A call has an hour, and the room cannot be compacted during one."""
@@ -93,10 +94,11 @@ def reading_ahead(room: Room) -> Iterator[None]:
         yield
 
 
-def read_expected_anchors(room: Room) -> ExpectedAnchors:
-    """For a room that this owner of the shard has not just checked."""
-    expected = ExpectedAnchors()
-    for _ in _until_missing(_auth_graph(room, expected, _SeenNodes()), timeline(room, expected)):
+def read_expected_anchors(room: Room, begun: ExpectedAnchors | None) -> ExpectedAnchors:
+    """The next piece of a room that this owner of the shard has not just checked."""
+    expected = begun or ExpectedAnchors()
+    state = iter(()) if begun else _auth_graph(room, expected, _SeenNodes())
+    for _ in _until_missing(state, timeline(room, expected, PIECE_ROWS)):
         pass
     return expected
 
@@ -207,6 +209,8 @@ def timeline(room: Room, expected: ExpectedAnchors, most_rows: float = inf) -> I
                 try:
                     _checked_event(room, number, expected)
                 except MissingEventError as error:
+                    if len(expected.timeline_problems) < MAX_PROBLEMS:
+                        expected.timeline_problems.append(str(error))
                     yield str(error)
             room.shard.pause()
         start = expected.unread = rows[-1][0] + b"\0"
@@ -224,7 +228,7 @@ def _checked_event(room: Room, number: int, expected: ExpectedAnchors) -> Event:
 
 def _stored_event(room: Room, number: int) -> Event:
     event_id, json = room.events.read(number)
-    with suppress(KeyError):
+    with suppress(KeyError, ValueError):
         if event_id in ("", computed := compute_event_id(json, room.version)):
             return load_event(json, computed, room.version)
     raise MissingEventError(f"The body of {event_id} does not give that ID in the room's version")

@@ -57,7 +57,7 @@ async def check_room(
     )
     if anchors == "true":
         index = shard_of(room_id, front.cluster.shard_count)
-        found = await front.cluster.call(verify_anchors, index, room_id)
+        found = await _check_anchors(front, index, room_id)
         result.problems += [problem.removeprefix(f"{room_id}: ") for problem in found]
     key = front.service(Signer).key
     for checkpoint in await signed_checkpoints(front, room_id, 0):
@@ -82,10 +82,16 @@ async def _check_in_pieces(front: Front, room_id: str) -> Verification:
     while True:
         result = await front.cluster.call(verify_room, room_id, False, True)
         while piece := await front.cluster.call(verify_further, room_id):
-            later_problems, has_more = piece
+            found, has_more = piece
             if not has_more:
-                result.problems += later_problems
+                result.problems += [each for each in found if each not in result.problems]
                 return result
+
+
+async def _check_anchors(front: Front, index: int, room_id: str | None = None) -> list[str]:
+    while (problems := await front.cluster.call(verify_anchors, index, room_id)) is None:
+        pass
+    return problems
 
 
 async def check_fragments(front: Front, index: int) -> ShardCheck:
@@ -109,7 +115,7 @@ async def check_fragments(front: Front, index: int) -> ShardCheck:
     # A blob that was replaced while we looked is no fault.
     still_live = await live_blobs() if faults else names
     problems = [fault for name, fault in faults.items() if name in still_live]
-    return ShardCheck(len(names), problems + await front.cluster.call(verify_anchors, index))
+    return ShardCheck(len(names), problems + await _check_anchors(front, index))
 
 
 @operation("budget.listed")
