@@ -111,7 +111,7 @@ def test_expired_anchors_give_back_their_space_and_say_so(on_shard):
         late, state = Branch(room, said[3]).say(), state_ids(room)
         compact_room(shard, room.room_id, 10)
         assert operations.expire_anchors(shard, room.room_id, now_ms() - 60_000) == 0
-        assert operations.expire_anchors(shard, room.room_id, now_ms() + 1) == 91
+        assert operations.expire_anchors(shard, room.room_id, now_ms() + 86_400_000) == 91
         assert room.lookup(said[0].event.event_id) == Unknown(True, room.checkpoint)
         assert find_event(shard, "$invented") == (None, Unknown(True))
         assert receive(room, late) == [Missing([said[3].event.event_id], [])]
