@@ -27,6 +27,10 @@ on a cold disk, and writers treat it as any slow node. Its first report already 
 **Other programs.** A folder whose time of change is not the one that we last left is counted again at the next reading. A change within the same tick of the file system's clock
 as one of ours, or inside a file, waits for the scrub.
 
+The same sign makes the node list the folder again. Before that, `rm -r` on the vaults of two running nodes in five left the cluster "healthy" with 756 blobs short of spares, for the 35 s until `cairn verify` read them.
+A node noticed the erasure when its scratch directory went, and listed the folders that `rm` had yet to reach. Removing one folder did the same every time. Only the scrub would have told, which at full size takes hours.
+A listing that has changed is compared once more, as the end of a long removal may hide behind one of our own writes. It costs a `stat` for each folder asked about.
+
 **A wrong guess.** I first left `mkdir` outside the count. Each new folder then looked like another program's work, which the test that forbids listings showed.
 
 **On a running node** with 650,000 blobs of 1 kB, on tmpfs, after `kill -9` and a start: the reading equalled `du` to the byte, and ten new blobs each showed in it within 0.21 s.

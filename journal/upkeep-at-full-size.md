@@ -31,7 +31,10 @@ have taken three minutes of every worker's whole loop. The charges are estimates
 | Resting in proportion to the time that a step took | That is mostly waiting for other nodes, so a slow node would slow its own repair tenfold |
 | Surveys in a child process | It needs its own connections and roster, to save 2 s of a worker's loop in an hour |
 
-The hourly pass stays. It alone finds a file that another program removed while the folder's listing was not in memory.
+A second reader, a model, ran random writes, deletions and handovers while links failed at random calls. One run in 60 left garbage for the hourly pass, and reading the code gave two causes.
+A node that was briefly silent during a pass kept its bookmark, and a survey could settle a blob whose deletion a node had missed meanwhile. With both mended, 120 runs left nothing.
+
+The hourly pass stays, as a net under this bookkeeping.
 A worker's shards ask on the same tick, so that their calls can share frames. That saving was not measured.
 
 ## Anchors' filters
@@ -70,4 +73,9 @@ Sorting the look-ups and merging them with the anchors lost on paper: a small ro
 but it shared its cores with more other work. In alternating windows of 6 s, fetching ahead checked 14,080, 27,864 and 27,448 events, against 7,681 (which includes the start), 19,436 and 15,433.
 
 A timeline is checked 500,000 events at a time. The busiest room's 60 million would otherwise pass a call's limit of an hour and start again for ever, and hold up the room's cuts meanwhile.
+A new owner has lost the sums, and reads its rooms again in the same pieces.
+
+The old and new checks were compared on 196 rooms: 168 with a row deleted, swapped, copied or altered in one of seven tables, and 28 sound. They agreed on whether each was damaged.
+Neither notices a change to content that an event's ID does not cover, to some fields of a record or node, or the loss of some superseded nodes. Those rest on the blocks' checksums.
+
 What is left is hashing and parsing each event on the worker's loop, so a large room takes about six minutes here. Doing that in child processes is the next step.

@@ -147,6 +147,22 @@ async def test_a_copy_of_a_fragment_made_by_hand_stops_no_upkeep(owner):
     assert await scrub(owner.nodes.files["n0"]) == 0
 
 
+@pytest.mark.parametrize("judge", ["caretaker", "health"])
+async def test_files_removed_from_a_running_node_are_rebuilt_before_any_scrub(owner, judge):
+    async def look():
+        await (owner.round() if judge == "caretaker" else owner.vault.mend("s0", [*owner.live]))
+
+    await look()
+    paths = owner.nodes.paths()
+    folder, stamp = paths[0].parent, paths[0].parent.stat().st_ctime_ns
+    while folder.stat().st_ctime_ns == stamp:  # The file system's clock is coarse.
+        folder.touch()
+    paths[0].unlink()
+    shutil.rmtree(paths[-1].parent)
+    await look()
+    assert len(owner.nodes.paths()) == len(paths)
+
+
 async def test_an_erased_disk_is_refilled(owner):
     count = len(owner.nodes.paths())
     owner.nodes.erase(["n0", "n1"])

@@ -43,7 +43,7 @@ class Caretaker:
         self._partly_deleted: set[str] = set()
         """Apart from those, as a survey that began before a deletion cannot settle the blob."""
         self._pass_due = 0.0
-        """A pass also comes by the clock, for files that another program has moved."""
+        """A pass also comes by the clock, for whatever the nodes have failed to report."""
 
     async def tend(self) -> None:
         await self._follow_nodes()

@@ -65,6 +65,8 @@ class FragmentFiles:
         self.usage = VaultUsage(directory, self._scratch)
         self._listings: Cache[str, Listing] = Cache(LISTINGS, own_size)
         """Only fragments that are durable. Guarded by the folder's lock."""
+        self._listed_at: dict[str, int | None] = {}
+        """By folder, how many changes by other programs its listing takes account of."""
         self._arrivals: dict[str, deque[tuple[int, str]]] = {}
         """By folder, the last blobs that gained a fragment, numbered. Guarded likewise."""
         self._unreadable: dict[tuple[str, Fragment], tuple[int, int]] = {}
@@ -119,7 +121,7 @@ class FragmentFiles:
             self._has_failed_to_write = False
 
     async def loss_mark(self) -> int:
-        await _run(self._readers, self._notice_erasure)
+        await _run(self._readers, self._notice_other_changes, list(self._listed_at))
         return self._loss_mark
 
     async def folders(self) -> set[str]:
@@ -167,6 +169,27 @@ class FragmentFiles:
         if not self._scratch.exists():
             self._start_afresh()
 
+    def _notice_other_changes(self, folders: list[str]) -> None:
+        """A listing would otherwise vouch for files that were removed by hand, until the scrub."""
+        self._notice_erasure()
+        for folder in folders:
+            changes = self.usage.of(folder).other_changes()
+            if self._listed_at.get(folder, changes) != changes:
+                with suppress(OSError):  # One bad folder must not silence the node.
+                    self._list_again(folder, changes)
+
+    def _list_again(self, folder: str, changes: int) -> None:
+        with self._lock_of(folder):
+            old, new = self._listings.get(folder), Listing(self._root / folder)
+            if old is not None and old.has_same_files(new):
+                self._listed_at[folder] = changes
+                return
+            with _listings_lock:
+                self._listings.put(folder, new)
+            # Look once more, as the other program's last change may hide behind one of ours.
+            self._listed_at[folder] = None if old is not None else changes
+            self._note_loss()
+
     def _note_loss(self) -> None:
         self._loss_mark = secrets.randbits(63)
 
@@ -178,6 +201,7 @@ class FragmentFiles:
         with self._lock_of(folder):
             listing = self._listings.get(folder)
             if listing is None:
+                self._listed_at.setdefault(folder, self.usage.of(folder).other_changes())
                 listing = Listing(self._root / folder)
                 with _listings_lock:
                     self._listings.put(folder, listing)
@@ -302,7 +326,7 @@ class FragmentFiles:
     def _arrivals_since(
         self, folder: str, since: Bookmark | None
     ) -> tuple[Bookmark, list[str] | None]:
-        self._notice_erasure()
+        self._notice_other_changes([folder])
         with self._lock_of(folder):
             arrivals = list(self._arrivals.get(folder, ()))
         mark, count = self._loss_mark, arrivals[-1][0] if arrivals else 0

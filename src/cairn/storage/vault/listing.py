@@ -27,6 +27,9 @@ class Listing:
     def __len__(self) -> int:
         return len(self._files)
 
+    def has_same_files(self, other: "Listing") -> bool:
+        return self._files == other._files
+
     def memory_bytes(self) -> int:
         return _FILE_BYTES * len(self._files)
 

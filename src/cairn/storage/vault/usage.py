@@ -23,10 +23,11 @@ class FolderUsage:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._bytes = 0
-        self._known_stamp: tuple[int, int] | None = None
-        """The directory's, after the last change that was counted."""
-        self._doubts = 0
-        """Changes by other programs that were noticed, and that no finished recount covers."""
+        self._known_stamp = self._stamp()
+        """The directory's, after the last change that was made or noticed."""
+        self._other_changes = 0
+        self._counted_changes = None if self._known_stamp else 0
+        """How many of those the last finished recount covers."""
         self._changed_meanwhile: dict[str, int] | None = None
         """During a recount: the new size of each file that has come or gone."""
         self._changing, self._recounting = threading.Lock(), threading.Lock()
@@ -59,14 +60,18 @@ class FolderUsage:
             self._bytes -= size
             self._note(name, 0)
 
-    def read(self) -> int:
-        """The files' bytes. It does not wait for a change that is under way."""
+    def other_changes(self) -> int:
+        """How often another program was seen to have changed the folder. It does not wait."""
         if self._changing.acquire(blocking=False):
             try:
                 self._notice_other_changes()
             finally:
                 self._changing.release()
-        if self._doubts:
+        return self._other_changes
+
+    def read(self) -> int:
+        """The files' bytes."""
+        if self.other_changes() != self._counted_changes:
             self.recount()
         return self._bytes
 
@@ -75,15 +80,15 @@ class FolderUsage:
         with self._recounting:
             with self._change():
                 changed = self._changed_meanwhile = dict[str, int]()
-                doubts = self._doubts
+                other_changes = self._other_changes
             try:
                 sizes = _sizes_in(self._directory)
                 total = sum(sizes.values())
                 with self._change():
                     self._bytes = total + sum(new - sizes.get(n, 0) for n, new in changed.items())
-                    self._doubts -= doubts
+                    self._counted_changes = other_changes
             except OSError:
-                pass  # The count and its doubts stand. One bad folder must not silence the node.
+                pass  # The count stays in doubt. One bad folder must not silence the node.
             finally:
                 self._changed_meanwhile = None
 
@@ -101,10 +106,11 @@ class FolderUsage:
                 self._known_stamp = self._stamp()
 
     def _notice_other_changes(self) -> None:
-        self._doubts += self._stamp() != self._known_stamp
+        known, self._known_stamp = self._known_stamp, self._stamp()
+        self._other_changes += known != self._known_stamp
 
     def _stamp(self) -> tuple[int, int] | None:
-        with suppress(FileNotFoundError):
+        with suppress(OSError):
             status = self._directory.stat()
             return status.st_ino, status.st_ctime_ns
         return None
