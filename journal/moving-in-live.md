@@ -28,7 +28,7 @@ Triggers queue a part, a key and an item: `devices`, a user, a device. A round d
 |---|---|
 | Events commit out of order, though never within a room | The first copy stops at the position that the stream had when the triggers were in place. Later positions come from the queue, and each room passes over what it has |
 | A partial join's states are rewritten later | The room's changes stay queued until the join is complete, and block the cutover |
-| Backfill, and outliers that get a place | They fill the gap that leads to them, children first. Each keeps a row for its old page tokens, which otherwise repeated a page |
+| Backfill, and outliers that get a place | They fill the gap that leads to them, children first, and stay queued in case their child comes later. Each keeps a row for its old page tokens, which otherwise repeated a page |
 | Purges | Refused during the move. Following one would mean taking back events, states and memberships, and a room could vanish before its members' leaves were read |
 | An erasure | It is copied before the round's events. The first version copied it after them, and a later joiner could read the erased text |
 | Unsent and staged work | It is kept as calls that the shard runs when its import ends, and can be withdrawn until then. The first version copied it after the decision. There a bad row would have left neither server running, and a rehearsal would not have timed it |

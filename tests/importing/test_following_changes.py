@@ -10,6 +10,13 @@ from tests.rigs.members import PASSWORD, Member, section, sign_in
 from tests.rigs.moving_in import OldServer
 from tests.rigs.web import raw
 
+SMALL_STEPS = """
+import sys
+if "move" in sys.orig_argv:
+    from cairn.importing.synapse import database, following
+    database.ROWS_PER_PAGE = following.CHANGES_PER_STEP = 5
+"""
+
 
 def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
     synapse = OldServer(world, experimental_features={"msc4293_enabled": True}).start()
@@ -17,9 +24,10 @@ def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
     bob, closed, spammer = (Member(synapse, each) for each in ("bob", "closed", "spammer"))
     phone = bob.upload_keys().another_device().upload_keys()
     room, other = ada.room(room_alias_name="hall", visibility="public"), ada.room()
-    for member, each in ((bob, room), (bob, other), (spammer, room)):
+    for member, each in ((bob, room), (bob, other), (spammer, room), (closed, room)):
         member.join(each)
     regret, spam = bob.say(room, "regret"), spammer.say(room, "spam")
+    named = ada.state_ids(room)["m.room.member", closed.id]
     keys = {f"{ONCE}:{each}": {"key": each, "signatures": {}} for each in "ab"}
     bob.ok("POST", "/keys/upload", {"one_time_keys": keys})
     backup = {"algorithm": "m.megolm_backup.v1.curve25519-aes-sha2", "auth_data": {}}
@@ -88,6 +96,7 @@ def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
     assert kinds(bob.sync()["to_device"]) == ["test.seen"]
     bob.sync()
     synapse.await_no_rows("device_inbox")
+    synapse.await_no_rows("users_pending_deactivation")
     nudge(ada, bob, "test.unseen")
     large = raw(cairn.port, "POST", "/_matrix/media/v3/upload", bytes(3 << 20), ada.headers)
     large = json.loads(large[1])["content_uri"].removeprefix("mxc://")
@@ -98,11 +107,12 @@ def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
     def views():
         paths = [tags, alias, listing, "/pushers", "/room_keys/version", f"{saved}?version={kept}"]
         whole = bob.sync(fresh=True, filter={"room": {"include_leave": True}})
+        emptied = regret, spam, named
         return (
             [bob.ok("GET", path) for path in paths],
             [bob.ask("GET", path)[0] for path in (rule, f"/room_keys/version/{old}")],
             [ada.ok("GET", path) for path in (block, f"{ADMIN}/registration_tokens")],
-            [bob.ok("GET", f"/rooms/{q(room)}/event/{q(e)}")["content"] for e in (regret, spam)],
+            [bob.ok("GET", f"/rooms/{q(room)}/event/{q(e)}")["content"] for e in emptied],
             ada.ok("GET", f"{ADMIN}/event_reports")["event_reports"],
             list(ada.devices_of(bob.id)),
             (section(whole, "leave", other), kinds(whole["to_device"])),
@@ -110,7 +120,8 @@ def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
         )
 
     before = views()
-    assert before[3] == [{}, {}] and before[-1] == (404, (200, b"pardoned"), True)
+    assert before[3] == [{}, {}, {"membership": "join"}]
+    assert before[-1] == (404, (200, b"pardoned"), True)
     assert cairn.json("move", "status")["changes"]
     cairn.must("move", "cutover")
     synapse.stop()
@@ -122,11 +133,17 @@ def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
     assert not tracebacks(cairn)
 
 
-def test_a_room_that_is_joined_during_the_copy_waits_for_its_whole_state(world):
+def test_a_room_that_is_joined_during_the_copy_gets_its_whole_state_and_history(world, monkeypatch):
     synapse, peer = OldServer(world), world.gated(world.synapse())
     world.start()
     ada, pat, quiet = Member(synapse, "ada"), Member(peer, "pat"), Member(peer, "quiet")
     quiet.join(room_id := pat.room(name="Named, so that no member is sent as a hero"))
+    older = []
+    for invited in (ada, Member(synapse, "bob")):  # Synapse has their invites as outliers.
+        pat.do(room_id, "invite", invited.id)
+        older += [pat.say(room_id) for _ in range(6)]
+    (world.root / "sitecustomize.py").write_text(SMALL_STEPS)
+    monkeypatch.setenv("PYTHONPATH", str(world.root))
     cairn, may_answer = synapse.begin_live_move(), threading.Event()
     world.cleanups.callback(may_answer.set)
     peer.gate.rule = lambda request: "/v1/state" in request.path and not may_answer.wait()
@@ -137,10 +154,27 @@ def test_a_room_that_is_joined_during_the_copy_waits_for_its_whole_state(world):
     cairn.must("move", "start")
     may_answer.set()
     synapse.await_no_rows("partial_state_rooms")
+    cairn.must("move", "start")
+
+    def history(member):
+        return [event["event_id"] for event in member.history(room_id)]
+
+    assert until(lambda: history(ada) == history(pat))
+    whole = history(pat)
+    # Synapse stores a backfill oldest first, so a round may find only its older part.
+    # The cutover finds one event still missing, and what precedes that must not pass for new.
+    rename = "UPDATE cairn_move_changes SET part = %s WHERE item = ANY(%s) RETURNING 1"
+    assert synapse.sql(rename, "not yet stored", [older[1], *older[8:]])
+    cairn.must("move", "start")
+    synapse.sql(rename, "late events", older[8:])
+    state_ids = pat.state_ids(room_id)
+    peer.stop()  # Or Cairn could fetch again what the copy had missed.
 
     cairn.must("move", "cutover")
     ada.server = cairn
-    assert ada.state_ids(room_id) == pat.state_ids(room_id)
+    assert ada.state_ids(room_id) == state_ids
+    gap, *newer = history(ada)
+    assert gap.startswith("$notice-") and newer == whole[whole.index(older[2]) :]
     state = ada.ok("GET", f"/rooms/{q(room_id)}/context/{q(said)}?limit=0")["state"]
     assert quiet.id in {event["state_key"] for event in state}
     cairn.must("verify")

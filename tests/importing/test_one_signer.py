@@ -8,10 +8,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import psycopg
 import pytest
 
+from cairn.importing import route
 from cairn.importing.shard.ending import end_import
 from cairn.importing.shard.phase import begin_import, call_in_run
+from cairn.importing.synapse.fence import LONG_FENCE_S
+from cairn.net.http.request import PATIENCE_S
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.listings import set_published
 from tests.importing.test_commands_for_moving_in import (
@@ -194,7 +198,11 @@ def test_an_abort_at_each_phase_leaves_a_running_synapse_as_it_was(world):
 
     ada.server = second = synapse.begin_live_move()
     kill_group(cutover_paused_before(second, "decide"))
+    with pytest.raises(psycopg.Error, match="Nothing can be purged"):
+        synapse.sql("TRUNCATE device_inbox")
     synapse.sql("ALTER TABLE devices DISABLE TRIGGER USER")
+    assert "triggers were dropped or disabled" in refusal(second, "cutover")
+    synapse.sql("ALTER TABLE devices ENABLE TRIGGER USER")
     assert "triggers were dropped or disabled" in refusal(second, "cutover")
     second.must("move", "abort")
     assert schema() == before and "was aborted" in refusal(second, "cutover")
@@ -206,6 +214,10 @@ def test_an_abort_at_each_phase_leaves_a_running_synapse_as_it_was(world):
     third.must("move", "cutover", "--accept", "sso")
     talker.stop()
     assert not talker.failures and talker.is_heard_once_by(ada)
+
+
+def test_writes_are_held_through_a_forced_cutover_with_a_long_pause():
+    assert route.DRAIN_S + LONG_FENCE_S < route.LONGEST_HOLD_S < PATIENCE_S
 
 
 async def test_shards_take_writes_only_from_the_latest_command_and_none_after_the_end(tmp_path):

@@ -19,6 +19,10 @@ from cairn.importing.synapse import history
 history.WINDOW_EVENTS = 7
 from cairn.importing import readers
 readers.count_readers = lambda *_: 2
+async def read_few_events(*args, read_events=history.read_events, **values):
+    assert len(events := await read_events(*args, **values)) <= 2 * history.WINDOW_EVENTS
+    return events
+history.read_events = read_few_events
 """
 
 

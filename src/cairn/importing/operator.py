@@ -28,7 +28,7 @@ from cairn.importing.synapse.fence import (
     FENCE_S,
     Fence,
     Seal,
-    count_triggers,
+    checksum_triggers,
     exclude_other_commands,
     next_run,
     read_seal,
@@ -189,7 +189,7 @@ class ImportOperator:
             [(first, last)] = await database.rows(
                 "SELECT min(stream_ordering), max(stream_ordering) FROM events"
             )
-            live = LiveStart(first or 0, last or 0, now_ms(), await count_triggers(database))
+            live = LiveStart(first or 0, last or 0, now_ms(), await checksum_triggers(database))
         else:
             seal = await seal_stopped_synapse(database, config)
         key, owed_from = config.key.public_key, await first_owed(database)
@@ -227,7 +227,7 @@ class ImportOperator:
         if progress.live:
             if blockers := await changing_blockers(database):
                 raise SetupError("\n".join(blockers))
-            if await count_triggers(database) != progress.live.triggers:
+            if await checksum_triggers(database) != progress.live.triggers:
                 raise SetupError(
                     "Some of the move's triggers were dropped or disabled, so the copy may be "
                     f"stale. Run cairn move abort. {_START_AFRESH}"

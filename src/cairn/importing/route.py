@@ -18,7 +18,8 @@ POLL_S = 0.05
 SILENCE_S = 2.0
 """A front that has not seen a hold by then is taken for dead. If it lives, its writes may fail."""
 DRAIN_S = 10.0
-LONGEST_HOLD_S = 30.0
+LONGEST_HOLD_S = 45.0
+"""It outlasts a drain and the longest fence, but not the patience of a held request."""
 
 
 async def set_synapse_url(log: Log, url: str) -> None:

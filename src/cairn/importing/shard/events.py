@@ -62,7 +62,8 @@ def place_event(
     if room.head.gaps and (children := room.order.waiting_children(arrival.fingerprint)):
         arrival.children = children
         take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
-    if step.is_late and copy.stream < 0 and arrival.cursor is None:
+    is_history = copy.stream < 0 or (copy.verdict is ACCEPTED and not copy.is_extremity)
+    if step.is_late and is_history and arrival.cursor is None:
         return  # No gap leads to it, as behind a cut. It must not pass for the room's newest.
     outcome = _outcome_of(room, arrival, becomes_current)
     room.shard.atomically(_commit, room, cursor, step, arrival, outcome)

@@ -161,9 +161,10 @@ async def add_trigger(database: Database, name: str, occasion: str, body: str) -
     )
 
 
-async def count_triggers(database: Database) -> int:
-    """Those of ours that are in force."""
-    return int(await database.value(f"SELECT count(*) FROM {_OUR_TRIGGERS} AND tgenabled = 'O'"))
+async def checksum_triggers(database: Database) -> int:
+    """It changes if one of ours is dropped or disabled, even if that is then undone."""
+    query = f"SELECT sum(xmin::text::bigint) FROM {_OUR_TRIGGERS}"
+    return int(await database.value(query) or 0)
 
 
 async def alter(database: Database, statements: str) -> None:

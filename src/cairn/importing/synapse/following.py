@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from cairn.importing.synapse import accounts, media, peers, push, rooms
 from cairn.importing.synapse.copier import Copier
-from cairn.importing.synapse.database import Database
+from cairn.importing.synapse.database import Database, SqlRow
 from cairn.importing.synapse.fence import CHANGES_TABLE, add_trigger, alter
 from cairn.importing.synapse.history import WHOLE_STREAM, HistoryCopy, HistoryPlan
 from cairn.importing.synapse.states import PARTIAL_JOINS
@@ -56,15 +56,15 @@ _EVENT_WATCHES = [
     Watch("events", "room_id", "stream_ordering", _PLACING, "stream_ordering > 0 AND NOT outlier"),
     Watch("current_state_delta_stream", "room_id", "stream_id", "INSERT"),
 ]
+_LATE_EVENTS = Followed(
+    "late events",
+    rooms.copy_late_events,
+    [
+        Watch("events", "room_id", "event_id", "INSERT", "stream_ordering < 0 AND NOT outlier"),
+        Watch("events", "room_id", "event_id", "UPDATE OF outlier", "NOT outlier"),
+    ],
+)
 _OF_ROOMS = [
-    Followed(
-        "late events",
-        rooms.copy_late_events,
-        [
-            Watch("events", "room_id", "event_id", "INSERT", "stream_ordering < 0 AND NOT outlier"),
-            Watch("events", "room_id", "event_id", "UPDATE OF outlier", "NOT outlier"),
-        ],
-    ),
     Followed(
         "state",
         rooms.copy_state_keys,
@@ -74,6 +74,11 @@ _OF_ROOMS = [
         "extremities", _whole(rooms.copy_extremities), _each("event_forward_extremities", "room_id")
     ),
     Followed("hidden", rooms.hide_senders, _each("room_ban_redactions", "room_id", "user_id")),
+    Followed(
+        "censored",
+        rooms.hide_censored,
+        [Watch("event_json", "room_id", "event_id", "UPDATE OF json")],
+    ),
     Followed(
         "receipts", rooms.copy_receipts_of, _each("receipts_linearized", "room_id", "user_id")
     ),
@@ -200,13 +205,24 @@ _OTHERS = [
     ),
 ]
 WATCHES = {_EVENTS: _EVENT_WATCHES} | {
-    each.name: each.watches for each in (_ERASURES, *_OF_ROOMS, _MEMBERSHIPS, *_OTHERS)
+    each.name: each.watches
+    for each in (_ERASURES, _LATE_EVENTS, *_OF_ROOMS, _MEMBERSHIPS, *_OTHERS)
 }
 
 # Synapse rewrites a room's states and verdicts when a partial join completes. Till then it waits.
 _DUE = f"{CHANGES_TABLE} WHERE part = %(part)s AND key NOT IN ({PARTIAL_JOINS})"
 _TAKE = f"""DELETE FROM {CHANGES_TABLE}
 WHERE ctid = ANY(ARRAY(SELECT ctid FROM {_DUE} LIMIT %(limit)s)) RETURNING key, item"""
+_OFFERED = "offered late events"
+_CHILDREN_FIRST = f"""WITH rooms AS (
+    SELECT key, max((SELECT topological_ordering FROM events WHERE event_id = item)) deepest
+    FROM {_DUE} GROUP BY 1)
+SELECT key, item FROM rooms JOIN {CHANGES_TABLE} USING (key) JOIN events ON event_id = item
+WHERE part IN (%(part)s, '{_OFFERED}') AND topological_ordering <= deepest
+ORDER BY key, topological_ordering DESC"""
+_MARK_OFFERED = f"""UPDATE {CHANGES_TABLE} SET part = '{_OFFERED}'
+WHERE ctid = ANY(ARRAY(SELECT ctid FROM {_DUE}))"""
+_REFUSAL = "RAISE 'Nothing can be purged while cairn move copies this database';"
 _EXPIRED = f"""INSERT INTO {CHANGES_TABLE}
 SELECT 'accounts', user_id, '' FROM account_validity
 WHERE expiration_ts_ms BETWEEN %(since)s AND %(now)s
@@ -221,8 +237,7 @@ async def watch_changes(database: Database) -> None:
         f"""CREATE TABLE {CHANGES_TABLE} (part text, key text, item text);
         CREATE INDEX ON {CHANGES_TABLE} (part); GRANT INSERT ON {CHANGES_TABLE} TO PUBLIC""",
     )
-    refusal = """IF TG_OP = 'DELETE' OR NEW.outlier > OLD.outlier THEN
-    RAISE 'Nothing can be purged while cairn move copies this database'; END IF;"""
+    refusal = f"IF TG_OP = 'DELETE' OR NEW.outlier > OLD.outlier THEN {_REFUSAL} END IF;"
     purging = "AFTER DELETE OR UPDATE OF outlier ON events FOR EACH ROW"
     await add_trigger(database, "no_purge", purging, refusal)
     watches = [(part, watch) for part, some in WATCHES.items() for watch in some]
@@ -235,6 +250,8 @@ async def watch_changes(database: Database) -> None:
         )
         when = f"AFTER {occasion} ON {table} FOR EACH ROW"
         await add_trigger(database, f"watch_{number}", when, body)
+    for table in sorted({watch.table for _, watch in watches}):  # No row's trigger sees this.
+        await add_trigger(database, "no_truncate", f"BEFORE TRUNCATE ON {table}", _REFUSAL)
 
 
 async def queue_expiries(database: Database, since_ms: int, now_ms: int) -> None:
@@ -244,7 +261,8 @@ async def queue_expiries(database: Database, since_ms: int, now_ms: int) -> None
 
 
 async def count_changes(database: Database) -> int:
-    return int(await database.value(f"SELECT count(*) FROM {CHANGES_TABLE}"))
+    query = f"SELECT count(*) FROM {CHANGES_TABLE} WHERE part <> '{_OFFERED}'"
+    return int(await database.value(query))
 
 
 async def copy_changes(copier: Copier) -> int:
@@ -272,10 +290,23 @@ async def follow_rooms(copier: Copier) -> int:
         await history.copy_positions([position for (position,) in rows], waiting)
         total += len(rows)
     await database.rows(f"DELETE FROM {_DUE}", part=_EVENTS)
+    total += await _copy_late_events(copier)
     for part in _OF_ROOMS:
         total += await _copy_all(copier, part)
     await copier.writer.await_posts()  # Rooms tell accounts of memberships.
     return total + await _copy_all(copier, _MEMBERSHIPS)
+
+
+async def _copy_late_events(copier: Copier) -> int:
+    """A room places one only after its child, but Synapse stores each backfill oldest first.
+
+    So they stay in the queue, and are offered again with any deeper one.
+    """
+    total = 0
+    async for rows in copier.database.pages(_CHILDREN_FIRST, part=_LATE_EVENTS.name):
+        total += await _copy_rows(copier, _LATE_EVENTS, rows)
+    await copier.database.rows(_MARK_OFFERED, part=_LATE_EVENTS.name)
+    return total
 
 
 async def _copy_all(copier: Copier, part: Followed) -> int:
@@ -286,8 +317,12 @@ async def _copy_all(copier: Copier, part: Followed) -> int:
 
 
 async def _copy_some(copier: Copier, part: Followed) -> int:
-    changed = defaultdict[str, set[str]](set)
     rows = await copier.database.rows(_TAKE, part=part.name, limit=CHANGES_PER_STEP)
+    return await _copy_rows(copier, part, rows)
+
+
+async def _copy_rows(copier: Copier, part: Followed, rows: list[SqlRow]) -> int:
+    changed = defaultdict[str, set[str]](set)
     for key, item in rows:
         changed[key].add(item)
     await several_at_once(changed, lambda key: part.copy(copier, key, sorted(changed[key])))

@@ -117,14 +117,15 @@ class HistoryCopy:
     async def _read(self, after: int) -> _Window | None:
         if after >= self._plan.last:
             return None
+        limit = WINDOW_EVENTS * self._share.of
         [(count, last, arrived_ms)] = await self._database.rows(
             """SELECT count(*), max(stream_ordering), min(received_ts) FROM (
                 SELECT * FROM events WHERE stream_ordering > %(after)s
                 ORDER BY stream_ordering LIMIT %(limit)s) next""",
             after=after,
-            limit=WINDOW_EVENTS * self._share.of,
+            limit=limit,
         )
-        through = last if count == WINDOW_EVENTS else END_OF_STREAM
+        through = last if count == limit else END_OF_STREAM
         return await self._read_between(after, min(through, self._plan.last), arrived_ms or 0)
 
     async def _read_between(self, after: int, through: int, arrived_ms: int) -> _Window:

@@ -21,8 +21,10 @@ from cairn.importing.synapse.states import PARTIAL_JOINS, read_deltas
 from cairn.importing.writer import in_batches
 from cairn.protocol.canonical import MAX_INTEGER, decode_object
 from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import CREATE
+from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.actions.aliases import Alias, read_alias, swap_alias
 from cairn.rooms.actions.blocking import set_blocked
 from cairn.rooms.actions.listings import set_published
@@ -131,6 +133,17 @@ async def hide_senders(copier: Copier, room_id: str, user_ids: list[str]) -> Non
     if feed := await _feed_of(copier, room_id):
         async for rows in copier.database.pages(query, room=room_id, only=user_ids):
             await copier.writer.write(hide_events, *feed.room, [row[0] for row in rows])
+
+
+async def hide_censored(copier: Copier, room_id: str, event_ids: list[str]) -> None:
+    """Synapse empties expired events and an erased user's memberships, with no redaction."""
+    if not (feed := await _feed_of(copier, room_id)):
+        return
+    name, version = copier.config.server_name, ROOM_VERSIONS[feed.room[1]]
+    found = await read_events(copier.database, name, "e.event_id = ANY(%(ids)s)", ids=event_ids)
+    events = (each.copy.event for each in found if each.copy)
+    emptied = [e.event_id for e in events if e.content == redact_event(e, version).content]
+    await copier.writer.write(hide_events, *feed.room, emptied)
 
 
 async def copy_transactions_of(copier: Copier, room_id: str, event_ids: list[str] | None) -> None:
