@@ -7,6 +7,7 @@ About 500 answers a run, for every room and account, were then compared before a
 | What went wrong | Cause | Fix and cost |
 |---|---|---|
 | An erased member's name and avatar came back in their old member events | Synapse empties those events in `event_json`, and sends no redaction. That table had no trigger | It has one. Each event that Synapse censors is read once more |
+| A key backup came back if its account was closed and reopened between two rounds | Closing deletes a version's row, and only rows marked as deleted were followed | A deleted row drops the backup too |
 | History that Synapse backfilled was dropped | A room places such an event only after its child. The queue was taken 5,000 rows at a time in any order. Synapse also stores a backfill oldest first, so a round could fall in the middle of one | A round goes through them by falling depth. They stay in the queue, and are offered again with any deeper one. That keeps a row for each until the move ends |
 | An old invite, and all before it, showed as the room's newest events | An outlier that a backfill places keeps its positive position, so it passed for live | An accepted event that is no extremity waits for its child too |
 | With several readers, each read all of its history at once, and saved no progress | A full window was compared with one reader's size, so it looked like the last. The test had two readers, but checked only the result | It is compared with the limit, and the test bounds each read |

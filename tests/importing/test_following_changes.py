@@ -35,6 +35,7 @@ def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
     key = {"first_message_index": 1, "forwarded_count": 0, "is_verified": True, "session_data": {}}
     saved = f"/room_keys/keys/{q(room)}"
     bob.ok("PUT", f"{saved}?version={kept}", {"sessions": dict.fromkeys("abc", key)})
+    (returning := Member(synapse, "returning")).ok("POST", "/room_keys/version", backup)
     tags, rule = f"/user/{q(bob.id)}/rooms/{q(room)}/tags", "/pushrules/global/content/cake"
     bob.ok("PUT", f"{tags}/m.favourite", {})
     bob.ok("PUT", rule, {"pattern": "cake", "actions": []})
@@ -65,6 +66,9 @@ def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
     assert claim() == [f"{ONCE}:a"]
     phone.ok("POST", "/logout", {})
     closed.ok("POST", "/account/deactivate", {"auth": closed.proof, "erase": True})
+    for wish in ({"deactivated": True}, {"deactivated": False, "password": PASSWORD}):
+        ada.ok("PUT", f"/_synapse/admin/v2/users/{q(returning.id)}", wish)
+    returning = Member(cairn, "returning", login=True)
     wish = {"auth": ada.proof, "new_password": "a new one", "logout_devices": False}
     ada.ok("POST", "/account/password", wish)
     bob.ok("PUT", f"/rooms/{q(room)}/redact/{q(regret)}/undo", {})
@@ -126,6 +130,7 @@ def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
     cairn.must("move", "cutover")
     synapse.stop()
     assert views() == before
+    assert returning.ask("GET", "/room_keys/version")[0] == 404
     assert [claim(), claim()] == [[f"{ONCE}:b"], []]
     assert whoami(cairn, phone.token) == whoami(cairn, closed.token) == (401, False)
     assert [sign_in(cairn, "ada", each)[0] for each in ("a new one", PASSWORD)] == [200, 403]

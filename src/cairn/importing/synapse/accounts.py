@@ -5,6 +5,7 @@ from typing import NamedTuple
 import msgspec
 
 from cairn.accounts.account_data import GLOBAL, TAGS
+from cairn.accounts.backups import Backup
 from cairn.accounts.memberships import PENDING, remote_membership
 from cairn.accounts.registration_tokens import HOME, RegistrationToken
 from cairn.accounts.spellings import add_spelling
@@ -13,6 +14,7 @@ from cairn.importing.shard.accounts import (
     AccountCopy,
     copy_account,
     copy_account_data,
+    copy_backup,
     copy_filters,
     copy_membership,
     copy_registration_token,
@@ -145,6 +147,13 @@ async def copy_changed_messages(copier: Copier, user_id: str, changed: list[str]
 async def copy_changed_backups(copier: Copier, user_id: str, keys: list[str]) -> None:
     if await _read_open_user(copier, user_id):
         await KeyCopy(copier, user_id).copy_backups(list(filter(None, keys)))
+
+
+async def drop_purged_backups(copier: Copier, user_id: str, versions: list[str]) -> None:
+    """Closing an account leaves no row of them, and it may be open again by now."""
+    query = "SELECT version FROM e2e_room_keys_versions WHERE user_id = %(user)s"
+    for version in set(map(int, versions)) - set(await copier.database.column(query, user=user_id)):
+        await copier.writer.call(copy_backup, user_id, Backup(version, "", b""), True)
 
 
 async def copy_changed_settings(copier: Copier, user_id: str, room_ids: list[str]) -> None:

@@ -139,6 +139,11 @@ _OTHERS = [
         ],
     ),
     Followed(
+        "purged backups",
+        accounts.drop_purged_backups,
+        [Watch("e2e_room_keys_versions", item="version", occasion="DELETE")],
+    ),
+    Followed(
         "settings",
         accounts.copy_changed_settings,
         [
