@@ -6,7 +6,7 @@ import threading
 from tests.importing.test_accounts_move_in import ADMIN, ONCE, become_admin, kinds, nudge, whoami
 from tests.move.moving_rig import tracebacks
 from tests.rigs.basics import q, until
-from tests.rigs.members import PASSWORD, Member, section, sign_in
+from tests.rigs.members import PASSWORD, Member, section, sign_in, text
 from tests.rigs.moving_in import OldServer
 from tests.rigs.web import raw
 
@@ -53,6 +53,10 @@ def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
     )
     ada.ok("POST", f"{ADMIN}/media/quarantine/{pardoned}", {})
 
+    (restored := Member(synapse, "restored")).join(room)
+    erased = restored.say(room, "erased")
+    restored.ok("POST", "/account/deactivate", {"auth": restored.proof, "erase": True})
+
     ada.server = bob.server = cairn = synapse.begin_live_move()
 
     def claim():
@@ -66,9 +70,11 @@ def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
     assert claim() == [f"{ONCE}:a"]
     phone.ok("POST", "/logout", {})
     closed.ok("POST", "/account/deactivate", {"auth": closed.proof, "erase": True})
-    for wish in ({"deactivated": True}, {"deactivated": False, "password": PASSWORD}):
-        ada.ok("PUT", f"/_synapse/admin/v2/users/{q(returning.id)}", wish)
-    returning = Member(cairn, "returning", login=True)
+    close, reopen = {"deactivated": True}, {"deactivated": False, "password": PASSWORD}
+    for member, wish in ((returning, close), (returning, reopen), (restored, reopen)):
+        ada.ok("PUT", f"/_synapse/admin/v2/users/{q(member.id)}", wish)
+    synapse.await_no_rows("users_pending_deactivation")
+    (returning := Member(cairn, "returning", login=True)).join(room)
     wish = {"auth": ada.proof, "new_password": "a new one", "logout_devices": False}
     ada.ok("POST", "/account/password", wish)
     bob.ok("PUT", f"/rooms/{q(room)}/redact/{q(regret)}/undo", {})
@@ -100,7 +106,6 @@ def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
     assert kinds(bob.sync()["to_device"]) == ["test.seen"]
     bob.sync()
     synapse.await_no_rows("device_inbox")
-    synapse.await_no_rows("users_pending_deactivation")
     nudge(ada, bob, "test.unseen")
     large = raw(cairn.port, "POST", "/_matrix/media/v3/upload", bytes(3 << 20), ada.headers)
     large = json.loads(large[1])["content_uri"].removeprefix("mxc://")
@@ -131,6 +136,7 @@ def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
     synapse.stop()
     assert views() == before
     assert returning.ask("GET", "/room_keys/version")[0] == 404
+    assert returning.ok("GET", f"/rooms/{q(room)}/event/{q(erased)}")["content"] == text("erased")
     assert [claim(), claim()] == [[f"{ONCE}:b"], []]
     assert whoami(cairn, phone.token) == whoami(cairn, closed.token) == (401, False)
     assert [sign_in(cairn, "ada", each)[0] for each in ("a new one", PASSWORD)] == [200, 403]

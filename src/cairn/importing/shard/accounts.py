@@ -8,7 +8,7 @@ from cairn.accounts import account_data, backups, one_time_keys, to_device
 from cairn.accounts.cross_signing import SIGNING_KEYS, TRUST_QUOTA, TRUSTED
 from cairn.accounts.device_keys import DEVICE_KEYS, device_details
 from cairn.accounts.device_lists import DEVICE_UPDATE, VERSIONS, tell_own_devices, version_of
-from cairn.accounts.erasures import announce_erasure
+from cairn.accounts.erasures import note_erasure
 from cairn.accounts.filters import FILTERS
 from cairn.accounts.memberships import MEMBERSHIPS, Membership, forget, record
 from cairn.accounts.profiles import put_profile
@@ -17,6 +17,7 @@ from cairn.accounts.registration_tokens import TOKENS, RegistrationToken
 from cairn.accounts.sessions import DEVICES, Device, list_devices
 from cairn.accounts.users import ACCOUNTS, Account
 from cairn.cluster.budget.payers import Payer
+from cairn.cluster.outbox import post
 from cairn.cluster.shard.budget_classes import TO_DEVICE
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
@@ -53,7 +54,9 @@ class DeviceCopy(Struct):
 def copy_account(shard: Shard, user_id: str, copy: AccountCopy) -> None:
     old = ACCOUNTS.get(shard, user_id)
     if copy.account.is_erased != bool(old and old.is_erased):
-        announce_erasure(shard, user_id, has_ended=not copy.account.is_erased)
+        until_ms = None if copy.account.is_erased else 0  # The source undoes an erasure wholly.
+        for index in range(shard.host.shard_count):
+            post(shard, note_erasure, index, user_id, until_ms)
     SIGNING_KEYS.delete_under(shard, user_id)
     HELD_DATA.delete_under(shard, user_id)
     ACCOUNTS.put(shard, user_id, value=copy.account)
