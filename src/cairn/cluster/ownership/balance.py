@@ -12,6 +12,8 @@ from cairn.cluster.directory import WorkerInfo
 
 LEAST_CORES = 0.03
 """What any shard counts for, so that a quiet cluster has equal numbers of them."""
+BUSY_CORES = 0.55
+"""Calls hardly queue at a worker that costs less, so a move would only pause a shard."""
 NOISE = 0.15
 """Of a worker's measured cost."""
 EVEN_BAND = (0.7, 1.2)
@@ -59,21 +61,22 @@ class Layout:
 
         return min(self.held, key=lambda name: self._rank(index, name, burden(name)))
 
-    def rebalance(self) -> Iterator[Move]:
+    def rebalance(self, busy_cores: float = 0.0) -> Iterator[Move]:
         """Make the moves that are worth their pauses, and yield each."""
-        while len(self.held) > 1 and (moves := self._next_step()):
+        while len(self.held) > 1 and (moves := self._next_step(busy_cores)):
             for index, name in moves:
                 next(held for held in self.held.values() if index in held).remove(index)
                 self.held[name].append(index)
                 yield index, name
 
-    def _next_step(self) -> list[Move]:
+    def _next_step(self, busy_cores: float) -> list[Move]:
         costs = {name: self.cost(name) for name in self.held}
         low, high = (share * fmean(costs.values()) for share in EVEN_BAND)
         for name in sorted(costs, key=costs.__getitem__, reverse=True):
             each = (self.cost_of(index, name) for index in self.held[name])
             measured = sum(cost for cost in each if cost > LEAST_CORES)
-            if measured and costs[name] < high and min(costs.values()) > low:
+            is_even = costs[name] < high and min(costs.values()) > low
+            if measured and (is_even or costs[name] < busy_cores):
                 continue
             bar = costs[name] - max(NOISE * measured, _GRAIN)
             if moves := self._shed(name, costs, bar):

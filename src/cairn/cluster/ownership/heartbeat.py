@@ -37,6 +37,8 @@ BLIND_S = 1.0
 AFTERMATH_S = 10.0
 """For this long after a worker has gone, its heirs have a backlog, and other work gives way."""
 BALANCE_INTERVAL_S = 3.0
+BALANCE_REST_S = 30.0
+"""After any move. Its own cost is in the figures for about this long, and would cause the next."""
 
 
 class Heartbeat:
@@ -63,7 +65,8 @@ class Heartbeat:
         self._names: set[str] = set()
         self._lost_at = -math.inf
         self._settled_inputs: object = None
-        self._balance_due = 0.0
+        self._balance_due = self._rest_until = 0.0
+        self._balanced_among: list[str] = []
         self.work: dict[int, float] = {}
         """The last figure that any owner reported for each shard. It outlives that owner."""
         self.heirs: dict[int, str] = {}
@@ -189,24 +192,31 @@ class Heartbeat:
         # One worker balances, as each has slightly different figures. One that has just joined
         # asks for its share at once, so that the cluster never looks settled without it.
         staying = [name for name, worker in view.workers.items() if not worker.is_draining]
+        if not view.is_settled():
+            self._rest_until = elapsed_s() + BALANCE_REST_S
+        is_steady = staying == self._balanced_among and not self.is_unplanned
         may_balance = (self.is_unplanned and self._is_in(view)) or (
-            min(staying, default="") == self._name and not self.has_lately_lost_workers()
+            min(staying, default="") == self._name
+            and not self.has_lately_lost_workers()
+            and not (is_steady and elapsed_s() < self._rest_until)
         )
         inputs = (stored_plan, wishes, may_balance, self.handing_over)
         if inputs == self._settled_inputs and not (may_balance and elapsed_s() > self._balance_due):
             return view
         self._balance_due = elapsed_s() + BALANCE_INTERVAL_S
-        plan = replan(view.plan, view.workers, self._shard_count, self.work, may_balance)
+        plan = replan(view.plan, view.workers, self._shard_count, self.work, may_balance, is_steady)
         handovers = handovers_in(view.plan, plan, view.workers)
         self.heirs = {i: seat.standby for i, seat in handovers.items() if seat.owner == self._name}
         for index in handovers.keys() - self.handing_over.intersection(self.heirs):
             plan[index] = handovers[index]
         self._settled_inputs = inputs if plan == view.plan else None
         if plan == view.plan:
+            self._balanced_among = staying if may_balance or is_steady else []
             return view
         key = directory.PLAN_KEY
         change = Change([(key, stored_plan)], [(key, directory.encode(plan))])
         if (await self._log.commit([change]))[0]:
+            self._balanced_among = staying if may_balance or is_steady else []
             self._log_moves(view.plan, plan)
             self.heirs = {i: heir for i, heir in self.heirs.items() if plan[i].owner == self._name}
             return replace(view, plan=plan)

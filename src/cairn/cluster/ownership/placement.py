@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Mapping
 
 from cairn.cluster.directory import Seat, View, WorkerInfo
-from cairn.cluster.ownership.balance import LEAST_CORES, Layout
+from cairn.cluster.ownership.balance import BUSY_CORES, LEAST_CORES, Layout
 
 NEWCOMER_BEATS, FOUNDER_BEATS = 16, 50
 """A worker that has just joined is slow for a while, and others often follow it, which changes the
@@ -31,10 +31,12 @@ def replan(
     shard_count: int,
     work: Mapping[int, float],
     may_balance: bool = True,
+    is_steady: bool = False,
 ) -> list[Seat]:
     """The next plan. A shard leaves a live owner only for a standby that is warm.
 
     `work` has the last figure that any owner reported for each shard.
+    `is_steady` says that these same workers have been balanced before.
     """
     staying = {name: workers[name] for name in sorted(workers) if not workers[name].is_draining}
     if not staying:
@@ -53,7 +55,7 @@ def replan(
         layout.held[name].append(index)
         seats[index] = _bound_for(seats[index], name)
     if may_balance:
-        for index, name in layout.rebalance():
+        for index, name in layout.rebalance(BUSY_CORES if is_steady else 0.0):
             seats[index] = _bound_for(seats[index], name)
     _choose_standbys(seats, list(staying), workers)
     return seats
