@@ -88,7 +88,7 @@ def test_a_burst_that_fills_a_sound_worker_is_averaged_as_usual(machine):
 
 
 def test_a_machine_is_starved_until_a_while_after_its_host_has_stopped_stealing(machine):
-    machine.run(5, live=0.55, stolen_cores=1.7)
+    machine.run(15, live=0.55, stolen_cores=1.7)
     assert machine.meter.report.is_starved
     machine.run(300, live=0, stolen_cores=1.7)
     machine.run(60, live=0)
@@ -105,6 +105,19 @@ def test_a_machine_keeps_work_that_others_would_do_no_better(machine, live, stol
     fields = {"sound": {}, "as slow": {"slowness": 1.7}, "same cores": {"cores": 7}}
     machine.view = view_of(*[LoadReport(1e-4, **fields[others])] * 3)
     machine.run(30, live=live, stolen_cores=stolen_cores)
+    assert not machine.meter.report.is_starved
+
+
+def test_spells_of_stolen_time_neither_begin_nor_prolong_starvation(machine):
+    def spells(count):
+        for _ in range(count):
+            machine.run(6, live=0.55, stolen_cores=1.7)
+            machine.run(14, live=0.55)
+
+    spells(3)
+    assert not machine.meter.report.is_starved
+    machine.run(15, live=0.55, stolen_cores=1.7)
+    spells(8)
     assert not machine.meter.report.is_starved
 
 
