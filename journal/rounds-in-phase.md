@@ -57,7 +57,7 @@ Fences go through the supervisor. A takeover waits for the ledger of every node 
 | Fault | Effect | Why no rule breaks |
 |---|---|---|
 | The ledger dies, or freezes and is killed | It starts again with a new boot | That is a node's restart, as far as ensembles can tell |
-| It cannot start | After 2.5 s the supervisor answers a fence with "no ledger" | It then counts as silent, and `is_enough` decides as before |
+| It cannot start | The supervisor answers a fence with "no ledger", [once a start has failed or after 10 s](bugs/a-restarting-ledger-went-unheard.md) | It then counts as silent, and `is_enough` decides as before |
 | The supervisor dies | The kernel kills the ledger. The next ledger binds its port before it reads a file | Two ledgers never share the files |
 | The supervisor freezes | The ledger takes appends but hears no fence. It takes no new writer after 10 s, and refuses all once it is full | That is a partition. Too few are left unfenced for an old owner to commit |
 | A forced start cannot reach the ledger to draw a boot | The supervisor kills it | The next one has a new boot |

@@ -35,8 +35,8 @@ logger = logging.getLogger(__name__)
 MOST_LEDGER_BYTES = 96 << 20
 """Of records that wait for the vault. One shard's must fit in one message."""
 RETRY_S = 0.1
-FENCE_PATIENCE_S = 2.5
-"""Just under the silence that ends a connection, so a frozen child is asked only once."""
+FENCE_PATIENCE_S = 10.0
+"""Time enough to replace a frozen child, whose files may have a record's only copy."""
 RELEASE_AGAIN_S = 10.0
 """While no head moves, only a record that came late can be released. Asking whether anything may
 be erased costs a message to every member of etcd."""
@@ -70,14 +70,16 @@ class LedgerProcess:
         command = python_module(ledger_worker.__name__)
         self._child = Child(Program("ledger", command, msgspec.json.encode(assignment)), on_line)
         self._tasks = Tasks()
-        self._was_offered = self._has_records = False
+        self.is_down = False
+        """A child has ended or frozen, and none has answered since."""
+        self._was_offered = self._has_records = self._has_given_up = False
         self._unanswered_rounds = 0
         self._released: dict[int, int] = {}
         self._release_again_at = 0.0
 
     def start(self, server: Server) -> None:
         server.handlers[fence.name] = self._on_fence
-        self._tasks.spawn(self._child.keep_running())
+        self._tasks.spawn(self._child.keep_running(self._note_exit))
         self._tasks.repeat(self._tend, RELEASE_INTERVAL_S)
         self._tasks.repeat(self._release, RELEASE_INTERVAL_S)
 
@@ -93,17 +95,21 @@ class LedgerProcess:
             except (Unavailable, MatrixError):
                 self._child.send(signal.SIGKILL)
 
+    def _note_exit(self, code: int) -> None:
+        """A child that was killed is soon back. One that ended by itself could not start."""
+        self.is_down, self._has_given_up, self._unanswered_rounds = True, code > 0, 0
+
     async def _tend(self) -> None:
         self._was_offered |= (is_offered := self._is_offered())
         dialer, was_serving = self._access.dialer, self._child.is_serving
         try:
             self._has_records = await dialer.call(self._address, ledger_worker.tend, is_offered)
-            self._unanswered_rounds = 0
+            self.is_down, self._has_given_up, self._unanswered_rounds = False, False, 0
         except Unavailable:
             self._unanswered_rounds += 1
             if was_serving or self._unanswered_rounds > STARTING_ROUNDS:
                 logger.warning("The ledger does not answer")
-                self._unanswered_rounds = 0
+                self.is_down, self._unanswered_rounds = True, 0
                 self._child.send(signal.SIGKILL)
 
     async def _release(self) -> None:
@@ -123,8 +129,17 @@ class LedgerProcess:
             testimony = await persist(partial(self._fence, body), RETRY_S, FENCE_PATIENCE_S)
             caller.reply(number, testimony)
         except (Unavailable, MatrixError):
-            caller.refuse(number, MatrixError(503, NO_LEDGER, "The node's ledger does not answer"))
+            caller.refuse(number, _no_ledger())
 
     async def _fence(self, body: Raw) -> Raw:
-        connection = await self._access.dialer.connect(self._address)
-        return await connection.call(fence.name, body)
+        try:
+            connection = await self._access.dialer.connect(self._address)
+            return await connection.call(fence.name, body)
+        except Unavailable as error:
+            if self._has_given_up:
+                raise _no_ledger() from error
+            raise
+
+
+def _no_ledger() -> MatrixError:
+    return MatrixError(503, NO_LEDGER, "The node's ledger does not answer")

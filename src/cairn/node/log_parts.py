@@ -26,6 +26,9 @@ class LogPart(Protocol):
     def voter_count(self) -> int: ...
 
     @property
+    def is_ledger_down(self) -> bool: ...
+
+    @property
     def trusts_old_keys(self) -> bool:
         """Whether a port of its own still takes keys that the roster has dropped."""
 
@@ -45,7 +48,7 @@ class LogPart(Protocol):
 
 
 class WithoutEtcd:
-    trusts_old_keys = False
+    trusts_old_keys = is_ledger_down = False
 
     def renew_certificate(self) -> None:
         pass

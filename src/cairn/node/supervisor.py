@@ -184,6 +184,7 @@ class Supervisor:
             scrub_age_ms=self._scrubber.age_ms if self._scrubber else 0,
             set_aside=kept_copies(self._directory),
             drain_state=self._drainer.progress.state,
+            is_ledger_down=self._log_part.is_ledger_down,
         )
 
     def _free_bytes(self) -> int:

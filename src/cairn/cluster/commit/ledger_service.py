@@ -11,7 +11,7 @@ from cairn.runtime.errors import Unavailable
 from cairn.storage.ledger import Entry, Ledger, Receipt, Testimony
 
 NO_LEDGER = "CAIRN_NO_LEDGER"
-"""A supervisor's answer to a fence when its node's ledger has been silent or dead for seconds."""
+"""A supervisor's answer to a fence when its node's ledger cannot be started again."""
 
 
 @remote("cluster.boot_of")

@@ -71,7 +71,7 @@ class Health:
         return not self.obstacles()
 
     def is_healthy(self) -> bool:
-        is_ailing = self.down() or self.unreadable or self.overloads()
+        is_ailing = self.down() or self.unreadable or self.overloads() or self.ledgers_down()
         is_open = self.roster.revocation and not self.roster.revocation.is_shut_out
         return self.is_ready() and not (is_ailing or is_open) and self.unrepaired == 0
 
@@ -82,6 +82,14 @@ class Health:
             "If that lasts, look at that node's processor, disk and log."
             for worker in (self.view.workers.values() if self.view else ())
             if worker.overloaded
+        ]
+
+    def ledgers_down(self) -> list[str]:
+        return [
+            f"The ledger of {node.name} is down, and its node keeps starting it again. If that "
+            f"lasts, read that node's log, and see that nothing else uses {node.ledger_address}."
+            for node in self.roster.storage()
+            if (report := self.reports[node.name]) and report.is_ledger_down
         ]
 
     def shards_on(self, node: str) -> int:
@@ -99,7 +107,7 @@ class Health:
         ]
         if len(down) == len(self.reports):
             return found
-        found += self.overloads()
+        found += self.overloads() + self.ledgers_down()
         if self.unreadable and not self.lost:
             found.append(self.describe_unreadable())
         found += [

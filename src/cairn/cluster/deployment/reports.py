@@ -70,6 +70,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     """How long damage to its fragments may have gone unseen."""
     drain_state: str = ""
     """Empty, or else `draining` or `drained`."""
+    is_ledger_down: bool = False
 
 
 class Reporter(Protocol):

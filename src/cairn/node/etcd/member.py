@@ -127,6 +127,10 @@ class Member:
         return self._pulse.voter_count if self.is_voting else 0
 
     @property
+    def is_ledger_down(self) -> bool:
+        return self._ledger.is_down
+
+    @property
     def trusts_old_keys(self) -> bool:
         return self._process.trusts_old_keys
 
