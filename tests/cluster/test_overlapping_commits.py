@@ -203,3 +203,17 @@ async def test_any_delays_and_losses_leave_each_write_once_and_in_order(local, s
     tower.open()
     directing.cancel()
     assert await restored_balance(local) == 150
+
+
+async def test_a_shard_whose_batch_cannot_be_cut_holds_up_no_other(tmp_path, monkeypatch):
+    def fail():
+        raise OSError("The engine cannot be read")
+
+    monkeypatch.setattr(controller, "JOBS", [])
+    async with LocalCluster(tmp_path, shards=3) as local:
+        first, broken, last = shards = [await local.shard(index) for index in range(3)]
+        broken.before_cut = fail
+        replies = asyncio.gather(*(add(shard, 1) for shard in shards), return_exceptions=True)
+        outcomes = await asyncio.wait_for(replies, 30)
+        assert isinstance(outcomes[1], Unavailable)
+        assert first.is_open and last.is_open and not broken.is_open

@@ -24,7 +24,7 @@ from cairn.cluster.commit.ledger_writer import LedgerWriter, outcomes_of
 from cairn.cluster.commit.proxy import ProxyRoute
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.commit.replica import extend_digest
-from cairn.cluster.shard.shard import Batch
+from cairn.cluster.shard.shard import Batch, Shard
 from cairn.net.rpc.connection import pack
 from cairn.runtime.batcher import Cadence, next_round
 from cairn.runtime.clock import monotonic_s
@@ -147,7 +147,7 @@ class Committer:
             elif size > FULL_ROUND_BYTES:
                 self._waiting[index] = holding
                 self._is_needed, self._wanted_at = True, monotonic_s()
-            elif (batch := shard.cut()) is None:
+            elif (batch := _cut(shard)) is None:
                 continue
             elif not batch.writes:
                 _land(holding, batch, None)
@@ -244,6 +244,15 @@ class Committer:
             else:
                 holding.shard.host.give_up(holding.shard, Unavailable("The shard has a new owner"))
         return held_back
+
+
+def _cut(shard: Shard) -> Batch | None:
+    """A cut may read the engine. Its failure must not cost the other shards their round."""
+    try:
+        return shard.cut()
+    except Exception as error:
+        shard.host.give_up(shard, error)
+        return None
 
 
 def _prepare(holding: Holding, batch: Batch) -> Attempt | None:
