@@ -43,7 +43,7 @@ honest servers would seem to confirm it. So their copy must carry the same signa
 
 - **The server through which we join** can put events into that state in the name of a server that is away or has left, if the room's
   other servers do not outnumber its backers. It could already omit any event, so it decided the state before.
-- **The server of the highest-ranking moderator** can later supply a key for an event of that state, at a moment when those that would outvote it are away.
+- **The server of the highest-ranking moderator** can later supply a key for an event of that state, if its backers outnumber the servers that lack the event [or are away](bugs/silent-witness-lost-its-say.md).
   [Dead ones are passed over](bugs/dead-admin-blocks-late-key.md).
 - In each case the key counts in that one room, for that state and the history before it, and never for a request, an invite, a handshake or a later event.
   No key is taken against the word of an owner that is in the room, or for our own name.

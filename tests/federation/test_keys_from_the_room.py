@@ -125,7 +125,7 @@ async def test_a_joins_answer_cannot_plant_a_key(cairn, peers, new_user, denier)
     if denier == "another server":
         # What was left out is tried again, and the host's word counts for no more then.
         asked = honest.lacks = Counted(honest.lacks)
-        # The peers share this loop, and one that stands still for 3 s counts as away.
+        # The peers share this loop, and must go on answering.
         await asyncio.to_thread(cairn.run, "key", "retry", old.room.id)
         await eventually(lambda: asked.times > 1, 60)
         assert await alice.state(old.room.id) == expected
@@ -264,6 +264,85 @@ async def test_later_a_key_for_the_joins_state_needs_the_highest_rank(
     asked = peers.commons.requests["query"]
     await eventually(lambda: peers.commons.requests["query"] >= asked + 2)
     assert (MEMBER, old.mod) not in await alice.state(old.room.id)
+
+
+@pytest.mark.parametrize("silence", ["is down", "gives only its keys"])
+@pytest.mark.parametrize("objector", ["the owner", "a witness"])
+async def test_later_a_server_keeps_its_say_while_it_is_silent(
+    cairn, peers, new_user, monkeypatch, objector, silence
+):
+    """Even against the admin's server, and though our copy of its keys has run out."""
+    monkeypatch.setattr("sim.remote.server._KEY_LIFETIME_MS", 0)
+    old, alice = await OldRoom.hosted(peers), await new_user(cairn)
+    if objector == "the owner":
+        await peers.revive(honest := old.gone)
+    else:
+        carol = (honest := await peers.add_server()).user("carol")
+        old.room.add(honest.signer, carol, MEMBER, {"membership": "join"}, carol)
+        old.host.known_keys.append(old.gone.signer)
+    with old.forging() as made_up:
+        honest.lacks.add(old.add(old.mod, "m.room.topic", {"topic": "forged"}, "").id)
+    (await old.join(alice)).ok()
+    if silence == "is down":
+        peers.kill(honest)
+    else:
+        give_only_keys(peers, honest)
+    old.host.known_keys.append(made_up)
+    listener, offers = peers._listeners[old.host.name], []
+    usual = listener.handler
+
+    async def count_offers(request):
+        offers.append(request.path.endswith("/key/v2/query"))
+        return await usual(request)
+
+    listener.handler = count_offers
+    await eventually(lambda: sum(offers) >= 2 or has_topic(alice, old), 60)
+    assert not await has_topic(alice, old)
+
+
+async def has_topic(client, old):
+    return ("m.room.topic", "") in await client.state(old.room.id)
+
+
+def give_only_keys(peers, server):
+    """As when its main process is up, and its federation workers are not."""
+    listener = peers._listeners[server.name]
+    usual = listener.handler
+
+    async def answer(request):
+        return await usual(request) if "/key/" in request.path else Response(503, b"{}")
+
+    listener.handler = answer
+
+
+async def test_an_owner_that_gives_only_its_keys_is_waited_for_at_the_join(cairn, peers, new_user):
+    old, alice = await OldRoom.hosted(peers), await new_user(cairn)
+    with old.forging() as made_up:
+        old.add(old.mod, "m.room.topic", {"topic": "forged"}, "")
+    old.host.known_keys.append(made_up)
+    await peers.revive(old.gone)
+    give_only_keys(peers, old.gone)
+    (await old.join(alice)).ok()
+    assert not await has_topic(alice, old)
+
+
+@pytest.mark.parametrize("witness", ["is long dead", "was set up again from nothing"])
+async def test_a_witness_that_is_gone_does_not_keep_a_later_key_out(
+    cairn, peers, new_user, witness
+):
+    old, alice = await OldRoom.hosted(peers), await new_user(cairn)
+    carol = (other := await peers.add_server()).user("carol")
+    old.room.add(other.signer, carol, MEMBER, {"membership": "join"}, carol)
+    if witness == "is long dead":
+        peers.kill(other)
+        old.host.known_keys.append(other.signer)
+    else:
+        other.refused = {"event", "make_join"}
+    (await old.join(alice)).ok()
+    state = await alice.state(old.room.id)
+    assert (MEMBER, carol) in state and (MEMBER, old.mod) not in state
+    old.host.known_keys.append(old.gone.signer)
+    await old.has_the_state(alice)
 
 
 async def test_a_signature_in_our_name_that_we_did_not_make_is_not_served(cairn, peers, new_user):

@@ -107,9 +107,9 @@ class Keyring:
         """
         return bool(await self._is_long_silent(server)) and not await self._has_valid_key(server)
 
-    async def is_briefly_away(self, server: str) -> bool:
-        """Whether it answered lately, and has not been silent for a day."""
-        return await self._has_valid_key(server) and await self._is_long_silent(server) is False
+    async def has_answered_lately(self, server: str) -> bool:
+        """Whether its keys are still valid, and it has not been silent for a day."""
+        return await self._has_valid_key(server) and not await self._is_long_silent(server)
 
     async def find(
         self,

@@ -63,6 +63,11 @@ class Inquiry:
         )
         self._slots = asyncio.Semaphore(MAX_REQUESTS)
         self._unreachable: set[str] = set()
+        self._outsiders: set[str] = set()
+
+    def is_outsider(self, server: str) -> bool:
+        """Whether it has answered that it is not in the room. Silence and faults say nothing."""
+        return server in self._outsiders
 
     async def backs(self, server: str, event: UnverifiedEvent, signer: str) -> bool | None:
         """Whether it has verified `signer`'s signature on the event. None if it cannot know.
@@ -101,6 +106,8 @@ class Inquiry:
         offer = await self._get(
             server, endpoint("v1/make_join/{}/{}", self._room_id, user_id, query=query)
         )
+        if isinstance(offer, Refused) and _lacks_room(offer):
+            self._outsiders.add(server)
         if offer is None or not _knows_room(offer):
             return None
         deadline_s = clock.monotonic_s() + (JOIN_PATIENCE_S if self._join else 0)
@@ -160,6 +167,11 @@ class Inquiry:
             except MatrixError:
                 self._unreachable.add(server)
                 return None
+
+
+def _lacks_room(refusal: Refused) -> bool:
+    """A proxy's own 404, while the server behind it restarts, has no such code."""
+    return refusal.remote_status == 404 and refusal.body.get("errcode") == "M_NOT_FOUND"
 
 
 def _knows_room(offer: _Pdus | Refused) -> bool:

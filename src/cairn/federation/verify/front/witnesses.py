@@ -147,26 +147,39 @@ class Witnesses:
         del witnesses[1 + MAX_WITNESSES :]
         offers = await self._collect(room_id, witnesses, samples)
         leaders, gone = (set(), set()) if provenance.join else await self._leaders(standing)
+        voters = set(witnesses) if provenance.join else {*witnesses, *standing.witnesses} - gone
+
+        async def keeps_its_say(server: str) -> bool:
+            """For a server that gave no verdict: whether it may yet give one."""
+            if inquiry.is_outsider(server):
+                return False
+            if provenance.join:  # A member waits, and cannot do so for a day.
+                return await self._keyring.has_answered_lately(server)
+            return not await self._keyring.is_gone(server)
+
+        async def vote_of(server: str, owner: str, event: UnverifiedEvent) -> int:
+            if (verdict := await inquiry.backs(server, event, owner)) is not None:
+                return 1 if verdict else -1
+            if provenance.join:  # The join's server could have left any witness unnamed.
+                return 0
+            return -1 if not leaders or await keeps_its_say(server) else 0
 
         async def is_upheld(owner: str, event: UnverifiedEvent, backers: set[str]) -> bool:
             if (
                 verdict := owner in backers or await inquiry.backs(owner, event, owner)
             ) is not None:
                 return verdict
-            if await self._keyring.is_briefly_away(owner):  # It will have its own say.
+            if await keeps_its_say(owner):
                 return False
             # After the join, whoever offers a key can choose a moment at which others are away.
-            # So it takes the leaders' word, or with none left, those who are away count against.
+            # So it takes the leaders' word, and those who are away count against.
             if leaders and backers.isdisjoint(leaders):
                 return False
-            is_silence_no = not (provenance.join or leaders)
-            voters = {*witnesses, *standing.witnesses} - gone if is_silence_no else set(witnesses)
             others = voters - backers - {owner}
             if len(backers) > len(others):
                 return True
-            verdicts = await asyncio.gather(*(inquiry.backs(s, event, owner) for s in others))
-            against = verdicts.count(False) + is_silence_no * verdicts.count(None)
-            return len(backers) + verdicts.count(True) > against
+            votes = await asyncio.gather(*(vote_of(server, owner, event) for server in others))
+            return len(backers) + sum(votes) > 0
 
         async def take(server: str, event: UnverifiedEvent, offered: _Offers) -> bool:
             for (key_id, key), (until_ms, vouchers) in offered.items():
