@@ -78,4 +78,6 @@ A new owner has lost the sums, and reads its rooms again in the same pieces.
 The old and new checks were compared on 196 rooms: 168 with a row deleted, swapped, copied or altered in one of seven tables, and 28 sound. They agreed on whether each was damaged.
 Neither notices a change to content that an event's ID does not cover, to some fields of a record or node, or the loss of some superseded nodes. Those rest on the blocks' checksums.
 
-What is left is hashing and parsing each event on the worker's loop, so a large room takes about six minutes here. Doing that in child processes is the next step.
+Hashing and parsing were thought to be most of what was left. A profile showed two look-ups by key for each state event, for its body and its record. Those are now read a block at a time.
+On a room of 200,000 membership events, three alternating runs cost the worker 131, 109 and 102 µs an event before, and 79, 65 and 60 µs after. On a crowded machine they took 76, 43 and 26 s, against 60, 23 and 15 s.
+At that ratio the room above would take about three minutes, and four and a half with its shard's anchors, but it was not run again. Hashing in child processes is the next step.

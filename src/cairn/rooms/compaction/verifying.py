@@ -3,10 +3,12 @@
 from array import array
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from math import inf
 
+from cairn.cluster.sealed.table import SealedTable
+from cairn.cluster.shard.tables import PAGE_ROWS
 from cairn.protocol.auth import check_against_auth_events
 from cairn.protocol.events import Event, compute_event_id, load_event
 from cairn.protocol.names import MEMBER, StateKey
@@ -18,10 +20,12 @@ from cairn.rooms.model import END
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints
 from cairn.rooms.store.auth_graph import Node
-from cairn.rooms.store.event_store import MissingEventError
-from cairn.rooms.store.schema import ANCHORS, AUTH_EVENTS, MESSAGES
+from cairn.rooms.store.event_store import MissingEventError, split_body
+from cairn.rooms.store.record import KEPT
+from cairn.rooms.store.schema import ANCHORS, AUTH_EVENTS, MESSAGES, RECORDS
 from cairn.rooms.store.timeline import MAX_PAGE
 from cairn.rooms.unverified.blank_copies import is_blank
+from cairn.storage.engine import prefix_end
 
 MAX_PROBLEMS = 20
 MANY_EVENTS = 2000
@@ -67,6 +71,21 @@ class _SeenNodes:
         first = self._places.get(number // _GROUP, 0)
         at = bisect_left(self._numbers, number, first, min(first + _GROUP, len(self._numbers)))
         return at if at < len(self._numbers) and self._numbers[at] == number else None
+
+
+class _RisingRows:
+    """A room's rows by rising event number, read a block at a time. They may be a moment old."""
+
+    def __init__(self, room: Room, table: SealedTable) -> None:
+        self._room, self._table = room, table
+        self._rows: Mapping[bytes, bytes | None] = {}
+        self._end = b""
+
+    def get(self, key: bytes) -> bytes | None:
+        while key >= self._end:
+            shard, end = self._room.shard, prefix_end(self._room.prefix)
+            self._rows, self._end = self._table.leading(shard, key, end, PAGE_ROWS)
+        return self._rows.get(key)
 
 
 def problems(room: Room, every_digest: bool, deferred: ExpectedAnchors | None) -> Iterator[str]:
@@ -148,9 +167,15 @@ def _checkpoints(room: Room, every_digest: bool) -> Iterator[str]:
 
 def _auth_graph(room: Room, expected: ExpectedAnchors, seen: _SeenNodes) -> Iterator[str]:
     """Every state event is stored whole, and so is everything that it cites."""
+    bodies, records = _RisingRows(room, AUTH_EVENTS), _RisingRows(room, RECORDS)
     for number, node in room.graph.nodes(0):
         room.shard.pause()
-        event = _checked_event(room, number, expected)
+        key = room.events.key(number)
+        if (body := bodies.get(key)) and (record := records.get(key)) and record[0] & KEPT:
+            event = _parsed(room, *split_body(body))
+            expected.expect(number, room.events.fingerprint(event.event_id))
+        else:
+            event = _checked_event(room, number, expected)
         seen.add(number, event.event_id, node)
         if event.key != node.key:
             yield f"State event {number} is not what the auth graph says"
@@ -227,7 +252,10 @@ def _checked_event(room: Room, number: int, expected: ExpectedAnchors) -> Event:
 
 
 def _stored_event(room: Room, number: int) -> Event:
-    event_id, json = room.events.read(number)
+    return _parsed(room, *room.events.read(number))
+
+
+def _parsed(room: Room, event_id: str, json: bytes) -> Event:
     with suppress(KeyError, ValueError):
         if event_id in ("", computed := compute_event_id(json, room.version)):
             return load_event(json, computed, room.version)

@@ -93,7 +93,7 @@ def kind_of(event: Event) -> int:
     return AUTH if event.type in _AUTH_TYPES else OTHER
 
 
-def _split(body: bytes) -> tuple[str, bytes]:
+def split_body(body: bytes) -> tuple[str, bytes]:
     end = 2 + body[1]
     return body[2:end].decode(), body[end:]
 
@@ -187,7 +187,7 @@ class EventStore:
         body = body or self.stored_body(self.kept_record(number))
         if body is None and (body := schema.LAPSED.get(self._shard, self.key(number))) is None:
             raise MissingEventError(f"{self._head.room_id} lacks the body of event {number}")
-        return _split(body)
+        return split_body(body)
 
     def read_many(
         self, numbers: list[int], may_abridge: bool = False
@@ -211,7 +211,7 @@ class EventStore:
                 batch = []
                 for number in numbers[done:stop]:
                     body = rows.get(prefix + number.to_bytes(8))
-                    event_id, json = _split(body) if body else self._other_state(number)
+                    event_id, json = split_body(body) if body else self._other_state(number)
                     batch.append((number, event_id, json))
             done += len(batch)
             yield batch
@@ -259,7 +259,7 @@ class EventStore:
         if event is None:
             if (body := self.stored_body(record)) is None:
                 return None
-            event = self._load(number, *_split(body))
+            event = self._load(number, *split_body(body))
         cursor, position, redacted_by = self.cursor(record), record.position, 0
         if cursor and record.flags & DISPLACED:
             slot = self.record(int.from_bytes(cursor[:NUMBER_BYTES]))
