@@ -18,6 +18,7 @@ from cairn.rooms.outbox import outbound_log
 from cairn.rooms.outbox.lanes import Recipients
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu
+from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 from tests.federation.test_own_outages import rig  # noqa: F401
 from tests.rigs.waiting import eventually
@@ -123,3 +124,39 @@ async def test_a_silent_shard_holds_only_its_own_members_and_not_for_good(shards
     await eventually(lambda: shards.sent == [2])
     monkeypatch.setattr(key_order, "PATIENCE_S", 0.0)
     await eventually(lambda: shards.sent == [2, 1])
+
+
+async def test_a_pause_of_the_front_does_not_count_as_the_shard_being_down(shards, monkeypatch):
+    shards.speak("!a", 1)
+    await shards.asked.get()
+    later = key_order.monotonic_s() + 2 * key_order.PATIENCE_S
+    monkeypatch.setattr(key_order, "monotonic_s", lambda: later)
+    shards.order._start_round()
+    await asyncio.sleep(0)
+    assert shards.sent == []
+
+
+async def test_a_message_waits_for_as_long_as_a_backlog_of_keys_is_being_read(shards, monkeypatch):
+    shards.speak("!a", 1)
+    (await shards.asked.get())[1].set_result({1: 200})
+    clock = [key_order.monotonic_s()]
+    monkeypatch.setattr(key_order, "monotonic_s", lambda: clock[0])
+    for number in range(1, 201):
+        await asyncio.sleep(0)
+        assert shards.sent == []
+        clock[0] += 1
+        shards.order._start_round()
+        shards.order.note_read(1, number)
+    await eventually(lambda: shards.sent == [1])
+
+
+@pytest.mark.parametrize("rig", [2], indirect=True)
+async def test_a_worker_does_not_answer_for_a_shard_that_it_has_closed(rig):  # noqa: F811
+    def close_and_ask(shard):
+        before = set(shard.local(OutboundLog).last_edus())
+        neighbour.host.give_up(neighbour, Unavailable("Closed by the test"))
+        return before, set(shard.local(OutboundLog).last_edus())
+
+    await rig.local.call(outbound_log.last_edus, 1)
+    neighbour = await rig.local.shard(1)
+    assert await rig.local.on_shard(0, close_and_ask) == ({0, 1}, {0})

@@ -13,10 +13,11 @@ from cairn.federation.send.front.transmitter import Transmitter
 from cairn.federation.send.shard.absences import ABSENCES, FIRST_REST_MS, seen
 from cairn.protocol.signing import SigningKey
 from cairn.rooms.outbox.lanes import lane_of, share_lanes
-from cairn.rooms.outbox.outbound_log import CURSORS, ROWS, OutboundLog
+from cairn.rooms.outbox.outbound_log import CURSORS, ROWS, OutboundLog, subscribe
 from cairn.rooms.outbox.outbound_rows import DurableEdu
 from cairn.rooms.outbox.subscribers import WINDOW_BYTES
 from cairn.runtime.batcher import LONGEST_BEAT_S
+from cairn.runtime.errors import Unavailable
 from cairn.runtime.load import load
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
@@ -175,3 +176,67 @@ async def test_what_a_dead_sender_held_is_sent_by_the_next(local, monkeypatch):
     local.gate.set()
     await eventually(partial(is_trimmed, local))
     assert local.delivered == [b"1", b"2"]
+
+
+async def test_progress_that_overtakes_a_subscription_is_reported_again(local, monkeypatch):
+    async def call(operation, *arguments):
+        if operation is subscribe and arguments[0] == 0:
+            local.gate.set()
+            await eventually(lambda: not stream.progress.behind and not stream.is_acknowledging)
+        return await real(operation, *arguments)
+
+    local.gate.clear()
+    await add(local, b"1")
+    (sending,) = await eventually(lambda: [each for each in local.senders if each._assignments])
+    stream, real = sending._assignments[0]._streams[0], sending._front.cluster.call
+    await eventually(lambda: stream.acknowledged.cursor.behind)
+    monkeypatch.setattr(sending._front.cluster, "call", call)
+    stream.pushes.put_nowait(None)
+    await eventually(partial(is_trimmed, local))
+
+
+async def test_a_shard_that_is_too_busy_at_first_still_learns_that_lanes_were_given_up(
+    local, monkeypatch
+):
+    """For a moment, one front takes the other for dead. The later subscription moves cursors."""
+
+    async def call(operation, *arguments):
+        if operation is subscribe and arguments[0] == 0 and not refused:
+            refused.append(arguments)
+            raise Unavailable("The shard is overloaded")
+        return await real(operation, *arguments)
+
+    def has_subscribers(count):
+        return local.on_shard(0, lambda shard: len(shard.local(OutboundLog)._subscribers) == count)
+
+    await eventually(partial(has_subscribers, 1))
+    (other,) = [each for each in local.senders if not each._assignments]
+    refused, real = [], other._front.cluster.call
+    other._take_lanes(1 << lane_of("b.test"))
+    await eventually(partial(has_subscribers, 2))
+    monkeypatch.setattr(other._front.cluster, "call", call)
+    other._take_lanes(0)
+    await add(local, b"1")
+    await eventually(partial(is_trimmed, local))
+    assert refused and local.delivered == [b"1"]
+
+
+async def test_a_front_that_was_long_without_the_first_lane_does_not_gather_the_senders(
+    local, monkeypatch
+):
+    def holders():
+        return [each for each in local.senders if any(a.mask & 1 for a in each._assignments)]
+
+    await local.call(sender_count.change_senders, 0, 0, 2)
+    await eventually(lambda: all(s._assignments for s in local.senders) and len(holders()) == 1)
+    (first,), later = holders(), sender_count.monotonic_s() + 2 * sender_count.GATHER_AFTER_S
+    first.review_count()
+    with monkeypatch.context() as patch:
+        others = [front.name for front in local.fronts if front is not first._front]
+        patch.setattr(View, "fronts", lambda view: others)
+        await eventually(lambda: not first._assignments)
+        monkeypatch.setattr(sender_count, "monotonic_s", lambda: later)
+    await eventually(lambda: holders() == [first])
+    with monkeypatch.context() as patch:
+        patch.setattr(first._front.cluster, "call", lambda *_: pytest.fail("It gathered them"))
+        first.review_count()

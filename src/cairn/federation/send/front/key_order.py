@@ -31,6 +31,8 @@ PATIENCE_S = 60.0
 LONGEST_REST_S = 0.5
 """Between two rounds of questions on a busy front, so that many messages share one."""
 RETRY_S = 0.5
+LONGEST_ROUND_S = 2.0
+"""A longer gap between rounds is a stall of this front, and says nothing about a shard."""
 RELEASED_PER_TURN = 100
 
 HandOut = Callable[[Parcel, str, list[str]], None]
@@ -51,7 +53,8 @@ class _Log:
     answers: deque[tuple[int, int]] = field(default_factory=deque)
     """Rounds, each with a last EDU that is yet to be read."""
     asked_at: float = -inf
-    needed_since: float = inf
+    waited_s: float = 0.0
+    """While it was needed, since it last came nearer to freeing a message."""
     is_called: bool = False
     rooms: set[str] = field(default_factory=set)
     """Those whose first held parcel waits for this log."""
@@ -68,7 +71,7 @@ class KeyOrder:
         self._hand_out = hand_out
         self._rooms: dict[str, deque[_Held]] = {}
         self._logs = [_Log(index) for index in range(front.cluster.shard_count)]
-        self._next_round = 1
+        self._next_round, self._round_began_at = 1, monotonic_s()
         self._freed: deque[str] = deque()
         self._is_round_due, self._has_cleared = asyncio.Event(), asyncio.Event()
         self._is_releasing = False
@@ -92,6 +95,8 @@ class KeyOrder:
     def note_read(self, index: int, number: int) -> None:
         """A shard's EDUs up to this row have been handed out."""
         log = self._logs[index]
+        if log.answers and number > log.read:
+            log.waited_s = 0.0
         log.read = max(log.read, number)
         while log.answers and log.answers[0][1] <= log.read:
             self._clear(log, log.answers.popleft()[0])
@@ -119,8 +124,6 @@ class KeyOrder:
         return None if index == parcel.shard else self._logs[index]
 
     def _need(self, log: _Log) -> None:
-        if log.needed_round <= log.cleared_round:
-            log.needed_since = monotonic_s()
         log.needed_round = self._next_round
         self._is_round_due.set()
 
@@ -131,17 +134,21 @@ class KeyOrder:
                 async with asyncio.timeout(RETRY_S if is_waiting else None):
                     await self._is_round_due.wait()
             self._is_round_due.clear()
+            if not is_waiting:
+                self._round_began_at = monotonic_s()
             is_waiting = self._start_round()
             await asyncio.sleep(load.hold_s(LONGEST_REST_S))
 
     def _start_round(self) -> bool:
         """Whether anything waits. While a shard does not answer, its neighbours are asked."""
         current, now = self._next_round, monotonic_s()
-        self._next_round += 1
+        round_s = min(now - self._round_began_at, LONGEST_ROUND_S)
+        self._next_round, self._round_began_at = current + 1, now
         plan, called = self._cluster.view.plan, set[str]()
         awaited = [log for log in self._logs if log.needed_round > log.cleared_round]
         for log in awaited:
-            if now > log.needed_since + PATIENCE_S:
+            log.waited_s += round_s
+            if log.waited_s > PATIENCE_S:
                 logger.warning("Shard %d is away, so messages go ahead of its keys", log.index)
                 self._clear(log, current)
             is_due = log.needed_round > log.asked_round or now >= log.asked_at + RETRY_S
@@ -172,7 +179,7 @@ class KeyOrder:
             self._is_round_due.set()
 
     def _clear(self, log: _Log, cleared_round: int) -> None:
-        log.cleared_round, log.needed_since = max(log.cleared_round, cleared_round), monotonic_s()
+        log.cleared_round, log.waited_s = max(log.cleared_round, cleared_round), 0.0
         self._has_cleared.set()
         if log.rooms:
             self._freed += log.rooms

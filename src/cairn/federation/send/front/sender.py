@@ -132,13 +132,14 @@ class Sender:
         for assignment in earlier:
             if assignment not in kept:
                 assignment.end()
-                ending = assignment.name, next(_subscriptions), b"", 0
-                front.tasks.spawn(front.cluster.call_all(subscribe, *ending))
+                assignment.unsubscribe()
             elif assignment.mask & ~mask:
                 assignment.narrow(assignment.mask & mask)
         if gained := mask & ~sum(each.mask for each in kept):
             kept.append(_Assignment(self, front, gained))
         self._assignments = kept
+        if not mask & 1:
+            self._count.stop_reviewing()
         for server in [each for each in self._transmitters if not mask >> lane_of(each) & 1]:
             self.forget(server)
 
@@ -149,6 +150,10 @@ class _Stream:
 
     index: int
     subscription: int = 0
+    is_subscribed: bool = False
+    """The shard has confirmed the subscription. Until then it would ignore progress."""
+    lost: asyncio.Future[None] | None = None
+    """Done once the shard has closed or the link has broken, which ends any subscription."""
     pushes: asyncio.Queue[Push | None] = field(default_factory=asyncio.Queue)
     """Bounded by the shard's window. None says that the subscription has ended."""
     servers: dict[str, list[str]] = field(default_factory=dict)
@@ -188,6 +193,10 @@ class _Assignment:
         self._context.tasks.cancel()
         for destination in self._destinations.values():
             destination.stop()
+
+    def unsubscribe(self) -> None:
+        for stream in self._streams:
+            self._front.tasks.spawn(self._unsubscribe(stream))
 
     def has_work(self) -> bool:
         """Whether starting again would repeat or interrupt anything."""
@@ -230,7 +239,8 @@ class _Assignment:
         self._context.pacer.fit_to(self.mask.bit_count() / LANES)
         self._readers.cancel()
         for stream in self._streams:
-            stream.subscription = 0  # No later acknowledgement may speak for earlier lanes.
+            # No later acknowledgement may speak for earlier lanes.
+            stream.subscription, stream.is_subscribed = 0, False
             self._readers.spawn(self._keep_reading(stream))
 
     async def _keep_reading(self, stream: _Stream) -> None:
@@ -249,19 +259,32 @@ class _Assignment:
     async def _read(self, stream: _Stream) -> None:
         """Until the shard moves, or the link to it breaks."""
         front, lanes = self._front, self.mask.to_bytes(LANES // 8)
-        lost = await self._context.sightings.follow(stream.index)
+        stream.is_subscribed = False
+        lost = stream.lost = await self._context.sightings.follow(stream.index)
         pushes = stream.pushes = asyncio.Queue()
         lost.add_done_callback(lambda _: pushes.put_nowait(None))
         stream.subscription, stream.received_bytes, stream.servers = next(_subscriptions), 0, {}
         await front.cluster.call(
             subscribe, stream.index, self.name, stream.subscription, lanes, stream.read
         )
+        stream.is_subscribed = True
         self._sender.faults.note_backlog()
         self._has_news.set()
         while push := await pushes.get():
             await self._distribute(stream, push)
             stream.received_bytes = push.sent_bytes
             self._acknowledge_if_due(stream)
+
+    async def _unsubscribe(self, stream: _Stream) -> None:
+        """A subscription that was left behind would keep the shard from trimming its log."""
+        ending = stream.index, self.name, next(_subscriptions), b"", 0
+        while stream.lost is not None:
+            try:
+                return await self._front.cluster.call(subscribe, *ending)
+            except Unavailable as error:
+                if isinstance(error, Moved) or stream.lost.done():
+                    return
+            await asyncio.sleep(ACKNOWLEDGE_INTERVAL_S)
 
     async def _distribute(self, stream: _Stream, push: Push) -> None:
         if push.forgets_rooms:
@@ -337,13 +360,13 @@ class _Assignment:
             is_due = wants_reply or is_window_closing or stream.progress != known.cursor
         else:
             is_due = bool(stream.read or stream.received_bytes)
-        if is_due and not stream.is_acknowledging:
+        if is_due and stream.is_subscribed and not stream.is_acknowledging:
             stream.is_acknowledging = True
-            self._context.tasks.spawn(self._acknowledge(stream))
+            progress = Progress(stream.subscription, stream.received_bytes, stream.progress)
+            self._context.tasks.spawn(self._acknowledge(stream, progress))
         return is_due
 
-    async def _acknowledge(self, stream: _Stream) -> None:
-        progress = Progress(stream.subscription, stream.received_bytes, stream.progress)
+    async def _acknowledge(self, stream: _Stream, progress: Progress) -> None:
         try:
             needed = await self._front.cluster.call(acknowledge, stream.index, self.name, progress)
         except Moved:

@@ -65,6 +65,10 @@ class SenderCount:
             change = self._front.cluster.call(change_senders, HOME_SHARD, self._wanted, wanted)
             self._front.tasks.spawn(change)
 
+    def stop_reviewing(self) -> None:
+        """Time in which another sender reviews is not time without servers."""
+        self._had_servers_at = None
+
     async def _follow_until_lost(self) -> None:
         await self._feed.follow([key_on_shard(HOME_SHARD, self._front.cluster.shard_count)])
         self._is_lost.clear()
