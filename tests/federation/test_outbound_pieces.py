@@ -12,6 +12,7 @@ from cairn.rooms.outbox.lanes import (
     LANES,
     MOST_SENDERS,
     Recipients,
+    fewest_senders,
     lane_of,
     lanes_in,
     share_lanes,
@@ -20,26 +21,55 @@ from cairn.rooms.outbox.outbound_rows import Cursor, Push
 from cairn.rooms.outbox.subscribers import Item, Subscriber
 
 
-@pytest.mark.parametrize("nodes", [1, 2, 3, 12, 48])
-def test_each_lane_has_one_sender_and_senders_are_apart_with_like_shares(nodes):
-    shares = share_lanes(
-        [f"node{n}/front{f}" for n in range(nodes) for f in range(2)], MOST_SENDERS
-    )
+def cluster_of(count, fronts_each=2):
+    nodes = [f"node{number}" for number in range(count)]
+    return nodes, [f"{node}/front{number}" for node in nodes for number in range(fronts_each)]
+
+
+def assert_equal_shares(shares):
     assert sorted(n for mask in shares.values() for n in lanes_in(mask)) == list(range(LANES))
-    assert len({front.split("/")[0] for front in shares}) == len(shares) == min(nodes, MOST_SENDERS)
-    assert max(mask.bit_count() for mask in shares.values()) < 1.5 * LANES / len(shares)
+    assert {mask.bit_count() - LANES // len(shares) for mask in shares.values()} <= {0, 1}
 
 
-def test_a_death_moves_only_the_lanes_of_the_dead():
-    fronts = [f"node{n}/front{f}" for n in range(12) for f in range(2)]
-    before = share_lanes(fronts, MOST_SENDERS)
+@pytest.mark.parametrize("count", [1, 2, 3, 12, 48])
+def test_each_lane_has_one_sender_and_senders_are_apart_with_equal_shares(count):
+    nodes, fronts = cluster_of(count)
+    few, many = (share_lanes(fronts, n, nodes) for n in (fewest_senders(2 * count), MOST_SENDERS))
+    assert len(few) <= max(2, count // 3) and len(many) == min(count, MOST_SENDERS)
+    for shares in few, many:
+        assert_equal_shares(shares)
+        assert len({front.split("/")[0] for front in shares}) == len(shares)
+    assert share_lanes([], 0, nodes) == {}
+
+
+@pytest.mark.parametrize("senders", [4, MOST_SENDERS])
+def test_a_dead_senders_lanes_move_whole_and_another_death_moves_none(senders):
+    nodes, fronts = cluster_of(12)
+    before = share_lanes(fronts, senders, nodes)
     for dead in fronts:
-        after = share_lanes([front for front in fronts if front != dead], MOST_SENDERS)
+        after = share_lanes([front for front in fronts if front != dead], senders, nodes)
         assert sorted(after.values()) == sorted(before.values())
         assert dead in before or after == before
-    for nodes in range(1, 12):
-        after = share_lanes(fronts[: 2 * nodes], MOST_SENDERS)
-        assert all(before[front] & ~mask == 0 for front, mask in after.items())
+
+
+@pytest.mark.parametrize(("senders", "fronts_each"), [(4, 2), (MOST_SENDERS, 2), (MOST_SENDERS, 5)])
+def test_survivors_keep_their_own_lanes_and_share_those_of_lost_nodes_equally(senders, fronts_each):
+    rng, (nodes, fronts) = random.Random(1), cluster_of(12, fronts_each)
+    before = share_lanes(fronts, senders, nodes)
+    for count in list(range(1, 12)) * 3:
+        left = rng.sample(nodes, count)
+        after = share_lanes([f for f in fronts if f.split("/")[0] in left], senders, nodes)
+        assert_equal_shares(after)
+        assert all(before.get(front, 0) & ~mask == 0 for front, mask in after.items())
+
+
+def test_senders_have_equal_shares_and_only_lose_lanes_to_a_further_sender_or_node():
+    (nodes, fronts), before = cluster_of(12, 1), {}
+    for senders in range(1, 13):
+        assert_equal_shares(after := share_lanes(fronts, senders, nodes))
+        assert after == share_lanes(fronts[:senders], MOST_SENDERS, nodes[:senders])
+        assert all(after[front] & ~mask == 0 for front, mask in before.items())
+        before = after
 
 
 def test_a_change_leaves_earlier_recipients_as_they_were():

@@ -196,6 +196,10 @@ class View(msgspec.Struct, frozen=True):
     def fronts(self) -> list[str]:
         return sorted({front for worker in self.workers.values() for front in worker.fronts})
 
+    def known_nodes(self) -> list[str]:
+        """Those that have ever served and have not been removed, whether or not they are up."""
+        return sorted(self.declarations)
+
     def answering_nodes(self) -> set[str]:
         """Those with heartbeats, unless they know that their link is bad or their ledger hangs."""
         workers = self.workers.values()

@@ -4,6 +4,7 @@ A server belongs to a fixed lane, and a lane to one sender. Shards keep a cursor
 nothing about a server has to be handed over when its sender dies. A set of lanes is a bit mask.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from math import ceil, sqrt
 
@@ -23,32 +24,57 @@ def fewest_senders(fronts: int) -> int:
     return ceil(sqrt(fronts / 2))
 
 
-def share_lanes(fronts: Sequence[str], most_senders: int) -> dict[str, int]:
-    """Each sender's lanes. Up to half of each node's fronts send, so that machines fill evenly.
+def share_lanes(
+    fronts: Sequence[str], most_senders: int, nodes: Iterable[str] = ()
+) -> dict[str, int]:
+    """Each sender's equal share of lanes. Up to half of each node's fronts have a seat and send.
 
-    Lanes go to a node's seats by rendezvous hashing. So a lost node moves only its own lanes, and
-    gets the same ones back, and a front that replaces a neighbour takes just that one's lanes.
+    Lanes are first dealt as if all of the cluster's `nodes` were sending, and those of empty seats
+    then go to the rest. So no loss takes a seat's own lanes from it, a node that returns gets the
+    same ones back, and a front that replaces a neighbour takes just that one's lanes.
     """
-    on_node: dict[str, list[str]] = {}
+    on_node: dict[str, list[str]] = {node: [] for node in nodes}
     for front in sorted(fronts):
         on_node.setdefault(front.partition("/")[0], []).append(front)
-    seats = sorted(
-        (seat, _ranks(f"{node}/{seat}"), front)
+    front_at = {
+        f"{node}/{place}": front
         for node, names in on_node.items()
-        for seat, front in enumerate(names[: ceil(len(names) / 2)])
-    )[:most_senders]
+        for place, front in enumerate(names[: ceil(len(names) / 2)])
+    }
+    if not front_at:
+        return {}
+    places = range(ceil(max(map(len, on_node.values())) / 2))
+    by_number = sorted(on_node, key=lambda node: (len(node), node))
+    seats = [f"{node}/{place}" for place in places for node in by_number]
+    holders = [""] * LANES
+    for count in range(min(len(seats), most_senders)):
+        _even_out(holders, seats[: count + 1])
+    _even_out(holders, [seat for seat in seats if seat in front_at][:most_senders])
     shares: dict[str, int] = {}
-    for lane in range(LANES) if seats else ():
-        _, front = min((ranks[lane], front) for _, ranks, front in seats)
-        shares[front] = shares.get(front, 0) | 1 << lane
+    for lane, seat in enumerate(holders):
+        shares[front_at[seat]] = shares.get(front_at[seat], 0) | 1 << lane
     return shares
 
 
-def _ranks(seat: str) -> list[tuple[int, int]]:
-    """By lane. Places in an order give more even shares than the hashes, which only break ties."""
-    hashes = [xxh3_64_intdigest(seat.encode(), seed=lane) for lane in range(LANES)]
-    places = {value: place for place, value in enumerate(sorted(hashes))}
-    return [(places[value], value) for value in hashes]
+def _even_out(holders: list[str], seats: list[str]) -> None:
+    """Move the fewest lanes that give these seats equal shares. `holders` has each lane's seat.
+
+    A seat always prefers the same lanes, so it keeps most of what it took when a second is lost.
+    """
+    surplus = Counter(holders)
+    for rank, seat in enumerate(sorted(seats, key=surplus.__getitem__)):
+        surplus[seat] -= (LANES + rank) // len(seats)
+    wishes = sorted(
+        (xxh3_64_intdigest(seat.encode(), seed=lane), lane, seat)
+        for seat in seats
+        if surplus[seat] < 0
+        for lane in range(LANES)
+    )
+    for _, lane, seat in wishes:
+        if surplus[seat] < 0 < surplus[holders[lane]]:
+            surplus[holders[lane]] -= 1
+            surplus[seat] += 1
+            holders[lane] = seat
 
 
 def lanes_in(mask: int) -> frozenset[int]:

@@ -58,6 +58,7 @@ class Sender:
         """At most two, with no lane in common."""
         self._lanes_may_change = asyncio.Event()
         self._fronts: list[str] = []
+        self._nodes: list[str] = []
         self._count = SenderCount(front, self._lanes_may_change.set)
         self.faults = OwnFaults()
         signer, maker = front.service(Signer), TransactionMaker(front.server_name)
@@ -95,7 +96,8 @@ class Sender:
 
     def _on_view(self) -> None:
         self.faults.note_in_touch()
-        if self._front.cluster.view.outward_fronts() != self._fronts:
+        view = self._front.cluster.view
+        if view.outward_fronts() != self._fronts or view.known_nodes() != self._nodes:
             self._lanes_may_change.set()
 
     def _on_push(self, connection: Connection, number: int, body: Raw) -> None:
@@ -113,8 +115,9 @@ class Sender:
         try:
             while True:
                 self._lanes_may_change.clear()
-                self._fronts = front.cluster.view.outward_fronts()
-                shares = share_lanes(self._fronts, self._count.among(len(self._fronts)))
+                fronts = self._fronts = front.cluster.view.outward_fronts()
+                self._nodes = front.cluster.view.known_nodes()
+                shares = share_lanes(fronts, self._count.among(len(fronts)), self._nodes)
                 if (share := shares.get(front.name, 0)) != mask:
                     self._take_lanes(mask := share)
                 await self._lanes_may_change.wait()
