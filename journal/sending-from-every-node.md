@@ -11,7 +11,7 @@ The senders' 4% in garbage collection was mostly a full collection, and no stead
 | Change | Reason |
 |---|---|
 | Half of each node's fronts send, up to 16, once one sender knows 48 servers. Load has no say | The number changes once, as the federation grows, and not at each peak |
-| Lanes go to a node's seats by rendezvous hashing | A lost node moves only its own lanes, spreads them over the survivors, and gets the same ones back |
+| Each node's seats have [lanes of their own](#equal-shares) | A lost node moves only its own lanes, spreads them over the survivors, and gets the same ones back |
 | Lanes that a sender gains get a subscription of their own | It used to drop all its queues and repeat its last seconds to every server |
 | One question asks a worker for the last EDU of all its shards, and may wait for a frame | It was one for each shard, 20 times a second from each sender, in frames of its own |
 | A replay looks up a room's servers once | It hashed every server's name for every row |
@@ -42,6 +42,35 @@ That time counts towards `federation.longest_hold`. A sender that has gained lan
 | Option | Why |
 |---|---|
 | Every node sends, however few the servers | Built first. A sender needs three silent servers to [tell that its own network is down](bugs/lost-uplink-starves-peers.md), so a small federation would have lost that |
-| Equal shares of lanes | Reasoned. Lanes then also move among the survivors, and among old nodes when one joins. Shares now differ by up to a half |
 | The send carries its member's last EDU number | Reasoned. Every front that knows the member would have to hear of each room key before its reply, and the number would be stored with each event |
 | A busy worker stores cursors once a second, for all senders | Built. An acknowledgement was then answered before it was stored, so a new owner repeated more. Four tests said so |
+
+## Equal shares
+
+Lanes first went to seats by rendezvous hashing, and the test of equal shares was loosened to suit. The fullest sender sets the limit, so that test is back.
+Four ways were tried on twelve nodes, with 30 random losses each. A loss must move about 21 of the 256 lanes. The table counts the further ones, which move among survivors.
+
+| Way | Fullest share over the mean | Further lanes, first loss | Second loss | Fifth loss |
+|---|---|---|---|---|
+| Rendezvous hashing | 1.27 to 1.33 | 0 | 0 | 0 |
+| The same, with a cap on each share | 1.03 | 8 | 9 | 8 |
+| Dealing to the living nodes, one more at a time | 1.03 | 32 | 24 | 20 |
+| **Dealing so to all nodes, and then sharing out the absent ones' lanes** | 1.03 | 0 | 6 | 6 |
+
+Nodes that are lost together count as a first loss. **The cost:** a later loss moves about six lanes that survivors had taken over, though never a survivor's own.
+Removing a node for good, or adding one that does not sort last, costs as the third row does. So does adding one where nodes have several seats.
+While senders are few they are on the first nodes.
+
+## A second reading
+
+A second reader, a model, checked the changed tests, and made 14 faults in the code. The tests caught eleven, one of them by hanging. New tests catch the other three:
+repeats after giving up some lanes, a held message sent on a lane that was given up, and a worker answering for a shard that it has closed.
+
+Reading also found these. Each was shown by a test in one process, and none was seen on a running cluster.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| The minute that a message waits for its keys ran on through a pause of the front, and while a long backlog was read | The message passed its keys, though no shard was down | Only rounds of questions count, and reading starts the minute again |
+| Progress reached a shard before its subscription, as when both were retried | The shard ignored it, and the sender never said it again. The log was not trimmed until that sender's next row | Progress waits for the subscription's reply |
+| The end of a subscription was given up after 50 s of refusals | If it was the latest for its lanes, their cursors stood still | It is repeated until the shard closes or the link breaks |
+| A front regained the first lane after over an hour with none | It knew no servers yet, so it gathered the senders, which then spread again | Its hour starts with the lane |

@@ -88,6 +88,9 @@ class Shards:
         self.asked.put_nowait((index, answer := asyncio.Future()))
         return await answer
 
+    def question(self):
+        return asyncio.wait_for(self.asked.get(), 30)
+
     def speak(self, room_id, home):
         row = Pdu(SimpleNamespace(state_key=None, sender=str(home)), "10")
         assert self.order.hold(Parcel(0, next(self._numbers), 0, 0.0, row, b""), room_id, [])
@@ -102,10 +105,10 @@ async def shards():
 async def test_one_question_frees_a_workers_rooms_but_not_for_a_later_message(shards):
     for room_id, home in ("!a", 1), ("!b", 2):
         shards.speak(room_id, home)
-    _, first = await shards.asked.get()
+    _, first = await shards.question()
     shards.speak("!a", 1)
     first.set_result({0: 0, 1: 0, 2: 7})
-    _, second = await shards.asked.get()
+    _, second = await shards.question()
     await eventually(lambda: shards.sent == [1])
     shards.order.note_read(2, 7)
     await eventually(lambda: shards.sent == [1, 2])
@@ -118,7 +121,7 @@ async def test_a_silent_shard_holds_only_its_own_members_and_not_for_good(shards
     monkeypatch.setattr(key_order, "RETRY_S", 0.01)
     for room_id, home in ("!a", 1), ("!b", 2):
         shards.speak(room_id, home)
-    (silent, _), (neighbour, answer) = await shards.asked.get(), await shards.asked.get()
+    (silent, _), (neighbour, answer) = await shards.question(), await shards.question()
     assert (silent, neighbour) == (1, 2)
     answer.set_result({2: 0})
     await eventually(lambda: shards.sent == [2])
@@ -128,7 +131,7 @@ async def test_a_silent_shard_holds_only_its_own_members_and_not_for_good(shards
 
 async def test_a_pause_of_the_front_does_not_count_as_the_shard_being_down(shards, monkeypatch):
     shards.speak("!a", 1)
-    await shards.asked.get()
+    await shards.question()
     later = key_order.monotonic_s() + 2 * key_order.PATIENCE_S
     monkeypatch.setattr(key_order, "monotonic_s", lambda: later)
     shards.order._start_round()
@@ -138,7 +141,7 @@ async def test_a_pause_of_the_front_does_not_count_as_the_shard_being_down(shard
 
 async def test_a_message_waits_for_as_long_as_a_backlog_of_keys_is_being_read(shards, monkeypatch):
     shards.speak("!a", 1)
-    (await shards.asked.get())[1].set_result({1: 200})
+    (await shards.question())[1].set_result({1: 200})
     clock = [key_order.monotonic_s()]
     monkeypatch.setattr(key_order, "monotonic_s", lambda: clock[0])
     for number in range(1, 201):

@@ -240,3 +240,22 @@ async def test_a_front_that_was_long_without_the_first_lane_does_not_gather_the_
     with monkeypatch.context() as patch:
         patch.setattr(first._front.cluster, "call", lambda *_: pytest.fail("It gathered them"))
         first.review_count()
+
+
+async def test_a_sender_that_gives_up_lanes_neither_repeats_rows_nor_sends_on_those_lanes(
+    local, monkeypatch
+):
+    monkeypatch.setattr(sender._Assignment, "_acknowledge_if_due", lambda *_, **__: False)
+    await add(local, b"sent")
+    await eventually(lambda: local.delivered)
+    (sending,) = [each for each in local.senders if each._assignments]
+    (assignment,), held = sending._assignments, []
+    with monkeypatch.context() as patch:
+        patch.setattr(assignment._key_order, "hold", lambda *row: held.append(row) or True)
+        await add(local, b"held", "c.test")
+        await eventually(lambda: held)
+    sending._take_lanes(1 << lane_of("b.test"))
+    assignment._release(*held[0])
+    await add(local, b"last")
+    await eventually(lambda: b"last" in local.delivered)
+    assert local.delivered == [b"sent", b"last"]
