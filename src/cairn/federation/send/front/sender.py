@@ -283,7 +283,8 @@ class _Assignment:
         ending = stream.index, self.name, next(_subscriptions), b"", 0
         while stream.lost is not None:
             try:
-                return await self._front.cluster.call(subscribe, *ending)
+                await self._front.cluster.call(subscribe, *ending)
+                return
             except Unavailable as error:
                 if isinstance(error, Moved) or stream.lost.done():
                     return
