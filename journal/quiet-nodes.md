@@ -34,7 +34,9 @@ With the probe on, one run each, and before the changes to declarations and spar
 Upkeep takes up to a fifth of a full loop. For 10 s after a worker has gone it now gets only its least share, about 4%, and whatever the loop leaves idle. A test on a fake clock shows those shares. **The effect on a failover at peak was not measured.**
 
 A full collection stops a process for 0.3 to 0.7 s, and processes that started together all made one every half hour. Each now draws its own moment, and a shard worker puts it off during those 10 s.
-Sending fronts also made one when their caches and connections had filled. Bytes that a memory class counts no longer bring a collection forward. A class that overcounts can hide as much garbage until the half hour is up.
+Sending fronts also made one when their caches and connections had filled. Bytes that memory classes count are now left out, up to half of what `malloc` has given out.
+At first all were left out. But connections are counted at far more than they take, up to 2 GiB, and that hid as much garbage until the half hour was up: a test's dead gigabyte stayed.
+With the limit, a collection comes at twice the old size at the latest. The cost is that a front with very full caches still makes one.
 
 ## What it costs
 
@@ -43,6 +45,20 @@ Sending fronts also made one when their caches and connections had filled. Bytes
 - Shut ports are seen as soon if the previous node is among those shut out. Otherwise each other node tries about every 10 s.
 - `cairn status` may call a member of etcd out of touch a second later, or 3 s later if it is far behind but still applying writes.
 - After an idle spell, a process's first call to the log waits for one status call.
+
+## Beside the earlier build
+
+A second reader, a model, ran this build and the one before the speed work on four cores of a busy machine. The builds differ in more than these changes.
+Six nodes in network namespaces took 30 sends a second in 16 rooms, through a sound node. Each fault lasted 20 s and followed 12 s of calm. Every history was right afterwards. Each figure is one run, in seconds.
+
+| Fault | Blamed, before | After | Longest send, before | After |
+|---|---|---|---|---|
+| The leader sends at 1 Mbit/s | 2.2, 1.8, 9.7, 2.1 | 1.8, 3.9 | 3.5, 4.6, 3.9, 2.9 | 3.7, 5.9 |
+| So do the leader and a follower | 2.0, 2.6 | 3.1 | 4.5, 6.0 | 10.5 |
+| A node reaches only its two neighbours | 8.3, 8.3 | 9.0 | 4.9, 9.1 | 9.1 |
+
+The slow links' outages lie within the [5 to 11 s](slow-links.md) seen earlier or below, but so few runs cannot exclude a loss of a few seconds.
+Aligned rests make no count of rounds run fast: a step that begins on the grid is next run a whole interval later, or more.
 
 ## What lost
 

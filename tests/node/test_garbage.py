@@ -4,6 +4,7 @@ import weakref
 
 import pytest
 
+from cairn.net.http.connection import CONNECTIONS
 from cairn.node import garbage
 
 
@@ -42,13 +43,15 @@ async def test_a_cycle_that_was_set_aside_is_freed_when_memory_or_time_runs_out(
     assert turns == pytest.approx(expected, abs=2)
 
 
-async def test_so_is_one_that_holds_a_large_buffer(monkeypatch):
+@pytest.mark.parametrize("overcounted_bytes", [0, 1 << 30])
+async def test_so_is_one_that_holds_a_large_buffer(monkeypatch, overcounted_bytes):
     monkeypatch.setattr(garbage, "INTERVAL_S", 0)
     watched = weakref.ref(knot := Knot())
     collecting = asyncio.create_task(garbage.collect_garbage(garbage.SPARE_BLOCKS << 10))
     try:
         for _ in range(5):
             await asyncio.sleep(0)
+        monkeypatch.setattr(CONNECTIONS, "used_bytes", overcounted_bytes)
         knot.buffer = bytes(1 << 30)  # Never touched, so it takes no memory.
         del knot
         for _ in range(2 * garbage.WEIGH_EVERY):

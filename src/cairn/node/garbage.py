@@ -42,8 +42,13 @@ def allocated_bytes() -> int:
 
 
 def unexplained_bytes() -> int:
-    """Caches and connections that fill are no sign of garbage, and their classes count them."""
-    return allocated_bytes() - sum(each.used_bytes for each in CLASSES.values() if each.is_counted)
+    """Caches and connections that fill are no sign of garbage, and their classes count them.
+
+    Classes count generously, and count small objects too, so they may explain only half.
+    """
+    allocated = allocated_bytes()
+    counted = sum(each.used_bytes for each in CLASSES.values() if each.is_counted)
+    return allocated - min(counted, allocated // 2)
 
 
 async def collect_garbage(spare_blocks: int = SPARE_BLOCKS) -> None:
