@@ -4,6 +4,7 @@ import asyncio
 import gc
 import os
 import warnings
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -15,6 +16,7 @@ from cairn.cluster.sealed import settle
 from cairn.cluster.sealed.cache import BLOCKS, NEW_BLOBS
 from cairn.cluster.shard.blobs import listed_blobs
 from cairn.cluster.shard.budget_classes import WORKING
+from cairn.cluster.shard.shard import Call
 from cairn.cluster.tasks.queue import Task
 from cairn.cluster.tasks.runner import TaskRunner
 from cairn.move import source
@@ -73,3 +75,28 @@ async def test_background_work_that_is_refused_for_space_only_waits(caplog):
 
     await asyncio.wait([Tasks().spawn(refused())])
     assert "Traceback" not in caplog.text
+
+
+@pytest.mark.parametrize("kind", ["operation", "call", "effect"])
+async def test_a_closing_shard_leaves_no_error_unread(tmp_path, caplog, kind):
+    async def call():
+        await is_closed.wait()
+        raise Unavailable("No owner")
+
+    def work(shard):
+        asyncio.get_running_loop().call_soon(shard.host.give_up, shard, Unavailable("It moves"))
+        asyncio.get_running_loop().call_soon(is_closed.set)
+        started = asyncio.ensure_future(call()) if kind == "call" else shard.run(lambda: None)
+        started.add_done_callback(lambda _: has_ended.set())
+        shard.call.effects.append(started) if kind == "effect" else shard.wait(started)
+
+    def start(shard):
+        operation = Call(partial(work, shard), lambda *_: None)
+        asyncio.get_running_loop().call_soon(shard.start, operation)
+
+    is_closed, has_ended = asyncio.Event(), asyncio.Event()
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, start)
+        await has_ended.wait()
+    gc.collect()
+    assert "never retrieved" not in caplog.text

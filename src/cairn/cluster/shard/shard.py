@@ -325,6 +325,8 @@ class Shard:
                 result.set_result(value)
             else:
                 result.set_exception(error)
+                if isinstance(error, Unavailable):
+                    result.exception()  # Not worth logging, if nobody is left to read it.
 
         self._loop.call_soon(self._enter, Call(work, done))
         return result
@@ -398,7 +400,9 @@ class Shard:
         if not is_in_line:
             self._wake_queued()
 
-    def _end_wait(self, fiber: greenlet, call: Call, _: object) -> None:
+    def _end_wait(self, fiber: greenlet, call: Call, future: asyncio.Future[Any]) -> None:
+        if not future.cancelled():
+            future.exception()  # If the shard has closed, the operation ends before reading it.
         call.is_waiting = False
         self._enter(fiber)
 

@@ -44,8 +44,6 @@ def recounted(count: Callable[[Shard], T]) -> Callable[[Shard], T]:
         )
         if last.result is None or (last.result.done() and (is_due or last.result.exception())):
             last.result = shard.run(partial(run, shard, last))
-            # A shard that closes fails its waiters before they have read the error.
-            last.result.add_done_callback(asyncio.Future.exception)
         return shard.wait(last.result)
 
     return read
