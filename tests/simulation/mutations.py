@@ -58,6 +58,67 @@ def nodes_keep_draining():
     hand_over, Handovers._hand_over, trials = Handovers._hand_over, count, []
 
 
+def faults_strike_handovers():
+    """No fault of the server's. Each hits an owner, an heir or a front at a step of a handover."""
+
+    def watch(target, name):
+        async def step(self, *args):
+            if name in awaited and (heirs := self._heartbeat.heirs or moving.get(self._name)):
+                awaited.pop(name).set_result([self._name, *list(heirs.values())[:1]])
+            return await original(self, *args)
+
+        original = getattr(target, name)
+        setattr(target, name, step)
+        steps.append(name)
+
+    async def note_heirs(self, heirs):
+        moving[self._name] = heirs
+        try:
+            return await hand_over(self, heirs)
+        finally:
+            moving.pop(self._name, None)
+
+    async def strike(self, _):
+        rng, front = trial.rng, trial.FRONTS[1]
+        awaited[rng.choice(steps)] = reached = asyncio.get_running_loop().create_future()
+        await asyncio.wait([reached], timeout=5)
+        awaited.clear()
+        if not reached.done():
+            return
+        await asyncio.sleep(rng.choice([0, rng.expovariate(200), rng.expovariate(30)]))
+        name = rng.choice([*reached.result(), front])
+        harm = rng.choice(["freeze", "cut off", "cut off" if name == front else "kill"])
+        self.counts["strike"] += 1
+        process = self.world.processes[name]
+        process.is_frozen = harm == "freeze"
+        if harm == "kill":
+            self.world.kill(name)
+            moving.pop(name, None)
+        elif harm == "cut off":
+            self.world.cut_off = {name, front}
+            self.world.reset_crossing_connections()
+        await asyncio.sleep(rng.uniform(0.1, 5))
+        process.is_frozen, self.world.cut_off = False, set()
+        if harm == "kill":
+            self.start_worker(name)
+
+    nodes_keep_draining()
+    steps, awaited, moving = [], {}, {}
+    hand_over, Handovers._hand_over = Handovers._hand_over, note_heirs
+    for name in ("_prepare", "_tell", "tend"):
+        watch(Handovers, name)
+    watch(controller.ShardController, "dismiss_fronts")
+    owners_are_stranded()
+    trial.Trial.strand = strike
+
+
+def fronts_are_not_waited_for():
+    async def dismiss_fronts(self):
+        self._dismissal = None
+
+    controller.ShardController.dismiss_fronts = dismiss_fronts
+
+
 def a_refusal_is_taken_for_a_death():
     firewalls_refuse()
     controller.ShardController._hold_commits = lambda *_: None

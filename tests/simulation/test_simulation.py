@@ -32,6 +32,12 @@ def test_no_reply_is_wrong_when_faults_meet_handovers(seed):
     assert outcome["checks"]["handover"] > 10
 
 
+def test_no_reply_is_wrong_when_faults_are_aimed_at_the_steps_of_handovers():
+    outcome = trial(0, "faults_strike_handovers")
+    assert outcome["wrong"] == {}
+    assert outcome["checks"]["strike"] > 5
+
+
 @pytest.mark.parametrize("network", [(), ("firewalls_refuse",)], ids=["silent", "refusing"])
 def test_no_reply_is_stale_when_owners_are_cut_off_with_their_readers(network):
     assert trial(0, "owners_are_stranded", *network)["wrong"] == {}
@@ -46,6 +52,7 @@ def test_a_seed_replays_exactly():
     [
         ("reply_without_the_lease owners_are_stranded", "read"),
         ("front_lease_outlives_the_workers", "feed"),
+        ("fronts_are_not_waited_for faults_strike_handovers", "feed"),
         ("retries_run_again", "write"),
         ("a_refusal_is_taken_for_a_death owners_are_stranded", "feed"),
     ],

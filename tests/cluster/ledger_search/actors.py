@@ -296,6 +296,8 @@ class Worker:
             return None
         if (action := self.script[0]) == "write":
             return None if self.store.pending else action
+        if action == "leave":  # The plan can take a shard away in the middle of anything.
+            return action
         return action if self._chore is None or self._chore.done() else None
 
     def act(self):
@@ -306,6 +308,12 @@ class Worker:
         elif action == "trim":
             if self.holding.sequence > self._archiver.manifest.trimmed:
                 self._chore = self.tasks.spawn(self._archiver._trim(self.holding.sequence))
+        elif action == "prepare":
+            self._chore = self.tasks.spawn(ledger_writer.copy_to_log(self.wire, self.holding))
+        elif action == "leave":
+            self.is_open = False
+            self.tasks.cancel()
+            self.tasks.spawn(ledger_writer.leave_ledgers(self.wire, self.holding))
         else:
             self._clock.now += 2 * ledger_writer.COPYING_S
             if action == "copy":
@@ -322,7 +330,8 @@ class Worker:
                 parent = directory.decode(previous, type=Head).digest if previous else 0
                 PARENTS[attempt.entry.digest] = parent
             crews = holding.crew, self.writer.crew, self.writer._offered
-            memory += [holding.ensemble, holding.logged_head, len(holding.in_flight)]
+            memory += [holding.ensemble, holding.logged_head, holding.logged_sequence]
+            memory += [len(holding.in_flight)]
             memory += [
                 crew and tuple((link.node, link.boot, link._has_failed) for link in crew.links)
                 for crew in crews

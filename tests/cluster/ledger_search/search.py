@@ -44,7 +44,8 @@ ENSEMBLE, MANIFEST = directory.ensemble_key(SHARD), directory.manifest_key(SHARD
 class Scenario:
     nodes: int
     scripts: tuple[str, ...]
-    """Each owner's actions in order: `review` its ledgers, `write`, `trim`, or see a `copy`."""
+    """Each owner's actions in order: `review` its ledgers, `write`, `trim`, or see a `copy`.
+    In a handover, it may `prepare` by copying its records to the log, and `leave` its ledgers."""
     failures: int = 0
     """Calls that get no answer."""
     restarts: int = 0

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from cairn.cluster import directory
-from cairn.cluster.commit import ensembles, ledger_links
+from cairn.cluster.commit import ensembles, ledger_links, ledger_writer
 from cairn.move import state
 from cairn.storage.ledger import Ledger
 from tests.cluster.ledger_search.actors import Violation, stop_time
@@ -50,6 +50,22 @@ SCENARIOS = {
     "a copy and a seal during a takeover": (
         Scenario(3, ("review write copy", ""), seals=1),
         {"1 acknowledged", "seal"},
+    ),
+    "a handover frees the ledgers, and one has an old disk": (
+        Scenario(3, ("review write prepare write leave",), releases=1, restarts=1, settled=2),
+        {"2 acknowledged", "release"},
+    ),
+    "a handover with a late call": (
+        Scenario(3, ("review write prepare write leave",), failures=1, settled=2),
+        {"2 acknowledged"},
+    ),
+    "a takeover during a handover": (
+        Scenario(3, ("review write write prepare leave", ""), settled=2),
+        {"2 acknowledged"},
+    ),
+    "a handover is called off": (
+        Scenario(3, ("review write write prepare trim review",), failures=1, releases=1, settled=2),
+        {"2 acknowledged", "release", "ensemble 1.1"},
     ),
     "an even number of nodes": (
         Scenario(4, ("review write",), restarts=3, losses=1),
@@ -145,6 +161,23 @@ def a_deposed_owner_may_enrol(monkeypatch):
     monkeypatch.setattr(directory, "commit_for_certain", unguarded)
 
 
+def a_prepared_owner_leaves_without_its_last_records(monkeypatch):
+    def leave(log, holding):
+        return ensembles.dissolve(log, 0, holding.tenure, holding.ensemble, holding.logged_head, [])
+
+    monkeypatch.setattr(ledger_writer, "leave_ledgers", leave)
+
+
+def records_in_flight_count_as_copied(monkeypatch):
+    async def copy(log, holding):
+        await copy_to_log(log, holding)
+        if holding.in_flight:
+            holding.logged_sequence = holding.in_flight[-1].entry.sequence
+
+    copy_to_log = ledger_writer.copy_to_log
+    monkeypatch.setattr(ledger_writer, "copy_to_log", copy)
+
+
 LOST, STUCK = "can be lost", "cannot open"
 
 
@@ -160,6 +193,8 @@ LOST, STUCK = "can be lost", "cannot open"
         (a_new_member_gets_no_old_records, "a restarted member is replaced", LOST),
         (releasing_one_record_too_many, "trimming frees the ledgers", LOST),
         (a_deposed_owner_may_enrol, "the next owner writes too", LOST),
+        (a_prepared_owner_leaves_without_its_last_records, "a handover with a late call", LOST),
+        (records_in_flight_count_as_copied, "a takeover during a handover", LOST),
     ],
 )
 def test_a_planted_fault_is_found(plant, name, complaint, monkeypatch):
