@@ -11,4 +11,7 @@
 | Count a node with no zone as a zone of its own | The status would promise what nobody had said |
 | Refuse an eviction that leaves a zone too large | Evicting d dead nodes lowers the minority by at most d, and they had used that up. So an eviction never makes a zone harder to lose |
 
+A zone that was already too large could at first grow with no refusal, though an eviction can leave such a zone with nobody's consent. A tester, a model, found that. A change must now leave the zone no worse.
+That tester also added, evicted, returned and replaced a node with a zone, and moved and restored the server into clusters with other zones, all idle. Each kept the right zones.
+
 Slow links are still judged against all nodes, and not for each pair of zones. Zones with real delays between them have not been tried.

@@ -1,12 +1,15 @@
 """Nodes that may fail together."""
 
 import asyncio
+from contextlib import nullcontext
 
 import pytest
 from click.testing import CliRunner
 
 from cairn.cli.main import main
-from cairn.cluster.deployment.home import Home
+from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.zones import require_survivable
+from cairn.cluster.roster import NodeEntry, Roster
 from tests.node.notes import Notes, healthy, status_when
 
 
@@ -37,6 +40,26 @@ def test_a_bad_layout_is_refused_before_anything_is_made(tmp_path, zones, compla
 def test_two_sites_can_be_accepted(tmp_path):
     assert not init(tmp_path, "--zone=x=a,b,c", "--zone=y=d, e", "--accept-zone-risk").exit_code
     assert Home(tmp_path).read_charter().roster.zones == dict(zip("abcde", "xxxyy", strict=True))
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "is_refused"),
+    [
+        ("xxyy", "xxyyx", True),  # An eviction can leave the first, with nobody's consent.
+        ("xxyz", "xxxz", True),
+        ("xxxyy", "xxxy", True),
+        ("xxxyy", "xxxyy", False),
+        ("xxxyy", "xxxyyz", False),
+        ("xxxxyz", "xxxyz", False),
+    ],
+)
+def test_a_risky_layout_may_stay_or_improve_but_not_worsen(before, after, is_refused):
+    def roster(zones):
+        named = dict(zip("abcdef", zones, strict=False))
+        return Roster(1, [NodeEntry(name, name, 1, 2, 3) for name in named], zones=named)
+
+    with pytest.raises(SetupError, match="Zone x") if is_refused else nullcontext():
+        require_survivable(roster(after), roster(before))
 
 
 def is_spread(status):

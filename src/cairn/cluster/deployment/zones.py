@@ -37,20 +37,16 @@ def with_zones(roster: Roster, zones: Mapping[str, str]) -> Roster:
 
 
 def require_survivable(roster: Roster, before: Roster | None = None) -> None:
-    """A zone that was too large `before` has been accepted already."""
-    accepted = _too_large(before) if before else {}
-    for zone, count in _too_large(roster).items():
-        if zone not in accepted:
-            total = len(roster.staying())
+    """A zone that was too large `before` may stay so, if the change makes it no worse."""
+    total = len(roster.staying())
+    most, tolerated = spares(total), {}
+    if before:
+        lost_spares = max(0, spares(len(before.staying())) - most)
+        tolerated = {z: len(names) - lost_spares for z, names in storage_by_zone(before).items()}
+    for zone, names in storage_by_zone(roster).items():
+        if len(names) > max(most, tolerated.get(zone, 0)):
             raise SetupError(
-                f"Zone {zone} would have {count} of the {total} storage nodes, and the cluster "
-                f"survives the loss of only {spares(total)}. Losing that zone could lose data. "
+                f"Zone {zone} would have {len(names)} of the {total} storage nodes, and the "
+                f"cluster survives the loss of only {most}. Losing that zone could lose data. "
                 f"Spread the nodes evenly over three or more zones, or add {ACCEPTING}."
             )
-
-
-def _too_large(roster: Roster) -> dict[str, int]:
-    most = spares(len(roster.staying()))
-    return {
-        zone: len(nodes) for zone, nodes in storage_by_zone(roster).items() if len(nodes) > most
-    }
