@@ -40,7 +40,19 @@ The new build changed between its runs. In the first, a stopped node's mark went
 The second was slow while a front let 100 connections a second go. The third had today's 25, and a stage of 75 s instead of 60.
 At 300/s, a shard that moved alone was closed for 39 to 161 ms. **The target, twelve machines at 2,000/s, has not been run.**
 
-`sim.promises` passed `rolling-restart` and `kill-in-drain` twice on three nodes, and the first on five. Two of those runs had overloaded cores, where replies took seconds even before any fault. The [deterministic simulation](deterministic-simulation.md) drains nodes at random through its other faults. The search of the ledgers does not model the early copy to etcd.
+`sim.promises` passed `rolling-restart` and `kill-in-drain` twice on three nodes, and the first on five. Two of those runs had overloaded cores, where replies took seconds even before any fault. The [deterministic simulation](deterministic-simulation.md) drains nodes at random through its other faults.
+
+## Tested independently
+
+By a model that wrote none of it.
+
+| Looked at | Found |
+|---|---|
+| The simulation's faults come seconds apart, and seldom fall inside a handover | `faults_strike_handovers` aims them at its steps. An owner that does not wait for its fronts was planted, and was noticed in three seeds of three |
+| The [search of the ledgers](checking-the-promises.md#searching-the-ledgers) lacked the early copy and the leaving | Four new scenarios found no loss. One of two planted faults was missed at first, as workers that differed only in `logged_sequence` counted as equal |
+| "Future exception was never retrieved" | A closing shard ends a waiting operation before that reads its error, and nothing reads the error of an effect. `Shard.wait` and `Shard.run` now mark those as read |
+| A standby before its move | Its workers have not joined, so a drain was refused for want of an heir, even with `--force`. It now passes, under the same rule |
+| SIGTERM, idle | One node stopped in 0.5 s, three together in 2.5 to 4.1 s, and one that had lost its majority in 13 s |
 
 ## Costs
 

@@ -3,6 +3,9 @@
 import asyncio
 import http.client
 import json
+from dataclasses import replace
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 from urllib.parse import urlsplit
 
 import pytest
@@ -17,6 +20,7 @@ from cairn.cluster.roster import NodeEntry, Roster
 from cairn.net.http.request import HttpRequest
 from cairn.net.http.server import HttpServer
 from cairn.net.rpc.peers import Dialer, Server, accepts_connections
+from cairn.node.drain import operator
 from cairn.node.drain.marks import new_mark, read_marks, set_mark
 from cairn.node.drain.sparing import can_be_spared
 from cairn.node.ports import check_ports, local_node, reserve_lanes
@@ -61,6 +65,18 @@ def test_the_rule_for_refusing(nodes, trouble, is_allowed):
 
 def test_a_front_node_can_always_be_spared():
     assert can_be_spared(health_of("abcF", down="a"), "F")
+
+
+@pytest.mark.parametrize("down", ["", "b"])
+async def test_a_standby_that_awaits_its_move_has_no_work_but_keeps_the_rule(monkeypatch, down):
+    health = replace(health_of("abc", down), is_standby=True)
+    monkeypatch.setattr(operator, "examine", AsyncMock(return_value=health))
+    draining = operator.drain_node(SimpleNamespace(charter=health), "a", False, print)
+    if down:
+        with pytest.raises(SetupError, match="b is down"):
+            await draining
+    else:
+        assert "can be stopped" in await draining
 
 
 async def test_of_two_drains_that_saw_the_same_cluster_only_one_begins(tmp_path):

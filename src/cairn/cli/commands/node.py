@@ -68,12 +68,8 @@ def drain(name: str, directory: Path, force: bool) -> None:
     from cairn.node.drain.operator import drain_node
 
     with show_progress() as say:
-        is_up = with_access(directory, lambda access: drain_node(access, name, force, say))
-    if is_up:
-        click.echo(f"{name} is drained, and can be stopped.")
-        click.echo(f"It takes work again after its next start, or after: cairn node resume {name}")
-    else:
-        click.echo(f"{name} is down, so it has no work to hand over.")
+        outcome = with_access(directory, lambda access: drain_node(access, name, force, say))
+    click.echo(outcome)
 
 
 @command.command()

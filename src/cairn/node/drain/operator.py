@@ -26,10 +26,10 @@ SETTLING_PATIENCE_S = 120.0
 """For a cluster whose nodes are all up, but which is still taking in the last one to start."""
 
 
-async def drain_node(access: Access, name: str, force: bool, say: Callable[[str], None]) -> bool:
-    """Return once nothing depends on the node. False if that is because it is not running."""
-    if not await persist(lambda: _mark(access, name, force, say), POLL_S, LOG_PATIENCE_S):
-        return False
+async def drain_node(access: Access, name: str, force: bool, say: Callable[[str], None]) -> str:
+    """Return once nothing depends on the node, with what to tell the operator."""
+    if needless := await persist(lambda: _mark(access, name, force, say), POLL_S, LOG_PATIENCE_S):
+        return needless
     while (progress := await _ask(access, name)).state != "drained":
         if not progress.is_marked:
             raise SetupError(f"{name} was resumed or restarted meanwhile, so it is not drained.")
@@ -43,7 +43,10 @@ async def drain_node(access: Access, name: str, force: bool, say: Callable[[str]
     if not (force or can_be_spared(health, name)):
         reasons = " ".join(_others_away(health, name) or health.problems())
         raise SetupError(f"{name} has handed over its work, but do not stop it yet. {reasons}")
-    return True
+    return (
+        f"{name} is drained, and can be stopped.\n"
+        f"It takes work again after its next start, or after: cairn node resume {name}"
+    )
 
 
 async def resume_node(access: Access, name: str) -> bool:
@@ -57,7 +60,8 @@ async def resume_node(access: Access, name: str) -> bool:
     return name in marks
 
 
-async def _mark(access: Access, name: str, force: bool, say: Callable[[str], None]) -> bool:
+async def _mark(access: Access, name: str, force: bool, say: Callable[[str], None]) -> str:
+    """Gives the reason, if the node has no work and so needs no mark."""
     deadline = monotonic_s() + SETTLING_PATIENCE_S
     while True:
         health = await examine(access)
@@ -66,13 +70,16 @@ async def _mark(access: Access, name: str, force: bool, say: Callable[[str], Non
             raise SetupError(f"{name} cannot be drained. {' '.join(health.obstacles())}")
         if (report := health.reports[name]) is None:
             if not any(each.startswith(f"{name}/") for each in (*view.workers, *view.fronts())):
-                return False
+                return f"{name} is down, so it has no work to hand over."
             raise Unavailable(f"{name} does not answer, though its workers are still listed")
         if is_mark_of(view.drained.get(name), report.run_id):
-            return True
-        if not view.answering_nodes() - {name, *view.drained}:
+            return ""
+        is_idle = health.is_standby and view.arrival is None
+        if not (is_idle or view.answering_nodes() - {name, *view.drained}):
             raise SetupError(f"{name} cannot be drained, as no other node can take its work.")
         if force or can_be_spared(health, name):
+            if is_idle:
+                return f"{name} has no work until a move or a restore begins, and can be stopped."
             await set_mark(access.log, view.drained, name, new_mark(report.run_id))
             continue
         unsettled = health.obstacles() or health.repair_obstacles()
