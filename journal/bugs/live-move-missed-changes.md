@@ -9,6 +9,7 @@ About 500 answers a run, for every room and account, were then compared before a
 | An erased member's name and avatar came back in their old member events | Synapse empties those events in `event_json`, and sends no redaction. That table had no trigger | It has one. Each event that Synapse censors is read once more |
 | A key backup came back if its account was closed and reopened between two rounds | Closing deletes a version's row, and only rows marked as deleted were followed | A deleted row drops the backup too |
 | A reactivated member's messages stayed erased | Cairn's own reactivation only ends an erasure, and Synapse's undoes it | The copy ends it at time zero |
+| In one run of eight, a member who had joined was only invited | Reasoned, not reproduced: Synapse notes another server's invite before the room judges it, a round copied that over the join, and joins are never copied back | An invite or knock does not replace a join that the room has told |
 | History that Synapse backfilled was dropped | A room places such an event only after its child. The queue was taken 5,000 rows at a time in any order. Synapse also stores a backfill oldest first, so a round could fall in the middle of one | A round goes through them by falling depth. They stay in the queue, and are offered again with any deeper one. That keeps a row for each until the move ends |
 | An old invite, and all before it, showed as the room's newest events | An outlier that a backfill places keeps its positive position, so it passed for live | An accepted event that is no extremity waits for its child too |
 | With several readers, each read all of its history at once, and saved no progress | A full window was compared with one reader's size, so it looked like the last. The test had two readers, but checked only the result | It is compared with the limit, and the test bounds each read |

@@ -3,9 +3,13 @@
 import json
 import threading
 
+from cairn.accounts.memberships import Membership, record, rooms_of
+from cairn.importing.shard.accounts import copy_membership
+from cairn.importing.shard.phase import begin_import
 from tests.importing.test_accounts_move_in import ADMIN, ONCE, become_admin, kinds, nudge, whoami
 from tests.move.moving_rig import tracebacks
 from tests.rigs.basics import q, until
+from tests.rigs.local import LocalCluster
 from tests.rigs.members import PASSWORD, Member, section, sign_in, text
 from tests.rigs.moving_in import OldServer
 from tests.rigs.web import raw
@@ -189,3 +193,12 @@ def test_a_room_that_is_joined_during_the_copy_gets_its_whole_state_and_history(
     state = ada.ok("GET", f"/rooms/{q(room_id)}/context/{q(said)}?limit=0")["state"]
     assert quiet.id in {event["state_key"] for event in state}
     cairn.must("verify")
+
+
+async def test_an_invite_that_races_a_join_does_not_replace_it(tmp_path):
+    async with LocalCluster(tmp_path, shards=1) as local:
+        call, ada, room_id = local.cluster.call, "@ada:example.org", "!room:example.org"
+        await call(begin_import, 0, 1, 0)
+        await call(record, ada, room_id, Membership("join", "$join", ada, 1))
+        await call(copy_membership, ada, room_id, Membership("invite", "$late", "@pat:example.com"))
+        assert await call(rooms_of, ada) == [room_id]

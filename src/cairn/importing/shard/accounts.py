@@ -10,7 +10,7 @@ from cairn.accounts.device_keys import DEVICE_KEYS, device_details
 from cairn.accounts.device_lists import DEVICE_UPDATE, VERSIONS, tell_own_devices, version_of
 from cairn.accounts.erasures import note_erasure
 from cairn.accounts.filters import FILTERS
-from cairn.accounts.memberships import MEMBERSHIPS, Membership, forget, record
+from cairn.accounts.memberships import MEMBERSHIPS, PENDING, Membership, forget, record
 from cairn.accounts.profiles import put_profile
 from cairn.accounts.purging import purge
 from cairn.accounts.registration_tokens import TOKENS, RegistrationToken
@@ -219,6 +219,8 @@ def hold_rows(shard: Shard, user_id: str, rows: list[tuple[str, int, bytes]]) ->
 def copy_membership(shard: Shard, user_id: str, room_id: str, membership: Membership) -> None:
     """For any but a join. It adds what no room has told the user's shard."""
     is_forgotten, known = membership.is_forgotten, MEMBERSHIPS.get(shard, user_id, room_id)
+    if known and known.membership == "join" and membership.membership in PENDING:
+        return  # It raced the join. If it wins, the room will say so.
     if known is None or known.event_id != membership.event_id:
         record(shard, user_id, room_id, membership)
     if is_forgotten:
