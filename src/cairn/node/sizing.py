@@ -13,7 +13,7 @@ from cairn.runtime.cores import usable_cores
 from cairn.runtime.spare_memory import total_bytes
 
 MAX_DEFAULT_SHARD_WORKERS, MAX_DEFAULT_FRONTS = 8, 12
-USEFUL_SHARD_WORKERS = 12
+USEFUL_SHARD_WORKERS = 24
 """In a cluster. With more, the busiest shard is the limit.
 Each worker costs its own commits and links, so beyond this a node gets one for every four cores."""
 MIN_ENGINE_ALLOWANCE_BYTES = 16 << 20
