@@ -23,6 +23,8 @@ The balancer saw stolen time only through a memory of 45 s, saw no waits for a c
 Two more runs, with all shards handed over together, never recovered: their p99 was 21 and 19 s. Other work had overloaded all their cores, so they say little.
 **Stolen time has been tried only with made-up clocks,** and so has leaving out background work.
 
+On real machines this rule first took three of twelve nodes out for brief spells of stolen time. It now [waits for 10 s of them](toward-five-thousand.md#after-the-first-round-of-changes).
+
 ## Costs
 
 - A machine that is starved by its own other programs looks sound once it is idle. It is tried again every two minutes, and the cluster is slow for some seconds each time.

@@ -35,3 +35,36 @@ Old and new ran side by side on a busy machine, three times.
 | A join asks its user's shard once, where it asked three times. Seconds for the joins of a set-up | 13.8, 10.4, 11.1 | 12.6, 9.8, 9.5 |
 
 Skipping the task that follows a join, unless the profile has changed since the join began, lost by reading: a room's creator has the profile read before that.
+
+## After the first round of changes
+
+These builds have [the ledger's own process](rounds-in-phase.md), [quieter nodes](quiet-nodes.md), [a sender on every node](sending-from-every-node.md) and [the shorter path of a request](native-edge.md), which were not timed apart on real machines.
+Each row is one stage of about a minute. All but the first two rows are from one set of machines, with two for the load. "Traced" runs timed every call, which costs a little.
+
+| Build | Workers a node | Offered/s | Reply p50 / p99 | `/sync` p99 | Busy cores | Stolen | Fullest worker |
+|---|---|---|---|---|---|---|---|
+| e35e0aa5 | 1 | 2,000 | 33 / 165 | 740 | 19.6 | 3.0 | 0.65 |
+| | 1 | 5,000 | 68 / 6,108 | 8,755 | 27.5 | 3.0 | 0.89 |
+| e9e6c26c, with no node ever starved | 1 | 2,000 | 35 / 122 | 869 | 22.2 | 2.1 | 0.60 |
+| | 1 | 5,000 | 57 / 895 | 2,339 | 28.9 | 1.5 | 0.73 |
+| | 2 | 2,000 | 38 / 174 | 778 | 26.2 | 3.2 | 0.38 |
+| | 2 | 5,000 | 64 / 684 | 1,615 | 33.4 | 1.4 | 0.49 |
+| 6ba75ab0, the same, traced, seed 9204 | 2 | 5,000 | 121 / 5,102 | 10,172 | 35.8 | 2.8 | 0.59 |
+| With a balancer that rests, traced, seed 9204 | 2 | 5,000 | 63 / 612 | 1,462 | 33.8 | 1.4 | 0.58 |
+| | 1 | 5,000 | 73 / 5,001 | 6,108 | 29.5 | 3.3 | 0.81 |
+
+**The 19.6 cores are those of nine workers.** Three nodes had [called themselves starved](starved-machines.md) during the set-up, and the nine workers that were left could not carry 5,000/s. A node must now be that slow for 10 s on end.
+
+**The balancer never came to rest.** In the traced run it moved two shards a second, with no worker over 0.6 of a core. A shard costs most just after a move, which probably caused the next.
+It now waits 30 s after any move, and leaves a worker that needs under 0.55 of a core alone. Moves fell to one in ten seconds. Those two rules and the 10 s were not timed apart.
+
+**Two workers a node are now the default on twelve 4-core machines.** They cost four more cores and 4 GB, so the targets for cores and memory at 2,000/s are further off. But one worker is full at 5,000/s whenever its machine is a little slow.
+A second worker that holds no shards until the first is busy would have both gains: an empty one takes 0.03 of a core. That was not built.
+
+**What is left is the wait of a busy server's transactions.** In the last traced run with two workers, a round of appends took 12 ms at the median and 22 at the p99, a shard's call 37 and 127, and a transaction 42 and 182.
+Yet the p99 from when an event was due was 612. A server has one transaction of at most 25 events in flight, which waits for the slowest of its shards, and twice if it has a room key. We infer that the busiest servers queue behind their own transactions. Their waits were not timed apart.
+
+### Wrong guesses
+
+- That the balancer's bands were wider than its noise. Its moves are logged only at the level `info`, so nobody saw them until etcd's callers were counted.
+- That fewer, fuller processes would win. They use less CPU and miss the limits sooner, for fronts and workers alike.
