@@ -77,3 +77,10 @@ These were judged by profile, and not tried.
 - That a task was much of an append's cost. Removing it changed nothing that we could measure.
 - That every round of a busy worker should wait for its phase. A chain of commits would then lose half a period at each step, so a round that follows a lull starts at once.
 - That slowed clocks could show where bare acknowledgements come from. The kernel's timers keep real time, so nearly every frame gets one there.
+
+## A second reading
+
+A second reader, a model, checked the table of failures and the changed tests. The tests are as strict as before. [Three bugs](bugs/a-restarting-ledger-went-unheard.md) were found and fixed.
+
+Before those fixes, every promise held on five nodes with `--hosts`, seed 7341, on overloaded cores: through power cuts, old, full and stalled disks, clock jumps and a partition.
+A cluster of 0.5.0 that was killed under load, with 1.1 MB in each ledger, opened with all 168 acknowledged writes.
