@@ -58,6 +58,10 @@ Six nodes in network namespaces took 30 sends a second in 16 rooms, through a so
 | A node reaches only its two neighbours | 8.3, 8.3 | 9.0 | 4.9, 9.1 | 9.1 |
 
 The slow links' outages lie within the [5 to 11 s](slow-links.md) seen earlier or below, but so few runs cannot exclude a loss of a few seconds.
+
+**Twelve nodes on those four cores take half as long again to start.** In turn, they were ready in 29, 31 and 21 s before, and in 45, 42 and 32 s after, with about 30 s more of CPU each time.
+In one pair the ledgers' own processes took 7 s of that, shard workers 8, etcd 6 and supervisors 6. Which change costs the rest is not known. On a still busier machine, the earlier build was not ready in 120 s.
+
 Aligned rests make no count of rounds run fast: a step that begins on the grid is next run a whole interval later, or more.
 
 ## What lost
