@@ -197,6 +197,8 @@ async def test_a_member_that_may_have_got_a_snapshot_while_shrinking_starts_afre
         async def status(self):
             return SimpleNamespace(dbSize=100, dbSizeInUse=1, raftIndex=index)
 
+        recent_status = status
+
         async def read(self, key):
             return None
 

@@ -477,7 +477,6 @@ def subscribe(
     shard.local(OutboundLog).subscribe(front, shard.call.caller, subscription, mask, after)
 
 
-@unhurried
 @operation("federation.last_edus")
 def last_edus(shard: Shard, index: int) -> dict[int, int]:
     return shard.local(OutboundLog).last_edus()

@@ -30,6 +30,8 @@ PATIENCE_S = 60.0
 """A shard that stays down must not silence, for good, every room in which its members spoke."""
 LONGEST_REST_S = 0.5
 """Between two rounds of questions on a busy front, so that many messages share one."""
+FULL_ROUND_MESSAGES = 12
+"""A round that fewer share is followed by a shorter rest, and one for a lone message by none."""
 RETRY_S = 0.5
 LONGEST_ROUND_S = 2.0
 """A longer gap between rounds is a stall of this front, and says nothing about a shard."""
@@ -74,7 +76,7 @@ class KeyOrder:
         self._next_round, self._round_began_at = 1, monotonic_s()
         self._freed: deque[str] = deque()
         self._is_round_due, self._has_cleared = asyncio.Event(), asyncio.Event()
-        self._is_releasing = False
+        self._is_releasing, self._new_needs = False, 0
         tasks.spawn(self._ask_in_rounds())
 
     def hold(self, parcel: Parcel, room_id: str, servers: list[str]) -> bool:
@@ -125,6 +127,7 @@ class KeyOrder:
 
     def _need(self, log: _Log) -> None:
         log.needed_round = self._next_round
+        self._new_needs += 1
         self._is_round_due.set()
 
     async def _ask_in_rounds(self) -> None:
@@ -137,7 +140,9 @@ class KeyOrder:
             if not is_waiting:
                 self._round_began_at = monotonic_s()
             is_waiting = self._start_round()
-            await asyncio.sleep(load.hold_s(LONGEST_REST_S))
+            sharers, self._new_needs = max(0, self._new_needs - 1), 0
+            fullness = min(1.0, sharers / FULL_ROUND_MESSAGES)
+            await asyncio.sleep(load.hold_s(fullness * LONGEST_REST_S))
 
     def _start_round(self) -> bool:
         """Whether anything waits. While a shard does not answer, its neighbours are asked."""
