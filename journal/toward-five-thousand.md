@@ -68,3 +68,25 @@ Yet the p99 from when an event was due was 612. A server has one transaction of 
 
 - That the balancer's bands were wider than its noise. Its moves are logged only at the level `info`, so nobody saw them until etcd's callers were counted.
 - That fewer, fuller processes would win. They use less CPU and miss the limits sooner, for fronts and workers alike.
+
+### Two trials that lost
+
+One stage each at 5,000/s, on the same machines and seed, untraced.
+
+| Change | Reply p50 / p99 | Verdict |
+|---|---|---|
+| A transaction with a room key does not wait for its second commit | 64 / 517 | No clear gain, and it brings back [a bug](bugs/an-acknowledged-event-could-not-be-read.md). One node was starved throughout |
+| That, and rounds at most 12 ms apart in place of 24 | 61 / 886 | No gain, so the spacing of rounds is not the tail |
+
+In the first, a host took 1.8 cores from one machine. The warm-up had a p99 of 12 s. Once that node had given up its work, the cluster did as well as with twelve.
+
+### Five machines are killed at 2,000/s
+
+| Build | Workers a node | Longest reply, s | Replies within the limit again |
+|---|---|---|---|
+| e35e0aa5, with a survivor starved | 1 | 26.0 | Not in 60 s |
+| e9e6c26c | 1 | 18.0 | Not in 40 s |
+| e9e6c26c | 2 | 15.6 | Not in 40 s, though 1 to 5% were late from 20 s on |
+| 6ba75ab0, traced | 2 | 20.9 | Not in 27 s |
+
+All are from before the balancer rested. In the last, the dead workers were removed within a second, and a transaction's p99.9 inside a front was 2.7 s. So most of the wait is probably before a request is read, as its client reconnects.
