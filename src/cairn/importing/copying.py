@@ -46,6 +46,7 @@ async def copy_everything(
 
     if not progress.is_copied:
         await copy_parts(*ACCOUNT_PARTS)
+        await copier.writer.await_posts()  # Accounts tell every shard of erasures.
         progress.stage = "events"
         bounds = (live.first_stream, live.last_stream) if live else WHOLE_STREAM
         plan = await plan_history(copier, *bounds, progress.owed_from)
