@@ -90,3 +90,34 @@ In the first, a host took 1.8 cores from one machine. The warm-up had a p99 of 1
 | 6ba75ab0, traced | 2 | 20.9 | Not in 27 s |
 
 All are from before the balancer rested. In the last, the dead workers were removed within a second, and a transaction's p99.9 inside a front was 2.7 s. So most of the wait is probably before a request is read, as its client reconnects.
+
+## 35ba1e66 beside 0.5.0
+
+One run each on a third set of machines, with seed 9205. The new default ran first, then 0.5.0, and then the third column. No answer was wrong. The third column's last two stages ended with events undelivered.
+
+| | 0.5.0 | Now | Now, one worker a node |
+|---|---|---|---|
+| Reply p99 at 2,000/s, ms | 97 | 96 | 125 |
+| At 3,500/s | 1,296 | 267 | 1,116 |
+| At 5,000/s | 491 | 670 | 40,433 |
+| Busy cores at 2,000/s | 24.1 | 26.2 | 21.3 |
+| Memory at 2,000/s, GB | 14.9 | 18.4 | 15.6 |
+| Longest reply after five die, s | 19 | 26 | 54 |
+| Stolen cores at 5,000/s | 2.9 | 1.7 | 4.9 |
+
+**No overall gain is shown.** The new default did better at 3,500/s, and worse at 5,000/s, in cores, in memory and after five deaths. 0.5.0 did worse at 3,500/s than at 5,000/s, which shows how little one stage says.
+With an equal number of workers the saving is 2.8 cores. In that run the hosts took most, and one worker was 94% full at the end. Whether the resting balancer or starved nodes made it worse was not found out.
+After the deaths, 0.5.0 had 1 to 2% of its replies late from 25 s on. The new build still had 20 to 65%. The balancer's rest may leave heirs too full for too long, so that is the next thing to look at.
+
+Three nodes on 12 cores of a quiet machine took turns, three times each, with [the usual command](cost-of-the-fixes.md), stages of 18 s and seed 9102. Every stage held.
+
+| | 0.5.0 | 1cae1e8e |
+|---|---|---|
+| CPU for each event at 1,000/s, ms | 6.02, 6.25, 5.71 | 5.38, 5.34, 4.54 |
+| The same at 2,000/s | 4.00, 3.86, 3.58 | 3.58, 3.61, 2.93 |
+| Reply p99 at 2,000/s | 122, 96, 78 | 194, 119, 66 |
+| `/sync` p99 at 2,000/s | 259, 244, 232 | 527, 571, 606 |
+| Median to a peer at 2,000/s | 212, 202, 194 | 436, 410, 360 |
+| 707 local joins, s | 7.1, 6.4, 6.4 | 5.2, 4.1, 4.1 |
+
+That build still had [the late question about keys](bugs/quiet-delivery-waited-for-a-round.md).
