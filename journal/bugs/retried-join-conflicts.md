@@ -1,7 +1,22 @@
 # A repeated join got a 409
 
-**Open. Found by** the promise checker, seed 7341 with `--hosts`, on overloaded cores. A join through another server had been repeated for 120 s while ledgers and owners were killed. The record has no leave for that room.
+**Found by** the promise checker, seed 7341 with `--hosts`, on overloaded cores. A join through another server had been repeated for 120 s while ledgers and owners were killed. The record has no leave for that room.
 
-**Likely cause,** by reading. `Driver.serve` answers 409 whenever a join's wish was closed without being granted. Equal wishes share one number, so an earlier try that gives up on another front also closes the retry's wish. So does its expiry.
+**Cause.** The driver answered 409 whenever the wish of a join or knock was closed and it saw no new membership. An empty row was deleted, so it could not tell why. Reading suggested two ways besides a leave, and tests showed four:
 
-**Why it is not simply retried.** An empty row is deleted, so the driver cannot tell these from a real leave, which a retry must not undo.
+- Equal wishes share one number, so a try that gave up on another front closed the wish for both.
+- The wish aged.
+- A try with other content, such as a new display name, replaced it.
+- An earlier try finished the join just before this one read the membership, which so did not change.
+
+The record does not say which of them the checker met. Declines and invites never got the 409, and now have tests that say so.
+
+**Fix.** The row counts the unanswered requests since the member last asked for another membership, and stays while there are any. A request that is still among them gets a 429, and any other a 409. `AnswerSearch` checks that in every state. A leave now also ends a join that has outlived its wish, and any 429 of a join that a leave has ended becomes a 409.
+
+**Options that lost,** by reasoning:
+
+- A 429 always: the client's repeat would undo a real leave.
+- A number for each try: a delayed earlier try would still end the later one.
+- Closing the wish only when its last try gives up: a dead front's try would hold it open, so its count of signatures would never start again. Ageing would remain.
+
+**Cost.** One more commit for each remote join, knock or decline. A request whose front dies leaves a small row for 30 days, or until the member asks for another membership. The row sends nothing, and counts towards the member's 1 MiB.

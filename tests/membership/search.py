@@ -59,6 +59,8 @@ class World(NamedTuple):
     """That copy, while it stands."""
     outranked: frozenset = frozenset()
     """Events that a later one, made in our copy of the room, does not follow."""
+    requests: tuple = ()
+    """The unanswered ones: the wish's number, its membership, and whether another has followed."""
 
 
 class Search:
@@ -166,9 +168,13 @@ class Search:
         live = live if self.revives else set()
         if not live.issuperset(row.watched):
             row = replace(row, watched=tuple(filter(live.__contains__, row.watched)))
-        row = Row() if row.is_empty else row
+        row = self.stored(row)
         is_current = world.held and world.held.turn == row.turn
         return world._replace(row=row, held=world.held if is_current else None)
+
+    def stored(self, row):
+        """No move depends on the clients, which would multiply the states."""
+        return Row() if row.is_empty else replace(row, clients=None)
 
 
 class MemberSearch(Search):
@@ -336,6 +342,39 @@ class RevivalSearch(MemberSearch):
     """
 
     revives, servers_tried, most_signatures = True, 1, 2
+
+
+class AnswerSearch(MemberSearch):
+    """Each request is answered at any time, or never. It must learn whether it is still wanted."""
+
+    servers_tried, most_signatures = 1, 1
+
+    def stored(self, row):
+        return Row(clients=row.clients) if row.is_empty else row
+
+    def check_healing(self, world, can_store, healed):
+        """The other searches do, as no move depends on the clients."""
+
+    def steps(self, world):
+        if world.row.clients and not world.requests:
+            raise Violation(f"The row outlives its clients: {world}")
+        for index, (number, _, is_contradicted) in enumerate(world.requests):
+            if machine.is_contradicted(world.row, number) != is_contradicted:
+                raise Violation(f"Request {number} gets the wrong answer: {world}")
+            others = world.requests[:index] + world.requests[index + 1 :]
+            yield self.observe(world._replace(requests=others), machine.Answered(number))
+        yield from super().steps(world)
+
+    def observe(self, world, seen):
+        world = super().observe(world, seen)
+        if isinstance(seen, machine.Wished):
+            asked, new = seen.wish.membership, [(world.row.number, seen.wish.membership, False)]
+        elif isinstance(seen, machine.ChangedHere):
+            asked, new = seen.membership, []
+        else:
+            return world
+        old = [(number, kind, was or kind != asked) for number, kind, was in world.requests]
+        return world._replace(requests=(*old, *new))
 
 
 class InviteSearch(Search):

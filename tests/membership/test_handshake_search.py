@@ -4,8 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from cairn.rooms.membership import machine
-from cairn.rooms.membership.machine import Drafted, GaveUp, Heard, Outcome
-from tests.membership.search import InviteSearch, MemberSearch, RevivalSearch, Violation
+from cairn.rooms.membership.machine import Drafted, GaveUp, Heard, Outcome, Row
+from tests.membership.search import (
+    AnswerSearch,
+    InviteSearch,
+    MemberSearch,
+    RevivalSearch,
+    Violation,
+)
 
 
 @pytest.fixture(autouse=True)
@@ -26,6 +32,19 @@ def test_a_members_handshakes(search, first, join_rule):
 def test_our_invites(wishes, revives):
     worlds = InviteSearch(wishes, revives).run()
     assert any(world.there.event_id.endswith("-") for world in worlds)
+
+
+@pytest.mark.parametrize(("first", "join_rule"), [("invite", "public"), ("leave", "knock")])
+def test_only_a_request_for_another_membership_is_a_conflict(first, join_rule):
+    worlds = AnswerSearch(first, 2, join_rule).run()
+    late = {request[2] for world in worlds if world.row.is_empty for request in world.requests}
+    assert late == {False, True}
+
+
+def test_it_finds_clients_that_are_forgotten_with_their_wish(monkeypatch):
+    monkeypatch.setattr(AnswerSearch, "stored", lambda _, row: Row() if row.is_empty else row)
+    with pytest.raises(Violation, match="wrong answer"):
+        AnswerSearch("leave", 2, "public").run()
 
 
 def forget_on_giving_up(row, seen):

@@ -11,7 +11,7 @@ that the other server has already is harmless. So safety rests on four rules, an
   may yet take the other. So the event is watched, and becomes a stray if it is found standing.
 
 Any number of fronts may drive a row, and any of them may die. An observation may be late or come
-twice.
+twice, but for `Wished` and `Answered`, which count clients.
 """
 
 import enum
@@ -65,6 +65,17 @@ class Signed(Struct, frozen=True, array_like=True):
     """Then one request's failure does not prove that the event was never taken."""
 
 
+class Clients(Struct, frozen=True, array_like=True):
+    """The unanswered requests since the member last asked for another membership.
+
+    They may outlive their wish: any of them may give it up or replace it, and it may age.
+    """
+
+    membership: str
+    first_number: int
+    count: int = 1
+
+
 class Row(Struct, frozen=True, array_like=True):
     number: int = 0
     """Of the latest wish."""
@@ -83,6 +94,8 @@ class Row(Struct, frozen=True, array_like=True):
     watched: tuple[str, ...] = ()
     reminders: tuple[Signed, ...] = ()
     """Withdrawals of refused invites. No request shows a late copy, so each retry sends them."""
+    clients: Clients | None = None
+    """Kept even when the row is otherwise empty."""
 
     @property
     def turn(self) -> Turn:
@@ -114,6 +127,12 @@ class GaveUp(Struct, frozen=True, tag=True):
 
     number: int
     is_final: bool
+
+
+class Answered(Struct, frozen=True, tag=True):
+    """One request with that wish has ended, in whatever way."""
+
+    number: int
 
 
 class Drafted(Struct, frozen=True, tag=True):
@@ -192,7 +211,7 @@ class Aged(Struct, frozen=True, tag=True):
 
 
 _FromFront = Wished | GaveUp | Drafted | NoRemedy | Heard | Standing | Doubted
-Observation = _FromFront | Failed | Ended | InRoom | ChangedHere | Aged
+Observation = _FromFront | Answered | Failed | Ended | InRoom | ChangedHere | Aged
 
 
 # Effects, which are committed with the row.
@@ -257,7 +276,14 @@ def due_reminders(row: Row) -> tuple[Signed, ...]:
 
 def may_enter(row: Row) -> bool:
     """Whether a handshake may yet put the member in the room, so that they can leave."""
+    if row.clients and row.clients.membership != "leave":
+        return True
     return row.is_awaited or (row.remedy is not Remedy.DECLINE and bool(row.signed or row.strays))
+
+
+def is_contradicted(row: Row, number: int) -> bool:
+    """For an unanswered request: whether the member has since asked for another membership."""
+    return row.clients is None or number < row.clients.first_number
 
 
 def may_be_shown(invite: Signed, outcome: Outcome) -> bool:
@@ -268,7 +294,10 @@ def may_be_shown(invite: Signed, outcome: Outcome) -> bool:
 def step(row: Row, seen: Observation) -> tuple[Row, list[Effect]]:
     match seen:
         case Wished():
-            return _on_wish(row, seen), []
+            return _with_client(_on_wish(row, seen)), []
+        case Answered() if row.clients and not is_contradicted(row, seen.number):
+            others = replace(row.clients, count=row.clients.count - 1)
+            return replace(row, clients=others if others.count else None), []
         case GaveUp() if row.is_awaited and row.number == seen.number:
             return _on_giving_up(row, seen.is_final)
         case Drafted() if seen.turn == row.turn:
@@ -294,6 +323,7 @@ def step(row: Row, seen: Observation) -> tuple[Row, list[Effect]]:
         case InRoom() if row.signed is None:
             return _on_being_in_room(row, seen)
         case ChangedHere():
+            row = replace(row, clients=_clients_for(row, seen.membership))
             if seen.membership == "join" and open_leave(row):  # The join outranks that leave.
                 row = replace(row, signed=None)
             remedy = Remedy.DECLINE if seen.membership == "leave" else Remedy.LEAVE
@@ -319,6 +349,19 @@ def _on_wish(row: Row, seen: Wished) -> Row:
     if seen.wish.membership != "join":
         return _backwards(row)
     return replace(row, needs_invite=row.needs_invite or seen.wish.held == "invite")
+
+
+def _with_client(row: Row) -> Row:
+    membership = row.wish.membership
+    if membership == "invite":  # Its answer depends on its own event alone.
+        return row
+    if others := _clients_for(row, membership):
+        return replace(row, clients=replace(others, count=others.count + 1))
+    return replace(row, clients=Clients(membership, row.number))
+
+
+def _clients_for(row: Row, membership: str) -> Clients | None:
+    return row.clients if row.clients and row.clients.membership == membership else None
 
 
 def _on_giving_up(row: Row, is_final: bool) -> tuple[Row, list[Effect]]:

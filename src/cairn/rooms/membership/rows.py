@@ -66,6 +66,8 @@ class Schedule:
             self.sizes += {signed.event.sender: sign * len(signed.event.json)}
         if watched := len(row.watched) + bool(row.doubt and row.number):
             self.sizes += {member: sign * (watched * WATCHED_BYTES + len(row.wish.content))}
+        if row.clients and row.is_empty:  # If their fronts have died, it stays for its lifetime.
+            self.sizes += {member: sign * WATCHED_BYTES}
 
 
 def read(shard: Shard, room_id: str, member: str) -> Row:
@@ -90,11 +92,13 @@ def advance(shard: Shard, room_id: str, member: str, seen: Observation) -> list[
 def save(shard: Shard, room_id: str, member: str, row: Row) -> None:
     schedule, key = shard.local(Schedule), (room_id, member)
     old, since_ms = HANDSHAKES.get(shard, *key) or (Row(), 0)
-    if row == old or (row.is_empty and old.is_empty):
+    if row.is_empty:
+        row = Row(clients=row.clients)
+    if row == old:
         return
     schedule.count(member, old, -1)
     schedule.count(member, row, 1)
-    if row.is_empty:
+    if row == Row():
         HANDSHAKES.delete(shard, *key)
         del schedule.due[key]
         return

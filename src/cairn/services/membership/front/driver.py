@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 from http import HTTPStatus
 
 from cairn.accounts.joins import prolong_join
@@ -44,7 +45,23 @@ async def change_by_handshake(
             raise forbidden("You are not in this room")
         return held.event_id
     driver = Driver(front, room_id, user_id, number, kind, held)
-    return await front.service(_wishes).run((room_id, number), driver.serve)
+    wishes = front.service(_wishes)
+
+    async def answer() -> str:
+        try:
+            event_id = await wishes.run((room_id, number), driver.serve)
+        except MatrixError as error:
+            is_contradicted = await call(store.end_request, room_id, user_id, number)
+            # Clients repeat a request after a 429, which would undo the leave that ended it.
+            if is_contradicted and kind != "leave" and error.status == HTTPStatus.TOO_MANY_REQUESTS:
+                reason = "Another request ended this one"
+                raise MatrixError(HTTPStatus.CONFLICT, "M_UNKNOWN", reason) from None
+            raise
+        with suppress(MatrixError):  # The change stands, and the row expires.
+            await call(store.end_request, room_id, user_id, number)
+        return event_id
+
+    return await wishes.run(driver, answer)  # Shared with nobody, but it outlives the client.
 
 
 def _wishes(front: Front) -> SharedWork[str]:
@@ -90,9 +107,7 @@ class Driver:
         """For the client whose wish has this driver's number."""
         row, _ = await self._look()
         is_leave = self._kind == "leave"
-        # Clients repeat a request after a 429, which for a join would undo the leave that ended it.
-        replaced = MatrixError(HTTPStatus.CONFLICT, "M_UNKNOWN", "Another request ended this one")
-        failure = store.overtaken() if is_leave else replaced
+        failure = store.overtaken()
         try:
             try:
                 async with asyncio.timeout(PATIENCE_S if is_leave else None):

@@ -49,6 +49,15 @@ def make_wish(shard: Shard, room_id: str, user_id: str, wish: Wish, servers: lis
         return rows.read(shard, room_id, user_id).number
 
 
+@command("membership.end_request")
+def end_request(shard: Shard, room_id: str, user_id: str, number: int) -> bool:
+    """Once after each `make_wish`. Whether the member has since asked for another membership."""
+    with holding(shard, room_id):
+        is_contradicted = machine.is_contradicted(rows.read(shard, room_id, user_id), number)
+        rows.advance(shard, room_id, user_id, machine.Answered(number))
+    return is_contradicted
+
+
 @operation("membership.look")
 def look(shard: Shard, room_id: str, user_id: str) -> tuple[Row, dict[str, str]]:
     """The row, with what our copy of the room says of it, and the joins under way by server."""
