@@ -181,6 +181,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [runs-of-the-endpoints](runs-of-the-endpoints.md) | The CPU of every endpoint, on a server and on one ten times its size |
 | [runs-of-the-move](runs-of-the-move.md) | Each timed move up to 0.3.1 |
 | [tests-by-cost](tests-by-cost.md) | Planning the suite from each test's measured time and cores, and two flakes |
+| [tests-replaced-since-0.5](tests-replaced-since-0.5.md) | Which test now makes each check of the deleted ones |
 
 ## Alternatives
 

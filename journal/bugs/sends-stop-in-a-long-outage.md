@@ -38,7 +38,7 @@ A tester, a model, gave each node its own directory, and found that a returning 
 
 **Cost.** An evicted disk is outside the budget until its node starts. If that is before the eviction ends, its old fragments count again, and sends may wait until they are swept.
 
-**Tests.** `tests/node/test_node_eviction.py`, `test_node_readmission.py`, and `tests/budget/test_long_outage.py`, whose first test needs `--all-known-bugs`.
+**Tests.** `tests/node/test_node_eviction.py`, `test_node_readmission.py`, and `tests/budget/test_long_outage.py`.
 
 ## Where no node can be evicted
 

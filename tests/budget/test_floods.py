@@ -1,6 +1,7 @@
 """One room's flood costs only that room, on a running server."""
 
 import asyncio
+from secrets import token_urlsafe
 from urllib.parse import quote
 
 import pytest
@@ -17,6 +18,8 @@ from tests.rigs.waiting import eventually
 
 MOST_EVENTS = 600
 """Together they are larger than the budget."""
+LATE_CUT_S = 25
+"""How long a wrong cut is given to show after the flood. No condition says that none will come."""
 
 
 def rename(scene):
@@ -43,13 +46,17 @@ async def test_a_remote_flood_costs_no_other_room_a_message_or_a_send(
     with Federation(authority.issue(), Target.of(cairn)) as peers:
         scene = await Scene.set(alice := await Client(Target.of(cairn)).register("alice"), peers)
         private = await alice.create_room()
-        kept = [await alice.send(private, junk()) for _ in range(40)]
+        kept = [await alice.send(private, text(token_urlsafe(1500))) for _ in range(200)]
+        kept += [await alice.send(private, junk()) for _ in range(40)]
         for _ in range(MOST_EVENTS // 5):
             if errors := await scene.link.send([flood(scene) for _ in range(5)]):
                 break
         await alice.send(private, text("still here"))
+        if min_age == "0s":
+            await asyncio.sleep(LATE_CUT_S)
+            await alice.send(private, text("and later"))
         report = await asyncio.to_thread(cairn.report, "budget", "show")
-        assert await is_kept(alice, private, kept[0])
+        assert [each for each in kept if not await is_kept(alice, private, each)] == []
         assert (bool(errors), report["frozen_rooms"]) == (freezes, [scene.room.id] * freezes)
         if not freezes:
             return

@@ -2,9 +2,8 @@
 
 import asyncio
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
-
-import pytest
 
 from sim.clients import Client
 from sim.scenarios.abusers import junk
@@ -15,24 +14,26 @@ from tests.rigs.basics import count, q
 from tests.rigs.machines import Machines, Visitor
 
 MESSAGES, ROOMS = 7000, 8
+DEADLINE_S = 420
+"""Sends that only trickle through have stopped too."""
 
 
-def test_sends_go_on_in_a_long_outage(world, pytestconfig):
-    if not pytestconfig.getoption("--all-known-bugs"):
-        pytest.skip("takes minutes")
+def test_sends_go_on_in_a_long_outage(world):
     settings = {"history.min_age": "0s"}
     cluster = Machines(world, "abcde", "--budget", "2GB", shards=4, settings=settings).up()
     alice = Visitor(cluster)
     rooms = [alice.room() for _ in range(ROOMS)]
     cluster.kill("d", "e")
     cluster.wait("ready")
+    deadline = time.monotonic() + DEADLINE_S
 
     def write(room):
-        for _ in range(MESSAGES // ROOMS):
+        for number in range(MESSAGES // ROOMS):
             path = f"/rooms/{q(room)}/send/m.room.message/{next(count)}"
             content = {"msgtype": "m.text", "body": os.urandom(31_000).hex()}
             status, reply = alice.patiently("PUT", path, content, seconds=60)
             assert status == 200, reply
+            assert time.monotonic() < deadline, f"too slow: {number} messages in this room"
 
     with ThreadPoolExecutor(ROOMS) as writers:
         list(writers.map(write, rooms))

@@ -132,9 +132,6 @@ async def test_a_hundred_take_one_round_trip_and_later_things_follow_them(rig, s
         receipt = {room.room_id: {"m.read": {ADA: {"data": {}}}}}
         broadcast_edu(shard, room.room_id, "m.receipt", receipt)
 
-    def first_with(text):
-        return next(number for number, each in enumerate(sent) if text in each.body)
-
     await queue(rig, [change(1)], users=[f"@u{number}:cairn.test" for number in range(250)])
     await rig.local.on_shard(0, talk)
     if is_away:
@@ -145,7 +142,7 @@ async def test_a_hundred_take_one_round_trip_and_later_things_follow_them(rig, s
     await all_is_delivered(rig)
     counts = [each.count(change(1)) for each in contents(sent)]
     assert list(filter(None, counts)) == [100, 100, 50]
-    assert counts.index(50) < first_with(b"direct_to_device") <= first_with(b"hello")
+    assert counts.index(50) < first_with(sent, b"direct_to_device") <= first_with(sent, b"hello")
     assert len(sent) <= 6
 
 
@@ -173,3 +170,23 @@ async def test_what_format_5_queued_and_parked_is_delivered(rig, sent):
     await all_is_delivered(rig)
     assert contents(sent) == [[{"n": 2}], [{"n": 3}]]
     assert await rig.local.on_shard(0, lambda shard: list(PARKED_SUBJECTS.under(shard))) == []
+
+
+def first_with(sent, text):
+    return next(number for number, each in enumerate(sent) if text in each.body)
+
+
+async def test_a_message_passes_none_of_many_room_keys(rig, sent):
+    def talk(shard):
+        receive(room := new_room(shard), Branch(room).member(f"@bob:{PEER}"))
+        for key in keys:
+            queue_edu(shard, ADA, [PEER], "m.direct_to_device", key)
+        say(room, "hello")
+
+    keys = [{"key": f"key {number}"} for number in range(150)]
+    await queue(rig, [change(1), change(2)], users=["@bo:cairn.test"])
+    await rig.local.on_shard(0, talk)
+    rig.start()
+    await all_is_delivered(rig)
+    assert [each for batch in contents(sent) for each in batch if "key" in each] == keys
+    assert first_with(sent, b"key 149") <= first_with(sent, b"hello")

@@ -2,9 +2,10 @@ from functools import partial
 from itertools import count
 
 from cairn.cluster.sealed import settle, usage
+from cairn.cluster.shard.ages import stamp_ms
 from cairn.protocol.signing import SigningKey, verify_json
 from cairn.rooms.answers import compacted_answer, sign_answer
-from cairn.rooms.compaction import operations
+from cairn.rooms.compaction import expiry, operations
 from cairn.rooms.compaction.digest import StateDigest
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import START, Compacted, Found, Missing, Unknown
@@ -105,13 +106,15 @@ def test_the_paged_state_gives_the_digest(on_shard):
     on_shard(work)
 
 
-def test_expired_anchors_give_back_their_space_and_say_so(on_shard):
+def test_expired_anchors_give_back_their_space_and_say_so(on_shard, monkeypatch):
     def work(shard):
         room, said = chat(shard)
         late, state = Branch(room, said[3]).say(), state_ids(room)
         compact_room(shard, room.room_id, 10)
         assert operations.expire_anchors(shard, room.room_id, now_ms() - 60_000) == 0
-        assert operations.expire_anchors(shard, room.room_id, now_ms() + 86_400_000) == 91
+        stopped_ms = stamp_ms(shard)  # Otherwise the millisecond could pass during the operation.
+        monkeypatch.setattr(expiry, "stamp_ms", lambda _: stopped_ms)
+        assert operations.expire_anchors(shard, room.room_id, now_ms() + 1) == 91
         assert room.lookup(said[0].event.event_id) == Unknown(True, room.checkpoint)
         assert find_event(shard, "$invented") == (None, Unknown(True))
         assert receive(room, late) == [Missing([said[3].event.event_id], [])]
