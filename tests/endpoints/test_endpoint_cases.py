@@ -15,6 +15,8 @@ def test_every_client_and_federation_handler_has_a_case():
     router = Router(ROUTES)
     timed = {router.find(c.method, c.path.partition("?")[0])[0].endpoint.__wrapped__ for c in CASES}
     public = [route for route in ROUTES if route[1].startswith(("/_matrix/", "/.well-known/"))]
+    # These wait for a mail server, an identity provider or a person. `tests/signon` runs them.
+    public = [route for route in public if not route[2].__module__.startswith("cairn.api.signon.")]
     assert sorted(f"{m} {path}" for m, path, h in public if h.__wrapped__ not in timed) == sorted(
         UNTIMED
     )

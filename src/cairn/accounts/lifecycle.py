@@ -7,12 +7,14 @@ from cairn.accounts.device_lists import OWN_CHANGES
 from cairn.accounts.devices import NewDevice, clear_signed_out, remove_other_devices, sign_in
 from cairn.accounts.erasures import announce_erasure
 from cairn.accounts.filters import FILTERS
+from cairn.accounts.identities import EMAIL, remove_links
 from cairn.accounts.lost_names import refuse_if_lost
 from cairn.accounts.profiles import PROFILES, put_profile, unlist
 from cairn.accounts.purging import purge
 from cairn.accounts.quotas import USED
 from cairn.accounts.sessions import SESSIONS, Sessions, require_device
 from cairn.accounts.spellings import SPELLINGS
+from cairn.accounts.tickets import TICKETS
 from cairn.accounts.users import (
     ACCOUNTS,
     Account,
@@ -91,6 +93,7 @@ def set_password(
         account.is_locked, account.taken_after_ms, sign_out = False, 0, False
     account.password_hash = password_hash
     ACCOUNTS.put(shard, user_id, value=account)
+    TICKETS.delete_under(shard, user_id)
     if sign_out:
         remove_other_devices(shard, user_id, keep_device)
 
@@ -114,6 +117,9 @@ def deactivate(shard: Shard, user_id: str, erase: bool) -> None:
     ACCOUNTS.put(shard, user_id, value=account)
     add_task(shard, Task(LEAVE_ROOMS, user_id))
     unlist(shard, user_id)
+    TICKETS.delete_under(shard, user_id)
+    # A provider's subject stays linked, or its owner would simply get a new account.
+    remove_links(shard, user_id, EMAIL)
     if erase:
         put_profile(shard, user_id, {})
     forget_signing_keys(shard, user_id)
@@ -149,6 +155,7 @@ def _clear_for_owner(shard: Shard, user_id: str, keep_data: bool | None) -> None
             "which deletes its account data, key backups and profile"
         )
     if not keep_data:
+        remove_links(shard, user_id)
         remove_other_devices(shard, user_id, None)
         put_profile(shard, user_id, {"displayname": localpart_of(user_id)})
         add_task(shard, Task(SPREAD_PROFILE, user_id))

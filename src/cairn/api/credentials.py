@@ -7,6 +7,7 @@ gets a soft logout, and a new device's first upload of keys does wait.
 from cairn.backup.waiting import BackupSettings, BackupWatch
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError
+from cairn.services.signon.settings import PAGES
 
 _CLIENT, _ADMIN = "/_matrix/client/v3", "/_synapse/admin"
 _ACCOUNT_DATA = f"{_CLIENT}/user/{{user_id}}/account_data/{{kind}}"
@@ -17,6 +18,9 @@ CREDENTIAL_ROUTES = SIGN_OUTS | {
     f"{_CLIENT}/register",
     f"{_CLIENT}/account/password",
     f"{_CLIENT}/account/deactivate",
+    f"{_CLIENT}/account/3pid/add",
+    f"{_CLIENT}/account/3pid/delete",
+    f"{PAGES}/email/confirm",
     f"{_CLIENT}/devices/{{device_id}}",
     f"{_CLIENT}/delete_devices",
     f"{_CLIENT}/keys/upload",

@@ -23,6 +23,7 @@ _NEEDED = {
     "federation.hosts": "those servers may not be found",
     "federation.notaries": "rooms with members of vanished servers cannot be joined",
     "client.base_url": "clients will not find this server",
+    "email.smtp": "members cannot reset their passwords",
 }
 """What follows if the old cluster has the setting and the new one lacks it."""
 

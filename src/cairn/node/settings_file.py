@@ -47,6 +47,7 @@ def apply_overrides(tables: Tables, overrides: Iterable[str]) -> Tables:
     for section in sections.values():
         _check(Settings(tables), section)
     _check_tls(Settings(tables).of(TlsSettings))
+    _check_links(tables)
     return tables
 
 
@@ -163,6 +164,12 @@ def _check(settings: Settings, section: type[Section]) -> None:
     for key in settings.tables.get(section.table, {}):
         if fix := find_mistake(f"{section.table}.{key}", values[key]):
             raise SetupError(f"The setting {section.table}.{key} is wrong. {fix}.")
+
+
+def _check_links(tables: Tables) -> None:
+    for table, key in (("email", "smtp"),):
+        if tables.get(table, {}).get(key) and not tables.get("client", {}).get("base_url"):
+            raise SetupError(f"The setting {table}.{key} needs client.base_url, for its links.")
 
 
 def _check_tls(tls: TlsSettings) -> None:

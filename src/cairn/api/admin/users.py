@@ -11,8 +11,10 @@ from cairn.accounts.roll import Member, Search, find_members, read_member
 from cairn.accounts.sessions import list_devices
 from cairn.accounts.users import read_account
 from cairn.api.admin.auth import for_admins
+from cairn.api.admin.identities import ExternalId, plan_links, shown_links
 from cairn.api.client.devices import Removal
 from cairn.api.http import Reply, Request, Response, route
+from cairn.api.signon.email import ThirdPartyId
 from cairn.cluster.front import Front
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.identifiers import is_user_id, localpart_of
@@ -34,7 +36,8 @@ class Changes(msgspec.Struct):
     admin: bool | None = None
     deactivated: bool | None = None
     locked: bool | None = None
-    threepids: list[object] | None = None
+    threepids: list[ThirdPartyId] | None = None
+    external_ids: list[ExternalId] | None = None
 
 
 class NewUser(msgspec.Struct, forbid_unknown_fields=True):
@@ -98,15 +101,17 @@ async def put_user(request: Request, who: str | None, user_id: str) -> Reply:
     changes = await request.json(Changes)
     account = await front.cluster.call(read_account, user_id)
     is_new, is_locked = account is None, account is not None and account.is_locked
-    if changes.threepids or (changes.locked and not is_locked):
-        raise invalid_param("This server locks no account on request, and has no emails or phones")
+    if changes.locked and not is_locked:
+        raise invalid_param("This server locks no account on request")
     if is_locked and changes.locked is False and changes.password is None:
         raise invalid_param("Only a new password unlocks this account")
     _check_not_demoting_self(admin, user_id, changes.admin)
+    links = await plan_links(front, user_id, changes.threepids, changes.external_ids)
     if is_new:
         await _create(front, user_id, changes.password, bool(changes.admin))
         changes.password = None
     await _apply(front, user_id, changes)
+    await links.apply(front, user_id)
     return Response(await _details(front, user_id), 201 if is_new else 200)
 
 
@@ -185,7 +190,7 @@ def _check_not_demoting_self(admin: str | None, user_id: str, stays_admin: bool 
 async def _details(front: Front, user_id: str) -> bytes:
     member = await front.cluster.call(read_member, user_id)
     # Here the tools expect seconds, and in the list milliseconds.
-    extra = {"creation_ts": member.creation_ts // 1000, "threepids": [], "external_ids": []}
+    extra = {"creation_ts": member.creation_ts // 1000, **await shown_links(front, user_id)}
     return msgspec.json.encode(msgspec.structs.asdict(member) | extra)
 
 

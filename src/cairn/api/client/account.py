@@ -1,13 +1,17 @@
 """The signed-in user's own account."""
 
 from cairn.accounts.lifecycle import deactivate, set_password
-from cairn.api.client.auth import Requester, for_members, for_owner
-from cairn.api.client.interactive import Guarded, confirm_password
+from cairn.api.client.auth import Requester, access_token, authenticate, for_members, for_owner
+from cairn.api.client.interactive import Credentials, Guarded, challenge, confirm_password
 from cairn.api.http import Reply, Request, route
-from cairn.protocol.errors import missing_param
+from cairn.protocol.errors import MatrixError, missing_param
 from cairn.services.accounts import openid
-from cairn.services.accounts.limits import LOGIN
+from cairn.services.accounts.limits import LOGIN, LOOKUP, limit_rate
 from cairn.services.accounts.passwords import hash_password
+from cairn.services.signon import validation
+from cairn.services.signon.settings import EmailSettings
+
+MAIL_STAGE = "m.login.email.identity"
 
 
 class PasswordChange(Guarded):
@@ -24,9 +28,32 @@ async def get_whoami(request: Request, who: Requester) -> Reply:
     return {"user_id": who.user_id, "device_id": who.device_id, "is_guest": False}
 
 
-@route("POST", "/_matrix/client/v3/account/password", for_members(LOGIN))
-async def post_password(request: Request, who: Requester) -> Reply:
+async def _for_members_or_resets(request: Request) -> Requester | None:
+    if access_token(request) or not request.front.settings.of(EmailSettings).smtp:
+        return await authenticate(request, LOGIN)
+    limit_rate(request.front, LOOKUP, request.peer_address())
+    return None
+
+
+async def _reset_password(request: Request, change: PasswordChange) -> Reply:
+    auth = change.auth or Credentials()
+    if auth.type != MAIL_STAGE or (mail := auth.threepid_creds) is None:
+        raise challenge(MAIL_STAGE, auth.session)
+    if change.new_password is None:
+        raise missing_param("new_password")
+    if not await validation.reset(
+        request.front, mail.sid, mail.client_secret, change.new_password, change.logout_devices
+    ):
+        reason = "The link in the mail has not been confirmed, or has been used or has expired"
+        raise MatrixError(401, "M_UNAUTHORIZED", reason, challenge(MAIL_STAGE, auth.session).extra)
+    return {}
+
+
+@route("POST", "/_matrix/client/v3/account/password", _for_members_or_resets)
+async def post_password(request: Request, who: Requester | None) -> Reply:
     change = await request.json(PasswordChange)
+    if who is None or (change.auth and change.auth.type == MAIL_STAGE):
+        return await _reset_password(request, change)
     await confirm_password(request.front, who, change.auth)
     if change.new_password is None:
         raise missing_param("new_password")
@@ -43,12 +70,6 @@ async def post_deactivate(request: Request, who: Requester) -> Reply:
     await confirm_password(request.front, who, body.auth)
     await request.front.cluster.call(deactivate, who.user_id, body.erase)
     return {"id_server_unbind_result": "success"}
-
-
-@route("GET", "/_matrix/client/v3/account/3pid", for_members())
-async def get_third_party_ids(request: Request) -> Reply:
-    """Accounts have no email addresses or phone numbers, but clients' settings pages ask."""
-    return {"threepids": []}
 
 
 @route("POST", "/_matrix/client/v3/user/{user_id}/openid/request_token", for_owner())

@@ -1,28 +1,19 @@
 """What a client learns about the server before and just after it signs in."""
 
-from typing import ClassVar
-
 from cairn.api.client.auth import (
     for_members,
 )
 from cairn.api.client.calls import transports
 from cairn.api.http import Reply, Request, for_anyone, route
-from cairn.cluster.settings import Section
 from cairn.protocol.errors import not_found
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.services.rooms.settings import RoomSettings
+from cairn.services.signon.settings import ClientSettings, EmailSettings
 
 VERSIONS = ["r0.6.1", *(f"v1.{minor}" for minor in range(1, 18))]
 """Where these differ, as in the predefined push rules, Cairn follows the last."""
 UNSTABLE_FEATURES: dict[str, bool] = {}
 """A module that implements a proposal names it here, so that nothing absent is claimed."""
-
-
-class ClientSettings(Section, frozen=True):
-    table: ClassVar[str] = "client"
-
-    base_url: str = ""
-    """The address that `/.well-known/matrix/client` gives to clients. Empty serves no such file."""
 
 
 @route("GET", "/_matrix/client/versions", for_anyone)
@@ -42,7 +33,7 @@ async def get_capabilities(request: Request) -> Reply:
             "m.set_displayname": {"enabled": True},
             "m.set_avatar_url": {"enabled": True},
             "m.profile_fields": {"enabled": True},
-            "m.3pid_changes": {"enabled": False},
+            "m.3pid_changes": {"enabled": bool(request.front.settings.of(EmailSettings).smtp)},
             "m.get_login_token": {"enabled": False},
         }
     }

@@ -8,11 +8,13 @@ import secrets
 
 import msgspec
 
+from cairn.accounts.identities import EMAIL
 from cairn.api.client.auth import Requester
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError, forbidden, invalid_param, missing_param
 from cairn.services.accounts.login import user_id_for
 from cairn.services.accounts.passwords import check_password
+from cairn.services.signon.identities import folded_address, owner_of
 
 PASSWORD = "m.login.password"
 
@@ -20,6 +22,13 @@ PASSWORD = "m.login.password"
 class Identifier(msgspec.Struct):
     type: str
     user: str | None = None
+    medium: str | None = None
+    address: str | None = None
+
+
+class MailSession(msgspec.Struct):
+    sid: str
+    client_secret: str
 
 
 class Credentials(msgspec.Struct):
@@ -29,10 +38,18 @@ class Credentials(msgspec.Struct):
     user: str | None = None
     password: str | None = None
     token: str | None = None
+    medium: str | None = None
+    address: str | None = None
+    threepid_creds: MailSession | None = None
 
     async def user_id(self, front: Front) -> str:
+        named = self.identifier or self
+        if named.medium == EMAIL and named.address is not None:
+            if (owner := await owner_of(front, folded_address(named.address))) is None:
+                raise forbidden("Invalid username or password")
+            return owner
         if self.identifier is not None and self.identifier.type != "m.id.user":
-            raise forbidden("This server knows users only by their usernames")
+            raise forbidden("This server knows users only by their usernames and email addresses")
         name = self.identifier.user if self.identifier else self.user
         if name is None:
             raise invalid_param("No user is named")

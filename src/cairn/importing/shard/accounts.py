@@ -10,6 +10,7 @@ from cairn.accounts.device_keys import DEVICE_KEYS, device_details
 from cairn.accounts.device_lists import DEVICE_UPDATE, VERSIONS, tell_own_devices, version_of
 from cairn.accounts.erasures import note_erasure
 from cairn.accounts.filters import FILTERS
+from cairn.accounts.identities import Link, claim_identity
 from cairn.accounts.memberships import MEMBERSHIPS, PENDING, Membership, forget, record
 from cairn.accounts.profiles import put_profile
 from cairn.accounts.purging import purge
@@ -130,6 +131,12 @@ def empty_account(shard: Shard, user_id: str) -> None:
 @operation("importing.leave_rooms")
 def leave_rooms(shard: Shard, user_id: str) -> None:
     add_task(shard, Task(LEAVE_ROOMS, user_id))
+
+
+@operation("importing.claim_identities")
+def claim_identities(shard: Shard, user_id: str, links: list[Link]) -> None:
+    for link in links:
+        post(shard, claim_identity, link.identity.name, link, False)
 
 
 @operation("importing.copy_inbox")

@@ -28,6 +28,7 @@ from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier, CopyPart
 from cairn.importing.synapse.database import among
 from cairn.importing.synapse.events import SourceEvent, read_events
+from cairn.importing.synapse.identities import copy_links
 from cairn.importing.synapse.keys import KeyCopy
 from cairn.importing.synapse.push import read_push_rules
 from cairn.importing.synapse.stored_json import clean_json
@@ -174,6 +175,7 @@ async def _copy_identity(copier: Copier, user_id: str, user: _User, keys: KeyCop
     profile = await _read_profile(copier, user_id)
     copy = AccountCopy(account, profile, signing_keys, user.list_version)
     await writer.write(copy_account, user_id, copy)
+    await copy_links(copier, user_id, user.is_barred)
     localpart = localpart_of(user_id)
     if localpart != localpart.lower():
         await writer.write(add_spelling, f"@{localpart.lower()}:{config.server_name}", user_id)

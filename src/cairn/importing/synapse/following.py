@@ -111,6 +111,7 @@ _OTHERS = [
         [
             Watch("profiles", "full_user_id"),
             Watch("delayed_events", "user_localpart"),
+            Watch("user_external_ids"),
             *_each("device_lists_stream e2e_cross_signing_keys e2e_cross_signing_signatures"),
             *(Watch(table) for table in HELD_TABLES if table != "delayed_events"),
         ],

@@ -10,7 +10,7 @@ from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.database import Database
 from cairn.importing.synapse.fence import OUR_TABLES
 from cairn.importing.synapse.push import USABLE_PUSHERS
-from cairn.importing.synapse.tables import KNOWN_TABLES
+from cairn.importing.synapse.tables import IS_USABLE_ADDRESS, KNOWN_TABLES
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.runtime.clock import now_ms
 
@@ -34,8 +34,8 @@ _IN_DATABASE = {
         "links to single sign-on. Those members stay signed in, and need a password next time",
     ),
     "email": (
-        "user_threepids",
-        "email addresses and phone numbers, which no longer sign in or reset a password",
+        f"user_threepids WHERE NOT {IS_USABLE_ADDRESS}",
+        "phone numbers, and email addresses stored with capitals. They are not used",
     ),
     "guests": (f"{_LIVING} AND is_guest <> 0", "guest accounts, which are deactivated"),
     "sanctions": (

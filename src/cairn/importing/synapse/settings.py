@@ -1,6 +1,7 @@
 """Which of Synapse's settings have a match in `cairn.toml`, and which stay behind."""
 
 import json
+from typing import Any
 
 from cairn.importing.synapse.config import SynapseConfig
 
@@ -31,7 +32,17 @@ def matching_settings(config: SynapseConfig) -> list[str]:
         values["media.max_size"] = f"{largest}B" if str(largest).isdigit() else f"{largest}iB"
     if isinstance(values["presence.enabled"], str):
         values["presence.enabled"] = False  # "untracked"
+    if sender := config.setting("email", "notif_from"):
+        values |= _mail_settings(config.setting("email"), sender)
     return [f"{name} = {json.dumps(value)}" for name, value in values.items() if value is not None]
+
+
+def _mail_settings(email: dict[str, Any], sender: str) -> dict[str, str]:
+    """Without the credentials, so `email` is also among those left behind."""
+    scheme, port = ("smtps", 465) if email.get("force_tls") else ("smtp", 25)
+    server = f"{email.get('smtp_host', 'localhost')}:{email.get('smtp_port', port)}"
+    sender = sender.replace("%(app)s", email.get("app_name", "Matrix"))
+    return {"email.smtp": f"{scheme}://{server}", "email.sender": sender}
 
 
 def settings_left_behind(config: SynapseConfig) -> list[str]:

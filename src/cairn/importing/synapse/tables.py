@@ -16,16 +16,18 @@ profiles push_rules push_rules_enable pushers receipts_linearized redactions ref
 registration_tokens remote_media_cache room_account_data room_aliases room_ban_redactions
 room_memberships room_reports room_tags room_tags_revisions rooms server_keys_json
 server_signature_keys state_group_edges state_groups_state user_filters user_reports users
-users_pending_deactivation
+users_pending_deactivation user_external_ids
 """
+
+IS_USABLE_ADDRESS = "(medium = 'email' AND address = lower(address))"
+"""Of a row of `user_threepids`. Synapse finds only addresses that are in lower case."""
 
 HELD_TABLES = {
     "account_validity": "user_id = %(user)s",
     "dehydrated_devices": "user_id = %(user)s",
     "delayed_events": "user_localpart = %(localpart)s",
-    "user_external_ids": "user_id = %(user)s",
     "user_threepid_id_server": "user_id = %(user)s",
-    "user_threepids": "user_id = %(user)s",
+    "user_threepids": f"user_id = %(user)s AND NOT {IS_USABLE_ADDRESS}",
 }
 """Kept unused beside each account. With the condition that picks a user's rows."""
 

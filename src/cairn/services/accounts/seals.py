@@ -1,12 +1,16 @@
 """Notes that a client carries from one front to another, and can neither read nor forge."""
 
 from hashlib import blake2b
+from typing import TypeVar
 
+import msgspec
 from cryptography.fernet import Fernet, InvalidToken
 
 from cairn.cluster.front import Front
 from cairn.federation.signer import Signer
 from cairn.protocol.signing import encode_base64
+
+T = TypeVar("T")
 
 
 class Seals:
@@ -30,3 +34,10 @@ class Seals:
             return None
         sealed_for, _, note = content.partition(b"\0")
         return note if sealed_for == purpose else None
+
+    def pack(self, purpose: bytes, value: object) -> str:
+        return self.seal(purpose, msgspec.msgpack.encode(value))
+
+    def unpack(self, purpose: bytes, sealed: str, kind: type[T], lifetime_s: int) -> T | None:
+        note = self.open(purpose, sealed, lifetime_s)
+        return None if note is None else msgspec.msgpack.decode(note, type=kind)

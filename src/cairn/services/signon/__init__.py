@@ -1,0 +1,1 @@
+"""Email addresses, single sign-on and the OAuth 2.0 API."""

@@ -1,0 +1,53 @@
+"""The settings of sign-on, and the public address that its links and pages have."""
+
+from email.utils import parseaddr
+from typing import ClassVar
+from urllib.parse import SplitResult, urlsplit
+
+from cairn.cluster.settings import Section, Settings
+from cairn.protocol.identifiers import is_server_name
+
+PAGES = "/_matrix/cairn"
+"""Under `/_matrix/`, as proxies pass little else."""
+
+
+class ClientSettings(Section, frozen=True):
+    table: ClassVar[str] = "client"
+
+    base_url: str = ""
+    """The address in links and in `/.well-known/matrix/client`. Empty serves no such file."""
+
+
+class EmailSettings(Section, frozen=True):
+    table: ClassVar[str] = "email"
+
+    smtp: str = ""
+    """The mail server. Empty sends no mail."""
+    sender: str = ""
+    user: str = ""
+    secret: str = ""
+
+    def __post_init__(self) -> None:
+        if bool(self.smtp) != bool(self.sender):
+            raise ValueError("set both email.smtp and email.sender, or neither")
+        if bool(self.user) != bool(self.secret):
+            raise ValueError("set both email.user and email.secret, or neither")
+        if not self.smtp:
+            return
+        if "@" in self.smtp:
+            raise ValueError("put the mail server's credentials in email.user and email.secret")
+        server = self.server()
+        is_bare = is_server_name(server.netloc) and not (server.path.strip("/") or server.query)
+        if server.scheme not in ("smtp", "smtps") or not is_bare or server.port == 0:
+            raise ValueError("write email.smtp as smtp://HOST:587 or smtps://HOST:465")
+        if "@" not in parseaddr(self.sender)[1] or not self.sender.isprintable():
+            raise ValueError("write email.sender as Example <matrix@example.org>")
+
+    def server(self) -> SplitResult:
+        scheme = "smtps" if self.smtp.endswith(":465") else "smtp"
+        return urlsplit(self.smtp if "://" in self.smtp else f"{scheme}://{self.smtp}")
+
+
+def public_url(settings: Settings, path: str) -> str:
+    """Never from a request's `Host`, which its sender chooses."""
+    return settings.of(ClientSettings).base_url.rstrip("/") + path
