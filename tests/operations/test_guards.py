@@ -20,7 +20,8 @@ PUBLIC = re.compile(
     r"|/_matrix/key/v2/.*|/_matrix/federation/v1/version|/_matrix/client/versions"
     r"|/_matrix/client/v3/(login|refresh|register|register/available)"
     r"|/_matrix/client/v1/register/m.login.registration_token/validity"
-    r"|/_matrix/client/v3/account/(3pid|password)/email/requestToken|/_matrix/cairn/email/confirm"
+    r"|/_matrix/client/v3/account/(3pid|password)/email/requestToken|/_matrix/cairn/.*"
+    r"|/_matrix/client/v3/(login/sso/redirect.*|auth/m.login.sso/fallback/web)"
 )
 """What the specification, or a load balancer, needs to reach with no credentials."""
 PUBLIC_READS = re.compile(

@@ -16,7 +16,7 @@ MOST_IN_ADVANCE = LARGE_BYTES
 
 _EXCEPTIONS = re.compile(
     r"(?P<essential>/_matrix/client/[^/]+/(rooms/[^/]+/redact/|user/[^/]+/filter))"
-    r"|/_(synapse|cairn)/|/_matrix/key/|/_matrix/cairn/"
+    r"|/_(synapse|cairn)/|/_matrix/key/|/_matrix/cairn/(?!oidc/register)"
     r"|/_matrix/media/[^/]+/upload"  # reserved chunk by chunk
     r"|/_matrix/federation/v1/(get_missing_events/|user/keys/|publicRooms)"
     r"|/_matrix/client/[^/]+/(login|logout|refresh|keys/(query|claim)|publicRooms|user_directory/"

@@ -20,6 +20,7 @@ CREDENTIAL_ROUTES = SIGN_OUTS | {
     f"{_CLIENT}/account/deactivate",
     f"{_CLIENT}/account/3pid/add",
     f"{_CLIENT}/account/3pid/delete",
+    f"{PAGES}/oidc/register",
     f"{PAGES}/email/confirm",
     f"{_CLIENT}/devices/{{device_id}}",
     f"{_CLIENT}/delete_devices",

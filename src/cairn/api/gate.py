@@ -49,7 +49,15 @@ READS_BY_POST = (
 )
 _UPLOADS = "/_matrix/media/"
 _RETRY_LATER, _FAILED = 429, 500
-_HEADERS = ("authorization", "content-type", "content-length", "user-agent", "host", "range")
+_HEADERS = (
+    "authorization",
+    "content-type",
+    "content-length",
+    "user-agent",
+    "host",
+    "range",
+    "cookie",
+)
 
 _writer: ContextVar[object] = ContextVar("writer", default=None)
 """Stands for the write request on whose behalf this code runs. Its task would make a cycle."""

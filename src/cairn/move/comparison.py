@@ -23,6 +23,8 @@ _NEEDED = {
     "federation.hosts": "those servers may not be found",
     "federation.notaries": "rooms with members of vanished servers cannot be joined",
     "client.base_url": "clients will not find this server",
+    "oidc.issuer": "members who have no password cannot sign in",
+    "oidc.allow_networks": "the identity provider may not be reached",
     "email.smtp": "members cannot reset their passwords",
 }
 """What follows if the old cluster has the setting and the new one lacks it."""

@@ -28,7 +28,7 @@ FEATURES = {
         "api.client.user_directory",
         "services.rooms.account_changes",
     ),
-    "sign-on": ("api.signon.email",),
+    "sign-on": ("api.signon.email", "api.signon.sso"),
     "encryption": (
         "api.client.key_backup",
         "api.client.keys",

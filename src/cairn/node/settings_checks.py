@@ -87,6 +87,7 @@ CHECKS: dict[str, Check] = {
     "media.cache_share": _between(0, 0.9, "Give a fraction from 0 to 0.9, such as 0.1 for 10%"),
     "media.max_pixels": _between(0, _ANY, "Give a number of pixels, such as 32000000"),
     "media.max_size": _between(1000, _ANY, "Give a size with its unit, such as 50MB"),
+    "oidc.client_secret": _secret,
     "processes.drain_timeout": _between(0, _DAY_S, "Give at most a day"),
     "registration.shared_secret": _secret,
     "sessions.refresh_after": _between(1, _ANY, "Give some time, such as 1h"),

@@ -167,7 +167,7 @@ def _check(settings: Settings, section: type[Section]) -> None:
 
 
 def _check_links(tables: Tables) -> None:
-    for table, key in (("email", "smtp"),):
+    for table, key in (("email", "smtp"), ("oidc", "issuer")):
         if tables.get(table, {}).get(key) and not tables.get("client", {}).get("base_url"):
             raise SetupError(f"The setting {table}.{key} needs client.base_url, for its links.")
 

@@ -19,6 +19,7 @@ from cairn.services.signon.identities import (
     parse_address,
     shown_addresses,
 )
+from cairn.services.signon.settings import PROVIDER_ID, OidcSettings
 
 _Name = Annotated[str, msgspec.Meta(min_length=1, max_length=1024)]
 
@@ -54,7 +55,8 @@ async def get_user_by_subject(request: Request, provider: str, subject: str) -> 
 async def shown_links(front: Front, user_id: str) -> JsonObject:
     links = await front.cluster.call(list_links, user_id)
     others = [link.identity for link in links if link.identity.kind != EMAIL]
-    external = [ExternalId(each.kind, each.name) for each in others]
+    names = {front.settings.of(OidcSettings).bare_issuer(): PROVIDER_ID}
+    external = [ExternalId(names.get(each.kind, each.kind), each.name) for each in others]
     return {"threepids": shown_addresses(links), "external_ids": external}
 
 
@@ -81,9 +83,13 @@ async def plan_links(
 
 
 def _external(front: Front, given: ExternalId) -> Identity:
-    if given.auth_provider == EMAIL:
+    if given.auth_provider.rstrip("/") == EMAIL:
         raise invalid_param("Give email addresses in threepids")
-    return Identity(given.auth_provider, given.external_id)
+    if given.auth_provider != PROVIDER_ID:
+        return Identity(given.auth_provider.rstrip("/"), given.external_id)
+    if not (issuer := front.settings.of(OidcSettings).bare_issuer()):
+        raise invalid_param("Set oidc.issuer first, or give the issuer as auth_provider")
+    return Identity(issuer, given.external_id)
 
 
 async def _owner(front: Front, identity: Identity) -> Reply:

@@ -2,9 +2,17 @@
 
 from cairn.accounts.lifecycle import deactivate, set_password
 from cairn.api.client.auth import Requester, access_token, authenticate, for_members, for_owner
-from cairn.api.client.interactive import Credentials, Guarded, challenge, confirm_password
+from cairn.api.client.interactive import (
+    PASSWORD,
+    Credentials,
+    Guarded,
+    challenge,
+    confirm_member,
+    confirm_password,
+    stages_for,
+)
 from cairn.api.http import Reply, Request, route
-from cairn.protocol.errors import MatrixError, missing_param
+from cairn.protocol.errors import MatrixError, forbidden, missing_param
 from cairn.services.accounts import openid
 from cairn.services.accounts.limits import LOGIN, LOOKUP, limit_rate
 from cairn.services.accounts.passwords import hash_password
@@ -54,6 +62,8 @@ async def post_password(request: Request, who: Requester | None) -> Reply:
     change = await request.json(PasswordChange)
     if who is None or (change.auth and change.auth.type == MAIL_STAGE):
         return await _reset_password(request, change)
+    if PASSWORD not in await stages_for(request.front, who.user_id):
+        raise forbidden("This account has no password here. Change it at your identity provider")
     await confirm_password(request.front, who, change.auth)
     if change.new_password is None:
         raise missing_param("new_password")
@@ -67,7 +77,7 @@ async def post_password(request: Request, who: Requester | None) -> Reply:
 @route("POST", "/_matrix/client/v3/account/deactivate", for_members())
 async def post_deactivate(request: Request, who: Requester) -> Reply:
     body = await request.json(Deactivation, empty=b"{}")
-    await confirm_password(request.front, who, body.auth)
+    await confirm_member(request.front, who, body.auth, "deactivate your account for good")
     await request.front.cluster.call(deactivate, who.user_id, body.erase)
     return {"id_server_unbind_result": "success"}
 

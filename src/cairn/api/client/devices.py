@@ -10,7 +10,7 @@ from cairn.api.client.auth import (
     Requester,
     for_members,
 )
-from cairn.api.client.interactive import Guarded, confirm_password
+from cairn.api.client.interactive import Guarded, confirm_member
 from cairn.api.http import Reply, Request, route
 from cairn.services.accounts.limits import KEY_CHANGE
 from cairn.services.accounts.login import DeviceName
@@ -44,7 +44,8 @@ async def put_device(request: Request, who: Requester, device_id: str) -> Reply:
 
 @route("DELETE", "/_matrix/client/v3/devices/{device_id}", for_members())
 async def delete_device(request: Request, who: Requester, device_id: str) -> Reply:
-    await confirm_password(request.front, who, (await request.json(Guarded, empty=b"{}")).auth)
+    auth = (await request.json(Guarded, empty=b"{}")).auth
+    await confirm_member(request.front, who, auth, f"sign out the device {device_id}")
     await request.front.cluster.call(remove_devices, who.user_id, [device_id])
     return {}
 
@@ -52,6 +53,7 @@ async def delete_device(request: Request, who: Requester, device_id: str) -> Rep
 @route("POST", "/_matrix/client/v3/delete_devices", for_members())
 async def post_delete_devices(request: Request, who: Requester) -> Reply:
     removal = await request.json(Removal)
-    await confirm_password(request.front, who, removal.auth)
+    action = f"sign out {len(removal.devices)} of your devices: {', '.join(removal.devices)}"
+    await confirm_member(request.front, who, removal.auth, action)
     await request.front.cluster.call(remove_devices, who.user_id, removal.devices)
     return {}

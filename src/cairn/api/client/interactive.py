@@ -1,22 +1,28 @@
 """User-interactive authentication.
 
 Every flow has one stage, and the request that passes it does the work. So there is no progress
-to remember, and any front can take any attempt.
+to remember, and any front can take any attempt. A stage that is passed in a browser leaves a
+ticket, which the request spends.
 """
 
 import secrets
 
 import msgspec
 
-from cairn.accounts.identities import EMAIL
+from cairn.accounts.identities import EMAIL, list_links
+from cairn.accounts.tickets import Purpose, TicketKey, digest_of, spend_ticket
+from cairn.accounts.users import read_account
 from cairn.api.client.auth import Requester
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError, forbidden, invalid_param, missing_param
 from cairn.services.accounts.login import user_id_for
 from cairn.services.accounts.passwords import check_password
+from cairn.services.accounts.seals import Seals
+from cairn.services.signon.goals import FLOW_LIFETIME_S, Approval
 from cairn.services.signon.identities import folded_address, owner_of
+from cairn.services.signon.settings import OidcSettings
 
-PASSWORD = "m.login.password"
+PASSWORD, SSO = "m.login.password", "m.login.sso"
 
 
 class Identifier(msgspec.Struct):
@@ -81,7 +87,45 @@ async def confirm_password(front: Front, requester: Requester, auth: Credentials
     """Return only if the request carries the requester's own password."""
     if auth is None or auth.type != PASSWORD:
         raise challenge(PASSWORD, auth.session if auth else None)
+    if not await _has_password(front, requester, auth):
+        raise challenge(PASSWORD, auth.session, "Invalid password")
+
+
+async def stages_for(front: Front, user_id: str) -> list[str]:
+    if issuer := front.settings.of(OidcSettings).bare_issuer():
+        links = await front.cluster.call(list_links, user_id)
+        if any(link.identity.kind == issuer for link in links):
+            account = await front.cluster.call(read_account, user_id)
+            return [PASSWORD, SSO] if account and account.password_hash else [SSO]
+    return [PASSWORD]
+
+
+async def confirm_member(
+    front: Front, who: Requester, auth: Credentials | None, action: str
+) -> None:
+    """Like `confirm_password`, but the member may instead approve `action` at their provider."""
+    seals, digest = front.service(Seals), digest_of(repr((who.user_id, who.device_id, action)))
+    session, failure = (auth.session or "") if auth else "", ""
+    approval = seals.unpack(b"approval", session, Approval, FLOW_LIFETIME_S)
+    if approval is None or approval.request_digest != digest:
+        approval = None
+    if auth is not None and auth.type == PASSWORD:
+        if await _has_password(front, who, auth):
+            return
+        failure = "Invalid password"
+    elif approval is not None:
+        key = TicketKey.of(Purpose.APPROVAL, approval.secret())
+        if await front.cluster.call(spend_ticket, who.user_id, key):
+            return
+    if SSO in (stages := await stages_for(front, who.user_id)) and approval is None:
+        approval = Approval(who.user_id, action[:200], digest, secrets.token_hex(8))
+        session = seals.pack(b"approval", approval)
+    refusal = challenge(stages[0], session, failure)
+    refusal.extra["flows"] = [{"stages": [stage]} for stage in stages]
+    raise refusal
+
+
+async def _has_password(front: Front, requester: Requester, auth: Credentials) -> bool:
     if await auth.user_id(front) != requester.user_id:
         raise forbidden("Those are another user's credentials")
-    if not await check_password(front, requester.user_id, auth.required_password()):
-        raise challenge(PASSWORD, auth.session, "Invalid password")
+    return bool(await check_password(front, requester.user_id, auth.required_password()))

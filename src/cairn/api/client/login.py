@@ -7,12 +7,15 @@ from cairn.api.client.auth import (
     Requester,
     for_members,
 )
-from cairn.api.client.interactive import PASSWORD, Credentials
+from cairn.api.client.interactive import PASSWORD, SSO, Credentials
 from cairn.api.http import Reply, Request, for_anyone, route
 from cairn.protocol.errors import MatrixError
 from cairn.services.accounts.limits import LOGIN, LOOKUP, limit_everywhere, limit_rate
 from cairn.services.accounts.login import DeviceId, DeviceName, Login, log_in, refresh
+from cairn.services.signon.login_tickets import log_in_by_token, user_of_login_token
+from cairn.services.signon.settings import PROVIDER_ID, OidcSettings
 
+TOKEN = "m.login.token"
 MAX_BODY_BYTES = 16 << 10
 
 
@@ -28,7 +31,10 @@ class Refresh(msgspec.Struct):
 
 @route("GET", "/_matrix/client/v3/login", for_anyone)
 async def get_login(request: Request) -> Reply:
-    return {"flows": [{"type": PASSWORD}]}
+    if not (oidc := request.front.settings.of(OidcSettings)).issuer:
+        return {"flows": [{"type": PASSWORD}]}
+    sso = {"type": SSO, "identity_providers": [{"id": PROVIDER_ID, "name": oidc.name}]}
+    return {"flows": [sso, {"type": TOKEN}, {"type": PASSWORD}]}
 
 
 @route("POST", "/_matrix/client/v3/login", for_anyone)
@@ -36,13 +42,19 @@ async def post_login(request: Request) -> Reply:
     address = request.peer_address()
     await limit_everywhere(request.front, LOGIN, address)
     attempt = await request.json(Attempt, MAX_BODY_BYTES)
-    if attempt.type != PASSWORD:
-        raise MatrixError(400, "M_UNKNOWN", f"The only login type is {PASSWORD}")
-    user_id = await attempt.user_id(request.front)
+    if attempt.type == PASSWORD:
+        user_id = await attempt.user_id(request.front)
+    elif attempt.type == TOKEN and request.front.settings.of(OidcSettings).issuer:
+        user_id = user_of_login_token(request.front, attempt.token or "")
+    else:
+        raise MatrixError(400, "M_UNKNOWN", "This server does not offer that login type")
     login = Login(user_id, address, attempt.device_id, attempt.initial_device_display_name)
     if attempt.refresh_token:
         login.make_refreshable(request.front)
-    await log_in(request.front, login, attempt.required_password())
+    if attempt.type == TOKEN:
+        await log_in_by_token(request.front, login, attempt.token or "")
+    else:
+        await log_in(request.front, login, attempt.required_password())
     return login.reply()
 
 

@@ -7,7 +7,7 @@ import msgspec
 from cairn.accounts.identities import EMAIL, list_links, remove_link
 from cairn.accounts.tickets import Purpose
 from cairn.api.client.auth import Requester, for_members
-from cairn.api.client.interactive import Guarded, confirm_password
+from cairn.api.client.interactive import Guarded, confirm_member
 from cairn.api.http import Reply, Request, for_anyone, route
 from cairn.api.signon.pages import MAX_FORM_BYTES, notice, page, page_route, read_form
 from cairn.protocol.errors import MatrixError
@@ -60,7 +60,7 @@ async def post_reset_mail(request: Request) -> Reply:
 @route("POST", ACCOUNT + "/3pid/add", for_members(KEY_CHANGE))
 async def post_add_address(request: Request, who: Requester) -> Reply:
     body = await request.json(Addition, MAX_FORM_BYTES)
-    await confirm_password(request.front, who, body.auth)
+    await confirm_member(request.front, who, body.auth, "add an email address")
     await validation.add_address(request.front, who.user_id, body.sid, body.client_secret)
     return {}
 

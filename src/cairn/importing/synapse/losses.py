@@ -9,6 +9,7 @@ from cairn.importing.synapse.accounts import IS_BARRED, accounts_expire
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.database import Database
 from cairn.importing.synapse.fence import OUR_TABLES
+from cairn.importing.synapse.identities import openid_providers
 from cairn.importing.synapse.push import USABLE_PUSHERS
 from cairn.importing.synapse.tables import IS_USABLE_ADDRESS, KNOWN_TABLES
 from cairn.protocol.versions import ROOM_VERSIONS
@@ -30,8 +31,9 @@ _OF_LIVING = f"user_id IN (SELECT name FROM {_LIVING})"
 
 _IN_DATABASE = {
     "sso": (
-        f"user_external_ids WHERE {_OF_LIVING}",
-        "links to single sign-on. Those members stay signed in, and need a password next time",
+        f"user_external_ids WHERE {_OF_LIVING} AND auth_provider <> %(provider)s",
+        "links to single sign-on other than by the first OpenID Connect provider's sub claim. "
+        "Those members stay signed in, and need a password or a new link next time",
     ),
     "email": (
         f"user_threepids WHERE NOT {IS_USABLE_ADDRESS}",
@@ -102,6 +104,13 @@ _IN_SETTINGS: dict[str, tuple[Callable[[SynapseConfig], int], str]] = {
         ),
         "other ways to sign in, such as LDAP or JWT. Their members need a password next time",
     ),
+    "sso-requirements": (
+        lambda config: sum(
+            len(each.get("attribute_requirements") or ())
+            for each in openid_providers(config).values()
+        ),
+        "requirements on a provider's claims. Cairn checks none, so enforce them at the provider",
+    ),
     "federation-allow-list": (
         lambda config: int(config.setting("federation_domain_whitelist") is not None),
         "list of servers to which federation is limited. Cairn federates with every server",
@@ -112,7 +121,7 @@ _IN_SETTINGS: dict[str, tuple[Callable[[SynapseConfig], int], str]] = {
     ),
     "passwords": (
         lambda config: int(not config.allows_passwords),
-        "setting that turns passwords off. None is copied, and Cairn has no other way to sign in",
+        "setting that turns passwords off. None is copied, but Cairn takes any that is set later",
     ),
 }
 
@@ -124,6 +133,7 @@ async def count_losses(database: Database, config: SynapseConfig) -> list[Loss]:
     losses = []
     for name, (rows, text) in _IN_DATABASE.items():
         values = {"now": now_ms(), "expires": accounts_expire(config), "versions": [*ROOM_VERSIONS]}
+        values["provider"] = next(iter(openid_providers(config)), "")
         losses.append(
             Loss(name, await database.value(f"SELECT count(*) FROM {rows}", **values), text)
         )

@@ -4,6 +4,7 @@ import json
 from typing import Any
 
 from cairn.importing.synapse.config import SynapseConfig
+from cairn.importing.synapse.identities import openid_providers
 
 _SAME = {
     "client.base_url": ("public_baseurl",),
@@ -34,6 +35,11 @@ def matching_settings(config: SynapseConfig) -> list[str]:
         values["presence.enabled"] = False  # "untracked"
     if sender := config.setting("email", "notif_from"):
         values |= _mail_settings(config.setting("email"), sender)
+    if provider := next(iter(openid_providers(config).values()), None):
+        values |= {f"oidc.{key}": provider.get(key) for key in ("issuer", "client_id")}
+        values["oidc.name"] = provider.get("idp_name")
+        if provider.get("attribute_requirements") or not provider.get("enable_registration", True):
+            values["oidc.create_accounts"] = False
     return [f"{name} = {json.dumps(value)}" for name, value in values.items() if value is not None]
 
 

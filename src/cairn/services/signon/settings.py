@@ -1,14 +1,18 @@
 """The settings of sign-on, and the public address that its links and pages have."""
 
+import re
 from email.utils import parseaddr
 from typing import ClassVar
 from urllib.parse import SplitResult, urlsplit
 
 from cairn.cluster.settings import Section, Settings
+from cairn.net.networks import parse_networks
 from cairn.protocol.identifiers import is_server_name
 
 PAGES = "/_matrix/cairn"
 """Under `/_matrix/`, as proxies pass little else."""
+PROVIDER_ID = "oidc"
+"""What clients and admin tools call the configured provider."""
 
 
 class ClientSettings(Section, frozen=True):
@@ -46,6 +50,32 @@ class EmailSettings(Section, frozen=True):
     def server(self) -> SplitResult:
         scheme = "smtps" if self.smtp.endswith(":465") else "smtp"
         return urlsplit(self.smtp if "://" in self.smtp else f"{scheme}://{self.smtp}")
+
+
+class OidcSettings(Section, frozen=True):
+    table: ClassVar[str] = "oidc"
+
+    issuer: str = ""
+    """The identity provider. Empty turns single sign-on off."""
+    client_id: str = ""
+    client_secret: str = ""
+    allow_networks: list[str] | str = ""
+    name: str = "single sign-on"
+    """What the button calls the provider."""
+    create_accounts: bool = True
+    """Whether everyone whom the provider signs in may have an account."""
+
+    def __post_init__(self) -> None:
+        parse_networks(self.allow_networks)
+        if bool(self.issuer) != bool(self.client_id):
+            raise ValueError("set both oidc.issuer and oidc.client_id, or neither")
+        is_url = re.fullmatch(r"(https?://[^\s?#]+)?", self.issuer)
+        if not is_url or "/.well-known/" in self.issuer:
+            raise ValueError("write oidc.issuer as https://id.example.org, with no /.well-known")
+
+    def bare_issuer(self) -> str:
+        """Subjects are stored under it, so another provider's can never match."""
+        return self.issuer.rstrip("/")
 
 
 def public_url(settings: Settings, path: str) -> str:
