@@ -144,6 +144,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [device-lists](device-lists.md) | Telling of a changed device, and why remote keys are not stored |
 | [media-on-the-uploaders-shard](media-on-the-uploaders-shard.md) | Charging a quota in the commit that stores the file |
 | [calls](calls.md) | Credentials for a TURN relay, and the address for group calls |
+| [sign-on](sign-on.md) | Who owns an address or a subject, tickets that work once, and OAuth clients that are not stored |
 
 ## Moving
 

@@ -22,6 +22,7 @@ PUBLIC = re.compile(
     r"|/_matrix/client/v1/register/m.login.registration_token/validity"
     r"|/_matrix/client/v3/account/(3pid|password)/email/requestToken|/_matrix/cairn/.*"
     r"|/_matrix/client/v3/(login/sso/redirect.*|auth/m.login.sso/fallback/web)"
+    r"|/_matrix/client/v1/auth_metadata"
 )
 """What the specification, or a load balancer, needs to reach with no credentials."""
 PUBLIC_READS = re.compile(

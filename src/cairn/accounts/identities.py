@@ -62,6 +62,7 @@ def is_linked(shard: Shard, user_id: str, identity: Identity) -> bool:
     return LINKS.get(shard, user_id, identity.kind, identity.name) is not None
 
 
+@operation("accounts.require_usable")
 def require_usable(shard: Shard, user_id: str) -> Account:
     """For a way in that needs no password. Some accounts are shut only by lacking one."""
     refuse_if_deactivated(shard, user_id)

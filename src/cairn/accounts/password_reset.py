@@ -1,8 +1,8 @@
-"""Setting a password for whoever has shown that they read the account's mail."""
+"""Setting a password for the bearer of a ticket, from a mailed link or the account page."""
 
 from cairn.accounts.identities import EMAIL, Identity, is_linked, list_links, require_usable
 from cairn.accounts.lifecycle import set_password
-from cairn.accounts.tickets import TicketKey, spend_ticket
+from cairn.accounts.tickets import Purpose, TicketKey, spend_ticket
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import forbidden
@@ -27,7 +27,8 @@ def reset_password(
         return True
     check_resettable(shard, user_id)
     ticket = spend_ticket(shard, user_id, key)
-    if ticket is None or not is_linked(shard, user_id, Identity(EMAIL, ticket.note)):
+    is_mailed = key.purpose is Purpose.RESET_PASSWORD
+    if not ticket or (is_mailed and not is_linked(shard, user_id, Identity(EMAIL, ticket.note))):
         return False
     set_password(shard, user_id, password_hash, sign_out, None)
     return True

@@ -21,6 +21,8 @@ CREDENTIAL_ROUTES = SIGN_OUTS | {
     f"{_CLIENT}/account/3pid/add",
     f"{_CLIENT}/account/3pid/delete",
     f"{PAGES}/oidc/register",
+    f"{PAGES}/account",
+    f"{PAGES}/oauth/revoke",
     f"{PAGES}/email/confirm",
     f"{_CLIENT}/devices/{{device_id}}",
     f"{_CLIENT}/delete_devices",

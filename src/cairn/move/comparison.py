@@ -23,7 +23,7 @@ _NEEDED = {
     "federation.hosts": "those servers may not be found",
     "federation.notaries": "rooms with members of vanished servers cannot be joined",
     "client.base_url": "clients will not find this server",
-    "oidc.issuer": "members who have no password cannot sign in",
+    "oidc.issuer": "single sign-on and OAuth 2.0 sessions will stop",
     "oidc.allow_networks": "the identity provider may not be reached",
     "email.smtp": "members cannot reset their passwords",
 }

@@ -28,7 +28,12 @@ FEATURES = {
         "api.client.user_directory",
         "services.rooms.account_changes",
     ),
-    "sign-on": ("api.signon.email", "api.signon.sso"),
+    "sign-on": (
+        "api.signon.email",
+        "api.signon.sso",
+        "api.signon.oauth",
+        "api.signon.account_page",
+    ),
     "encryption": (
         "api.client.key_backup",
         "api.client.keys",

@@ -18,9 +18,9 @@ from cairn.protocol.errors import MatrixError, forbidden, invalid_param, missing
 from cairn.services.accounts.login import user_id_for
 from cairn.services.accounts.passwords import check_password
 from cairn.services.accounts.seals import Seals
-from cairn.services.signon.goals import FLOW_LIFETIME_S, Approval
+from cairn.services.signon.goals import CROSS_SIGNING_RESET, FLOW_LIFETIME_S, Approval
 from cairn.services.signon.identities import folded_address, owner_of
-from cairn.services.signon.settings import OidcSettings
+from cairn.services.signon.settings import PAGES, OidcSettings, public_url
 
 PASSWORD, SSO = "m.login.password", "m.login.sso"
 
@@ -123,6 +123,25 @@ async def confirm_member(
     refusal = challenge(stages[0], session, failure)
     refusal.extra["flows"] = [{"stages": [stage]} for stage in stages]
     raise refusal
+
+
+async def confirm_cross_signing_reset(
+    front: Front, who: Requester, auth: Credentials | None
+) -> None:
+    """OAuth 2.0 clients send their member to the account page for this."""
+    has_page = front.settings.of(OidcSettings).serves_oauth()
+    try:
+        await confirm_member(front, who, auth, "reset your encryption identity")
+    except MatrixError as refusal:
+        if not (has_page and "flows" in refusal.extra):
+            raise
+        if await front.cluster.call(spend_ticket, who.user_id, CROSS_SIGNING_RESET):
+            return
+        url = public_url(front.settings, f"{PAGES}/account?action=org.matrix.cross_signing_reset")
+        for stage in ("m.oauth", "org.matrix.cross_signing_reset"):
+            refusal.extra["flows"].append({"stages": [stage]})
+            refusal.extra["params"][stage] = {"url": url}
+        raise
 
 
 async def _has_password(front: Front, requester: Requester, auth: Credentials) -> bool:

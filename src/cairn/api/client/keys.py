@@ -7,7 +7,7 @@ from cairn.api.client.auth import (
     Requester,
     for_members,
 )
-from cairn.api.client.interactive import Guarded, confirm_member
+from cairn.api.client.interactive import Guarded, confirm_cross_signing_reset
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
 from cairn.services.accounts.limits import KEY_CHANGE, LOOKUP
@@ -58,7 +58,7 @@ async def post_signing_keys(request: Request, who: Requester) -> Reply:
     body = await request.json(SigningKeys)
     keys = {usage: key for usage in USAGES if (key := getattr(body, f"{usage}_key")) is not None}
     if not await upload_signing_keys(front, who.user_id, keys, proven=False):
-        await confirm_member(front, who, body.auth, "reset your encryption identity")
+        await confirm_cross_signing_reset(front, who, body.auth)
         await upload_signing_keys(front, who.user_id, keys, proven=True)
     return {}
 

@@ -10,7 +10,7 @@ from cairn.accounts.device_keys import DEVICE_KEYS, device_details
 from cairn.accounts.device_lists import DEVICE_UPDATE, VERSIONS, tell_own_devices, version_of
 from cairn.accounts.erasures import note_erasure
 from cairn.accounts.filters import FILTERS
-from cairn.accounts.identities import Link, claim_identity
+from cairn.accounts.identities import Link, add_link, claim_identity
 from cairn.accounts.memberships import MEMBERSHIPS, PENDING, Membership, forget, record
 from cairn.accounts.profiles import put_profile
 from cairn.accounts.purging import purge
@@ -135,7 +135,9 @@ def leave_rooms(shard: Shard, user_id: str) -> None:
 
 @operation("importing.claim_identities")
 def claim_identities(shard: Shard, user_id: str, links: list[Link]) -> None:
+    """The links are made at once, as the end of an import waits for only one round of posts."""
     for link in links:
+        add_link(shard, user_id, link, False)
         post(shard, claim_identity, link.identity.name, link, False)
 
 

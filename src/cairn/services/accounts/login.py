@@ -19,7 +19,7 @@ from cairn.protocol.identifiers import is_user_id, server_of
 from cairn.runtime.clock import now_ms
 from cairn.services.accounts.authenticator import refusal_of, refuse_if_suspended, unknown_token
 from cairn.services.accounts.passwords import check_password
-from cairn.services.accounts.tokens import hash_token, new_token, user_named_in
+from cairn.services.accounts.tokens import client_mark_in, hash_token, new_token, user_named_in
 
 DEVICE_ID_LENGTH = 10
 _HOUR = Seconds(3600)
@@ -48,8 +48,8 @@ class Login:
         )
         self._refresh_fields: JsonObject = {}
 
-    def make_refreshable(self, front: Front) -> None:
-        self.device.renewal, self._refresh_fields = _new_renewal(front, self.user_id)
+    def make_refreshable(self, front: Front, client_mark: str = "") -> None:
+        self.device.renewal, self._refresh_fields = _new_renewal(front, self.user_id, client_mark)
 
     def reply(self) -> JsonObject:
         return {
@@ -80,8 +80,8 @@ async def log_in(front: Front, login: Login, password: str) -> None:
 async def refresh(front: Front, refresh_token: str) -> JsonObject:
     if (user_id := user_named_in(refresh_token, front.server_name)) is None:
         raise unknown_token()
-    token, (renewal, fields) = new_token(user_id), _new_renewal(front, user_id)
-    presented = hash_token(refresh_token)
+    renewal, fields = _new_renewal(front, user_id, client_mark_in(refresh_token))
+    token, presented = new_token(user_id), hash_token(refresh_token)
     if not await front.cluster.call(
         refresh_session, user_id, presented, hash_token(token), renewal
     ):
@@ -91,9 +91,9 @@ async def refresh(front: Front, refresh_token: str) -> JsonObject:
     return {"access_token": token, **fields}
 
 
-def _new_renewal(front: Front, user_id: str) -> tuple[Renewal, JsonObject]:
+def _new_renewal(front: Front, user_id: str, client_mark: str) -> tuple[Renewal, JsonObject]:
     """What the shard keeps of a new refresh token, and what the client is told."""
-    token = new_token(user_id)
+    token = new_token(user_id, client_mark)
     lifetime_ms = int(front.settings.of(SessionSettings).refresh_after * 1000)
     fields = {"refresh_token": token, "expires_in_ms": lifetime_ms}
     return Renewal(hash_token(token), now_ms() + lifetime_ms), fields

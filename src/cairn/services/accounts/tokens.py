@@ -15,9 +15,15 @@ MACAROON_PREFIX, MAX_MACAROON_LENGTH = "MD", 1024
 _USER_CAVEAT = re.compile(rb"cid user_id = @([!-9;-~]{1,255}):")
 
 
-def new_token(user_id: str) -> str:
+def new_token(user_id: str, client_mark: str = "") -> str:
     localpart = encode_base64(localpart_of(user_id).encode(), url_safe=True)
-    return f"{PREFIX}.{localpart}.{secrets.token_urlsafe(24)}.{now_ms()}"
+    secret = secrets.token_urlsafe(24) + (f"~{client_mark}" if client_mark else "")
+    return f"{PREFIX}.{localpart}.{secret}.{now_ms()}"
+
+
+def client_mark_in(token: str) -> str:
+    """Stands for the OAuth 2.0 client of a refresh token. The stored hash covers it."""
+    return token.partition("~")[2].partition(".")[0]
 
 
 def issued_ms(token: str) -> int:

@@ -64,6 +64,8 @@ class OidcSettings(Section, frozen=True):
     """What the button calls the provider."""
     create_accounts: bool = True
     """Whether everyone whom the provider signs in may have an account."""
+    oauth_api: bool = True
+    """Whether to serve the OAuth 2.0 API too, which clients then prefer."""
 
     def __post_init__(self) -> None:
         parse_networks(self.allow_networks)
@@ -72,6 +74,9 @@ class OidcSettings(Section, frozen=True):
         is_url = re.fullmatch(r"(https?://[^\s?#]+)?", self.issuer)
         if not is_url or "/.well-known/" in self.issuer:
             raise ValueError("write oidc.issuer as https://id.example.org, with no /.well-known")
+
+    def serves_oauth(self) -> bool:
+        return bool(self.issuer) and self.oauth_api
 
     def bare_issuer(self) -> str:
         """Subjects are stored under it, so another provider's can never match."""
