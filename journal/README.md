@@ -23,6 +23,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [placing-by-lateness](placing-by-lateness.md) | The quotas that it replaced |
 | [starved-machines](starved-machines.md) | Taking all work off a machine that is short of processor time |
 | [draining](draining.md) | Handing shards straight to their heirs, and what else made a gentle stop slow |
+| [rolling-upgrades](rolling-upgrades.md) | One level for the whole cluster, and the races around raising it |
 | [where-a-reply-waits](where-a-reply-waits.md) | Tracing the tail on twelve machines: fixed costs, the slowest machine, and what was tried |
 | [holds-by-load](holds-by-load.md) | One measure of load for every batch, priorities, and where twelve machines' cores go |
 | [toward-five-thousand](toward-five-thousand.md) | Runs on twelve machines before and after the speed work of 0.6.0 |

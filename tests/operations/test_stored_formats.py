@@ -8,7 +8,7 @@ from contextlib import closing
 import pytest
 
 from cairn.cluster.commit import records
-from cairn.cluster.deployment import home
+from cairn.cluster.levels import FIRST_LEVEL, NEWEST_LEVEL
 from cairn.storage import checked_sqlite
 from cairn.storage.log import Change
 from cairn.storage.logs.embedded import EmbeddedLog
@@ -42,7 +42,7 @@ def test_a_directory_from_an_earlier_release_opens_whole(archive, unpack, tmp_pa
             assert [event["event_id"] for event in news["timeline"]["events"]] == [event_id]
         assert "Traceback" not in cairn.log.read_text()
         stamp = json.loads((directory / "data/cluster.json").read_text())["format"]
-        assert stamp == home.FORMAT_VERSION
+        assert stamp == FIRST_LEVEL
 
 
 def in_the_log(data, statement, *values):
@@ -85,7 +85,7 @@ def test_a_newer_format_stops_the_server_with_a_clear_word(advance, unpack, tmp_
     local = "--set", "http.tls_host=127.0.0.1"
     result = cairn.run("up", *ports, *few, *local, check=False, timeout_seconds=60)
     assert result.returncode == 1
-    known = {newer_directory: home.FORMAT_VERSION, newer_log_file: 2, newer_shards: 4}[advance]
+    known = 2 if advance is newer_log_file else NEWEST_LEVEL
     assert f"has format 99, and this release reads {known}. Run the release that" in result.stderr
     assert "Traceback" not in result.stderr
     assert stored(cairn.data) == before

@@ -19,17 +19,25 @@ CURRENT = FOLDER / "current.txt"
 VALUES = {
     "auth graph node": "rooms.store.auth_graph:Node",
     "backup increment": "backup.store:Increment",
+    "backup label": "backup.store:_Label",
     "backup report": "backup.report:Report",
     "backup point": "backup.store:Point",
+    "charter": "cluster.deployment.home:Charter",
     "checkpoint": "rooms.store.checkpoints:Checkpoint",
     "ledger entry": "storage.ledger:Entry",
+    "log absences": "cluster.deployment.reports:Absences",
     "log ensemble": "cluster.commit.ensembles:Ensemble",
+    "log generation": "node.etcd.copy_files:Generation",
     "log head": "cluster.directory:Head",
     "log import": "importing.progress:ImportProgress",
     "log key rotation": "federation.own_keys:Rotation",
     "log manifest": "cluster.directory:Manifest",
     "log move arrival": "move.state:Arrival",
     "log move departure": "move.state:Departure",
+    "log move invitation": "move.pairing:Invitation",
+    "log move partner": "move.partner:Known",
+    "log move terms": "move.pairing:Terms",
+    "log removal": "node.etcd.warden:Removal",
     "log roster": "cluster.roster:Roster",
     "log tenure": "cluster.directory:Tenure",
     "redaction claim": "rooms.write.redactions:Claim",
@@ -47,6 +55,19 @@ VALUES = {
 }
 """Stored structs that are not the rows of a `Records` table, and where each is defined."""
 
+VERSIONS = {
+    "backup": "backup.store:FORMAT_VERSION",
+    "embedded log": "storage.logs.embedded:FORMAT_VERSION",
+    "event pack": "rooms.packs.form:FORMAT_VERSION",
+    "fragment": "storage.vault.fragment_format:FORMAT_VERSION",
+    "ledger": "storage.ledger:FORMAT_VERSION",
+    "record": "cluster.commit.records:FORMAT_VERSION",
+    "room head": "rooms.store.head:FORMAT",
+    "sealed block": "cluster.sealed.blocks:FORMAT_VERSION",
+    "sealed index": "cluster.sealed.index:FORMAT_VERSION",
+    "wire": "net.rpc.connection:WIRE_VERSION",
+}
+
 
 def entries():
     """Each entry's shape, by its kind and name."""
@@ -62,6 +83,7 @@ def entries():
     for kind, declared in (("hint", HINTS), ("topic", TOPICS)):
         for name, each in declared.items():
             found[f"{kind} {name}"] = shape_of(each.decode.__self__.type)
+    found |= {f"version {name}": str(resolve_name(f"cairn.{at}")) for name, at in VERSIONS.items()}
     found |= {f"budget-class {name}": "none" for name in CLASSES}
     found |= {f"errand {name}": "raw" for name in TASKS}
     return found | {f"migration {number:03}": "none" for number in MIGRATIONS}

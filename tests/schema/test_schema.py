@@ -6,12 +6,13 @@ import sys
 
 import pytest
 
+from cairn.cluster.levels import NEWEST_LEVEL, OLDEST_LEVEL
 from tests.schema.entries import CURRENT, FOLDER, parse
 from tests.schema.shapes import can_read
 
-RELEASED = {
-    "format-5.txt": "43df031ddba57acd014923a0544ee5468b844c4a3f0f6a0e0e39eadbedf61030",
-}
+RELEASED = dict(
+    line.split()[::-1] for line in (FOLDER / "released.sha256").read_text().splitlines()
+)
 
 EXCUSED = {}
 """Released entries that are gone or changed, each with what now handles the data that was stored.
@@ -19,7 +20,10 @@ EXCUSED = {}
 A table is never removed: its declaration moves to the migration that empties it.
 """
 
-NEVER_STORED = ("call ", "hint ", "topic ")
+WAITS_FOR_LEVEL = {}
+"""Entries that have changed since an earlier level, each with what keeps to the old form there."""
+
+NEVER_STORED = ("call ", "hint ", "topic ", "version wire")
 FEATURE_PACKAGES = "accounts api cluster federation migrations monitoring move rooms services"
 
 
@@ -48,6 +52,17 @@ def test_all_that_a_release_stored_can_still_be_read(name):
         if key not in current or not can_read(current[key], shape)
     ]
     assert not broken, "\n".join(["Undo these, or migrate and list them in EXCUSED", *broken])
+
+
+def test_every_frozen_level_at_which_this_release_runs_is_kept_exactly():
+    current = parse(CURRENT.read_text())
+    for level in range(OLDEST_LEVEL, NEWEST_LEVEL):
+        frozen = parse((FOLDER / f"released/format-{level}.txt").read_text())
+        changed = {key for key, _ in frozen.items() - current.items()}
+        assert changed <= WAITS_FOR_LEVEL.keys(), f"A release of level {level} needs these"
+    if (name := f"format-{NEWEST_LEVEL}.txt") in RELEASED:
+        frozen = parse((FOLDER / "released" / name).read_text())
+        assert current == frozen, "This level is frozen. Raise NEWEST_LEVEL"
 
 
 def test_the_list_of_features_reaches_every_module():

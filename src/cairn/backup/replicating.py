@@ -47,6 +47,7 @@ class Replicator:
         self._keep = keep
         self._tell = tell
         self._series = secrets.token_hex(8)
+        self._level: int | None = None
         self._copies: dict[int, GrowingCopy] = {}
         self._offered: dict[int, Manifest] = {}
         self._snapshots: dict[int, Manifest] = {}
@@ -78,6 +79,7 @@ class Replicator:
                 self._copier.hold(point.blobs())
                 self._copies = {i: GrowingCopy(i, copy) for i, copy in enumerate(point.shards)}
                 self._series = point.series or self._series
+                self._level = point.data_format
 
     async def stop(self) -> None:
         if self._upkeep:
@@ -90,6 +92,9 @@ class Replicator:
         if self._upkeep and self._upkeep.done():
             upkeep, self._upkeep = self._upkeep, None
             upkeep.result()
+        if self._level != instant.view.level:
+            # The last instant of the old level stays, as the way back to the old release.
+            self._level, self._series, self._point = instant.view.level, secrets.token_hex(8), None
         failure = None
         try:
             await self._reach(instant)
@@ -202,7 +207,13 @@ class Replicator:
         shards = [self._copies[index].stored() for index in sorted(self._copies)]
         epoch = max(shard.head.epoch for shard in shards)
         point = describe_server(
-            self._origin.access, self._copier.branch, instant.taken_ms, shards, epoch, rotations
+            self._origin.access,
+            self._copier.branch,
+            instant.taken_ms,
+            shards,
+            epoch,
+            rotations,
+            instant.view.level,
         )
         self._point = point = replace(point, series=self._series)
         await asyncio.to_thread(self._store.add, point)

@@ -8,6 +8,7 @@ from humanfriendly import format_timespan
 
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.directory import BACKUP_KEY, View, decode, encode
+from cairn.cluster.levels import FIRST_LEVEL, NEWEST_LEVEL
 from cairn.cluster.ownership.viewing import FRONT_TIMEOUT_S
 from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.errors import Unavailable
@@ -25,6 +26,7 @@ class Report(msgspec.Struct, frozen=True):
     """The last instant that it has saved."""
     number: int = 0
     """It rises while instants are being saved, so that fronts need compare no clocks."""
+    newest_level: int = FIRST_LEVEL
 
 
 class BackupStatus(msgspec.Struct, frozen=True):
@@ -65,7 +67,7 @@ class Reporter:
         self.has_first_copy = False
 
     async def enrol(self) -> None:
-        first = encode(Report(self._place, now_ms()))
+        first = encode(Report(self._place, now_ms(), newest_level=NEWEST_LEVEL))
         await self._log.commit([Change([(BACKUP_KEY, None)], [(BACKUP_KEY, first)])])
         self.has_first_copy = (await self._read())[1].saved_ms is not None
 
@@ -78,7 +80,8 @@ class Reporter:
         is_unbroken = monotonic_s() < self._reported_at + SILENCE_S - FRONT_TIMEOUT_S
         is_heard = is_unbroken and monotonic_s() > self._steady_since + FRONT_TIMEOUT_S
         shown_ms = saved_ms if is_heard else last.saved_ms
-        row = BACKUP_KEY, encode(Report(self._place, last.began_ms, shown_ms, last.number + 1))
+        report = Report(self._place, last.began_ms, shown_ms, last.number + 1, NEWEST_LEVEL)
+        row = BACKUP_KEY, encode(report)
         if not (await self._log.commit([Change([(BACKUP_KEY, stored)], [row])]))[0]:
             raise Unavailable("The report was changed meanwhile")
         self._reported_at = monotonic_s()

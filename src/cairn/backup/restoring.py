@@ -17,8 +17,9 @@ from cairn.cluster import directory
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.commit.replica import extend_digest
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.home import FORMAT_VERSION, SetupError
+from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.directory import Head, Tenure
+from cairn.cluster.levels import NEWEST_LEVEL
 from cairn.cluster.restores import Restore, restore_writes
 from cairn.federation.own_keys import after_restore, parse_rotations
 from cairn.move import custody, pairing
@@ -35,8 +36,8 @@ DATED_TOKENS_FORMAT = 5
 
 async def check_backup(point: Point, files: BlobFiles, scratch: Path | None, tell: Tell) -> None:
     """Raises `Damaged` unless every shard opens and every blob matches its checksum."""
-    if point.data_format > FORMAT_VERSION:
-        raise UnknownFormat(f"The backup {point.name}", point.data_format, FORMAT_VERSION)
+    if point.data_format > NEWEST_LEVEL:
+        raise UnknownFormat(f"The backup {point.name}", point.data_format, NEWEST_LEVEL)
     tell("Checking the files")
     try:
         await for_each(point.blobs(), files.audit)
@@ -87,10 +88,11 @@ async def restore_backup(
         closes_registration=True,
     )
     await patiently(lambda: read_standing(access.log))  # The nodes may be starting.
+    await patiently(access.catch_up)
     await refuse_small_disks(access, point)
     size = pairing.Size(point.archived_bytes(), point.catalogued_bytes())
     try:
-        terms = _terms(point, restore)
+        terms = _terms(point, restore, max(point.data_format, access.level))
         await patiently(lambda: pairing.accept(access, terms, size, budget_bytes))
     except Refused as refusal:
         raise SetupError(str(refusal)) from refusal
@@ -112,11 +114,11 @@ def _source_of(point: Point) -> str:
     return f"{point.cluster_id} at {point.name}"
 
 
-def _terms(point: Point, restore: Restore) -> pairing.Terms:
+def _terms(point: Point, restore: Restore, level: int) -> pairing.Terms:
     """The server may have gone on to any epoch after the backup, but not as fast as the clock."""
     block = max(restore.restored_ms // 1000, point.last_epoch // pairing.EPOCHS_PER_CLUSTER + 1)
     return pairing.Terms(
-        format=directory.FORMAT_VERSION,
+        format=level,
         cluster_id=_source_of(point),
         server_name=point.server_name,
         shard_count=len(point.shards),

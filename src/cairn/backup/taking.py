@@ -22,6 +22,7 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.directory import Head, Manifest, Tenure, ensemble_key
+from cairn.cluster.levels import parse_level
 from cairn.cluster.shard.blobs import catalogue_of
 from cairn.move import pairing, source
 from cairn.move.cutover import Phase
@@ -98,10 +99,12 @@ def describe_server(
     shards: list[ShardCopy],
     last_epoch: int,
     rotations: bytes | None,
+    level: int,
 ) -> Point:
+    """`level` must have been read no earlier than the shards' heads."""
     settings_file = access.home.settings_file
     return Point(
-        data_format=access.charter.format,
+        data_format=level,
         taken_ms=taken_ms,
         cluster_id=branch,
         server_name=access.charter.server_name,
@@ -178,7 +181,8 @@ class _Backup:
         kinds = directory.head_key, directory.manifest_key, directory.tenure_key, ensemble_key
         keys = [key_of(index) for key_of in kinds for index in self._indexes]
         taken_ms = clock.now_ms()
-        rotations, *stored = await read_keys(access.log, directory.ROTATIONS_KEY, *keys)
+        keys = [directory.LEVEL_KEY, directory.ROTATIONS_KEY, *keys]
+        stamp, rotations, *stored = await read_keys(access.log, *keys)
         heads, manifests, tenures, ensembles = (stored[n * count :][:count] for n in range(4))
         # After the heads, so that they are from before any handover.
         if (await read_standing(access.log)).phase is Phase.HANDED_OVER:
@@ -193,7 +197,9 @@ class _Backup:
         )
         epoch = max((directory.decode(t, type=Tenure).epoch for t in tenures if t), default=0)
         shards = [copy for copy, _ in captured]
-        point = describe_server(access, self._copier.branch, taken_ms, shards, epoch, rotations)
+        point = describe_server(
+            access, self._copier.branch, taken_ms, shards, epoch, rotations, parse_level(stamp)
+        )
         return point, [tail for _, tail in captured]
 
     async def _capture_shard(

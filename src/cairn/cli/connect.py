@@ -13,6 +13,7 @@ import uvloop
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.release_check import require_fitting_release
 from cairn.move.state import read_standing
 from cairn.node.directories import NodeDirectory
 from cairn.node.ports import is_loopback
@@ -34,6 +35,8 @@ def with_access(directory: Path, work: Callable[[Access], Awaitable[T]]) -> T:
     async def run() -> T:
         access = Access(Home.around(directory))
         try:
+            if not _has_running_node(access):
+                await require_fitting_release(access)
             await _follow_own_removal(access)
             result = await work(access)
             await _follow_own_removal(access)
@@ -42,6 +45,12 @@ def with_access(directory: Path, work: Callable[[Access], Awaitable[T]]) -> T:
             await access.close()
 
     return uvloop.run(run())
+
+
+def _has_running_node(access: Access) -> bool:
+    """One would keep the level in this machine's directory fresh."""
+    nodes = access.charter.roster.nodes
+    return any(NodeDirectory(access.home, node.name).run.holder() for node in nodes)
 
 
 async def _follow_own_removal(access: Access) -> None:

@@ -5,20 +5,18 @@ from collections.abc import Iterable
 
 import msgspec
 
+from cairn.cluster.levels import FIRST_LEVEL, parse_level
 from cairn.runtime.retrying import persist
 from cairn.storage.engine import Row, prefix_end
-from cairn.storage.errors import UnknownFormat
 from cairn.storage.log import Change, Log, Span, read_key
 
-FORMAT_VERSION = 4
-"""Of every value named here, and of the calls between workers.
-
-Workers reach the log directly, so only this stops an older one from taking shards.
-"""
 MAX_SHARDS = 250
 RETRY_S = 0.05
 
-FORMAT_KEY = b"c/format"
+LEVEL_KEY = b"c/format"
+"""Workers reach the log directly, so only this stops one that is too old from taking shards."""
+JOINED_KEY = b"n/joined"
+"""Changes whenever a worker joins, so that the level cannot rise just after an old one has."""
 PLAN_KEY = b"c/plan"
 BUDGET_KEY = b"c/budget"
 DIVIDED_KEY = b"c/divided"
@@ -115,6 +113,7 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     is_supervisor_silent: bool = False
     """Its node's ledger then answers nobody."""
     zone: str = ""
+    newest_level: int = FIRST_LEVEL
 
 
 class Seat(msgspec.Struct, array_like=True, frozen=True):
@@ -188,6 +187,7 @@ class View(msgspec.Struct, frozen=True):
     backup: bytes | None = None
     drained: dict[str, str] = {}
     """By node, a mark that is new for each drain."""
+    level: int = FIRST_LEVEL
 
     @property
     def pressure(self) -> Pressure:
@@ -251,16 +251,12 @@ class View(msgspec.Struct, frozen=True):
         }
 
 
-def check_format(stamp: bytes | None) -> None:
-    if stamp is not None and int(stamp) > FORMAT_VERSION:
-        raise UnknownFormat("The server's data", int(stamp), FORMAT_VERSION)
-
-
 def parse_view(rows: list[Row]) -> View:
     values = dict(rows)
-    check_format(values.get(FORMAT_KEY))
+    level = parse_level(values.get(LEVEL_KEY))
     workers = [decode(v, type=WorkerInfo) for k, v in rows if k.startswith(WORKER_PREFIX)]
     return View(
+        level=level,
         workers={worker.name: worker for worker in workers},
         plan=decode(values[PLAN_KEY], type=list[Seat]) if PLAN_KEY in values else [],
         budget_bytes=int(values.get(BUDGET_KEY, 0)),

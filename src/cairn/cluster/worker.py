@@ -19,6 +19,7 @@ from cairn.cluster.commit.ledger_links import REVIEW_INTERVAL_S
 from cairn.cluster.commit.ledger_writer import LedgerWriter
 from cairn.cluster.commit.proxy import ProxyRoute
 from cairn.cluster.directory import WorkerInfo
+from cairn.cluster.levels import NEWEST_LEVEL
 from cairn.cluster.ownership.agreed_time import AgreedTime
 from cairn.cluster.ownership.controller import ShardController, read_recent
 from cairn.cluster.ownership.handover import Handovers
@@ -222,6 +223,10 @@ class Worker:
     def storage_nodes(self) -> int:
         return max(1, len(self._ledger_addresses()))
 
+    @property
+    def level(self) -> int:
+        return self.cluster.view.level
+
     def agreed_ms(self) -> int:
         return self._time.now_ms()
 
@@ -301,6 +306,7 @@ class Worker:
             local_address=self.identity.local_address,
             incarnation=incarnation,
             beat=beat,
+            newest_level=NEWEST_LEVEL,
             timeout_s=float(self.settings.of(FailoverSettings).timeout),
             is_draining=self._is_draining or self._gives_way or is_spared,
             warm=[controller.index for controller in self.controllers if controller.is_warm],

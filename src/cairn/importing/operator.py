@@ -12,7 +12,6 @@ from functools import partial
 
 from msgspec import Struct
 
-from cairn.cluster import directory
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
 from cairn.importing.copying import copy_everything, note_damage, open_shards
@@ -259,8 +258,9 @@ class ImportOperator:
 
     async def _pair(self, progress: ImportProgress) -> None:
         access = self.access
+        await patiently(access.catch_up)
         terms = pairing.Terms(
-            format=directory.FORMAT_VERSION,
+            format=access.level,
             cluster_id=f"Synapse {progress.attempt}",
             server_name=self._config.server_name,
             shard_count=access.charter.shard_count,

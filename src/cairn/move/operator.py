@@ -16,6 +16,7 @@ from cairn.cluster.deployment.certificates import replacement_mark
 from cairn.cluster.deployment.profiles import node_profile
 from cairn.cluster.deployment.reports import ask_every_node
 from cairn.cluster.directory import Tenure
+from cairn.cluster.levels import parse_level
 from cairn.move import custody, cutover, pairing, source, space, target
 from cairn.move.channel import Peer
 from cairn.move.comparison import Comparison, compare
@@ -88,7 +89,9 @@ class Operator:
         rows = [(pairing.INVITATION_KEY, directory.encode(invitation))]
         if mark := replacement_mark(self.access.home):
             rows.append((pairing.MARK_KEY, mark))
-        await self._request(lambda now: cutover.start(now, invitation.cluster_id), rows)
+        await self._request(
+            lambda now: cutover.start(now, invitation.cluster_id), rows, terms.format
+        )
 
     async def abort(self) -> None:
         await self._request(cutover.abort)
@@ -284,25 +287,35 @@ class Operator:
         return standing.departure
 
     async def _request(
-        self, decide: Callable[[Departure | None], list[Swap[Departure]]], also: Sequence[Row] = ()
+        self,
+        decide: Callable[[Departure | None], list[Swap[Departure]]],
+        also: Sequence[Row] = (),
+        level: int | None = None,
     ) -> Departure | None:
         """Try until the request has taken effect, and return the state that it led to."""
         deadline_s = clock.monotonic_s() + PATIENCE_S
         while swaps := decide(departure := await self._departure()):
             with contextlib.suppress(Unavailable):
-                if await carry_out(self._log, swaps[0], also):
+                guards = [await self._level_guard(level)] if level else []
+                if await carry_out(self._log, swaps[0], also, guards):
                     return swaps[0].new
             if clock.monotonic_s() > deadline_s:
                 raise Refused("The old cluster's log takes no writes. See cairn move status.")
             await asyncio.sleep(POLL_S)
         return departure
 
+    async def _level_guard(self, level: int) -> tuple[bytes, bytes | None]:
+        stamp = await read_key(self._log, directory.LEVEL_KEY)
+        if parse_level(stamp) > level:
+            raise Refused("An upgrade was finalized meanwhile. Move to a fresh standby.")
+        return directory.LEVEL_KEY, stamp
+
     async def _terms(self, bytes_per_s: int) -> pairing.Terms:
         charter = self.access.charter
         (tenures,) = await _persist(lambda: self._log.read([TENURES]))
         epoch = max((directory.decode(v, type=Tenure).epoch for _, v in tenures), default=0)
         return pairing.Terms(
-            format=directory.FORMAT_VERSION,
+            format=self.access.level,
             cluster_id=charter.cluster_id,
             server_name=charter.server_name,
             shard_count=charter.shard_count,

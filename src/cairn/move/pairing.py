@@ -18,6 +18,7 @@ from cairn.cluster.deployment.allowances import (
 from cairn.cluster.deployment.certificates import replacement_mark
 from cairn.cluster.deployment.home import Charter, Home, SetupError
 from cairn.cluster.directory import Tenure
+from cairn.cluster.levels import parse_level
 from cairn.move.cutover import Arrival, Handover, Refused, Swap
 from cairn.move.partner import OLD_CLUSTER, Known, Partner, read_known
 from cairn.move.state import carry_out, read_standing
@@ -65,6 +66,7 @@ class Size(msgspec.Struct, frozen=True):
 
 class Terms(msgspec.Struct, frozen=True):
     format: int
+    """The level of both clusters."""
     cluster_id: str
     server_name: str
     shard_count: int
@@ -211,8 +213,12 @@ async def accept(
     A cluster that refuses keeps the budget that it had.
     """
     log, charter = access.log, access.charter
-    if terms.format != directory.FORMAT_VERSION:
-        raise Refused("The clusters run releases with different formats. Upgrade the older one.")
+    stamp = await read_key(log, directory.LEVEL_KEY)
+    if terms.format != (level := max(parse_level(stamp), charter.format)):
+        raise Refused(
+            f"The data is at level {terms.format}, and the new cluster at level {level}. "
+            "Upgrade the cluster with the lower level, and run cairn upgrade finalize there."
+        )
     heads, ensembles = await log.read([directory.HEAD_SPAN, directory.ENSEMBLE_SPAN])
     standing, earlier = await read_standing(log), await stored_terms(log)
     if not earlier and (heads or ensembles):
@@ -235,7 +241,7 @@ async def accept(
     rows += [(directory.tenure_key(index), free) for index in range(terms.shard_count)]
     rows += [(TERMS_KEY, directory.encode(terms)), (COMPARES_KEY, b"1")]
     arrival = Arrival(charter.cluster_id, is_import=is_import or msgspec.UNSET)
-    if not await carry_out(log, Swap(None, arrival), rows):
+    if not await carry_out(log, Swap(None, arrival), rows, [(directory.LEVEL_KEY, stamp)]):
         await accept(access, terms, size, new_budget, is_import)
 
 

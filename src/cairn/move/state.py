@@ -78,7 +78,12 @@ async def read_sighting(log: Log, shard_count: int) -> Sighting:
     )
 
 
-async def carry_out(log: Log, swap: Swap[State], also: Sequence[Row] = ()) -> bool:
+async def carry_out(
+    log: Log,
+    swap: Swap[State],
+    also: Sequence[Row] = (),
+    guards: Sequence[tuple[bytes, bytes | None]] = (),
+) -> bool:
     """After `Unavailable` the swap may still land, which the cutover allows for."""
     is_departure = isinstance(swap.new, Departure)
     key, seal = (DEPARTURE_KEY, LEAVING) if is_departure else (ARRIVAL_KEY, ARRIVING)
@@ -86,6 +91,7 @@ async def carry_out(log: Log, swap: Swap[State], also: Sequence[Row] = ()) -> bo
     expect = [
         (key, None if swap.old is None else msgspec.msgpack.encode(swap.old)),
         (SEAL_KEY, seal if was_sealed else None),
+        *guards,
     ]
     if swap.new.is_sealed and not was_sealed:
         # Ledgers know nothing of seals, and no shard can turn to them under one.

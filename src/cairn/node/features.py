@@ -74,6 +74,7 @@ FEATURES = {
     "budget and compaction": (
         "api.admin.budget",
         "api.checkpoints",
+        "cluster.deployment.release_check",
         "cluster.shard.lifetimes",
         "node.eviction",
     ),

@@ -14,6 +14,7 @@ from cairn.cluster.deployment.home import Charter, Home, SetupError, write_whole
 from cairn.cluster.deployment.key_file import digest_key
 from cairn.cluster.deployment.roster_edits import check_roster
 from cairn.cluster.deployment.zones import require_survivable, with_zones
+from cairn.cluster.levels import NEWEST_LEVEL
 from cairn.cluster.quantities import parse_size
 from cairn.cluster.roster import NodeEntry, Roster
 from cairn.node.etcd.binary import find_etcd
@@ -102,6 +103,7 @@ def _charter(home: Home, founding: Founding) -> Charter:
         budget_bytes = shutil.disk_usage(existing).free // 2 * (1 if founding.is_local else count)
     check_budget(budget_bytes, count, count > 1)
     return Charter(
+        format=NEWEST_LEVEL,
         cluster_id=secrets.token_hex(8),
         server_name=founding.server_name,
         engine=founding.engine,

@@ -8,8 +8,13 @@ from pathlib import Path
 
 import uvloop
 
+from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.certificates import check_authority
 from cairn.cluster.deployment.home import Home, SetupError, explaining_a_full_disk
+from cairn.cluster.deployment.release_check import (
+    require_fitting_release,
+    require_no_node_before_levels,
+)
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory
 from cairn.node.launcher import Loan, borrow
@@ -35,6 +40,7 @@ def _run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> N
     directory.run.claim()
     cluster_id = home.read_charter().cluster_id
     check_authority(home, cluster_id)
+    uvloop.run(_check_release(home))
     directory.check_belonging(cluster_id)
     home.stamp()
 
@@ -53,6 +59,15 @@ def _run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> N
     if uvloop.run(supervise()):
         os.chdir(_FIRST_DIRECTORY)
         os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+
+
+async def _check_release(home: Home) -> None:
+    access = Access(home)
+    try:
+        await require_no_node_before_levels(access)
+        await require_fitting_release(access)
+    finally:
+        await access.close()
 
 
 def _run_for_launcher(home: Home, name: str) -> None:

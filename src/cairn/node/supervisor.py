@@ -8,23 +8,24 @@ import secrets
 import shutil
 import signal
 from functools import partial
+from importlib.metadata import version
 
 from cairn.cluster.deployment.access import Access, roster_version
 from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.deployment.fragments import serve_fragments
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.profiles import Configuration, node_profile
+from cairn.cluster.deployment.release_check import directory_level
 from cairn.cluster.deployment.reports import NodeReport, node_report
 from cairn.cluster.deployment.strangers import is_shut_out_by
 from cairn.cluster.directory import (
     BUDGET_KEY,
     DIVIDED_KEY,
-    FORMAT_KEY,
-    FORMAT_VERSION,
-    check_format,
+    LEVEL_KEY,
     decode,
     encode,
 )
+from cairn.cluster.levels import NEWEST_LEVEL, encode_level, parse_level
 from cairn.cluster.ownership.links import ROUND_S, LinkWatch, compare_reach, echo, is_link_slow
 from cairn.cluster.roster import ROSTER_KEY, Roster
 from cairn.cluster.settings import Settings
@@ -72,6 +73,7 @@ class Supervisor:
         self._entry = self._access.entry()
         self._directory = directory
         self._loan = loan
+        self._release = version("cairn-homeserver")
         self._drain_timeout_s = settings.of(ProcessSettings).drain_timeout
         self._run = Run(secrets.token_hex(4))
         require_not_replaced(directory, self._entry)
@@ -112,7 +114,7 @@ class Supervisor:
         self._watch_for_stop()
         await require_no_twin(self._access, self._entry, self._run)
         self._server.provide(self._run, run_id_of)
-        self._server.provide(home := self._access.home, roster_version, holds_key)
+        self._server.provide(home := self._access.home, roster_version, holds_key, directory_level)
         self._server.provide(self, node_report)
         self._server.provide(self._access, seen_alive)
         self._server.provide(Board(), add_activity, read_activity)
@@ -185,6 +187,8 @@ class Supervisor:
             set_aside=kept_copies(self._directory),
             drain_state=self._drainer.progress.state,
             is_ledger_down=self._log_part.is_ledger_down,
+            release=self._release,
+            newest_level=NEWEST_LEVEL,
         )
 
     def _free_bytes(self) -> int:
@@ -278,12 +282,13 @@ class Supervisor:
             self._request_stop(False)
 
     async def _follow_log(self) -> None:
-        """Give a new log its roster and budget, and keep this machine's copy of them fresh."""
+        """Give a new log its roster, budget and level, and keep this machine's copy fresh."""
         access = self._access
         await access.refresh()
-        keys = (ROSTER_KEY, BUDGET_KEY, FORMAT_KEY)
+        keys = (ROSTER_KEY, BUDGET_KEY, LEVEL_KEY)
         spans, charter = [single(key) for key in keys], access.charter
-        known = [encode(charter.roster), b"%d" % charter.budget_bytes, b"%d" % FORMAT_VERSION]
+        own_stamp = encode_level(charter.format)
+        known = [encode(charter.roster), b"%d" % charter.budget_bytes, own_stamp]
         found = [value for rows in await access.log.glance(spans) for _, value in rows]
         self._has_heard_log = True
         if found == known:
@@ -292,12 +297,15 @@ class Supervisor:
                     await asyncio.to_thread(access.home.note_run)
             return
         rosters, budgets, stamps = await access.log.read(spans)
+        stamp = stamps[0][1] if stamps else None
         try:
-            check_format(stamps[0][1] if stamps else None)
+            level = parse_level(stamp)
         except UnknownFormat as error:
             self._refusal = error
             self._request_stop(False)
             return
+        if int(stamp or 0) < charter.format:
+            await access.log.commit([Change([(LEVEL_KEY, stamp)], [(LEVEL_KEY, own_stamp)])])
         if not (rosters and budgets):
             first = {
                 ROSTER_KEY: encode(access.charter.roster),
@@ -309,3 +317,6 @@ class Supervisor:
         roster, budget_bytes = decode(rosters[0][1], type=Roster), int(budgets[0][1])
         if (roster, budget_bytes) != (access.charter.roster, access.charter.budget_bytes):
             await access.remember(roster, budget_bytes)
+        if level > charter.format:
+            with contextlib.suppress(BlockingIOError):
+                await asyncio.to_thread(access.home.note_level, level)

@@ -193,6 +193,7 @@ def _node(home: Home, health: Health, node: NodeEntry) -> dict[str, Any]:
         "pid": report.pid if report else directory.run.holder(),
         "dir": report.directory if report else str(directory.path),
         "role": node.role,
+        "release": report.release if report else None,
         "zone": health.roster.zones.get(node.name),
         "drain": (report and report.drain_state) or None,
         "host": node.host,

@@ -11,12 +11,13 @@ from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.deployment.fragments import connect_vault
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.live_credentials import LiveCredentials
-from cairn.cluster.directory import WORKER_PREFIX, decode
+from cairn.cluster.directory import LEVEL_KEY, WORKER_PREFIX, decode
+from cairn.cluster.levels import FIRST_LEVEL, parse_level
 from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
 from cairn.net.rpc.peers import Dialer, remote
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
-from cairn.storage.log import Log, read_key
+from cairn.storage.log import Log, read_keys
 from cairn.storage.vault.striped import StripedVault
 
 ANSWER_TIMEOUT_S, UNHEARD_REST_S = 1.0, 0.1
@@ -36,6 +37,12 @@ class Access:
         self.dialer = Dialer(partial(self.credentials.context, is_server=False))
         self._supervisor_socket = supervisor_socket
         self._logged: Roster | None = None
+        self._logged_level = FIRST_LEVEL
+
+    @property
+    def level(self) -> int:
+        """The cluster's, as of the last `refresh` or `catch_up`."""
+        return max(self.charter.format, self._logged_level)
 
     async def refresh(self) -> None:
         """Take up the roster and budget that the supervisor last heard of."""
@@ -45,8 +52,10 @@ class Access:
         self.credentials.follow(self.charter.roster)
 
     async def catch_up(self) -> None:
-        """Take up the log's roster. Where no node runs, nothing keeps this machine's copy fresh."""
-        if stored := await read_key(self.log, ROSTER_KEY):
+        """Take up the log's roster and level. Only a running node keeps a machine's copy fresh."""
+        stored, stamp = await read_keys(self.log, ROSTER_KEY, LEVEL_KEY)
+        self._logged_level = max(self._logged_level, parse_level(stamp))
+        if stored:
             self._logged = decode(stored, type=Roster)
         await self.refresh()
 

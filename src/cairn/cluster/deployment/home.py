@@ -23,14 +23,13 @@ from zlib import crc32
 import msgspec
 
 from cairn.cluster.deployment.key_file import digest_key, digest_to_keep, key_line
+from cairn.cluster.levels import FIRST_LEVEL, NEWEST_LEVEL
 from cairn.cluster.roster import Roster
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
 
 logger = logging.getLogger(__name__)
 
-FORMAT_VERSION = 6
-"""Of the directory and all that is in it. Later formats only add to it, so 1 opens as it is."""
 OLDEST_FORMAT = 1
 FIRST_FORMAT_WITH_MARK = 5
 """Of having run."""
@@ -55,7 +54,8 @@ def explaining_a_full_disk(directory: Path) -> Iterator[None]:
 
 
 class Charter(msgspec.Struct, frozen=True, kw_only=True):
-    format: int = FORMAT_VERSION
+    format: int = FIRST_LEVEL
+    """Of the directory and all that is in it: the cluster's level, as last heard of."""
     cluster_id: str
     server_name: str
     engine: str
@@ -134,12 +134,12 @@ class Home:
     def _parse_charter(self, path: Path, text: bytes) -> Charter:
         try:
             stamp = msgspec.json.decode(text, type=_Stamp)
-            if not OLDEST_FORMAT <= stamp.format <= FORMAT_VERSION:
+            if not OLDEST_FORMAT <= stamp.format <= NEWEST_LEVEL:
                 # A later release may sum differently, so only a sum that fits shows damage.
-                fields, known = msgspec.json.decode(text), range(OLDEST_FORMAT, FORMAT_VERSION + 1)
+                fields, known = msgspec.json.decode(text), range(OLDEST_FORMAT, NEWEST_LEVEL + 1)
                 if any(stamp.checksum == _checksum({**fields, "format": each}) for each in known):
                     raise DamagedCharter(path, "its format has changed")
-                raise SetupError(UnknownFormat(self.path, stamp.format, FORMAT_VERSION))
+                raise SetupError(UnknownFormat(self.path, stamp.format, NEWEST_LEVEL))
             if stamp.checksum not in (None, _checksum(msgspec.json.decode(text))):
                 raise DamagedCharter(path, "it does not match its checksum")
             return msgspec.json.decode(text, type=Charter)
@@ -168,6 +168,11 @@ class Home:
     def note_run(self) -> None:
         with self.lock():
             self.write_charter(msgspec.structs.replace(self.read_charter(), has_run=True))
+
+    def note_level(self, level: int) -> None:
+        with self.lock():
+            if (charter := self.read_charter()).format < level:
+                self.write_charter(msgspec.structs.replace(charter, format=level))
 
     def note_key(self, content: bytes) -> None:
         if self.read_charter().key_digest != (digest := digest_key(content)):
@@ -224,7 +229,8 @@ class Home:
     def _stamped(self, charter: Charter) -> Charter:
         # An earlier release left no mark, and empty nodes may be mounts that are missing.
         has_run = charter.has_run or charter.format < FIRST_FORMAT_WITH_MARK
-        return msgspec.structs.replace(charter, format=FORMAT_VERSION, has_run=has_run)
+        level = max(charter.format, FIRST_LEVEL)
+        return msgspec.structs.replace(charter, format=level, has_run=has_run)
 
     def read_key(self) -> bytes:
         """The signing key's line. `FileNotFoundError` means a standby, or one that has moved."""

@@ -8,6 +8,7 @@ from humanfriendly import format_timespan
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.directory import decode
+from cairn.cluster.levels import FIRST_LEVEL
 from cairn.cluster.roster import NodeEntry
 from cairn.net.rpc.peers import Remote, remote
 from cairn.protocol.errors import MatrixError
@@ -71,6 +72,8 @@ class NodeReport(msgspec.Struct, frozen=True):
     drain_state: str = ""
     """Empty, or else `draining` or `drained`."""
     is_ledger_down: bool = False
+    release: str = ""
+    newest_level: int = FIRST_LEVEL
 
 
 class Reporter(Protocol):

@@ -20,6 +20,7 @@ from cairn.cluster import directory
 from cairn.cluster.client import Cluster
 from cairn.cluster.commit.proxy import ProxyRoute
 from cairn.cluster.directory import Seat, View, WorkerInfo
+from cairn.cluster.levels import encode_level, parse_level
 from cairn.cluster.ownership.failure_detector import FailureDetector
 from cairn.cluster.ownership.placement import handovers_in, replan, seniority
 from cairn.runtime.background import background_queue
@@ -89,7 +90,7 @@ class Heartbeat:
         view, stored = await self._look(found)
         if not self.is_member:
             if (holder := stored.get(self.guard()[0])) is None:
-                await self._join(describe)
+                await self._join(describe, stored.get(directory.LEVEL_KEY))
             elif holder == self.guard()[1] and self._has_applied:
                 self.is_member = True
         await self._forget_expelled(stored)
@@ -110,12 +111,15 @@ class Heartbeat:
         own = view.workers.get(self._name)
         return own is not None and own.incarnation == self.incarnation
 
-    async def _join(self, describe: Callable[[str, int], WorkerInfo]) -> None:
+    async def _join(self, describe: Callable[[str, int], WorkerInfo], stamp: bytes | None) -> None:
+        level = directory.LEVEL_KEY, encode_level(parse_level(stamp))
+        if stamp != level[1]:
+            await self._log.commit([Change([(directory.LEVEL_KEY, stamp)], [level])])
         # A fresh incarnation for each try, so that a delayed try cannot revive a removed one.
         self.incarnation, self._beats, self._has_applied = secrets.token_hex(8), 0, True
         self.is_unplanned = True
-        version = (directory.FORMAT_KEY, b"%d" % directory.FORMAT_VERSION)
-        await self._renew(describe, [(self.guard()[0], None)], [self.guard(), version])
+        joined = directory.JOINED_KEY, self.incarnation.encode()
+        await self._renew(describe, [(self.guard()[0], None), level], [self.guard(), joined])
 
     async def _renew(
         self,

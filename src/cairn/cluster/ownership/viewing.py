@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.directory import View
+from cairn.cluster.levels import known_level
 from cairn.net.rpc.peers import remote
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
@@ -88,7 +89,9 @@ class ViewFollower:
         cluster = self._cluster
         async with asyncio.timeout(ANSWER_TIMEOUT_S):
             report = self._name, cluster.demand(), cluster.is_shut_in()
-            cluster.adopt(await cluster.dialer.call(address, current_view, *report))
+            view = await cluster.dialer.call(address, current_view, *report)
+        known_level(view.level)
+        cluster.adopt(view)
         return address
 
     async def _find_home(self, addresses: list[str]) -> None:

@@ -5,11 +5,14 @@
 
 Steps run in order of number when a shard opens, while it serves calls. A step is an operation: it
 pauses, and a new owner runs it again from the top. It also runs on a new, empty shard. A step that
-fails is tried again later, and does not hold up the others.
+fails is tried again later, and does not hold up the others. A step of a later level waits until
+the upgrade to that level is finalized.
 """
 
+import asyncio
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
@@ -17,6 +20,8 @@ from math import inf
 
 from msgspec import Struct
 
+from cairn.cluster.levels import FIRST_LEVEL, NEWEST_LEVEL
+from cairn.cluster.shard.level import level_of, take_up_level
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import PASSING_FAULTS, Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -25,6 +30,7 @@ from cairn.runtime.backoff import Backoff
 logger = logging.getLogger(__name__)
 
 RETRY = Backoff(1.0, 600.0)
+LEVEL_POLL_S = 1.0
 
 
 class _Record(Struct, array_like=True):
@@ -59,14 +65,16 @@ class Progress:
 
 Step = Callable[[Shard, Progress], None]
 MIGRATIONS: dict[int, Step] = {}
+LEVELS: dict[int, int] = {}
 
 
-def migration(number: int) -> Callable[[Step], Step]:
+def migration(number: int, level: int = FIRST_LEVEL) -> Callable[[Step], Step]:
     """The number is stored, and is never reused."""
 
     def register(step: Step) -> Step:
         if MIGRATIONS.setdefault(number, step) is not step:
             raise ValueError(f"Two migrations have the number {number}")
+        LEVELS[number] = level
         return step
 
     return register
@@ -76,10 +84,10 @@ def finish_migration(shard: Shard, number: int) -> None:
     """Return once the step has ended, running it now if need be. Nearly free from then on.
 
     For an operation, a job or a later step that must not see unconverted rows. It may pause, so
-    call it first, before taking any lock.
+    call it first, before taking any lock. It does nothing until the shard has the step's level.
     """
     record = shard.local(_read_record)
-    if number in record.finished:
+    if number in record.finished or not _is_due(shard, number):
         return
     with shard.lock((RECORD, number)):
         if number not in record.finished:
@@ -90,13 +98,30 @@ def finish_migration(shard: Shard, number: int) -> None:
     shard.pause()
 
 
+def _is_due(shard: Shard, number: int) -> bool:
+    return LEVELS.get(number, FIRST_LEVEL) <= level_of(shard)
+
+
 def unfinished_migrations(shard: Shard) -> list[int]:
-    return sorted(MIGRATIONS.keys() - shard.local(_read_record).finished)
+    left = MIGRATIONS.keys() - shard.local(_read_record).finished
+    return sorted(number for number in left if _is_due(shard, number))
 
 
 @job(inf)
 def start_migrations(shard: Shard) -> None:
+    level = take_up_level(shard)
     shard.tasks.spawn(_migrate(shard))
+    if level < NEWEST_LEVEL:
+        shard.tasks.spawn(_follow_level(shard, level))
+
+
+async def _follow_level(shard: Shard, level: int) -> None:
+    while level < NEWEST_LEVEL:
+        await asyncio.sleep(LEVEL_POLL_S)
+        if shard.host.level > level:
+            with suppress(*PASSING_FAULTS):
+                level = await shard.run(partial(take_up_level, shard))
+                shard.tasks.spawn(_migrate(shard))
 
 
 async def _migrate(shard: Shard) -> None:
