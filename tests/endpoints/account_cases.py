@@ -3,6 +3,7 @@
 from tests.accounts.members import Key
 from tests.endpoints.cases import cases_under
 from tests.endpoints.world import BACKED_UP_KEY, PASSWORD, device_keys, each
+from tests.operations.watching import operator_token
 
 root, v1, v3, media = map(
     cases_under, ("/", "/_matrix/client/v1/", "/_matrix/client/v3/", "/_matrix/media/")
@@ -21,6 +22,11 @@ def proof(**more):
 
 async def newcomer(w):
     return {"by": await w.newcomer(PASSWORD)}
+
+
+async def operator(w):
+    (device := w.device()).access_token = operator_token(w.server)
+    return {"by": device}
 
 
 async def spare_device(w):
@@ -193,6 +199,10 @@ CASES = [
     media("PUT v3/upload/{server}/{id}", prepare=reserved_media, grows="bytes"),
     v1("GET media/download/{server}/{file}", grows="bytes"),
     v1("GET media/thumbnail/{server}/{picture}?width=96&height=96", None, new_picture, "pixels"),
+    v1("GET admin/suspend/{ada}", prepare=operator),
+    v1("PUT admin/suspend/{ada}", {"suspended": False}, operator),
+    v1("GET admin/lock/{ada}", prepare=operator),
+    v1("PUT admin/lock/{ada}", {"locked": False}, operator),
     v3("POST register", registration),
     v3("POST login", login("ada"), grows="rooms"),
     v3("POST refresh", prepare=refresh_token),

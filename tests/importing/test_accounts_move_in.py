@@ -8,6 +8,7 @@ from nacl.signing import SigningKey
 
 from cairn.protocol.canonical import encode_canonical
 from tests.move.moving_rig import tracebacks
+from tests.operations.watching import operator_token
 from tests.rigs.basics import b64, q, until
 from tests.rigs.members import PASSWORD, Member, section, sign_in
 from tests.rigs.moving_in import OldServer, both_ways
@@ -51,6 +52,9 @@ def test_sessions_and_passwords_work_and_sanctions_hold(world, way):
     newcomer = Member(synapse, "newcomer")
     newcomer.join(room)
     synapse.sql("UPDATE users SET locked = true WHERE name = %s", locked.id)
+    suspended, banned = Member(synapse, "suspended"), Member(synapse, "banned")
+    synapse.sql("UPDATE users SET suspended = true WHERE name = %s", suspended.id)
+    synapse.sql("UPDATE users SET shadow_banned = true WHERE name = %s", banned.id)
     # An account from before user IDs had to be in lower case, with a token of that time.
     elder = f"@Elder:{synapse.server_name}"
     macaroon = pymacaroons.Macaroon(synapse.server_name, "key", "a secret")
@@ -70,7 +74,13 @@ def test_sessions_and_passwords_work_and_sanctions_hold(world, way):
 
     assert whoami(cairn, again) == ada.id
     assert whoami(cairn, macaroon.serialize()) == elder
-    assert whoami(cairn, ada.login["access_token"]) == whoami(cairn, locked.token) == (401, True)
+    assert whoami(cairn, ada.login["access_token"]) == whoami(cairn, banned.token) == (401, True)
+    assert whoami(cairn, locked.token) == (401, True)
+    assert sign_in(cairn, "locked", PASSWORD)[1]["errcode"] == "M_USER_LOCKED"
+    assert suspended.ask("POST", "/createRoom", {})[1]["errcode"] == "M_USER_SUSPENDED"
+    unlock = f"/_synapse/admin/v2/users/{q(locked.id)}", {"locked": False}
+    ada.ok("PUT", *unlock, token=operator_token(cairn))
+    assert whoami(cairn, locked.token) == sign_in(cairn, "locked", PASSWORD)[1]["user_id"]
     for token in (gone.token, closed.token, guest["access_token"], again[:-1], "syt_", "MD"):
         assert whoami(cairn, token) == (401, False)
     refreshed = bob.ok("POST", "/refresh", {"refresh_token": bob.login["refresh_token"]})
@@ -78,7 +88,7 @@ def test_sessions_and_passwords_work_and_sanctions_hold(world, way):
 
     assert sign_in(cairn, "ada", long_password)[0] == 200
     assert sign_in(cairn, "eLDER", PASSWORD)[1]["user_id"] == elder
-    for name, password in (("ada", PASSWORD), ("locked", PASSWORD), ("closed", PASSWORD)):
+    for name, password in (("ada", PASSWORD), ("banned", PASSWORD), ("closed", PASSWORD)):
         assert sign_in(cairn, name, password)[0] == 403
     for name in ("elder", "closed"):
         assert call(cairn.port, "GET", f"/register/available?username={name}")[0] == 400

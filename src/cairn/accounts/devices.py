@@ -29,7 +29,7 @@ from cairn.accounts.sessions import (
     list_devices,
 )
 from cairn.accounts.to_device import empty_inbox
-from cairn.accounts.users import require_account
+from cairn.accounts.users import account_locked, require_account
 from cairn.cluster.restores import session_generation
 from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import command, job, operation
@@ -62,6 +62,8 @@ def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | Non
         account = require_account(shard, user_id)
         if account.is_deactivated or password_hash not in (None, account.password_hash):
             raise forbidden("Invalid username or password")
+        if account.is_locked_by_admin:
+            raise account_locked()
         if is_signing_key(shard, user_id, new.device_id):
             raise forbidden("That device ID is the name of a cross-signing key")
         devices = list_devices(shard, user_id)

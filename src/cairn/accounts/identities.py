@@ -10,7 +10,13 @@ import secrets
 
 import msgspec
 
-from cairn.accounts.users import ACCOUNTS, Account, refuse_if_deactivated, require_account
+from cairn.accounts.users import (
+    ACCOUNTS,
+    Account,
+    account_locked,
+    refuse_if_deactivated,
+    require_account,
+)
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
@@ -70,6 +76,8 @@ def require_usable(shard: Shard, user_id: str) -> Account:
     is_barred = account.is_locked or any(link.is_barred for link in list_links(shard, user_id))
     if is_barred and not account.password_hash:
         raise forbidden("This account cannot be used until an admin sets a password for it")
+    if account.is_locked_by_admin:
+        raise account_locked()
     return account
 
 

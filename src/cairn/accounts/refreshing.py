@@ -1,7 +1,7 @@
 """Replacing a device's access token, for clients that asked for one that expires."""
 
 from cairn.accounts.sessions import DEVICES, SESSIONS, Renewal, Sessions
-from cairn.accounts.users import require_account
+from cairn.accounts.users import account_locked, require_account
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
@@ -15,6 +15,8 @@ def refresh_session(
     for key, device in DEVICES.under(shard, user_id):
         old = device.renewal if device.is_signed_in(shard) else None
         if old and presented in (old.token_hash, old.earlier_hash):
+            if require_account(shard, user_id).is_locked_by_admin:
+                raise account_locked()
             device_id, ended = parts_of(key, str)[0], device.token_hash
             device.token_hash = token_hash
             # After a repeat, the client may still hold the token from before its first try.

@@ -87,7 +87,8 @@ def _member(shard: Shard, user_id: str, account: Account) -> Member:
         account.is_admin,
         account.is_deactivated,
         account.created_ms,
-        locked=account.is_locked,
+        locked=account.is_locked or account.is_locked_by_admin,
+        suspended=account.is_suspended,
         erased=account.is_erased,
         last_seen_ts=max((d.seen_ms for d in list_devices(shard, user_id).values()), default=None),
     )

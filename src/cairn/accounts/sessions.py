@@ -2,7 +2,7 @@
 
 import msgspec
 
-from cairn.accounts.users import ACCOUNTS
+from cairn.accounts.users import ACCOUNTS, Account, Sanctions
 from cairn.cluster.restores import Restore, last_restore, session_generation
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
@@ -71,6 +71,8 @@ class Sessions(msgspec.Struct, array_like=True):
     ended: list[bytes] = []
     restore: Restore | None = None
     """The last one, in a feed's first update."""
+    sanctions: Sanctions | None = None
+    """None if they have not changed."""
 
 
 DEVICES = Records(
@@ -98,10 +100,10 @@ def require_device(shard: Shard, user_id: str, device_id: str) -> None:
 
 
 def _all_sessions(shard: Shard, user_id: str) -> Sessions:
-    account = ACCOUNTS.get(shard, user_id)
+    account = ACCOUNTS.get(shard, user_id) or Account(0)
     devices = list_devices(shard, user_id).items()
     started = [each.started(device_id) for device_id, each in devices if each.is_signed_in(shard)]
-    return Sessions(account is not None and account.is_admin, started, [], last_restore(shard))
+    return Sessions(account.is_admin, started, [], last_restore(shard), account.sanctions)
 
 
 SESSIONS = Topic("sessions", Sessions, _all_sessions)

@@ -8,6 +8,11 @@ from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import MatrixError, not_found
 
 
+class Sanctions(msgspec.Struct, array_like=True, frozen=True):
+    is_suspended: bool = False
+    is_locked: bool = False
+
+
 class Account(msgspec.Struct, array_like=True):
     created_ms: int
     password_hash: str = ""
@@ -19,6 +24,12 @@ class Account(msgspec.Struct, array_like=True):
     is_locked: bool = False
     """It took a lost account's name. Nothing signs in until an admin sets a password."""
     is_erased: bool = False
+    is_suspended: bool = False
+    is_locked_by_admin: bool = False
+
+    @property
+    def sanctions(self) -> Sanctions:
+        return Sanctions(self.is_suspended, self.is_locked_by_admin)
 
 
 ACCOUNTS = Records(
@@ -47,3 +58,12 @@ def refuse_if_deactivated(shard: Shard, user_id: str) -> None:
     """For a write whose request was authenticated before the account closed."""
     if is_deactivated(shard, user_id):
         raise MatrixError(403, "M_USER_DEACTIVATED", "This account has been deactivated")
+
+
+def account_locked() -> MatrixError:
+    """A soft logout, so that the client keeps its token and its encryption keys."""
+    return MatrixError(401, "M_USER_LOCKED", "This account has been locked", {"soft_logout": True})
+
+
+def account_suspended() -> MatrixError:
+    return MatrixError(403, "M_USER_SUSPENDED", "You cannot do this while you are suspended")

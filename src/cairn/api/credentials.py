@@ -44,6 +44,11 @@ CREDENTIAL_ROUTES = SIGN_OUTS | {
     f"{_ADMIN}/v1/users/{{user_id}}/admin",
     f"{_ADMIN}/v2/users/{{user_id}}",
     f"{_ADMIN}/v2/users/{{user_id}}/delete_devices",
+    f"{_ADMIN}/v1/suspend/{{user_id}}",
+    "/_matrix/client/v1/admin/suspend/{user_id}",
+    "/_matrix/client/v1/admin/lock/{user_id}",
+    "/_matrix/client/unstable/uk.timedout.msc4323/admin/suspend/{user_id}",
+    "/_matrix/client/unstable/uk.timedout.msc4323/admin/lock/{user_id}",
     "/_cairn/admin/v1/users",
 }
 

@@ -87,6 +87,7 @@ FEATURES = {
         "api.admin.users",
         "api.client.reports",
     ),
+    "moderation": ("api.admin.sanctions",),
     "monitoring": (
         "api.admin.monitoring",
         "cluster.ownership.links",

@@ -8,6 +8,7 @@ from cairn.accounts import lifecycle
 from cairn.accounts.devices import remove_devices
 from cairn.accounts.memberships import rooms_of
 from cairn.accounts.roll import Member, Search, find_members, read_member
+from cairn.accounts.sanctions import set_locked
 from cairn.accounts.sessions import list_devices
 from cairn.accounts.users import read_account
 from cairn.api.admin.auth import for_admins
@@ -60,7 +61,7 @@ class Standing(msgspec.Struct):
     admin: bool
 
 
-async def _for_admins_of_user(request: Request) -> str | None:
+async def for_admins_of_user(request: Request) -> str | None:
     admin = await for_admins(request)
     _check_local(request.front, request.arguments["user_id"])
     return admin
@@ -90,21 +91,23 @@ async def get_users(request: Request) -> Reply:
     return {"users": members[start:end], "total": total, **following}
 
 
-@route("GET", V2 + "/users/{user_id}", _for_admins_of_user)
+@route("GET", V2 + "/users/{user_id}", for_admins_of_user)
 async def get_user(request: Request, user_id: str) -> Reply:
     return await _details(request.front, user_id)
 
 
-@route("PUT", V2 + "/users/{user_id}", _for_admins_of_user)
+@route("PUT", V2 + "/users/{user_id}", for_admins_of_user)
 async def put_user(request: Request, who: str | None, user_id: str) -> Reply:
     front, admin = request.front, who
     changes = await request.json(Changes)
     account = await front.cluster.call(read_account, user_id)
     is_new, is_locked = account is None, account is not None and account.is_locked
-    if changes.locked and not is_locked:
-        raise invalid_param("This server locks no account on request")
+    if changes.locked and admin == user_id:
+        raise invalid_param("You may not lock yourself out")
     if is_locked and changes.locked is False and changes.password is None:
         raise invalid_param("Only a new password unlocks this account")
+    if is_locked and changes.locked:
+        changes.locked = None  # Tools send back what they have read.
     _check_not_demoting_self(admin, user_id, changes.admin)
     links = await plan_links(front, user_id, changes.threepids, changes.external_ids)
     if is_new:
@@ -124,7 +127,7 @@ async def post_user(request: Request) -> Reply:
     return Response(await _details(request.front, new.user_id), 201)
 
 
-@route("POST", V1 + "/reset_password/{user_id}", _for_admins_of_user)
+@route("POST", V1 + "/reset_password/{user_id}", for_admins_of_user)
 async def post_reset_password(request: Request, user_id: str) -> Reply:
     reset = await request.json(Reset)
     changes = Changes(reset.new_password, reset.logout_devices, reset.keep_data)
@@ -132,19 +135,19 @@ async def post_reset_password(request: Request, user_id: str) -> Reply:
     return {}
 
 
-@route("POST", V1 + "/deactivate/{user_id}", _for_admins_of_user)
+@route("POST", V1 + "/deactivate/{user_id}", for_admins_of_user)
 async def post_deactivate(request: Request, user_id: str) -> Reply:
     body = await request.json(Deactivation, empty=b"{}")
     await request.front.cluster.call(lifecycle.deactivate, user_id, body.erase)
     return {"id_server_unbind_result": "success"}
 
 
-@route("GET", V1 + "/users/{user_id}/admin", _for_admins_of_user)
+@route("GET", V1 + "/users/{user_id}/admin", for_admins_of_user)
 async def get_admin(request: Request, user_id: str) -> Reply:
     return Standing((await request.front.cluster.call(read_member, user_id)).admin)
 
 
-@route("PUT", V1 + "/users/{user_id}/admin", _for_admins_of_user)
+@route("PUT", V1 + "/users/{user_id}/admin", for_admins_of_user)
 async def put_admin(request: Request, who: str | None, user_id: str) -> Reply:
     standing = await request.json(Standing)
     _check_not_demoting_self(who, user_id, standing.admin)
@@ -152,20 +155,20 @@ async def put_admin(request: Request, who: str | None, user_id: str) -> Reply:
     return {}
 
 
-@route("GET", V1 + "/users/{user_id}/joined_rooms", _for_admins_of_user)
+@route("GET", V1 + "/users/{user_id}/joined_rooms", for_admins_of_user)
 async def get_joined_rooms(request: Request, user_id: str) -> Reply:
     rooms = await request.front.cluster.call(rooms_of, user_id)
     return {"joined_rooms": rooms, "total": len(rooms)}
 
 
-@route("GET", V2 + "/users/{user_id}/devices", _for_admins_of_user)
+@route("GET", V2 + "/users/{user_id}/devices", for_admins_of_user)
 async def get_devices(request: Request, user_id: str) -> Reply:
     devices = await request.front.cluster.call(list_devices, user_id)
     shown = [device.shown(name) | {"user_id": user_id} for name, device in devices.items()]
     return {"devices": shown, "total": len(shown)}
 
 
-@route("POST", V2 + "/users/{user_id}/delete_devices", _for_admins_of_user)
+@route("POST", V2 + "/users/{user_id}/delete_devices", for_admins_of_user)
 async def post_delete_devices(request: Request, user_id: str) -> Reply:
     await request.front.cluster.call(remove_devices, user_id, (await request.json(Removal)).devices)
     return {}
@@ -202,6 +205,8 @@ async def _apply(front: Front, user_id: str, changes: Changes) -> None:
         new_hash = await hash_password(changes.password)
         sign_out, keep_data = changes.logout_devices, changes.keep_data
         await call(lifecycle.set_password, user_id, new_hash, sign_out, None, keep_data)
+    if changes.locked is not None:
+        await call(set_locked, user_id, changes.locked)
     if changes.admin is not None:
         await call(lifecycle.set_admin, user_id, changes.admin)
     if changes.displayname is not None:

@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from cairn.accounts.users import account_locked, account_suspended
 from cairn.api.http import Guard, Request
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.runtime.clock import wall_s
@@ -26,9 +27,17 @@ def access_token(request: Request) -> str | None:
 
 
 async def authenticate(
-    request: Request, rate: Rate | None = None, as_admin: bool = False, even_expired: bool = False
+    request: Request,
+    rate: Rate | None = None,
+    as_admin: bool = False,
+    even_expired: bool = False,
+    even_locked: bool = False,
+    reaches_others: bool = False,
 ) -> Requester:
-    """The signed-in user, or a 401. With a `rate`, the request counts against that limit."""
+    """The signed-in user, or a 401. With a `rate`, the request counts against that limit.
+
+    `reaches_others`: other people would see what it does, so a suspended member is refused.
+    """
     token = access_token(request)
     if not token:
         raise MatrixError(401, "M_MISSING_TOKEN", "Missing access token")
@@ -36,22 +45,32 @@ async def authenticate(
     session = authenticator.known(token) or await authenticator.look_up(token)
     if (now_s := wall_s()) > session.expires_s and not even_expired:
         raise expired_token()
+    if session.requester.is_locked and not even_locked:
+        raise account_locked()
+    if reaches_others and session.requester.is_suspended:
+        raise account_suspended()
     if now_s > session.seen_s + SEEN_INTERVAL_S:
         authenticator.note_seen(session, request.peer_address())
     request.sender = session.requester.user_id
     if as_admin and not session.requester.is_admin:
         raise not_an_admin()
-    request.recheck = partial(authenticator.confirm, session, as_admin)
+    request.recheck = partial(authenticator.confirm, session, as_admin, reaches_others)
     if rate is not None:
         limit_rate(request.front, rate, session.requester.user_id)
     return session.requester
 
 
 async def authenticate_writer(
-    request: Request, rate: Rate, events: int = 1, is_remedy: bool = False, is_state: bool = False
+    request: Request,
+    rate: Rate,
+    events: int = 1,
+    is_remedy: bool = False,
+    is_state: bool = False,
+    even_suspended: bool = False,
 ) -> Requester:
     """For a request that makes events. Its body, once read, counts against the user's allowance."""
-    requester, reserve = await authenticate(request, rate), request.on_body
+    requester = await authenticate(request, rate, reaches_others=not even_suspended)
+    reserve = request.on_body
 
     async def spend(size: int) -> None:
         allowances = request.front.service(Allowances)
@@ -63,25 +82,45 @@ async def authenticate_writer(
     return requester
 
 
-def for_members(rate: Rate | None = None, even_expired: bool = False) -> Guard[Requester]:
-    if rate is None and not even_expired:
-        return authenticate
-    return partial(authenticate, rate=rate, even_expired=even_expired)
-
-
-def for_writers(
-    rate: Rate, events: int = 1, is_remedy: bool = False, is_state: bool = False
+def for_members(
+    rate: Rate | None = None,
+    even_expired: bool = False,
+    even_locked: bool = False,
+    reaches_others: bool = False,
 ) -> Guard[Requester]:
+    if rate is None and not (even_expired or even_locked or reaches_others):
+        return authenticate
     return partial(
-        authenticate_writer, rate=rate, events=events, is_remedy=is_remedy, is_state=is_state
+        authenticate,
+        rate=rate,
+        even_expired=even_expired,
+        even_locked=even_locked,
+        reaches_others=reaches_others,
     )
 
 
-def for_owner(rate: Rate | None = None) -> Guard[Requester]:
+def for_writers(
+    rate: Rate,
+    events: int = 1,
+    is_remedy: bool = False,
+    is_state: bool = False,
+    even_suspended: bool = False,
+) -> Guard[Requester]:
+    return partial(
+        authenticate_writer,
+        rate=rate,
+        events=events,
+        is_remedy=is_remedy,
+        is_state=is_state,
+        even_suspended=even_suspended,
+    )
+
+
+def for_owner(rate: Rate | None = None, reaches_others: bool = False) -> Guard[Requester]:
     """For paths with a `user_id`, which only that user may call."""
 
     async def guard(request: Request) -> Requester:
-        requester = await authenticate(request, rate)
+        requester = await authenticate(request, rate, reaches_others=reaches_others)
         if requester.user_id != request.arguments["user_id"]:
             raise forbidden("You may do this only for your own account")
         return requester

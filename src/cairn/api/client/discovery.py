@@ -1,6 +1,7 @@
 """What a client learns about the server before and just after it signs in."""
 
 from cairn.api.client.auth import (
+    Requester,
     for_members,
 )
 from cairn.api.client.calls import transports
@@ -23,11 +24,13 @@ async def get_versions(request: Request) -> Reply:
 
 
 @route("GET", "/_matrix/client/v3/capabilities", for_members())
-async def get_capabilities(request: Request) -> Reply:
+async def get_capabilities(request: Request, who: Requester) -> Reply:
     default = request.front.settings.of(RoomSettings).default_version
     available = dict.fromkeys(ROOM_VERSIONS, "stable")
+    moderation = {"m.account_moderation": {"suspend": True, "lock": True}} if who.is_admin else {}
     return {
         "capabilities": {
+            **moderation,
             "m.room_versions": {"default": default, "available": available},
             "m.change_password": {"enabled": True},
             "m.set_displayname": {"enabled": True},

@@ -33,7 +33,7 @@ class _Receipt(msgspec.Struct):
     thread_id: object = None
 
 
-@route("PUT", ROOM + "/typing/{user_id}", for_owner())
+@route("PUT", ROOM + "/typing/{user_id}", for_owner(reaches_others=True))
 async def typing(request: Request, room_id: str, user_id: str) -> Reply:
     body = await request.json(_Typing)
     await request.front.cluster.call(set_typing, room_id, user_id, body.typing * body.timeout)

@@ -41,14 +41,14 @@ async def get_alias(request: Request, alias: str) -> Reply:
     return await aliases.resolve_alias(request.front, alias)
 
 
-@route("PUT", _ALIAS, for_members(SEND))
+@route("PUT", _ALIAS, for_members(SEND, reaches_others=True))
 async def put_alias(request: Request, who: Requester, alias: str) -> Reply:
     target = await request.json(_AliasTarget)
     await aliases.create_alias(request.front, who, alias, target.room_id)
     return {}
 
 
-@route("DELETE", _ALIAS, for_members(SEND))
+@route("DELETE", _ALIAS, for_members(SEND, reaches_others=True))
 async def delete_alias(request: Request, who: Requester, alias: str) -> Reply:
     await aliases.delete_alias(request.front, who, alias)
     return {}
@@ -66,7 +66,7 @@ async def get_visibility(request: Request, room_id: str) -> Reply:
     return {"visibility": "public" if is_listed else "private"}
 
 
-@route("PUT", _LISTING, for_members(SEND))
+@route("PUT", _LISTING, for_members(SEND, reaches_others=True))
 async def put_visibility(request: Request, who: Requester, room_id: str) -> Reply:
     wish = await request.json(_Visibility)
     await directory.publish(request.front, who, room_id, wish.visibility == "public")

@@ -64,13 +64,13 @@ async def post_refresh(request: Request) -> Reply:
     return await refresh(request.front, (await request.json(Refresh, MAX_BODY_BYTES)).refresh_token)
 
 
-@route("POST", "/_matrix/client/v3/logout", for_members(even_expired=True))
+@route("POST", "/_matrix/client/v3/logout", for_members(even_expired=True, even_locked=True))
 async def post_logout(request: Request, who: Requester) -> Reply:
     await request.front.cluster.call(remove_devices, who.user_id, [who.device_id])
     return {}
 
 
-@route("POST", "/_matrix/client/v3/logout/all", for_members())
+@route("POST", "/_matrix/client/v3/logout/all", for_members(even_locked=True))
 async def post_logout_all(request: Request, who: Requester) -> Reply:
     await request.front.cluster.call(remove_other_devices, who.user_id, None)
     return {}

@@ -55,21 +55,21 @@ async def get_config(request: Request) -> Reply:
     return {"m.upload.size": int(request.front.settings.of(MediaSettings).max_size)}
 
 
-@route("POST", LEGACY + "/upload", for_members(UPLOAD))
+@route("POST", LEGACY + "/upload", for_members(UPLOAD, reaches_others=True))
 async def post_upload(request: Request, who: Requester) -> Reply:
     medium = new_medium(request.front, who.user_id)
     await _receive(request, medium, who.user_id)
     return {"content_uri": medium.uri}
 
 
-@route("POST", "/_matrix/media/v1/create", for_members(UPLOAD))
+@route("POST", "/_matrix/media/v1/create", for_members(UPLOAD, reaches_others=True))
 async def post_create(request: Request, who: Requester) -> Reply:
     medium = new_medium(request.front, who.user_id)
     until_ms = await request.front.cluster.call(reserve, who.user_id, medium.key)
     return {"content_uri": medium.uri, "unused_expires_at": until_ms}
 
 
-@route("PUT", LEGACY + "/upload/{server}/{media_id}", for_members(UPLOAD))
+@route("PUT", LEGACY + "/upload/{server}/{media_id}", for_members(UPLOAD, reaches_others=True))
 async def put_upload(request: Request, who: Requester, server: str, media_id: str) -> Reply:
     medium = medium_named(request.front, server, media_id)
     await request.front.cluster.call(check_reservation, medium.shard, medium.key, who.user_id)

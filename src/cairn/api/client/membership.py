@@ -59,10 +59,12 @@ async def knock(request: Request, who: Requester, room_id: str) -> Reply:
     return {"room_id": room_id}
 
 
-@route("POST", _ROOM + "/leave", for_writers(SEND, is_remedy=True))
+@route("POST", _ROOM + "/leave", for_writers(SEND, is_remedy=True, even_suspended=True))
 async def leave(request: Request, who: Requester, room_id: str) -> Reply:
     user_id = who.user_id
     content = (await request.json(_Reason, empty=b"{}")).content()
+    if who.is_suspended:
+        content = {}
     await change_membership(request.front, user_id, room_id, user_id, "leave", content)
     return {}
 

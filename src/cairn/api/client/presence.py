@@ -52,7 +52,7 @@ async def get_status(request: Request, who: Requester, user_id: str) -> Reply:
     return presence_content(presence)
 
 
-@route("PUT", STATUS, for_owner(CHANGES))
+@route("PUT", STATUS, for_owner(CHANGES, reaches_others=True))
 async def put_status(request: Request, who: Requester, user_id: str) -> Reply:
     body = await request.json(_Status)
     if request.front.settings.of(PresenceSettings).enabled:

@@ -27,7 +27,7 @@ async def get_profile(request: Request, user_id: str, field: str | None = None) 
     return profile
 
 
-@route("PUT", PATH + "/{field}", for_owner(PROFILE))
+@route("PUT", PATH + "/{field}", for_owner(PROFILE, reaches_others=True))
 async def put_profile_field(request: Request, user_id: str, field: str) -> Reply:
     body = await request.json(JsonObject, 2 * MAX_PROFILE_BYTES)
     if field not in body:
@@ -36,7 +36,7 @@ async def put_profile_field(request: Request, user_id: str, field: str) -> Reply
     return {}
 
 
-@route("DELETE", PATH + "/{field}", for_owner(PROFILE))
+@route("DELETE", PATH + "/{field}", for_owner(PROFILE, reaches_others=True))
 async def delete_profile_field(request: Request, user_id: str, field: str) -> Reply:
     await change_profile(request.front, user_id, field, None)
     return {}

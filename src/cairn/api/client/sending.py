@@ -55,7 +55,7 @@ async def upgrade(request: Request, who: Requester, room_id: str) -> Reply:
 
 async def _for_senders(request: Request) -> Requester:
     is_remedy = request.arguments["type"] == names.REDACTION
-    return await authenticate_writer(request, SEND, is_remedy=is_remedy)
+    return await authenticate_writer(request, SEND, is_remedy=is_remedy, even_suspended=is_remedy)
 
 
 @route("PUT", _ROOM + "/send/{type}/{txn_id}", _for_senders)
@@ -64,18 +64,24 @@ async def send(request: Request, who: Requester, room_id: str, type: str, txn_id
     content = await request.body(MAX_CONTENT_BYTES)
     sending = room_id, who.user_id, who.device_id, f"send/{type}", txn_id
     if type == names.REDACTION:
-        return {"event_id": await send_redaction(request.front, *sending, content)}
+        return {
+            "event_id": await send_redaction(request.front, *sending, content, who.is_suspended)
+        }
     return {"event_id": await request.front.cluster.call(send_message, *sending, type, content)}
 
 
-@route("PUT", _ROOM + "/redact/{event_id}/{txn_id}", for_writers(SEND, is_remedy=True))
+@route(
+    "PUT",
+    _ROOM + "/redact/{event_id}/{txn_id}",
+    for_writers(SEND, is_remedy=True, even_suspended=True),
+)
 async def redact(
     request: Request, who: Requester, room_id: str, event_id: str, txn_id: str
 ) -> Reply:
     fields = decode_object(await request.body(MAX_CONTENT_BYTES) or b"{}")
     content = encode_checked(fields | {"redacts": event_id}, strict=False)
     sending = room_id, who.user_id, who.device_id, f"redact/{event_id}", txn_id
-    return {"event_id": await send_redaction(request.front, *sending, content)}
+    return {"event_id": await send_redaction(request.front, *sending, content, who.is_suspended)}
 
 
 @route("PUT", _ROOM + "/state/{type}", for_writers(SEND, is_state=True))

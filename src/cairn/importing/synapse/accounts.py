@@ -42,7 +42,7 @@ from cairn.services.accounts.imported_passwords import imported_hash, is_importe
 MAX_ENTRY_BYTES = 3 << 20
 """Of account data. It must fit in one step of a shard."""
 
-IS_BARRED = """(locked OR suspended OR shadow_banned OR NOT approved OR name IN (
+IS_BARRED = """(shadow_banned OR NOT approved OR name IN (
     SELECT user_id FROM account_validity
     WHERE %(expires)s AND expiration_ts_ms < extract(epoch FROM now()) * 1000)) IS TRUE"""
 """Of a row of `users`: it is under a sanction that Cairn lacks."""
@@ -51,7 +51,7 @@ _ACCOUNT = f"""
 SELECT coalesce(creation_ts, 0), coalesce(password_hash, ''), admin <> 0, deactivated <> 0,
     is_guest <> 0 OR name IN (SELECT user_id FROM users_pending_deactivation),
     EXISTS (SELECT FROM erased_users WHERE user_id = name), {IS_BARRED},
-    (SELECT last_value FROM device_lists_sequence)
+    (SELECT last_value FROM device_lists_sequence), suspended IS TRUE, locked IS TRUE
 FROM users WHERE name = %(user)s"""
 
 _ACCOUNT_DATA = f"""
@@ -88,6 +88,8 @@ class _User(NamedTuple):
     is_erased: bool
     is_barred: bool
     list_version: int
+    is_suspended: bool
+    is_locked: bool
 
     @property
     def is_closed(self) -> bool:
@@ -168,6 +170,7 @@ async def _copy_identity(copier: Copier, user_id: str, user: _User, keys: KeyCop
     database, writer, config = copier.database, copier.writer, copier.config
     is_closed = user.is_closed
     account = Account(user.created_s * 1000, "", user.is_admin, is_closed, is_erased=user.is_erased)
+    account.is_suspended, account.is_locked_by_admin = user.is_suspended, user.is_locked
     may_sign_in = config.allows_passwords and not (is_closed or user.is_barred)
     if may_sign_in and is_imported(user.password_hash):
         account.password_hash = imported_hash(user.password_hash, config.pepper, config.key)

@@ -42,7 +42,7 @@ _IN_DATABASE = {
     "guests": (f"{_LIVING} AND is_guest <> 0", "guest accounts, which are deactivated"),
     "sanctions": (
         f"{_LIVING} AND {IS_BARRED}",
-        "locked, suspended, shadow-banned, unapproved or expired accounts. "
+        "shadow-banned, unapproved or expired accounts. "
         "They are signed out, and cannot sign in until an admin sets a password",
     ),
     "tokens": (

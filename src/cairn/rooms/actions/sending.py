@@ -6,6 +6,7 @@ from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, decode_object, is_same_json
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.rooms.actions import transactions
+from cairn.rooms.gaps import authorship
 from cairn.rooms.history.relations import check_relation
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.registry import open_room
@@ -55,6 +56,12 @@ def state_content(shard: Shard, room_id: str, type: str, state_key: str) -> byte
     room = open_room(shard, room_id)
     event = room.state_event((type, state_key)) if room else None
     return None if event is None else event.json
+
+
+@operation("rooms.has_sent")
+def has_sent(shard: Shard, room_id: str, user_id: str, event_id: str) -> bool:
+    room = open_room(shard, room_id)
+    return room is not None and authorship.has_sent(room, user_id, event_id)
 
 
 def room_of_member(shard: Shard, room_id: str) -> Room:

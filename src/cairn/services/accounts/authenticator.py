@@ -6,11 +6,12 @@ the time a logout is acknowledged each front has either seen it or lost its leas
 
 import math
 from collections import OrderedDict
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 from cairn.accounts.lost_names import soft_logout_reason
 from cairn.accounts.refreshing import refreshed_device
 from cairn.accounts.sessions import SESSIONS, Sessions, list_devices, note_seen
+from cairn.accounts.users import Sanctions, account_locked, account_suspended
 from cairn.cluster.front import Front
 from cairn.cluster.restores import Restore, lost_times
 from cairn.protocol.errors import MatrixError, forbidden
@@ -29,6 +30,8 @@ class Requester:
     user_id: str
     device_id: str
     is_admin: bool = False
+    is_suspended: bool = False
+    is_locked: bool = False
 
 
 @dataclass(slots=True)
@@ -42,7 +45,12 @@ class Session:
 @dataclass(slots=True)
 class _User:
     is_admin: bool
+    sanctions: Sanctions = field(default_factory=Sanctions)
     token_hashes: set[bytes] = field(default_factory=set)
+
+    def requester(self, user_id: str, device_id: str) -> Requester:
+        held = self.sanctions
+        return Requester(user_id, device_id, self.is_admin, held.is_suspended, held.is_locked)
 
 
 def unknown_token() -> MatrixError:
@@ -119,7 +127,9 @@ class Authenticator:
             raise refusal_of(token, *restores)
         raise unknown_token()
 
-    async def confirm(self, session: Session, as_admin: bool = False) -> None:
+    async def confirm(
+        self, session: Session, as_admin: bool = False, reaches_others: bool = False
+    ) -> None:
         """Refuse a request that has outlived its session. One refresh ends no request."""
         who = session.requester
         if not self._feed.is_current(who.user_id):
@@ -133,6 +143,10 @@ class Authenticator:
             renewal = devices[who.device_id].renewal if who.device_id in devices else None
             # A second refresh forgets this token, but the client must keep its encryption keys.
             raise expired_token() if renewal and renewal.replaced_hashes else unknown_token()
+        if user and user.sanctions.is_locked:
+            raise account_locked()
+        if reaches_others and user and user.sanctions.is_suspended:
+            raise account_suspended()
         if as_admin and not (user and user.is_admin):
             raise not_an_admin()
 
@@ -155,13 +169,13 @@ class Authenticator:
         for token_hash in user.token_hashes.intersection(update.ended):
             user.token_hashes.remove(token_hash)
             del self._sessions[token_hash]
-        if user.is_admin != update.is_admin:
-            user.is_admin = update.is_admin
+        if user.is_admin != update.is_admin or update.sanctions:
+            user.is_admin, user.sanctions = update.is_admin, update.sanctions or user.sanctions
             for session in map(self._sessions.__getitem__, user.token_hashes):
-                session.requester = replace(session.requester, is_admin=user.is_admin)
+                session.requester = user.requester(user_id, session.requester.device_id)
         for token_hash, device_id, seen_ms, expires_ms in update.started:
             user.token_hashes.add(token_hash)
-            requester = Requester(user_id, device_id, user.is_admin)
+            requester = user.requester(user_id, device_id)
             expires_s = expires_ms / 1000 or math.inf
             self._sessions[token_hash] = Session(requester, seen_ms / 1000, expires_s, token_hash)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from cairn.accounts.users import account_suspended
 from cairn.cluster.front import Front
 from cairn.federation.fetch.front.forgotten_senders import (
     copy_from,
@@ -9,10 +10,10 @@ from cairn.federation.fetch.front.forgotten_senders import (
     plan_sender_search,
 )
 from cairn.federation.fetch.front.source import Source
-from cairn.protocol.canonical import decode_object
+from cairn.protocol.canonical import decode_object, encode_checked
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import REDACTION
-from cairn.rooms.actions.sending import send_message
+from cairn.rooms.actions.sending import has_sent, send_message
 
 
 async def send_redaction(
@@ -23,7 +24,11 @@ async def send_redaction(
     endpoint: str,
     txn_id: str,
     content: bytes,
+    is_suspended: bool = False,
 ) -> str:
+    if is_suspended:
+        content = await _own_and_bare(front, room_id, user_id, content)
+
     async def send() -> str:
         return await front.cluster.call(
             send_message, room_id, user_id, device_id, endpoint, txn_id, REDACTION, content
@@ -38,6 +43,17 @@ async def send_redaction(
         ):
             raise
     return await send()
+
+
+async def _own_and_bare(front: Front, room_id: str, user_id: str, content: bytes) -> bytes:
+    """Suspended members may take back their own events, and say nothing in doing so."""
+    target = decode_object(content).get("redacts")
+    if not isinstance(target, str) or not (
+        await front.cluster.call(has_sent, room_id, user_id, target)
+        or await _recover_sender(front, room_id, user_id, target)
+    ):
+        raise account_suspended()
+    return encode_checked({"redacts": target}, strict=False)
 
 
 async def _recover_sender(front: Front, room_id: str, user_id: str, event_id: str) -> bool:

@@ -1,0 +1,97 @@
+"""Suspending and locking members."""
+
+import http.client
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.moderation.moderating import ADMIN, Operator, new_admin, newcomer, refusal
+from tests.rigs.basics import q
+from tests.rigs.members import PASSWORD, sign_in, text
+
+SPEC = "/_matrix/client/v1/admin"
+SUSPENDED, LOCKED = (403, "M_USER_SUSPENDED"), (401, "M_USER_LOCKED")
+
+
+def test_a_suspended_member_reads_leaves_and_takes_back_but_says_nothing(cairn):
+    admin, spammer, other = new_admin(cairn), newcomer(cairn), newcomer(cairn)
+    room, elsewhere = spammer.room(), other.room()
+    other.join(room)
+    own, theirs, path = spammer.say(room), other.say(room), f"/rooms/{q(room)}"
+    admin.ok("PUT", f"{ADMIN}/v1/suspend/{spammer.id}", {"suspend": True})
+    assert admin.ok("GET", f"{SPEC}/suspend/{spammer.id}") == {"suspended": True}
+    assert admin.ok("GET", f"{ADMIN}/v2/users/{spammer.id}")["suspended"] is True
+    for device in spammer, spammer.another_device():
+        for request in [
+            ("PUT", f"{path}/send/m.room.message/a", text("buy")),
+            ("PUT", f"{path}/state/m.room.topic", {"topic": "buy"}),
+            ("PUT", f"{path}/redact/{q(theirs)}/b", {}),
+            ("PUT", f"{path}/send/m.room.redaction/c", {"redacts": theirs}),
+            ("PUT", f"{path}/typing/{spammer.id}", {"typing": True}),
+            ("POST", f"{path}/invite", {"user_id": admin.id}),
+            ("POST", f"{path}/kick", {"user_id": other.id}),
+            ("POST", f"{path}/upgrade", {"new_version": "11"}),
+            ("POST", f"/join/{q(elsewhere)}", {}),
+            ("POST", f"/knock/{q(elsewhere)}", {}),
+            ("POST", "/createRoom", {}),
+            ("POST", "/_matrix/media/v3/upload", {}),
+            ("PUT", f"/profile/{spammer.id}/displayname", {"displayname": "buy"}),
+            ("PUT", f"/directory/room/{q('#buy:' + cairn.server_name)}", {"room_id": room}),
+        ]:
+            assert refusal(device.ask(*request)) == SUSPENDED, request
+    assert spammer.sees(room, theirs)
+    spammer.ok("PUT", f"{path}/redact/{q(own)}/d", {"reason": "buy"})
+    spammer.ok("POST", f"{path}/leave", {"reason": "buy"})
+    contents = [event["content"] for event in other.history(room)[-2:]]
+    assert contents == [{"redacts": own}, {"membership": "leave"}]
+    admin.ok("PUT", f"{SPEC}/suspend/{spammer.id}", {"suspended": False})
+    spammer.join(elsewhere)
+
+
+def test_a_request_whose_body_comes_after_the_suspension_is_refused(cairn):
+    spammer = newcomer(cairn)
+    room, body = spammer.room(), json.dumps(text("buy")).encode()
+    slow = http.client.HTTPConnection("127.0.0.1", cairn.port)
+    path = f"/_matrix/client/v3/rooms/{q(room)}/send/m.room.message/slow"
+    slow.request("PUT", path, body[:1], spammer.headers | {"Content-Length": str(len(body))})
+    Operator(cairn).ok("PUT", f"{ADMIN}/v1/suspend/{spammer.id}", {"suspend": True})
+    slow.send(body[1:])
+    assert json.load(slow.getresponse())["errcode"] == "M_USER_SUSPENDED"
+    slow.close()
+
+
+def test_a_lock_ends_waiting_syncs_and_keeps_the_tokens(cairn):
+    admin, member = new_admin(cairn), newcomer(cairn, refresh_token=True)
+    spare, renewal = member.another_device(), {"refresh_token": member.login["refresh_token"]}
+    member.sync()
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(member.ask, "GET", f"/sync?timeout=80000&since={member.since}")
+        admin.room()
+        assert admin.ok("PUT", f"{ADMIN}/v2/users/{member.id}", {"locked": True})["locked"]
+        assert refusal(waiting.result(30)) == LOCKED
+    assert member.ask("GET", "/account/whoami")[1]["soft_logout"] is True
+    assert refusal(member.ask("POST", "/refresh", renewal)) == LOCKED
+    assert refusal(sign_in(cairn, member.name, PASSWORD)) == LOCKED
+    assert refusal(sign_in(cairn, member.name, "a wrong guess")) == (403, "M_FORBIDDEN")
+    spare.ok("POST", "/logout", {})
+    assert refusal(member.ask("GET", "/joined_rooms")) == LOCKED
+    admin.ok("PUT", f"{SPEC}/lock/{member.id}", {"locked": False})
+    member.sync()
+    member.ok("POST", "/refresh", renewal)
+    assert refusal(spare.ask("GET", "/joined_rooms")) == (401, "M_UNKNOWN_TOKEN")
+
+
+def test_who_may_be_sanctioned_and_by_whom(cairn):
+    admin, colleague, member = new_admin(cairn), new_admin(cairn), newcomer(cairn)
+    for verb, wish in ("lock", {"locked": True}), ("suspend", {"suspended": True}):
+        for asker, target, status in [
+            (member, f"@nobody:{cairn.server_name}", 403),
+            (admin, f"@nobody:{cairn.server_name}", 404),
+            (admin, "@far:elsewhere.example", 400),
+            (admin, admin.id, 403),
+            (admin, colleague.id, 403),
+        ]:
+            assert asker.ask("PUT", f"{SPEC}/{verb}/{target}", wish)[0] == status
+        assert admin.ask("PUT", f"{SPEC}/{verb}/{member.id}", {})[0] == 400
+    assert admin.ask("PUT", f"{ADMIN}/v2/users/{admin.id}", {"locked": True})[0] == 400
+    assert "m.account_moderation" in admin.ok("GET", "/capabilities")["capabilities"]
+    assert "m.account_moderation" not in member.ok("GET", "/capabilities")["capabilities"]
