@@ -62,5 +62,5 @@ By a model that wrote none of it.
 - A change of sender repeats the last few seconds' events, as in a failover.
 - Connections that a front has forwarded to another node end only when the node stops. A long poll on one is then cut, and its client repeats it.
 | 27 new seeds of the simulation with handovers | Nothing wrong |
-| The promise checker on three nodes: an owner, an heir and a front paused in drains, SIGTERM to all, and drains during a backup and a move | On overloaded cores it failed `timelines` and `answers`: see [the open bug](bugs/full-inbox-reorders.md). With a new seed, 10 events/s and no backup, it passed |
+| The promise checker on three nodes: an owner, an heir and a front paused in drains, SIGTERM to all, and drains during a backup and a move | On overloaded cores it failed `timelines` and `answers`: see [the bug](bugs/full-inbox-reorders.md). With a new seed, 10 events/s and no backup, it passed |
 | The same on six nodes at 10 events/s: a zone of two killed, and a drain during a removal | Every promise held. The zone's loss cost 6.1 s. Twelve nodes did not start on three cores |

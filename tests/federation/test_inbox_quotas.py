@@ -120,11 +120,14 @@ async def test_a_walk_waits_for_a_full_inbox_to_drain(cairn, scene, peers):
     scene.room._state_before[late.id] = scene.room.state_before(late.id)
     scene.room._state_before[said[0].id] = scene.room.state_before(said[0].id)
     del scene.room.events[late.id]
+    scene.peer.refused |= {"state_ids", "state"}
     assert await scene.link.send([last]) == {}
     await eventually(lambda: peers.commons.requests["get_missing_events"] >= 3, 60)
     assert await scene.link.send_all([late, *said]) == {}
     await scene.alice.wait_for_event(scene.room.id, last.id)
-    assert not peers.commons.requests["state_ids"]
+    scene.peer.refused |= HISTORY_ENDPOINTS
+    shown = [event["event_id"] for event in await scene.alice.history(scene.room.id)]
+    assert shown[-152:] == [event.id for event in (late, *said, last)]
 
 
 async def test_a_banned_member_cannot_go_on_adding_soft_failed_events(cairn, scene, peers):

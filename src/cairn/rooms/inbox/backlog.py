@@ -59,6 +59,8 @@ class Hole:
     """When the first request about it was made that any server answered."""
     overdue_at: float = inf
     """When the messages behind it are shown without it."""
+    jammed_since: float | None = None
+    """Since when not even the oldest of its missing ancestors has found space."""
     _heard_s: float = 0.0
     _heard_since: float | None = None
 
@@ -73,6 +75,10 @@ class Hole:
             self.first_heard_at, self.failures = asked_at, 0
         if self._heard_since is None:
             self._heard_since = asked_at
+
+    def start_afresh(self) -> None:
+        self.since, self.overdue_at, self.first_heard_at = clock.monotonic_s(), inf, None
+        self._heard_s, self._heard_since = 0.0, None
 
     def note_unheard(self, asked_at: float) -> None:
         if self._heard_since is not None:
@@ -176,6 +182,11 @@ class Backlog:
             self._overdue.add(hole)
             self.offered_at = -inf
             self._on_stuck()
+
+    def note_supplied(self, hole: Hole) -> None:
+        """A server gives the event, and the delay is ours. It counts against nobody."""
+        hole.start_afresh()
+        self._overdue.discard(hole)
 
     def overdue(self) -> list[Hole]:
         self._overdue = {hole for hole in self._overdue if self.holes.get(hole.event_id) is hole}

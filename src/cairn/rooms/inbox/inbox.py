@@ -183,6 +183,23 @@ class Inbox:
             return "The sending server is not in the room, and there is no space for its events"
         raise retry_later("Too many of this server's events await their parents or keys", 5000)
 
+    def make_space_for_ancestor(self, room_id: str, origin: str, size: int) -> bool:
+        """The oldest events of a gap may overdraw a share that their descendants fill. Pauses."""
+        budget_class = class_for(self._shard, room_id, origin)
+        if budget_class is INBOX:
+            size -= int(most_for_one(self._shard, INBOX) * OVERDRAFT)
+        claim = budget_class, origin, size + ROW_BYTES
+
+        def fits() -> bool:
+            is_tangled = self._has_too_many_links(room_id, origin, 1 + OVERDRAFT)
+            return not is_tangled and has_space(self._shard, *claim)
+
+        if fits():
+            return True
+        for stuck_id in self._stuck_rooms(origin):
+            self._drop_shown(stuck_id)
+        return fits()
+
     def add(self, origin: str, event: Event, current: StateVersion = 0) -> Waiter:
         """The caller must go on to note what it lacks, or else to judge it."""
         self.store(origin, event, current)

@@ -51,6 +51,12 @@ def follow_links(room: Room) -> None:
         room.shard.pause()
 
 
+def earliest_shown_after(room: Room, backlog: Backlog, event_id: str, heir_id: str) -> int:
+    """The earliest descendant in the timeline of an event, or of a missing heir of it, or 0."""
+    own, heirs = backlog.descendants.get(event_id, 0), backlog.descendants.get(heir_id, 0)
+    return min(own, heirs, key=lambda each: _rank(room, each)) if own and heirs else own or heirs
+
+
 def _pass_on(room: Room, backlog: Backlog, cycles: Cycles) -> None:
     """The earliest descendants go first, so that no chain is walked twice."""
     queue: list[tuple[tuple[bool, Cursor], str]] = []

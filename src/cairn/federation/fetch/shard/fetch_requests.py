@@ -329,7 +329,7 @@ class Errands:
 
     def _set_deadline(self, hole: Hole, when: float) -> None:
         def on_overdue() -> None:
-            if self._inbox.is_open(hole):
+            if hole.overdue_at <= when and self._inbox.is_open(hole):
                 self._inbox.backlogs[hole.room_id].note_overdue(hole)
 
         if when < hole.overdue_at:

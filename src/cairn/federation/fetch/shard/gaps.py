@@ -74,20 +74,28 @@ def stash(
     freezing.refuse_fetching(shard, room_id)
     room, inbox = require_room(shard, room_id), shard.local(Inbox)
     aside = shard.local(Escorted).event_ids
-    offered = {event.event_id: event for event in events if not _stays_refused(room, event)}
+    offered = {event.event_id: event for event in events if not stays_refused(room, event)}
     if offered.keys().isdisjoint(wanted):
         return Stashed.USELESS
-    needed = _needed(room, {k: event for k, event in offered.items() if k not in aside}, wanted)
+    needed = needed_among(
+        room, {k: event for k, event in offered.items() if k not in aside}, wanted
+    )
     size = sum(len(event.json) + ROW_BYTES for event, _ in needed)
     has_space = not needed or inbox.has_space(room_id, origin, size, PULLED_SHARE)
     room.note_fetched(event for event, _ in needed)
     if not has_space:
-        if _judge_at_once(room, origin, [event for event, _ in needed], wanted):
-            return Stashed.TAKEN
-        holes = inbox.backlogs[room_id].holes if room_id in inbox.backlogs else {}
-        for hole in filter(None, map(holes.get, wanted)):
+        backlog = inbox.backlogs.get(room_id)
+        # Only `long_gaps` can tell which of these go ahead of a descendant that is shown.
+        if not backlog or backlog.descendants.keys().isdisjoint(wanted):
+            left = judge_at_once(room, origin, [event for event, _ in needed], wanted)
+            if len(left) < len(needed):
+                return Stashed.TAKEN
+        for hole in filter(None, map(backlog.holes.get, wanted)) if backlog else ():
             hole.stride = step.stride  # A longer list may reach what the room has.
         is_full = inbox.is_full(room_id, origin, size, PULLED_SHARE)
+        if backlog and not is_full:
+            for hole in filter(None, map(backlog.holes.get, filter(offered.__contains__, wanted))):
+                backlog.note_supplied(hole)
         return Stashed.FULL if is_full else Stashed.AWAITS_LOAN
     ready = []
     try:
@@ -237,25 +245,33 @@ def _take(
     return {parent: whole[state] for parent, state in states.items()}
 
 
-def _stays_refused(room: Room, event: Event) -> bool:
+def stays_refused(room: Room, event: Event) -> bool:
     if room.shard.local(Inbox).dropped_behind(room.room_id, event.event_id):
         return True
     is_final = room.shard.local(Inbox).refused.get(event.event_id)
     return is_final is not None and (is_final or not is_built_on(room, [event.event_id]))
 
 
-def _judge_at_once(room: Room, origin: str, events: list[Event], wanted: list[str]) -> bool:
-    """Those that lack nothing need no space in the inbox. Whether there were any."""
-    has_judged = False
-    for event in sorted(events, key=lambda event: event.depth):
+def judge_at_once(
+    room: Room, origin: str, events: list[Event], wanted: list[str], ahead_of: str = ""
+) -> list[Event]:
+    """Those that lack nothing need no space in the inbox. Gives the rest, oldest first."""
+    inbox, given, left = room.shard.local(Inbox), arrival_in(room).parent_states, []
+    # Each event is listed after a child, which settles the order where depths are equal.
+    for event in sorted(reversed(events), key=lambda event: event.depth):
         with room.writing():
-            if absent_parents(room, event):
-                continue
-            if not isinstance(outcome := verdict_on(room, origin, event, leads_to=wanted), Missing):
-                has_judged = True
-                room.shard.local(Inbox).note_verdict(event.event_id, outcome)
+            absent = absent_parents(room, event)
+            if all(each in given or (room.room_id, each) in inbox.passed_over for each in absent):
+                outcome = verdict_on(room, origin, event, given, wanted, ahead_of)
+            else:
+                outcome = Missing(absent, [])
+            if isinstance(outcome, Missing):
+                left.append(event)
+            else:
+                inbox.note_verdict(event.event_id, outcome)
                 release_children(room, event.event_id)
-    return has_judged
+        room.shard.pause()
+    return left
 
 
 def _charge_outsider(room: Room, source: str, size: int) -> None:
@@ -267,7 +283,7 @@ def unplaced(outcomes: Mapping[str, object]) -> list[str]:
     return [event_id for event_id, outcome in outcomes.items() if isinstance(outcome, Missing)]
 
 
-def _needed(
+def needed_among(
     room: Room, offered: dict[str, Event], wanted: list[str]
 ) -> list[tuple[Event, list[str]]]:
     """The new events that lead to the wanted ones, each with its parents that the room lacks."""

@@ -16,7 +16,7 @@ from cairn.rooms.inbox.arrivals import arrival_in
 from cairn.rooms.inbox.backlog import Waiter
 from cairn.rooms.inbox.built_on import copy_to_judge, is_built_on
 from cairn.rooms.inbox.inbox import Inbox
-from cairn.rooms.inbox.ordering import follow_links
+from cairn.rooms.inbox.ordering import earliest_shown_after, follow_links
 from cairn.rooms.membership.intents import join_under_way
 from cairn.rooms.membership.outsiders import spend
 from cairn.rooms.membership.withdrawals import pass_on_withdrawal
@@ -62,19 +62,21 @@ def verdict_on(
     event: Event,
     parent_states: States | None = None,
     leads_to: Sequence[str] = (),
+    ahead_of: str = "",
 ) -> Received | Missing:
     """Like `room.receive`, but an event that is refused outright disturbs no other.
 
     One that is rejected or soft-failed is stored only within its origin's quota. But a soft-failed
     state event that a member builds on is the room's state, whoever sent it, and is always stored.
-    `leads_to` names descendants that the inbox waits for.
+    `leads_to` names descendants that the inbox waits for. `ahead_of` is one that is known to
+    descend from this very event, by links that the inbox does not hold.
     """
     states, delivery = parent_states or {}, _Delivery(room, origin, event, leads_to)
     inbox = room.shard.local(Inbox)
     passed_over, backlog = inbox.passed_over, inbox.backlogs.get(room.room_id)
     if backlog:
         follow_links(room)
-        delivery.descendant = backlog.descendants.get(event.event_id, 0)
+        delivery.descendant = earliest_shown_after(room, backlog, event.event_id, ahead_of)
         if waiter := backlog.waiters.get(event.event_id):
             body = event if room.version.event_ids is EventIds.CHOSEN else None
             delivery.state_at_receipt = inbox.state_at_receipt(room.room_id, waiter, body)

@@ -10,6 +10,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Sequence
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 from msgspec import Raw
@@ -18,12 +19,14 @@ from cairn.cluster.duties import Duties
 from cairn.cluster.front import Front, standing
 from cairn.federation.errors import RemoteError
 from cairn.federation.fetch.front.forgotten_senders import recover_targets
+from cairn.federation.fetch.front.long_walk import walk
 from cairn.federation.fetch.front.rechecking import ask_about_old_edges, recheck
 from cairn.federation.fetch.front.source import KEY_PATIENCE_S, Source
 from cairn.federation.fetch.front.true_copies import with_true_copies
 from cairn.federation.fetch.shard.fetch_plans import ERRAND, Answer, Blocked, Bypass, Errand
 from cairn.federation.fetch.shard.fetch_requests import attend
 from cairn.federation.fetch.shard.gaps import Stashed, Step, Survey, cross, stash
+from cairn.federation.fetch.shard.long_gaps import Page, take_page
 from cairn.federation.fetch.shard.merges import better_sources
 from cairn.federation.receive.front.receiver import Receiver
 from cairn.federation.receive.shard.receiving import (
@@ -55,8 +58,7 @@ STOCK_STRIDE = 20
 MAX_STARTS = 20
 QUICK_FAILURE_S = 5.0
 AWAY_PATIENCE_S = 60.0
-"""How long an origin may fail, while others answer, before their word for the state is taken.
-A walk waits as long for space in the inbox."""
+"""How long an origin may fail, while others answer, before their word for the state is taken."""
 KEY_GRACE_S = 2.5
 """How long to wait for a server's keys before taking a state that lacks its events."""
 HEAD_START_S = 2.0
@@ -64,10 +66,6 @@ HEAD_START_S = 2.0
 
 States = dict[str, StateVersion]
 _decode_errand = msgspec.msgpack.Decoder(Errand).decode
-
-
-class _InboxFull(Exception):
-    """After an outage of ours it is, until the senders have caught up. So the walk waits."""
 
 
 @standing
@@ -127,8 +125,6 @@ class _Run:
             else:
                 has_helped = await self._verify_held()
             return Answer.HELPED if has_helped else Answer.REFUSED
-        except _InboxFull:
-            return Answer.WAITING
         except Unavailable:
             return Answer.INTERRUPTED
         except MatrixError as error:
@@ -233,28 +229,66 @@ class _Run:
         """Whether it gave some of what is wanted. It is not asked again once it has said no."""
         if self._errand.survey is None or not self._wanted or source in self._lacking:
             return False
-        async with asyncio.timeout(patience_s):
-            events = await self._ancestors_from(source)
         step, origin = self._errand.step, self._errand.origin
-        is_stock = step.is_stock or len(events) == STOCK_STRIDE < step.stride
-        events = [event for event in events if event.depth >= self._errand.survey.min_depth]
-        step = Step(min(step.stride * 4, LONGEST_STRIDE), is_stock)
-        if any(event.event_id in self._wanted for event in events):
-            events = await with_true_copies(self._front, source, self._errand.survey, events)
-            await recover_targets(self._front, events)
+        events, step = await self._page(source, self._wanted, step, patience_s)
+        if events:
             stashed = await self._call(stash, self._room_id, origin, events, [*self._wanted], step)
             if stashed is Stashed.TAKEN:
                 return True
             if stashed is Stashed.AWAITS_LOAN:
                 raise Unavailable("The inbox is waiting for a loan of space")
-            is_overdue = all(each.heard_s >= AWAY_PATIENCE_S for each in self._errand.blocked)
-            if stashed is Stashed.FULL and not is_overdue:
-                raise _InboxFull
+            given = [event.event_id for event in events if event.event_id in self._wanted]
+            if stashed is Stashed.FULL and await self._walk_unstored(source, given, step):
+                return True
         self._lacking.add(source)
         return False
 
-    async def _ancestors_from(self, source: Source) -> list[Event]:
-        step, starts = self._errand.step, dict(list(self._wanted.items())[:MAX_STARTS])
+    async def _walk_unstored(self, source: Source, hole_ids: list[str], step: Step) -> bool:
+        """Whether a hole was filled. False only if the source withholds something."""
+
+        async def fetch(wanted: dict[str, str]) -> list[Event]:
+            nonlocal step
+            try:
+                events, step = await self._page(source, wanted, step)
+            except RemoteError:
+                if hole_id in wanted:
+                    raise
+                return []  # Its child goes to the inbox, and the failure counts for that hole.
+            return events
+
+        ends = set()
+        for hole_id in dict.fromkeys(hole_ids):
+            take = partial(self._take_page, hole_id)
+            ends.add(await walk(hole_id, self._wanted[hole_id], fetch, take))
+        if Page.TAKEN not in ends and ends & {Page.MUST_WAIT, Page.UNWANTED}:
+            raise Unavailable("The inbox has no space until older events leave it")
+        return Page.TAKEN in ends
+
+    async def _take_page(
+        self, hole_id: str, wanted: str, events: list[Event], is_oldest: bool
+    ) -> tuple[Page, dict[str, str]]:
+        room_id, origin = self._room_id, self._errand.origin
+        return await self._call(take_page, room_id, origin, hole_id, wanted, events, is_oldest)
+
+    async def _page(
+        self, source: Source, wanted: dict[str, str], step: Step, patience_s: float | None = None
+    ) -> tuple[list[Event], Step]:
+        """Some of what is wanted with its ancestors, or else nothing, and how to ask next."""
+        async with asyncio.timeout(patience_s):
+            events = await self._ancestors_from(source, wanted, step)
+        is_stock = step.is_stock or len(events) == STOCK_STRIDE < step.stride
+        survey, step = self._errand.survey, Step(min(step.stride * 4, LONGEST_STRIDE), is_stock)
+        events = [event for event in events if survey and event.depth >= survey.min_depth]
+        if survey is None or not any(event.event_id in wanted for event in events):
+            return [], step
+        events = await with_true_copies(self._front, source, survey, events)
+        await recover_targets(self._front, events)
+        return events, step
+
+    async def _ancestors_from(
+        self, source: Source, wanted: dict[str, str], step: Step
+    ) -> list[Event]:
+        starts = dict(list(wanted.items())[:MAX_STARTS])
         events = []
         if step.is_stock:
             events = await self._or_nothing(source.history(list(starts), step.stride))

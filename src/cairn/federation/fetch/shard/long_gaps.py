@@ -1,0 +1,102 @@
+"""Taking a gap that does not fit the inbox, from its oldest events forwards.
+
+A front walks back without storing what it passes (`long_walk`), and brings each page again on its
+way forwards. Only events that still lack something then need space, and the oldest get it.
+"""
+
+import enum
+
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.federation.fetch.shard.gaps import judge_at_once, needed_among, stays_refused
+from cairn.federation.fetch.shard.releasing import absent_parents, release_later
+from cairn.federation.fetch.shard.stranding import AFTER_SILENCE_S
+from cairn.protocol.events import Event
+from cairn.rooms.inbox.backlog import Hole
+from cairn.rooms.inbox.escorts import Escorted
+from cairn.rooms.inbox.inbox import Inbox
+from cairn.rooms.inbox.ordering import follow_links
+from cairn.rooms.intake import freezing
+from cairn.rooms.registry import require_room
+from cairn.rooms.room import Room
+from cairn.runtime import clock
+
+
+class Page(enum.Enum):
+    TAKEN = enum.auto()
+    LACKS_PARENTS = enum.auto()
+    MUST_WAIT = enum.auto()
+    DEAD_END = enum.auto()
+    """Something older is withheld, and no space has come free for a minute."""
+    UNWANTED = enum.auto()
+
+
+@operation("federation.take_page")
+def take_page(
+    shard: Shard,
+    room_id: str,
+    origin: str,
+    hole_id: str,
+    wanted: str,
+    events: list[Event],
+    is_oldest: bool,
+) -> tuple[Page, dict[str, str]]:
+    """Take `wanted`, which leads to the hole, and its ancestors among `events`.
+
+    Gives the parents to fetch first, each with a child. `is_oldest` says that those were tried.
+    """
+    freezing.refuse_fetching(shard, room_id)
+    room, inbox = require_room(shard, room_id), shard.local(Inbox)
+    backlog, aside = inbox.backlogs.get(room_id), shard.local(Escorted).event_ids
+    if backlog is None or (hole := backlog.holes.get(hole_id)) is None:
+        return Page.UNWANTED, {}
+    if not _is_jammed(hole):
+        backlog.note_supplied(hole)
+    offered = {
+        event.event_id: event
+        for event in events
+        if event.event_id not in aside and not stays_refused(room, event)
+    }
+    needed = [event for event, _ in needed_among(room, offered, [wanted])]
+    room.note_fetched(needed)
+    left = judge_at_once(room, origin, needed, [hole_id], ahead_of=hole_id)
+    if len(left) < len(needed):
+        hole.jammed_since = None
+    known = {event.event_id for event in left}
+    parents = {
+        parent: event.event_id
+        for event in left
+        for parent in absent_parents(room, event)
+        if not (parent in known or parent in backlog.waiters or parent in aside)
+        and not inbox.dropped_behind(room_id, parent)
+    }
+    if parents and not is_oldest:
+        return Page.LACKS_PARENTS, parents
+    if _hold_oldest(room, origin, hole, left):
+        return Page.TAKEN, {}
+    if hole.jammed_since is None:
+        hole.jammed_since = clock.monotonic_s()
+    is_dead_end = _is_jammed(hole) and (parents or backlog.overdue())
+    return Page.DEAD_END if is_dead_end else Page.MUST_WAIT, {}
+
+
+def _is_jammed(hole: Hole) -> bool:
+    since = hole.jammed_since
+    return since is not None and clock.monotonic_s() >= since + AFTER_SILENCE_S
+
+
+def _hold_oldest(room: Room, origin: str, hole: Hole, events: list[Event]) -> bool:
+    """Whether all fit. Their holes are then pursued, crossed or shown like any other. Pauses."""
+    inbox, room_id, fits = room.shard.local(Inbox), room.room_id, True
+    for event in events:
+        if not (fits := inbox.make_space_for_ancestor(room_id, origin, len(event.json))):
+            break
+        lacks, hole.jammed_since = absent_parents(room, event), None
+        waiter = inbox.add(origin, event, room.current)
+        inbox.backlogs[room_id].note(waiter, lacks, origin)
+        release_later(room.shard, room_id, [] if lacks else [waiter])
+        room.shard.pause()
+    if events and room.head.gaps:
+        with room.writing():
+            follow_links(room)
+    return fits
