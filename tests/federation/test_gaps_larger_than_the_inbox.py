@@ -19,7 +19,7 @@ async def shown_up_to(scene, last):
     assert synced[-1] == last.id
     scene.peer.refused |= {"backfill", "get_missing_events", "event"}
     shown = await scene.alice.history(scene.room.id)
-    return [event["event_id"] for event in shown if event["type"] == "m.room.message"]
+    return [event["event_id"] for event in shown if event["content"].get("msgtype") == "m.text"]
 
 
 @pytest.mark.parametrize("withheld", ["nothing", "the oldest", "the oldest and its state"])
