@@ -258,7 +258,8 @@ def judge_at_once(
     """Those that lack nothing need no space in the inbox. Gives the rest, oldest first."""
     inbox, given, left = room.shard.local(Inbox), arrival_in(room).parent_states, []
     # Each event is listed after a child, which settles the order where depths are equal.
-    for event in sorted(events[::-1], key=lambda event: event.depth):
+    parents_first = events[::-1]
+    for event in sorted(parents_first, key=lambda event: event.depth):
         with room.writing():
             absent = absent_parents(room, event)
             if all(each in given or (room.room_id, each) in inbox.passed_over for each in absent):
