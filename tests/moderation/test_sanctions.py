@@ -95,3 +95,19 @@ def test_who_may_be_sanctioned_and_by_whom(cairn):
     assert admin.ask("PUT", f"{ADMIN}/v2/users/{admin.id}", {"locked": True})[0] == 400
     assert "m.account_moderation" in admin.ok("GET", "/capabilities")["capabilities"]
     assert "m.account_moderation" not in member.ok("GET", "/capabilities")["capabilities"]
+
+
+def test_sanctions_outlive_the_node_that_owned_the_account(world):
+    server = world.cairn(nodes=3)
+    world.start()
+    member, operator = newcomer(server), Operator(server)
+    operator.ok("PUT", f"{SPEC}/suspend/{member.id}", {"suspended": True})
+    operator.ok("PUT", f"{SPEC}/lock/{member.id}", {"locked": True})
+    owner, nodes = server.owners()(member.id), server.nodes()
+    others = [server.address_of(node) for node in nodes if node.name != owner]
+    server.kill(*(node for node in nodes if node.name == owner))
+    for address in others:
+        assert refusal(member.answered("GET", "/joined_rooms", at=address)) == LOCKED
+    operator.ok("PUT", f"{SPEC}/lock/{member.id}", {"locked": False}, at=others[0])
+    for address in others:
+        assert refusal(member.answered("POST", "/createRoom", {}, at=address)) == SUSPENDED
