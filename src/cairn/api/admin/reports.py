@@ -39,7 +39,8 @@ async def get_report(request: Request, number: str) -> Reply:
     if report.room_id and report.event_id:
         call = request.front.cluster.call
         shown["event_json"] = Raw(
-            await call(reports.reported_event, report.room_id, report.event_id)
+            await call(reports.read_evidence, REPORTS_SHARD, report.id)
+            or await call(reports.reported_event, report.room_id, report.event_id)
         )
     return shown
 
@@ -51,6 +52,14 @@ async def dismiss_report(request: Request, number: str) -> Reply:
     report = await _find(request, number)
     await request.front.cluster.call(reports.delete_report, REPORTS_SHARD, report.id)
     return {}
+
+
+@route("GET", _V1 + "fetch_event/{event_id}", for_admins)
+async def fetch_event(request: Request, event_id: str) -> Reply:
+    answers = await request.front.cluster.call_all(reports.event_in_any_room, event_id)
+    if (event := next(filter(None, answers), None)) is None:
+        raise not_found("This server never had that event, or has compacted it")
+    return {"event": Raw(event)}
 
 
 async def _list(request: Request, subject: str) -> JsonObject:

@@ -4,7 +4,9 @@ import asyncio
 
 from msgspec import Raw, Struct
 
+from cairn.accounts.users import read_account
 from cairn.api.admin.auth import for_admins
+from cairn.api.client.membership import locate_room
 from cairn.api.http import Reply, Request, route
 from cairn.cluster.client import Cluster
 from cairn.federation.fetch.shard.recheck_store import ask_to_recheck
@@ -14,9 +16,15 @@ from cairn.protocol.errors import invalid_param
 from cairn.protocol.identifiers import is_room_id
 from cairn.rooms.actions import blocking, inventory
 from cairn.rooms.actions.inventory import Particulars
+from cairn.rooms.actions.taking_over import empower
+from cairn.services.rooms.membership import change_membership
 
 _ROOMS = "/_synapse/admin/v1/rooms"
 _LARGEST_FIRST = ("joined_members", "joined_local_members", "events", "state_events")
+
+
+class _NewAdmin(Struct):
+    user_id: str | None = None
 
 
 class _Block(Struct):
@@ -114,3 +122,17 @@ async def put_block(request: Request, who: str | None, room_id: str) -> Reply:
     wish = await request.json(_Block)
     await request.front.cluster.call(blocking.set_blocked, room_id, admin if wish.block else None)
     return wish
+
+
+@route("POST", _ROOMS + "/{room_id}/make_room_admin", for_admins)
+async def make_room_admin(request: Request, who: str | None, room_id: str) -> Reply:
+    """Every step is harmless to repeat, so a retry finishes what a fault cut short."""
+    front, user_id = request.front, (await request.json(_NewAdmin, empty=b"{}")).user_id or who
+    account = await front.cluster.call(read_account, user_id) if user_id else None
+    if not user_id or account is None or account.is_deactivated:
+        raise invalid_param("user_id must name an active user of this server")
+    room_id, _ = await locate_room(request, room_id)
+    grantor, membership = await front.cluster.call(empower, room_id, user_id)
+    if membership not in ("join", "invite"):
+        await change_membership(front, grantor, room_id, user_id, "invite", {})
+    return {}

@@ -12,7 +12,7 @@ from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import decode_object
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.identifiers import is_room_id, is_user_id
-from cairn.rooms.actions.reports import REPORTS_SHARD, Report, file_report
+from cairn.rooms.actions.reports import REPORTS_SHARD, Report, file_report, reported_event
 from cairn.rooms.views.news import Viewer
 from cairn.services.accounts.limits import Rate
 from cairn.services.history import timeline
@@ -31,7 +31,8 @@ async def report_event(request: Request, who: Requester, room_id: str, event_id:
     shown = await timeline.event(request.front, room_id, Viewer(report.user_id), event_id)
     report.room_id, report.event_id = room_id, event_id
     report.sender = decode_object(shown)["sender"]
-    return await _file(request, report)
+    event = await request.front.cluster.call(reported_event, room_id, event_id)
+    return await _file(request, report, event)
 
 
 @route("POST", _ROOM + "/report", for_members(REPORT))
@@ -57,6 +58,6 @@ async def _start(request: Request, who: Requester) -> Report:
     return Report(who.user_id, (await request.json(_Complaint, empty=b"{}")).reason)
 
 
-async def _file(request: Request, report: Report) -> Reply:
-    await request.front.cluster.call(file_report, REPORTS_SHARD, report)
+async def _file(request: Request, report: Report, event: bytes = b"") -> Reply:
+    await request.front.cluster.call(file_report, REPORTS_SHARD, report, event)
     return {}

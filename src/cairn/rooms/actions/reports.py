@@ -5,19 +5,22 @@ from itertools import islice
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cairn.cluster.shard.budget_classes import WORKING
+from cairn.cluster.shard.ages import stamp_ms
+from cairn.cluster.shard.budget_classes import HISTORY, WORKING
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.cluster.shard.tables import Age, Keep, Lifetime, Records, Retention
 from cairn.protocol.canonical import JsonObject
 from cairn.rooms.actions.founding import CANONICAL_ALIAS
 from cairn.rooms.model import Found
-from cairn.rooms.registry import open_room
+from cairn.rooms.registry import find_event, open_room
+from cairn.rooms.store.schema import ORIGINALS_KEPT_MS
 from cairn.rooms.views.summary import NAME, setting
 from cairn.runtime.clock import now_ms
 
 REPORTS_SHARD = 0
 MAX_REPORTS = 5000
+MAX_EVIDENCE_BYTES = 4096
 
 
 class Report(Struct):
@@ -39,16 +42,30 @@ class Report(Struct):
 REPORTS = Records(
     200, "reports", Report, Retention(Keep.EXPIRES, f"The newest {MAX_REPORTS}.", (WORKING,))
 )
+EVIDENCE = Records(
+    810,
+    "reported events",
+    tuple[int, bytes],
+    Retention(
+        Keep.EXPIRES,
+        "For five days, up to 4 KiB a report.",
+        (HISTORY,),
+        Lifetime(ORIGINALS_KEPT_MS, lambda row: row[0], Age.AT_MOST),
+    ),
+)
+"""By report: when it came, and the event then. It expires, as redacted text must leave the disk."""
 _LAST = Records(201, "report count", int, Retention(Keep.FLOOR, "One row."))
 
 
 @command("rooms.file_report")
-def file_report(shard: Shard, index: int, report: Report) -> None:
+def file_report(shard: Shard, index: int, report: Report, event: bytes = b"") -> None:
     number = (_LAST.get(shard) or 0) + 1
     _LAST.put(shard, value=number)
     REPORTS.put(shard, number, value=replace(report, id=number, received_ts=now_ms()))
+    if 0 < len(event) <= MAX_EVIDENCE_BYTES:
+        EVIDENCE.put(shard, number, value=(stamp_ms(shard), event))
     if number > MAX_REPORTS:
-        REPORTS.delete(shard, number - MAX_REPORTS)
+        delete_report(shard, index, number - MAX_REPORTS)
 
 
 @operation("rooms.adopt_reports")
@@ -73,6 +90,7 @@ def read_report(shard: Shard, index: int, number: int) -> Report | None:
 @operation("rooms.delete_report")
 def delete_report(shard: Shard, index: int, number: int) -> None:
     REPORTS.delete(shard, number)
+    EVIDENCE.delete(shard, number)
 
 
 @operation("reports.names_of_rooms")
@@ -91,3 +109,14 @@ def reported_event(shard: Shard, room_id: str, event_id: str) -> bytes:
     """Its JSON as it is now, which is an empty object once it is compacted."""
     found = room.lookup(event_id) if (room := open_room(shard, room_id)) else None
     return found.entry.event.json if isinstance(found, Found) else b"{}"
+
+
+@operation("reports.read_evidence")
+def read_evidence(shard: Shard, index: int, number: int) -> bytes:
+    return row[1] if (row := EVIDENCE.get(shard, number)) else b""
+
+
+@operation("reports.event_in_any_room")
+def event_in_any_room(shard: Shard, index: int, event_id: str) -> bytes | None:
+    _, found = find_event(shard, event_id)
+    return found.entry.event.json if isinstance(found, Found) else None

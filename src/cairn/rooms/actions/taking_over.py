@@ -1,0 +1,40 @@
+"""Giving a local user the power that this server's members have in a room."""
+
+from cairn.cluster.shard.operations import command
+from cairn.cluster.shard.shard import Shard
+from cairn.protocol.errors import invalid_param
+from cairn.protocol.names import MEMBER
+from cairn.protocol.power import with_integer_levels
+from cairn.rooms.actions.blocking import refuse_if_blocked
+from cairn.rooms.actions.sending import set_state
+from cairn.rooms.registry import require_room
+
+LEVELS = "m.room.power_levels"
+ADMIN_LEVEL = 100
+
+
+@command("rooms.empower")
+def empower(shard: Shard, room_id: str, user_id: str) -> tuple[str, str | None]:
+    """Gives the most powerful local member, in whose name it acts, and the user's membership."""
+    room = require_room(shard, room_id)
+    with room.writing():
+        if (membership := room.membership(user_id)) != "join":
+            refuse_if_blocked(shard, room_id)
+        levels, members = room.power_levels(), []
+        for member, _ in room.members("join", shard.server_name):
+            members.append(member)
+            shard.pause()
+        grantor, event = max(members, key=levels.user, default=None), room.state_event((LEVELS, ""))
+        if not grantor or levels.user(grantor) < levels.needed_to_send(LEVELS, is_state=True):
+            raise invalid_param("No member of this server may change that room's power levels")
+        if event is None:
+            raise invalid_param("That room has no power levels to change")
+        if membership == "ban":  # First, since nobody may unban an equal.
+            set_state(room, grantor, MEMBER, user_id, {"membership": "leave"})
+        content = with_integer_levels(event.content)
+        users = content.get("users", {})
+        # From room version 12 a creator's level is above any that can be given.
+        level = min(levels.user(grantor), max([ADMIN_LEVEL, *users.values()]))
+        if levels.user(user_id) < level:
+            set_state(room, grantor, LEVELS, "", content | {"users": users | {user_id: level}})
+        return grantor, membership

@@ -1,0 +1,37 @@
+"""Taking a room over, and seeing what was reported."""
+
+import pytest
+
+from tests.moderation.moderating import ADMIN, Operator, new_admin, newcomer
+from tests.rigs.basics import q
+
+
+@pytest.mark.parametrize("version", ["1", "11", "12"])
+def test_a_banned_admin_takes_a_private_room_over(cairn, version):
+    admin, owner = new_admin(cairn), newcomer(cairn)
+    room = owner.room("private_chat", version)
+    owner.do(room, "ban", admin.id)
+    path = f"{ADMIN}/v1/rooms/{q(room)}/make_room_admin"
+    for wish in {}, {"user_id": "@far:elsewhere.example"}, {"user_id": f"@no:{cairn.server_name}"}:
+        assert Operator(cairn).ask("POST", path, wish)[0] == 400
+    for _ in range(2):
+        admin.ok("POST", path, {})
+    admin.join(room)
+    assert admin.state_content(room, "m.room.power_levels")["users"][admin.id] == 100
+    for member in owner, admin:
+        member.do(room, "leave")
+    assert admin.ask("POST", path, {})[0] == 400
+
+
+def test_a_report_keeps_what_its_sender_then_redacts(cairn):
+    operator, spammer, reporter = Operator(cairn), newcomer(cairn), newcomer(cairn)
+    reporter.join(room := spammer.room())
+    spam = q(spammer.say(room, "buy"))
+    reporter.ok("POST", f"/rooms/{q(room)}/report/{spam}", {})
+    assert operator.ok("GET", f"{ADMIN}/v1/fetch_event/{spam}")["event"]["content"]["body"] == "buy"
+    spammer.ok("PUT", f"/rooms/{q(room)}/redact/{spam}/a", {})
+    assert operator.ok("GET", f"{ADMIN}/v1/fetch_event/{spam}")["event"]["content"] == {}
+    assert operator.ask("GET", f"{ADMIN}/v1/fetch_event/$none")[0] == 404
+    [report] = operator.ok("GET", f"{ADMIN}/v1/event_reports")["event_reports"]
+    shown = operator.ok("GET", f"{ADMIN}/v1/event_reports/{report['id']}")
+    assert shown["event_json"]["content"]["body"] == "buy"
