@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+from types import SimpleNamespace
 
 import pytest
 
@@ -248,3 +249,21 @@ async def test_a_flood_of_costly_requests_gets_half_the_time_even_at_the_same_ad
     costs = [each.count("us", 0) for _, each in started]
     while_both_wait = costs[costs.index(900) : 200 - costs[::-1].index(900)]
     assert 3 <= while_both_wait.count(20_000) <= 12
+
+
+async def test_requests_keep_their_share_of_a_loop_whose_passes_other_work_stretches(monkeypatch):
+    now_s, started, lane = 0.0, [], admission_queue.Lane("stretched", 1)
+
+    def start(each):
+        lane.used_s += 0.001
+        started.append(each)
+
+    monkeypatch.setattr(admission_queue, "monotonic_s", lambda: now_s)
+    queue = admission_queue.AdmissionQueue([lane], lambda _: lane, start)
+    for _ in range(200):
+        fields = {"connection": SimpleNamespace(is_open=True), "headers": {}, "arrived_s": 0.0}
+        queue.enter(SimpleNamespace(peer_address=lambda: "127.0.0.1", **fields))
+    while len(started) < 200:
+        now_s += 0.1
+        await asyncio.sleep(0)
+    assert now_s < 1.0, "They need 0.2 s of the loop"

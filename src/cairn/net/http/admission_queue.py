@@ -24,6 +24,8 @@ from cairn.runtime.memory import MIB, MemoryClass, Reservation
 R = TypeVar("R", bound=HttpRequest)
 
 TURN_S = 0.004
+LEAST_SHARE, LONGEST_TURN_S = 0.25, 0.04
+"""Other work can stretch a pass of the loop. Waiting requests still get this share of the time."""
 TURN_BYTES = 24 << 10
 """The signatures in this much take about a turn to check."""
 LEAST_COST_S = 0.0001
@@ -105,6 +107,7 @@ class AdmissionQueue(Generic[R]):
         """Of this turn. The next is called for once half is used. So a quiet loop has no timer,
         and requests wait only if many come in one pass of the loop."""
         self._is_turn_due = False
+        self._called_at = 0.0
         self._served_s = 0.0
         """That of the lane that was served last."""
         self._behind_s = 0.0
@@ -126,7 +129,7 @@ class AdmissionQueue(Generic[R]):
 
     def _call_for_turn(self) -> None:
         if not self._is_turn_due:
-            self._is_turn_due = True
+            self._is_turn_due, self._called_at = True, monotonic_s()
             self._loop.call_soon(self._next_turn)
 
     def _pass(self, request: R, lane: Lane, waited_s: float) -> None:
@@ -142,7 +145,8 @@ class AdmissionQueue(Generic[R]):
         self._left_s -= max(first_step_s, cost_s)
 
     def _next_turn(self) -> None:
-        self._left_s, self._is_turn_due, now = TURN_S, False, monotonic_s()
+        self._is_turn_due, now = False, monotonic_s()
+        self._left_s = min(max(TURN_S, LEAST_SHARE * (now - self._called_at)), LONGEST_TURN_S)
         try:
             while self.waiting and self._left_s > 0:
                 lane = min((lane for lane in self._lanes if lane.waiting), key=_SERVED)

@@ -32,7 +32,9 @@ class Pacer:
         self._order = count()
         self._credit_s, self._released_at, self._began_s = BURST_S, monotonic_s(), 0.0
         self._cost_s = SLICE_S / 8
-        """Of starting one transaction, as lately measured."""
+        """Of starting one transaction, as lately measured. Waits for a core count, as they do for
+        clients' requests, or a crowded machine would give sending most of the loop."""
+        self._began_at = 0.0
         self._early_share = EARLY_SHARE
         self._is_scheduled = False
 
@@ -69,12 +71,12 @@ class Pacer:
         self._loop.call_soon(self._account, started, planned_s >= SLICE_S)
 
     def _begin_measuring(self) -> None:
-        self._began_s = cpu_s()
+        self._began_s, self._began_at = cpu_s(), monotonic_s()
 
     def _account(self, started: int, has_more: bool) -> None:
         if started:
-            spent_s = cpu_s() - self._began_s
-            self._credit_s -= spent_s
+            self._credit_s -= cpu_s() - self._began_s
+            spent_s = min(monotonic_s() - self._began_at, started * SLICE_S)
             self._cost_s += (spent_s / started - self._cost_s) * min(1.0, started / 32)
         if not self._waiting:
             self._is_scheduled = False

@@ -39,7 +39,8 @@ from cairn.runtime.tasks import Tasks
 ACKNOWLEDGE_INTERVAL_S = 2.0
 MAX_BACKLOGS = 10
 MAX_IDLE_DESTINATIONS = 20_000
-SLICE_S = 0.002
+SLICE_S, ALL_SLICES_S = 0.002, 0.01
+"""For one shard's rows in a turn of the loop, and for all. New lanes have a backlog on each."""
 OVERLOADED_SHARE = 0.8
 """On a front this busy, a queue may be no fault of its server's."""
 
@@ -185,6 +186,8 @@ class _Assignment:
         self._streams = [_Stream(index) for index in range(front.cluster.shard_count)]
         self._has_news = asyncio.Event()
         self._readers = Tasks()
+        self._distributing = 0
+        """How many shards' pushes are being handed out."""
         self._start_reading()
         context.tasks.repeat(self._report_progress, 0)
         for server, retry_at in context.sightings.retry_at.items():
@@ -274,7 +277,11 @@ class _Assignment:
         self._sender.faults.note_backlog()
         self._has_news.set()
         while push := await pushes.get():
-            await self._distribute(stream, push)
+            self._distributing += 1
+            try:
+                await self._distribute(stream, push)
+            finally:
+                self._distributing -= 1
             stream.received_bytes = push.sent_bytes
             self._acknowledge_if_due(stream)
 
@@ -303,7 +310,7 @@ class _Assignment:
             if number:
                 stream.read = number
                 self._has_news.set()
-            if monotonic_s() - slice_start > SLICE_S:
+            if monotonic_s() - slice_start > min(SLICE_S, ALL_SLICES_S / self._distributing):
                 await asyncio.sleep(0)
                 slice_start = monotonic_s()
         self._key_order.note_read(stream.index, push.scanned)
