@@ -27,13 +27,18 @@ def view_of(plan, work):
     return View(workers=workers, plan=plan)
 
 
-async def seconds_with_moves(monkeypatch, work):
-    """The cluster is quiet for its first second. Each move takes one."""
-    log, plan, found = AgreeingLog(), [Seat(NAMES[i % len(NAMES)]) for i in range(SHARDS)], []
+def planner_for(log):
     planner = heartbeat.Heartbeat(
         "w0", log, log, SimpleNamespace(shard_count=SHARDS, dialer=None), bool
     )
     planner.is_unplanned = False
+    return planner
+
+
+async def seconds_with_moves(monkeypatch, work):
+    """The cluster is quiet for its first second. Each move takes one."""
+    log, plan, found = AgreeingLog(), [Seat(NAMES[i % len(NAMES)]) for i in range(SHARDS)], []
+    planner = planner_for(log)
     for second in range(100):
         monkeypatch.setattr(heartbeat, "elapsed_s", lambda second=second: second)
         for _ in range(2):
@@ -51,3 +56,23 @@ async def test_noise_moves_shards_seldom_and_only_off_busy_workers(
     chance = random.Random(1)
     found = await seconds_with_moves(monkeypatch, lambda _: chance.uniform(0.04, most_cores))
     assert len(found) in rounds_of_moves
+
+
+@pytest.mark.parametrize(("heirs_cores", "expected"), [(0.11, []), (0.2, [20])])
+async def test_after_a_loss_only_a_busy_heir_is_relieved_and_with_no_rest(
+    monkeypatch, heirs_cores, expected
+):
+    """Shards are closed for the first 3 s. The heir's figures show its load only after 20."""
+    log, plan, found = AgreeingLog(), [Seat(NAMES[i % len(NAMES)]) for i in range(SHARDS)], []
+    planner = planner_for(log)
+    planner._lost_at = 0
+    for second in range(25):
+        monkeypatch.setattr(heartbeat, "elapsed_s", lambda second=second: second)
+        heavy = heirs_cores if second >= 20 else 0.11
+        view = view_of(plan, lambda index, heavy=heavy: 0.04 if index % len(NAMES) else heavy)
+        if second < 3:
+            view.workers["w0"].serving.clear()
+        plan = (await planner._replan(view, directory.encode(plan))).plan
+        found += [second] * any(seat.is_moving for seat in plan)
+        plan = [Seat(seat.standby, seat.owner) if seat.is_moving else seat for seat in plan]
+    assert found == pytest.approx(expected, abs=heartbeat.BALANCE_INTERVAL_S)

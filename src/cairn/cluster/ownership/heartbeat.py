@@ -196,7 +196,11 @@ class Heartbeat:
         # One worker balances, as each has slightly different figures. One that has just joined
         # asks for its share at once, so that the cluster never looks settled without it.
         staying = [name for name, worker in view.workers.items() if not worker.is_draining]
-        if not view.is_settled():
+        if self.has_lately_lost_workers():
+            # Busy heirs are relieved as soon as this is over. Other moves would only add to the
+            # work of the fronts, which are still taking in the dead nodes' clients.
+            self._balanced_among, self._rest_until = staying, 0.0
+        elif not view.is_settled():
             self._rest_until = elapsed_s() + BALANCE_REST_S
         is_steady = staying == self._balanced_among and not self.is_unplanned
         may_balance = (self.is_unplanned and self._is_in(view)) or (
