@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 import pytest
+from msgspec.structs import replace
 
 from cairn.cluster.directory import LoadReport, View, WorkerInfo
 from cairn.cluster.ownership import load_report, starvation
@@ -125,6 +126,23 @@ def test_only_a_few_starved_nodes_are_spared():
     starved = LoadReport(is_starved=True)
     assert view_of(starved, LoadReport()).starved_nodes() == []
     assert view_of(*[starved] * 8).outward_fronts() == [f"{n}/front0" for n in "cdefgh"]
+
+
+@pytest.mark.parametrize(("down", "spared"), [(0, 2), (1, 1), (2, 0), (3, 0)])
+def test_nodes_that_are_down_count_among_those_spared(down, spared):
+    view = view_of(*[LoadReport(is_starved=True)] * (8 - down))
+    view = replace(view, declarations=dict.fromkeys("abcdefgh", b""))
+    assert len(view.starved_nodes()) == spared
+
+
+def test_a_machine_that_a_lost_nodes_clients_crowd_keeps_its_work_unless_that_lasts(machine):
+    machine.view = view_of(*[LoadReport(1e-4)] * 4)
+    machine.run(1, live=0.5)
+    machine.view = view_of(*[LoadReport(1e-4)] * 3)
+    machine.run(25, live=0.5, waiting=0.5)
+    assert not machine.meter.report.is_starved
+    machine.run(25, live=0.5, waiting=0.5)
+    assert machine.meter.report.is_starved
 
 
 async def test_a_starved_node_holds_no_shard_until_it_has_recovered(tmp_path):

@@ -213,9 +213,10 @@ class View(msgspec.Struct, frozen=True):
         )
 
     def most_starved(self) -> int:
-        """How many nodes' work the rest can be given."""
-        count = len(self.answering_nodes() - self.drained.keys())
-        return max(1, count // 4) if count > 2 else 0
+        """How many nodes' work the rest can be given, beyond that of those that are down."""
+        working = self.answering_nodes() - self.drained.keys()
+        down = len(self.declarations.keys() - self.drained.keys() - working)
+        return max(0, max(1, (len(working) + down) // 4) - down) if len(working) > 2 else 0
 
     def starved_nodes(self) -> list[str]:
         """Those that hold no shards and do no sending, for want of processor time."""
