@@ -1,0 +1,19 @@
+# The heirs' fronts fell behind
+
+**Problem.** With five of twelve machines killed at 2,000/s, the longest reply took 16 to 26 s.
+We read [the traced run](../toward-five-thousand.md#five-machines-are-killed-at-2000s) again, process by process.
+
+| Seen | Likely cause | Now |
+|---|---|---|
+| Two sending fronts ran 75 to 240 ms late in each turn for 10 to 15 s, on about a third of a core. One took 9 transactions in 5 s, against 280 before | Every shard's backlog had 2 ms of each turn, and all requests together had 4 ms | Backlogs share 10 ms. Requests get a quarter of a long turn. The sender's pacer counts waits for a core |
+| That front built 941 new sessions, nearly all after 15 s. Some others built under 200 | It accepted 16 callers in a turn, so the line of 32 that starts sharing could hardly form. Sharing also ended at 80% | After a loss, callers are shared as they arrive, until fronts are even. It accepts 64 |
+| Its node then called itself starved | Its new clients crowded the machine | No starvation begins for 30 s after a loss, and dead nodes count among those spared |
+| Shards kept moving, though workers' loops were at most 6 ms late | A loss lifts the balancer's threshold | Only busy heirs shed shards, and with no rest first |
+
+**No gain has been timed.** Tests with counts cover all but the two changes to the sender and the number of accepts.
+
+**Costs.** More connections take an extra hop for as long as they last. While a quarter of the nodes are down, or one of fewer than eight, a starved machine keeps its work.
+
+**Wrong guess.** That the balancer's rest left heirs too full. In the run of 26 s no worker averaged over 0.61 of a core.
+
+**Left.** A new sender asks each server for its version over a second connection, whose handshake runs on the loop. Handshakes there were the second most common place of stalls, after signing the backlog.
