@@ -60,3 +60,11 @@ Three nodes and a standby of three shared one core of a busy machine, with 160 M
 
 The copy did note lateness, and ended, but these runs show no gain from giving way beyond the noise. On single nodes with 300 writers, sends took up to 5 s and no lateness was noted at all:
 the signal times a call to a worker, and not the members' requests. Giving way also leaves alone the standby's work of loading its engines, which was not measured apart.
+
+## Resting more
+
+CPU was then counted by process in the same test, once. The idle standby took 27% of the core, and 46% during a copy of 95 s, in which sends fell from 217 a second to 56.
+Each of three workers copies four blobs at once, and each of those rests by itself, so some step is nearly always running.
+
+[A patch](copy-rests-that-add-up.patch) adds up a worker's rests, and also takes a busy front with a write over 2 s old for lateness. **It lost:** `start` had not ended after 300 s, and early on estimated up to an hour.
+A step's time is mostly waiting, which is a poor measure of its cost. A rest by the CPU that a step takes in both clusters has not been tried.

@@ -41,6 +41,29 @@ At 35% of the measured capacity nothing waited. At 50% sends waited 6 and 7 s wi
 
 [Cheap moves](cheap-moves.md) has what was done next.
 
+## No seal over a backlog
+
+On overloaded cores the checker still charged cutovers with waits of 126 and 220 s, and a third run stalled. The first guess was a long seal. The records say otherwise:
+
+| Run | Where the time went |
+|---|---|
+| Seed 3301, 126 s | An old node was killed 62 s before the seal. At the seal, transactions had been open or repeated for up to 58 s, while the median send took under 1 s. Most requests were answered 10 to 15 s after the seal. The new cluster needed about a minute to work off the oldest |
+| 220 s | Peers' queues had grown since an earlier fault, and were already a minute behind when the cutover was asked for. No single request took over 48 s |
+| Seed 7342 | The cutover was refused. One shard stayed overloaded for minutes beside the copy, so this is `copy-slows-serving` or plain overload |
+
+So the fault was to seal at all. The check of late replies counted only finished requests, took a share of them, counted a request that its sender gave up on as quick, and ran once, up to 30 s before the seal.
+
+Each front now knows its longest wait (`move/waits.py`). That counts open writes, adds up the repeats of one write, and adds up a server's run of full transactions, though to no more than the age of their events.
+The command waits for that to be under 10 s. The front that drives the cutover asks again once the new cluster is ready, before any owner leaves its ledgers, and gives the attempt up instead of sealing. The exhaustive search includes that step.
+
+**Options that lost,** all reasoned. The age of events alone: a peer that was away for a day, or has a wrong clock, would bar every cutover. Every open request: a join waits for other servers, and a long poll for news.
+A higher percentile: the bound is on each request.
+
+**Cost.** One sender who is being held back, such as a flooding peer, bars a cutover. The refusal names that sender, and `--force` goes on.
+A front sees only the repeats that reach it, so with many fronts it learns of a backlog later. Nothing predicts how fast the new cluster will work off the pause's own queue: in seed 3301 sends that began just before the seal took up to 42 s.
+
+Before the change, seed 3301 passed on four cores of its own, with 18.6 s. On two cores beside a busy loop, requests waited for minutes before any move had begun. Neither run reproduced the seal over a backlog, so its test holds one send instead.
+
 ## What no design avoids
 
 The new cluster may serve only once it has every acknowledged write. If the old one acknowledges `w` bytes a second and the new one can take in `c < w`, the rest grows without end, and so does the pause that would drain it.

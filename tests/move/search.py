@@ -99,7 +99,8 @@ class Search:
         for sighting in [each for each in known if isinstance(each, Sighting)]:
             keys = keys_for(sighting.departure.target)
             for reply in replies:
-                known.update(cutover.on_reply(sighting, reply, keys, 0.0))
+                for backlog in "", "Late.":
+                    known.update(cutover.on_reply(sighting, reply, keys, 0.0, backlog))
         return frozenset(each for each in known if self.matters(each, world))
 
     def matters(self, message, world):

@@ -1,5 +1,7 @@
 """A cutover that would keep requests waiting is refused with its reason, and holds nothing."""
 
+import asyncio
+
 from msgspec import msgpack
 from msgspec.structs import replace
 
@@ -15,6 +17,7 @@ from tests.move.moving_rig import (
     target_of,
     tracebacks,
 )
+from tests.rigs.members import Member
 from tests.rigs.waiting import eventually
 
 SLOW_WHILE_A_FILE_EXISTS = """
@@ -41,6 +44,55 @@ async def read_slowly(*arguments):
 source.read_news.function, inspection.digest_page = read_slowly, digest_unless_starved
 Timing.note = lambda self, s, code: note(self, s + 9 * os.path.exists({replies!r}), code)
 """
+
+A_SEND_IS_STUCK = """
+import asyncio, os, pathlib
+from cairn.api import gate
+from cairn.cli.commands import move
+from cairn.monitoring import traffic
+
+traffic.LONGEST_WAIT_S, move.LATE_REPLIES_PATIENCE_S = 40.0, 0.0
+dispatch, check = gate.dispatch, move._await_timely_replies
+
+async def hold(router, request):
+    answer = await dispatch(router, request)
+    if "/send/" in request.path and os.path.exists({stuck!r}):
+        while not os.path.exists({checked!r}):
+            await asyncio.sleep(0.05)
+        request.deadline_s -= 45
+        while os.path.exists({stuck!r}):
+            await asyncio.sleep(0.05)
+    return answer
+
+async def check_just_before_the_backlog(access, tell):
+    await check(access, tell)
+    pathlib.Path({checked!r}).touch()
+    while not await traffic.find_backlog(access):
+        await asyncio.sleep(0.05)
+
+gate.dispatch, move._await_timely_replies = hold, check_just_before_the_backlog
+"""
+
+
+async def test_one_late_send_stops_an_attempt_before_its_seal(start_cairn, tmp_path):
+    stuck = tmp_path / "stuck"
+    code = A_SEND_IS_STUCK.format(stuck=str(stuck), checked=str(tmp_path / "checked"))
+    options = {"program": patched_program(tmp_path / "slow", code), "shards": 1}
+    old, new = await start_pair(start_cairn, options)
+    ada = await in_thread(Member, old, "ada")
+    room = await in_thread(ada.room)
+    await move(old, "start", "--to", new.data)
+    stuck.touch()
+    sending = asyncio.create_task(in_thread(ada.say, room, "late"))
+    try:
+        for _refuser in "a front", "the command":
+            said = await refusal(old, "cutover")
+            assert "has already kept @ada:" in said
+            assert "still serving" in said
+        assert (await move(old, "status"))["pause_s"] is None
+    finally:
+        stuck.unlink()
+    await sending
 
 
 async def slowable_pair(start_cairn, tmp_path):

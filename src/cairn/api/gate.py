@@ -24,10 +24,17 @@ from cairn.federation.signer import Signer
 from cairn.move import target, tunnel
 from cairn.move.tunnel import Body, Envelope
 from cairn.move.usher import Stage, Usher
+from cairn.move.waits import Waits
 from cairn.net.http.request import PATIENCE_S
 from cairn.net.http.responses import Answer
 from cairn.protocol.errors import MatrixError, retry_later, too_large
-from cairn.runtime.abandonment import Abandoned, is_abandoned, name_sender, stop_if_abandoned
+from cairn.runtime.abandonment import (
+    Abandoned,
+    has_left,
+    is_abandoned,
+    name_sender,
+    stop_if_abandoned,
+)
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 
@@ -102,6 +109,7 @@ class Gate:
     def __init__(
         self, front: Front, router: Router, usher: Usher, synapse: SynapseProxy | None = None
     ) -> None:
+        self.waits = Waits()
         self._synapse = synapse
         self._front = front
         self._router = router
@@ -138,14 +146,17 @@ class Gate:
         task = asyncio.current_task(self._loop)
         if task is None:
             raise RuntimeError("A request needs a task")
-        write = object()
+        write, is_timed, status = object(), False, _FAILED
         if _is_read(request):
             self._reads.add(task)
         else:
             self._writes.add(write)
             _writer.set(write)
+            if is_timed := _has_transaction_id(request):
+                self.waits.begin(request)
         try:
             answer = await dispatch(self._router, request)
+            status = answer[0]
         except asyncio.CancelledError:
             if task not in self._dropped or task.uncancel():
                 raise
@@ -156,6 +167,8 @@ class Gate:
             self._reads.discard(task)
             self._writes.discard(write)
             self._dropped.discard(task)
+            if is_timed:
+                self.waits.end(request, status < _RETRY_LATER and not has_left())
         if self._usher.stage is not Stage.RETIRED or _is_upload(request):
             return answer
         is_cut_short = answer[0] == _FAILED and _is_repeatable(request)
@@ -260,9 +273,14 @@ def _is_upload(request: Request) -> bool:
 
 
 def _is_repeatable(request: Request) -> bool:
-    """Reads, and the writes that carry a transaction ID."""
-    has_transaction = any(part in request.path for part in ("/send/", "/sendToDevice/", "/redact/"))
-    return _is_read(request) or (request.method == "PUT" and has_transaction)
+    return _is_read(request) or _has_transaction_id(request)
+
+
+def _has_transaction_id(request: Request) -> bool:
+    path = request.path
+    return request.method == "PUT" and (
+        "/send/" in path or "/sendToDevice/" in path or "/redact/" in path
+    )
 
 
 async def _body_of(request: Request) -> Body:

@@ -62,6 +62,10 @@ class Request(ABC):
     """On the monotonic clock. Whatever makes it wait before it is worked on gives up by then."""
     sender = ""
     """The user or server that it is from, once that is known."""
+    proven_sender = ""
+    """The same, once a token or a transaction's signature has been checked."""
+    queued_s = 0.0
+    """If its sender has more queued behind it, the age of its own oldest event when it came."""
     is_dispensable = False
     """Its task is cancelled if the client leaves."""
     on_dismissal: Callable[[], None] | None = None

@@ -12,6 +12,7 @@ from msgspec import Struct, field
 
 from cairn.cluster.deployment.access import Access
 from cairn.federation.send.front.backlogs import Backlog
+from cairn.move.waits import MEMORY_S, NO_WAIT, Wait
 from cairn.net.rpc.peers import remote
 from cairn.runtime.clock import monotonic_s, wall_s
 
@@ -83,6 +84,7 @@ class NodeActivity(Struct):
     backlogs: list[Backlog]
     rows: dict[int, list[int]]
     """By the number of the slot, which is Unix time over `SLOT_S`."""
+    longest_wait: Wait = NO_WAIT
 
 
 COUNTS = Counts()
@@ -102,8 +104,10 @@ class Board:
         self._totals = Counts()
         self._rows: dict[int, list[int]] = {}
         self._backlogs: dict[str, tuple[float, list[Backlog]]] = {}
+        self._waits: dict[str, tuple[float, Wait]] = {}
 
-    def add(self, worker: str, counts: Counts, backlogs: list[Backlog]) -> None:
+    def add(self, worker: str, counts: Counts, backlogs: list[Backlog], wait: Wait) -> None:
+        self._waits[worker] = (monotonic_s(), wait)
         self._totals.add(counts)
         self._backlogs[worker] = (monotonic_s(), backlogs)
         slot, row = int(wall_s()) // SLOT_S, counts.row()
@@ -114,12 +118,16 @@ class Board:
     def read(self, with_rows: bool) -> NodeActivity:
         cutoff = monotonic_s() - BACKLOG_LIFE_S
         backlogs = [each for at, some in self._backlogs.values() if at > cutoff for each in some]
-        return NodeActivity(self._totals, backlogs, self._rows if with_rows else {})
+        waits = [wait for at, wait in self._waits.values() if at > monotonic_s() - MEMORY_S]
+        rows = self._rows if with_rows else {}
+        return NodeActivity(self._totals, backlogs, rows, max(waits, default=NO_WAIT))
 
 
 @remote("monitoring.add_activity")
-async def add_activity(board: Board, worker: str, counts: Counts, backlogs: list[Backlog]) -> None:
-    board.add(worker, counts, backlogs)
+async def add_activity(
+    board: Board, worker: str, counts: Counts, backlogs: list[Backlog], wait: Wait
+) -> None:
+    board.add(worker, counts, backlogs, wait)
 
 
 @remote("monitoring.read_activity")
@@ -127,6 +135,8 @@ async def read_activity(board: Board, with_rows: bool) -> NodeActivity:
     return board.read(with_rows)
 
 
-async def post_activity(access: Access, worker: str, backlogs: list[Backlog]) -> None:
+async def post_activity(
+    access: Access, worker: str, backlogs: list[Backlog], wait: Wait = NO_WAIT
+) -> None:
     address = access.supervisor_of(access.node)
-    await access.dialer.call(address, add_activity, worker, COUNTS.take(), backlogs)
+    await access.dialer.call(address, add_activity, worker, COUNTS.take(), backlogs, wait)

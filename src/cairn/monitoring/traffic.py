@@ -1,15 +1,22 @@
 """The nodes' activity, gathered and turned into plots."""
 
 import asyncio
+from collections.abc import Iterable
 from itertools import accumulate
 
 from msgspec import Struct
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.reports import ask_every_node
+from cairn.cluster.directory import VIEW_SPAN, parse_view
 from cairn.monitoring.activity import BOUNDS_S, KEPT_SLOTS, SLOT_S, NodeActivity, read_activity
+from cairn.move.waits import NO_WAIT
 from cairn.runtime.clock import wall_s
 
+LATE_S, MAX_LATE_SHARE = 5.0, 0.1
+LONGEST_WAIT_S = 10.0
+"""Of the minute after which senders give up. The rest is for a seal, and for the new cluster to
+work off the queue with cold caches."""
 _BUCKETS = len(BOUNDS_S) + 1
 
 
@@ -67,11 +74,26 @@ def _point(slot: int, row: list[int]) -> Point:
     )
 
 
-async def share_of_late_sends(access: Access, late_s: float) -> float:
-    """Of sends and transactions, in the cluster's last few seconds. `late_s` is in `BOUNDS_S`."""
-    width, first_late, late, total = len(BOUNDS_S) + 1, BOUNDS_S.index(late_s) + 1, 0, 0
-    for node in filter(None, (await ask_every_node(access, read_activity, True)).values()):
+async def find_backlog(access: Access) -> str | None:
+    """Why a pause would now keep senders waiting too long, or "" if it would not.
+
+    None if that is not known, as a node that is serving did not say.
+    """
+    nodes = await gather_activity(access, with_rows=True)
+    seconds, sender = max((node.longest_wait for node in nodes.values()), default=NO_WAIT)
+    if seconds > LONGEST_WAIT_S:
+        return f"The old cluster has already kept {sender} waiting for {seconds:.0f} s."
+    if (share := _share_of_late_sends(nodes.values())) > MAX_LATE_SHARE:
+        return f"{share:.0%} of the old cluster's sends already take over {LATE_S:g} s."
+    view = parse_view((await access.log.read([VIEW_SPAN]))[0])
+    return "" if all(each.node in nodes for each in view.workers.values()) else None
+
+
+def _share_of_late_sends(nodes: Iterable[NodeActivity]) -> float:
+    """Of sends and transactions, in the cluster's last few seconds."""
+    first_late, late, total = BOUNDS_S.index(LATE_S) + 1, 0, 0
+    for node in nodes:
         for row in list(node.rows.values())[-2:]:
-            for buckets in row[-2 * width : -width], row[-width:]:
+            for buckets in row[-2 * _BUCKETS : -_BUCKETS], row[-_BUCKETS:]:
                 late, total = late + sum(buckets[first_late:]), total + sum(buckets)
     return late / max(1, total)

@@ -23,6 +23,7 @@ from msgspec.structs import replace
 
 READYING_PATIENCE_S = 30.0
 SEAL_PATIENCE_S, LONG_SEAL_PATIENCE_S = 10.0, 30.0
+BACKLOG_ADVICE = "A cutover would add to that. Wait for a quieter hour, or add --force."
 
 Heads = tuple[tuple[int, int], ...]
 """For each shard, the number of its last record and the running digest of all its records."""
@@ -56,6 +57,8 @@ class Departure(msgspec.Struct, frozen=True):
     """Why the last attempt was given up."""
     may_pause_long: bool | msgspec.UnsetType = msgspec.UNSET
     """Unset unless true, since a swap compares the bytes that an earlier release stored."""
+    is_forced: bool | msgspec.UnsetType = msgspec.UNSET
+    """It seals even over requests that are already late. Unset unless true."""
 
     @property
     def is_sealed(self) -> bool:
@@ -155,7 +158,11 @@ def start(departure: Departure | None, target: str) -> list[Swap[Departure]]:
 
 
 def begin(
-    departure: Departure | None, is_rehearsal: bool, told: int = 0, may_pause_long: bool = False
+    departure: Departure | None,
+    is_rehearsal: bool,
+    told: int = 0,
+    may_pause_long: bool = False,
+    is_forced: bool = False,
 ) -> list[Swap[Departure]]:
     """Ask for a cutover. Asking for one that is under way, or done, changes nothing.
 
@@ -166,7 +173,12 @@ def begin(
     if departure.phase is Phase.COPYING:
         attempt = max(departure.attempt, told) + 1
         asked = Departure(departure.target, Phase.READYING, attempt, is_rehearsal)
-        return [Swap(departure, replace(asked, may_pause_long=True) if may_pause_long else asked)]
+        asked = replace(
+            asked,
+            may_pause_long=may_pause_long or msgspec.UNSET,
+            is_forced=is_forced or msgspec.UNSET,
+        )
+        return [Swap(departure, asked)]
     if departure.is_rehearsal != is_rehearsal:
         running = "A rehearsal" if departure.is_rehearsal else "The cutover"
         raise Refused(f"{running} has already begun.")
@@ -195,12 +207,15 @@ def next_request(sighting: Sighting, keys: Keys) -> list[Request]:
 
 
 def on_reply(
-    sighting: Sighting, reply: Reply, keys: Keys, waited_s: float
+    sighting: Sighting, reply: Reply, keys: Keys, waited_s: float, backlog: str = ""
 ) -> list[Swap[Departure]]:
+    """`backlog` says which requests are too late already to bear a pause, if any are."""
     departure = sighting.departure
     if not _answers(reply, departure):
         return []
     if isinstance(reply, Ready) and departure.phase is Phase.READYING:
+        if backlog:
+            return _give_up(departure, f"{backlog} {BACKLOG_ADVICE}")
         return [Swap(departure, replace(departure, phase=Phase.SEALED))]
     if isinstance(reply, Proof) and departure.phase is Phase.SEALED and _settles(reply, sighting):
         decided = replace(departure, phase=Phase.COPYING, sealed_s=waited_s)
@@ -215,11 +230,13 @@ def on_waiting(departure: Departure, waited_s: float) -> list[Swap[Departure]]:
     """Give up an attempt whose phase has lasted too long. Doing so early would also be safe."""
     longest_seal_s = LONG_SEAL_PATIENCE_S if departure.may_pause_long is True else SEAL_PATIENCE_S
     if departure.phase is Phase.READYING and waited_s > READYING_PATIENCE_S:
-        failure = "The new cluster did not become ready."
-    elif departure.phase is Phase.SEALED and waited_s > longest_seal_s:
-        failure = "The new cluster did not prove its copy in time."
-    else:
-        return []
+        return _give_up(departure, "The clusters did not become ready.")
+    if departure.phase is Phase.SEALED and waited_s > longest_seal_s:
+        return _give_up(departure, "The new cluster did not prove its copy in time.")
+    return []
+
+
+def _give_up(departure: Departure, failure: str) -> list[Swap[Departure]]:
     return [Swap(departure, replace(departure, phase=Phase.COPYING, failure=failure))]
 
 

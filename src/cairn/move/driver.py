@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.directory import ROTATIONS_KEY
@@ -24,11 +25,19 @@ ANSWER_PATIENCE_S = 4.0
 
 
 class Driver:
-    def __init__(self, front: Front, access: Access, watch: Watch, peer: Peer) -> None:
+    def __init__(
+        self,
+        front: Front,
+        access: Access,
+        watch: Watch,
+        peer: Peer,
+        find_backlog: Callable[[], Awaitable[str | None]],
+    ) -> None:
         self._front = front
         self._access = access
         self._watch = watch
         self._peer = peer
+        self._find_backlog = find_backlog
         self._source = Source(access, front.cluster)
         self.tasks = Tasks()
         self.tasks.repeat(self._advance, HURRIED_POLL_S)
@@ -67,7 +76,12 @@ class Driver:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(ANSWER_PATIENCE_S):
                     replies += await self._peer.call(target.ask, request)
-        if is_readying and replies:
+        backlog: str | None = ""
+        if is_readying and replies and sighting.departure.is_forced is not True:
+            backlog = await self._find_backlog()
+        if backlog is None:
+            backlog, replies = "", []
+        if is_readying and replies and not backlog:
             # The seal is refused until every owner has left its ledgers. That slows every commit,
             # so it is not asked for while the new cluster may never become ready.
             await self._source.keep_records_in_log()
@@ -78,6 +92,6 @@ class Driver:
             await rest_after_poll(began_s)
         for reply in replies:
             sighting = await read_sighting(log, front.cluster.shard_count)
-            for swap in cutover.on_reply(sighting, reply, keys, self._waited_s()):
+            for swap in cutover.on_reply(sighting, reply, keys, self._waited_s(), backlog):
                 await carry_out(log, swap)
                 await self._watch.refresh()

@@ -104,10 +104,12 @@ class Operator:
             raise Refused(f"{shortage}\nThe old cluster is still serving.")
         return await self._have_copy_read(tell)
 
-    async def cut_over(self, is_rehearsal: bool, told: int, may_pause_long: bool) -> None:
+    async def cut_over(
+        self, is_rehearsal: bool, told: int, may_pause_long: bool, is_forced: bool
+    ) -> None:
         """Return once the attempt has succeeded. After a real one, the new cluster is serving."""
         asked = await self._request(
-            lambda now: cutover.begin(now, is_rehearsal, told, may_pause_long)
+            lambda now: cutover.begin(now, is_rehearsal, told, may_pause_long, is_forced)
         )
         seen, since_s = asked, clock.monotonic_s()
         while True:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import enum
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.certificates import replacement_mark
@@ -41,7 +41,12 @@ class Stage(enum.Enum):
 
 
 class Usher:
-    def __init__(self, access: Access, bind_address: Callable[[str], str]) -> None:
+    def __init__(
+        self,
+        access: Access,
+        bind_address: Callable[[str], str],
+        find_backlog: Callable[[], Awaitable[str | None]],
+    ) -> None:
         self.stage = Stage.STARTING
         self.peer: Peer | None = None
         """The cluster that this one is moving to, or else the one that is moving here."""
@@ -51,6 +56,7 @@ class Usher:
         self.tasks = Tasks()
         self._access = access
         self._bind_address = bind_address
+        self._find_backlog = find_backlog
         self._target = target.Target(access)
         self._changed = asyncio.Event()
         self._gateway: Gateway | None = None
@@ -226,7 +232,9 @@ class Usher:
             await self._open_to_heir(gateway, invitation)
             self.peer = Peer(invitation.addresses, self._partners[DEPARTURE_PORT])
             self.peer.dial_all()
-            self._driver = Driver(self._front, self._access, self._watch, self.peer)
+            self._driver = Driver(
+                self._front, self._access, self._watch, self.peer, self._find_backlog
+            )
 
     async def _open_to_heir(self, gateway: Gateway, invitation: Invitation) -> None:
         gateway.provide(self.departures, *tunnel.OFFERED)

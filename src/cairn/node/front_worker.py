@@ -22,6 +22,7 @@ from cairn.cluster.site import Site
 from cairn.federation.send.front.sender import Sender
 from cairn.federation.waking import Waker
 from cairn.monitoring.activity import POST_INTERVAL_S, post_activity
+from cairn.monitoring.traffic import find_backlog
 from cairn.move.pairing import await_pairing
 from cairn.move.usher import Stage, Usher
 from cairn.net.http.overflow import Overflow
@@ -58,7 +59,7 @@ DRAIN_PATIENCE_S, STOP_PATIENCE_S = 5.0, 0.5
 async def serve(assignment: Assignment) -> None:
     give_way_to_shards()
     access = assignment.access()
-    usher = Usher(access, partial(bind_address, access.charter))
+    usher = Usher(access, partial(bind_address, access.charter), partial(find_backlog, access))
     await usher.open()
     await await_pairing(access, announce_serving)
     charter = access.charter
@@ -85,7 +86,7 @@ async def serve(assignment: Assignment) -> None:
     tasks.spawn(collect_garbage())
     tasks.repeat(follower.keep_up, POLL_INTERVAL_S)
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
-    tasks.repeat(partial(_post_activity, front, access, usher), POST_INTERVAL_S)
+    tasks.repeat(partial(_post_activity, front, access, usher, gate), POST_INTERVAL_S)
     usher.attend(front)
     tasks.spawn(synapse.attend(usher, settles=assignment.index == 0))
     certificate, key = map(Path, assignment.tls_files)
@@ -122,10 +123,10 @@ async def _serve_other_fronts(host: Host, access: Access, index: int, overflow: 
         await access.credentials.listen(server, bind_address(access.charter, address))
 
 
-async def _post_activity(front: Front, access: Access, usher: Usher) -> None:
+async def _post_activity(front: Front, access: Access, usher: Usher, gate: Gate) -> None:
     # Asking for the sender would start it, which only a cluster that signs may do.
     backlogs = front.service(Sender).backlogs() if usher.stage is Stage.SERVING else []
-    await post_activity(access, front.name, backlogs)
+    await post_activity(access, front.name, backlogs, gate.waits.longest())
 
 
 def _seeds(assignment: Assignment, access: Access) -> list[str]:

@@ -58,6 +58,12 @@ def is_abandoned() -> bool:
     return guard is not None and not guard.is_lifted and guard.has_left()
 
 
+def has_left() -> bool:
+    """Whether the client has hung up, even on a request that is seen through."""
+    guard = _guard.get()
+    return guard is not None and guard.has_left()
+
+
 def name_sender(sender: Callable[[], str]) -> None:
     if guard := _guard.get():
         guard.sender = sender

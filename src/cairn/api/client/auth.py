@@ -51,7 +51,7 @@ async def authenticate(
         raise account_suspended()
     if now_s > session.seen_s + SEEN_INTERVAL_S:
         authenticator.note_seen(session, request.peer_address())
-    request.sender = session.requester.user_id
+    request.sender = request.proven_sender = session.requester.user_id
     if as_admin and not session.requester.is_admin:
         raise not_an_admin()
     request.recheck = partial(authenticator.confirm, session, as_admin, reaches_others)

@@ -19,19 +19,20 @@ from cairn.cli.rates import rate_option
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, write_whole
 from cairn.monitoring.activity import POST_INTERVAL_S
-from cairn.monitoring.traffic import share_of_late_sends
+from cairn.monitoring.traffic import find_backlog
 from cairn.move import pairing
-from cairn.move.cutover import LONG_SEAL_PATIENCE_S, Phase, Refused
-from cairn.move.operator import Operator, activate_here
+from cairn.move.cutover import BACKLOG_ADVICE, LONG_SEAL_PATIENCE_S, Phase, Refused
+from cairn.move.operator import PATIENCE_S, Operator, activate_here
 from cairn.move.state import read_standing
 from cairn.move.status import Status
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import monotonic_s
+from cairn.runtime.retrying import persist
 
 T = TypeVar("T")
 
 PLAIN_PROGRESS_INTERVAL_S = 10.0
-LATE_S, MAX_LATE_SHARE, LATE_REPLIES_PATIENCE_S = 5.0, 0.1, 30.0
+LATE_REPLIES_PATIENCE_S = 30.0
 _SUMMARIES = {
     "none": "No move is under way.",
     "standing by": "This cluster is standing by. Ask the old cluster for the state of a move.",
@@ -212,7 +213,7 @@ def cutover(
             told = await operator.check_before_cutover(force, progress)
             if not force:
                 await _await_timely_replies(operator.access, progress)
-            await operator.cut_over(rehearse, told, long_pause)
+            await operator.cut_over(rehearse, told, long_pause, force)
         if not rehearse and (left := await operator.await_erasure()):
             names = ", ".join(left)
             click.echo(f"The signing key may still be on {names}. Start or wipe each.", err=True)
@@ -251,17 +252,13 @@ def activate_by_hand(file: Path, directory: Path) -> None:
 
 
 async def _await_timely_replies(access: Access, tell: Callable[[str], None]) -> None:
-    """A cutover's pause would be added to whatever backlog there is."""
+    """The fronts would not seal over a backlog, and even an attempt takes CPU from serving."""
     deadline_s = monotonic_s() + LATE_REPLIES_PATIENCE_S
-    while (share := await share_of_late_sends(access, LATE_S)) > MAX_LATE_SHARE:
+    while finding := await persist(lambda: find_backlog(access), POST_INTERVAL_S, PATIENCE_S):
         if (await read_standing(access.log)).phase is not Phase.COPYING:
             return
-        finding = f"{share:.0%} of the old cluster's sends already take over {LATE_S:g} s."
         if monotonic_s() > deadline_s:
-            raise Refused(
-                f"{finding} A cutover would add to that. Wait for a quieter hour, or add --force. "
-                "The old cluster is still serving."
-            )
+            raise Refused(f"{finding} {BACKLOG_ADVICE} The old cluster is still serving.")
         tell(finding)
         await asyncio.sleep(POST_INTERVAL_S)
 
