@@ -68,3 +68,5 @@ Each of three workers copies four blobs at once, and each of those rests by itse
 
 [A patch](copy-rests-that-add-up.patch) adds up a worker's rests, and also takes a busy front with a write over 2 s old for lateness. **It lost:** `start` had not ended after 300 s, and early on estimated up to an hour.
 A step's time is mostly waiting, which is a poor measure of its cost. A rest by the CPU that a step takes in both clusters has not been tried.
+The patch's new sign of lateness was also run alone, once, without its change to `blob_copy.py`. Sends fell from 184 a second to 108, the longest took 43 s instead of 88, and the copy took 204 s.
+That is promising, but is not in the product: it is one run, and a copy that takes twice as long has not been tried under the promise checker.
