@@ -121,3 +121,10 @@ Three nodes on 12 cores of a quiet machine took turns, three times each, with [t
 | 707 local joins, s | 7.1, 6.4, 6.4 | 5.2, 4.1, 4.1 |
 
 That build still had [the late question about keys](bugs/quiet-delivery-waited-for-a-round.md).
+
+## The full-size data, and long stages
+
+**Questions that one machine cannot answer.** A billion anchors and 650,000 blobs take more disk than our machine has free, and `--scale 1` takes more cores.
+
+1. Do they load into twelve nodes in an hour, and which rate then holds, with how much memory on a node?
+2. What does the release hold for ten minutes after ten, in `everyday` and in `bulk`, and how does it recover from the loss of one machine and of five?
