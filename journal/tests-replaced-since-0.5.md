@@ -17,8 +17,8 @@ A redesign deletes tests with their mechanism, and can lose a check unnoticed. T
 | `node_declared_lost_*`, `node_damaged_database` | The same files, by generations |
 | Late marks, brief 429s, the hold before the seal | Gone with their mechanisms |
 
-**Two checks no longer hold.** In 0.5.0 a message waited for no key update queued after it, and other members' messages passed late updates.
-The first check was ported and fails: a batch of 100 later updates goes one transaction ahead of the message. Nothing passes updates now.
+**Two checks no longer held.** In 0.5.0 a message waited for no key update queued after it, and other members' messages passed late updates.
+The first check was ported and failed: a batch of 100 later updates went one transaction ahead of the message. It passes now, as events go first if all of them are older than the updates. With events on both sides the batch still goes first, since splitting them would cost a third transaction. Nothing passes updates now.
 Both cost a round trip for each hundred updates, and lose nothing.
 
 Not compared: the other deleted tests of `tests/known_bugs/`. Single tests that left other files were matched by name only.

@@ -190,3 +190,15 @@ async def test_a_message_passes_none_of_many_room_keys(rig, sent):
     await all_is_delivered(rig)
     assert [each for batch in contents(sent) for each in batch if "key" in each] == keys
     assert first_with(sent, b"key 149") <= first_with(sent, b"hello")
+
+
+async def test_a_message_waits_for_no_update_that_was_queued_after_it(rig, sent):
+    def talk(shard):
+        receive(room := new_room(shard), Branch(room).member(f"@bob:{PEER}"))
+        say(room, "hello")
+
+    await rig.local.on_shard(0, talk)
+    await queue(rig, [change(1)], users=[f"@u{number}:cairn.test" for number in range(250)])
+    rig.start()
+    await all_is_delivered(rig)
+    assert first_with(sent, b"hello") <= first_with(sent, DEVICE_UPDATE.encode())

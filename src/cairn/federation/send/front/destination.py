@@ -5,7 +5,7 @@ import logging
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from functools import partial
-from itertools import chain
+from itertools import chain, takewhile
 
 from msgspec.structs import replace
 
@@ -234,7 +234,11 @@ class Destination:
 
     async def _send_queued(self) -> None:
         edus = _fitting(self._edus, MAX_EDUS)
-        if updates := [p.row for p in edus if isinstance(p.row, DurableEdu) and p.row.subject]:
+        updates = [p.row for p in edus if isinstance(p.row, DurableEdu) and p.row.subject]
+        earlier = list(takewhile(lambda p: p.row is not updates[0], edus)) if updates else edus
+        if updates and self.pdus and self.pdus[-1].arrival < edus[len(earlier)].arrival:
+            edus = earlier  # The updates need a transaction of their own, and no event needs them.
+        elif updates:
             batch, are_sealed = await self._context.call(seal_updates, self.server, updates)
             if (batch and not await self._send_batch(batch)) or not are_sealed:
                 return
