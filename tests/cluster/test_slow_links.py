@@ -112,13 +112,23 @@ async def test_a_node_that_can_call_but_cannot_be_called_is_blamed(network):
 async def test_a_node_that_reaches_no_peer_learns_of_the_majority_from_heartbeats(
     network, tmp_path, monkeypatch, shut, blamed
 ):
+    # One exchange a round, as a loop that spins can keep the interpreter from other threads.
+    turns = {node: asyncio.Queue() for node in "ab"}
+
     async def call(node, function, *args):
+        if function is links.is_link_slow:
+            await turns[node].get()
+        else:
+            turns[node].task_done()
         return await function.function(network.watches[node], *args)
 
     async def blamed_after(rounds):
         for _ in range(rounds):
             for each in local.running.values():
                 await each.worker.beat()
+            for turn in turns.values():
+                turn.put_nowait(None)
+                await turn.join()
             found = await network.blamed_after(1)
         return found
 
