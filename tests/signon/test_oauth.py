@@ -8,7 +8,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import WebDriverWait
 
 from sim.servers.cairn import Cairn
-from tests.accounts.members import PASSWORD, Device, Key, fresh_name, register
+from tests.accounts.members import PASSWORD, Device, Key, fresh_name, operator, register
 from tests.accounts.test_accounts_on_a_cluster import urls
 from tests.move.moving_rig import tracebacks
 from tests.operations.browsing import chromium
@@ -220,3 +220,19 @@ def test_the_pages_in_chromium(authority, tmp_path):
         submit("Sign in", username=address, password="näw & secret")
         assert signed_in_as() == ada.user_id
         assert not [each for each in browser.get_log("browser") if "/cairn/" in each["message"]]
+
+
+def test_a_lock_shuts_every_way_in_and_keeps_the_session(server):
+    ada, app = register(server), App(url := server.client_url)
+    tokens, code = app.post(code=app.code_for(ada)), app.code_for(ada)
+    path = f"/_synapse/admin/v2/users/{ada.user_id}"
+    operator(server).ok("PUT", path, {"locked": True})
+    for grant in ("authorization_code", "refresh_token"):
+        form = app.own | tokens | {"grant_type": grant, "code": code, "code_verifier": VERIFIER}
+        assert Device(url).refusal("POST", OAUTH + "/token", data=form) == (401, "M_USER_LOCKED")
+    for link in (app.link(), BASE_URL + "/_matrix/cairn/account"):
+        (visitor := Visitor(url)).open(link)
+        page = visitor.press("Sign in", username=ada.user_id, password=PASSWORD)
+        assert page.status_code == 401 and "has been locked" in page.text
+    operator(server).ok("PUT", path, {"locked": False})
+    Device(url, app.refresh(tokens)["access_token"]).ok("GET", WHOAMI)
