@@ -177,6 +177,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [upkeep-at-full-size](upkeep-at-full-size.md) | Sweeps, surveys, filters, ages and `cairn verify`, whose costs grew with the data |
 | [counting-the-disk](counting-the-disk.md) | The vault's use of disk is counted as files come and go, where it was walked |
 | [checking-the-promises](checking-the-promises.md) | A checker written from outside, what it found, and where it was wrong |
+| [promises-of-0.6.0](promises-of-0.6.0.md) | What the release promises, what checks each promise, and the last independent runs |
 | [runs-of-the-benchmarks](runs-of-the-benchmarks.md) | Each benchmark up to 0.3.1, on one machine and on twelve |
 | [runs-under-faults](runs-under-faults.md) | The long runs of that checker, and why some failed |
 | [runs-of-the-scenarios](runs-of-the-scenarios.md) | Each run of the scenarios at full size |
