@@ -29,3 +29,20 @@ It is by subject. The manual was not read again line by line. [Limits](../docs/l
 
 Seed 3901 was chosen before any run. All of these shared one machine of 32 cores.
 
+| Run, once each | Commit | Result |
+|---|---|---|
+| Twelve nodes, seed 3901, `--everyday 1000 --scale 0.05 --processes 4 --rate 20 --press` | 727b8679 | **Failed `answers`, and had no audit.** Only `bounded` was judged besides, and held |
+| `late --size full`, on 8 shared cores | 9696e8a1 | No wrong answer. **The drains took 63.3 and 65 s,** against a limit of 60 |
+| `stampede --size full`, on 8 shared cores | 9696e8a1 | No wrong answer. **The longest wait was 31.8 s,** against a limit of 20 |
+| The 32 reproductions of 0.5.0's bugs | 727b8679 | 31 behave. `torn_etcd_file_keeps_text` breaks, as before. Its mended copy was not run |
+| The 185 of 0.4.0's | 727b8679 | 176 behave. Eight restores and `k22` fall short, [as before](runs-of-the-finds.md#060). The restores' mended copies were not run |
+| Directories of 0.5.0 with one node and with three, killed under load | 727b8679 | Opened in 8 and 10 s, with all 243,702 and 225,931 acknowledged messages |
+| Their backups, taken by 0.5.0 under load | 727b8679 | Restored with all 221,327 and 207,439 |
+| `scripts/start` in a fresh clone, a wheel and a git URL, without root | 727b8679 | Each sent, synced, compacted and verified, with both native modules loaded. `scripts/test` was not run there |
+
+In all four upgrades, state was unchanged and `cairn verify` passed. An absent peer got its 20 queued events and 20 to-device messages, and 20 of its own events that were sent without their parent were shown.
+
+In seed 3901 the cluster was healthy 16 s after five were killed, 17 s after five were erased, and 10 to 22 s after each of twelve drains.
+Five nodes of the move's new cluster were then killed around the copy. That cluster was not healthy within 240 s: its last status had no node voting, and "The log does not answer".
+Its workers still logged repairs meanwhile, so the status's probes may only have timed out. A load process also died. The load average was about 130, with the other runs beside it.
+Overload is a guess, and the cause was not found. The cutover and the last fault, five paused, were never reached.
