@@ -26,4 +26,33 @@ They are crossed to or shown as usual, and give their space to the next. `test_g
 
 **Where waiting still ends.** After 100,000 pages, since no server can tell a longer chain from an endless one. And when a parent is withheld while the overdraft has for a minute been full of events that cannot be shown, such as state events.
 Those have no verdict until the parent comes, which may be never. So the later messages are either held for ever or shown first, as behind any withheld parent, and they are shown.
-If the parent is pushed afterwards, the links that did not fit are not at hand to place it. No bounded disk holds them all, but a server could walk again before placing each event, so that is not proved inherent. Neither ending has a test.
+
+**Checked** by a second reader, a model, who saw all three endings fail on the old code, and wrote the rest of this entry.
+
+## After the waiting has ended
+
+The first fix left a bug here. The walk had shown that the held oldest events lead to the hole, and forgot it. So the withheld parent, once pushed, joined the end of the timeline with them.
+Each waiter that a walk meets now records the hole (`Waiter.leads_to`, table 780), and `ordering` follows that like a stored link. When the last such waiter leaves, the hole is asked about at once.
+It costs one small row for each of those waiters, which is not charged to the origin's share, and a read for each waiter after a failover. `test_walks_that_end_early.py` failed without it.
+
+**What lost,** by reasoning. Waiting for ever lets one server stop a room: see the first step below. Keeping the record in memory alone loses it at a failover, and no walk follows a crossing to find it again.
+
+## What no server can avoid
+
+Let a peer serve a chain of N state events, each of which also cites a parent of its own that is withheld, with no state. Another server's message M follows the chain.
+
+1. M must be shown in the end. The parents may never come, and every later message may descend from M, so waiting would let one peer stop the room.
+2. Before that, the server may read the chain as often as it likes. Afterwards the peer refuses every request, so walking again before each placement tells nothing.
+3. The peer now pushes X, whose parents we have. X belongs before M if it is one of the N withheld parents, and must otherwise be [synced as a new fork](late-ancestor-had-no-mark.md#why-the-order-cannot-be-known).
+4. Out of 2N such events the peer can choose the N in over 2^N ways. M's hash depends on the choice but cannot be inverted. With N above the bits that the server may keep, it cannot tell for every X.
+
+So some links must be forgotten, and then count as missing. A chain with no end in sight is the same case with step 1 alone: the walk must stop somewhere, and has not seen what lies beyond.
+The proof shows that bounds must exist. It does not show that ours are the largest: a server that kept bare IDs instead of events would remember more in the same space.
+The best behaviour is to place rightly what is remembered, and to move the rest, with a `limited` sync, when the link comes. `test_walks_that_end_early.py` asserts both.
+
+## A child before its parent in one reply
+
+Three replies of seed 9101 had that. In each, both events were in the fill, which is several pages of `/messages` read backwards across marked gaps, 24 to 47 events apart. None was in a sync's own timeline.
+In the first, another reader had been given the parent without the child two seconds earlier. The other two were the same pair at the same moment, and three fills that ended 1.6 to 16 s later had it in order.
+No reader had been given either child before. That fits a child that arrived between two pages and pulled its parent ahead, after the reader had passed the parent: the limit on missing links.
+It is inferred, since the record has neither page boundaries nor times of arrival.

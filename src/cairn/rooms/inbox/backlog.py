@@ -30,6 +30,8 @@ class Waiter:
     """It has been read, and with what it lacks now it keeps no message from being shown."""
     ordered_by: bytes = b""
     """The place that its earliest descendant had when its parents were last told."""
+    leads_to: tuple[str, ...] = ()
+    """Missing events that descend from it, by links that a walk has passed and not stored."""
 
 
 @dataclass(slots=True, eq=False)
@@ -90,7 +92,7 @@ class Backlog:
     def __init__(
         self, room_id: str, on_due: Callable[[Hole], None], on_stuck: Callable[[], None]
     ) -> None:
-        """`on_due` is called for a new hole, and for one that is no longer behind.
+        """`on_due` is called for a new hole, and for one that is no longer behind waiters.
 
         `on_stuck` is called when an event begins to wait while there are dead ends, or overdue
         holes.
@@ -111,6 +113,8 @@ class Backlog:
         """For events that waiters lack: the earliest descendant in the timeline. See `ordering`."""
         self.unordered: set[str] = set()
         """The waiters that may have such a descendant to pass on to their parents."""
+        self.distant_ancestors: dict[str, set[str]] = {}
+        """For each event in some `Waiter.leads_to`, those waiters."""
         self.ordered_at_cut = 0
         self._overdue: set[Hole] = set()
         self._on_due = on_due
@@ -144,7 +148,22 @@ class Backlog:
                 self._unlink(waiter, event_id)
         return opened
 
+    def note_descent(self, waiter: Waiter, heir_id: str) -> None:
+        if heir_id not in waiter.leads_to:
+            waiter.leads_to += (heir_id,)
+            self.links += 1
+            self.distant_ancestors.setdefault(heir_id, set()).add(waiter.event_id)
+            self.unordered.add(waiter.event_id)
+
     def remove(self, waiter: Waiter) -> None:
+        self.links -= len(waiter.leads_to)
+        for heir_id in waiter.leads_to:
+            self.distant_ancestors[heir_id].remove(waiter.event_id)
+            if not self.distant_ancestors[heir_id]:
+                del self.distant_ancestors[heir_id]
+                if hole := self.holes.get(heir_id):
+                    self._on_due(hole)
+        waiter.leads_to = ()
         if waiter.lacks:
             self.note(waiter, (), "")
         waiter.copies = []
@@ -219,5 +238,6 @@ class Backlog:
             self.unordered.add(event_id)
         if not self.children[event_id]:
             del self.children[event_id]
+            self.unordered.update(self.distant_ancestors.get(event_id, ()))
             self.descendants.pop(event_id, None)
             self.holes.pop(event_id, None)

@@ -68,6 +68,7 @@ class Cycles:
     def _read_parents(self, event_id: str) -> list[str]:
         """A waiting event and a placed one may share an ID, and the parents of both count."""
         room, parents = self._room, self._parents.setdefault(event_id, set())
+        parents.update(self._backlog.distant_ancestors.get(event_id, ()))
         waiter = self._backlog.waiters.get(event_id)
         if waiter and (copy := copy_of(room, waiter, heeds_acl=False)):
             parents.update(copy[1].prev_events)

@@ -54,6 +54,8 @@ ROW_BYTES = 700
 """About what a row takes besides the JSON of its event."""
 MAX_LINKS = 500_000
 """From a room's waiters to what they lack. Each takes about 600 bytes of memory."""
+MAX_LEADS = 10
+"""For one waiter, so that its row in `LEADS_TO` is smaller than its event."""
 REFUSED = MemoryClass("refused events", 8 * MIB)
 AT_HAND = MemoryClass("events in inboxes", 16 * MIB)
 """In a busy room most events wait here for a moment, behind some parent that is being fetched."""
@@ -73,6 +75,8 @@ _UNTIL_JUDGED = Retention(
 EVENTS = Table(150, "inbox", _UNTIL_JUDGED)
 UNVERIFIED = Table(151, "inbox, awaiting keys", _UNTIL_JUDGED)
 TRAY_BYTES = Records(152, "inbox trays", int, _UNTIL_JUDGED)
+LEADS_TO = Records(780, "inbox, distant descendants", list[str], _UNTIL_JUDGED)
+"""`Waiter.leads_to`, by room and event ID."""
 
 # A row is a stamp and then MessagePack. The stamp is a byte for its class, the time of storing and,
 # if that byte has `_WITH_STATE`, the room's current state at that time. Format 5 set another bit,
@@ -214,6 +218,19 @@ class Inbox:
             self._resize(event.room_id, origin, len(event.json))
             self._at_hand.put(place, (event, key, row), 1200 + 3 * len(event.json))
 
+    def note_descent(self, hole: Hole, event_id: str) -> None:
+        """A walk back from the hole has reached this event. That is kept while the event waits."""
+        backlog = self.backlogs.get(hole.room_id)
+        if backlog is None or (waiter := backlog.waiters.get(event_id)) is None:
+            return
+        if hole.event_id not in waiter.leads_to and len(waiter.leads_to) < MAX_LEADS:
+            backlog.note_descent(waiter, hole.event_id)
+            LEADS_TO.put(self._shard, hole.room_id, event_id, value=list(waiter.leads_to))
+
+    def recall_descent(self, room_id: str, waiter: Waiter) -> None:
+        for heir_id in LEADS_TO.get(self._shard, room_id, waiter.event_id) or ():
+            self.backlogs[room_id].note_descent(waiter, heir_id)
+
     def ask_to_sort(self, room_id: str) -> None:
         if room_id in self._trays:
             self._tell().unsorted.add(room_id)
@@ -254,6 +271,9 @@ class Inbox:
         else:
             return
         self._remove(EVENTS, key, row, origin)
+        backlog = self.backlogs.get(room_id)
+        if backlog is None or event_id not in backlog.waiters:  # Dropped, or never sorted.
+            self._forget_descent(room_id, event_id)
         self._resize(room_id, origin, -len(event.json))
 
     def settle(self, room_id: str, event_id: str) -> list[Waiter]:
@@ -263,6 +283,8 @@ class Inbox:
         if (waiter := backlog.waiters.get(event_id)) is not None:
             for origin, depth in waiter.copies:
                 self.delete(room_id, origin, depth, event_id)
+            if waiter.leads_to:
+                self._forget_descent(room_id, event_id)
             backlog.remove(waiter)
         return backlog.fill(event_id)
 
@@ -330,6 +352,10 @@ class Inbox:
         self.has_news.clear()
         news, self._news = self._news, News()
         return news
+
+    def _forget_descent(self, room_id: str, event_id: str) -> None:
+        if LEADS_TO.get(self._shard, room_id, event_id) is not None:
+            LEADS_TO.delete(self._shard, room_id, event_id)
 
     def _stuck_rooms(self, origin: str) -> list[str]:
         return [

@@ -53,8 +53,19 @@ def follow_links(room: Room) -> None:
 
 def earliest_shown_after(room: Room, backlog: Backlog, event_id: str, heir_id: str) -> int:
     """The earliest descendant in the timeline of an event, or of a missing heir of it, or 0."""
-    own, heirs = backlog.descendants.get(event_id, 0), backlog.descendants.get(heir_id, 0)
-    return min(own, heirs, key=lambda each: _rank(room, each)) if own and heirs else own or heirs
+    numbers = distant_descendants(room, backlog, event_id)
+    numbers += filter(None, map(backlog.descendants.get, (event_id, heir_id)))
+    return min(numbers, key=lambda number: _rank(room, number), default=0)
+
+
+def distant_descendants(room: Room, backlog: Backlog, event_id: str) -> list[int]:
+    """The events in the timeline that follow a waiter by way of `Waiter.leads_to`."""
+    waiter, numbers = backlog.waiters.get(event_id), list[int]()
+    for heir_id in waiter.leads_to if waiter else ():
+        numbers += room.order.waiting_children(room.events.fingerprint(heir_id))
+        if known := backlog.descendants.get(heir_id):
+            numbers.append(known)
+    return numbers
 
 
 def _pass_on(room: Room, backlog: Backlog, cycles: Cycles) -> None:
@@ -101,12 +112,15 @@ def _order_parents(room: Room, backlog: Backlog, cycles: Cycles, event_id: str) 
             if parent in backlog.waiters:
                 backlog.unordered.add(parent)
                 told.append(parent)
+            backlog.unordered.update(distant := backlog.distant_ancestors.get(parent, ()))
+            told += distant
     return told
 
 
 def _earliest_descendant(room: Room, backlog: Backlog, event_id: str) -> int:
     """Of a waiter's parents, so a stranded message counts itself."""
-    numbers = room.order.waiting_children(room.events.fingerprint(event_id))
+    numbers = distant_descendants(room, backlog, event_id)
+    numbers += room.order.waiting_children(room.events.fingerprint(event_id))
     if known := backlog.descendants.get(event_id):
         numbers = [*numbers, known]
     if (record := room.events.find(event_id)) and record.is_stranded:

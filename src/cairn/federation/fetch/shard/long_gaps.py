@@ -71,8 +71,11 @@ def take_page(
         and not inbox.dropped_behind(room_id, parent)
     }
     if parents and not is_oldest:
+        _note_descent(room, hole, left)
         return Page.LACKS_PARENTS, parents
-    if _hold_oldest(room, origin, hole, left):
+    fits = _hold_oldest(room, origin, hole, left)
+    _note_descent(room, hole, left)
+    if fits:
         return Page.TAKEN, {}
     if hole.jammed_since is None:
         hole.jammed_since = clock.monotonic_s()
@@ -96,7 +99,16 @@ def _hold_oldest(room: Room, origin: str, hole: Hole, events: list[Event]) -> bo
         inbox.backlogs[room_id].note(waiter, lacks, origin)
         release_later(room.shard, room_id, [] if lacks else [waiter])
         room.shard.pause()
-    if events and room.head.gaps:
-        with room.writing():
-            follow_links(room)
     return fits
+
+
+def _note_descent(room: Room, hole: Hole, passed: list[Event]) -> None:
+    """Have the waiters that a walk meets placed ahead of all that follows its hole. Pauses."""
+    if not passed:
+        return
+    with room.writing():
+        for event in passed:
+            for event_id in (event.event_id, *event.prev_events):
+                room.shard.local(Inbox).note_descent(hole, event_id)
+            room.shard.pause()
+        follow_links(room)

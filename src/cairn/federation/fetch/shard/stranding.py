@@ -23,7 +23,7 @@ from cairn.rooms.inbox.backlog import Backlog, Hole, Waiter
 from cairn.rooms.inbox.built_on import copy_of
 from cairn.rooms.inbox.escorts import Escorted
 from cairn.rooms.inbox.inbox import Inbox
-from cairn.rooms.inbox.ordering import follow_links, note_placed
+from cairn.rooms.inbox.ordering import distant_descendants, follow_links, note_placed
 from cairn.rooms.intake import stranded
 from cairn.rooms.model import Received
 from cairn.rooms.registry import OpenRooms, require_room
@@ -45,7 +45,8 @@ def show_stranded(shard: Shard, room_id: str) -> None:
     new = _not_yet_offered(shard, backlog)
     ordered = _parents_first(shard, backlog) if new else []
     waiting = stranded.Waiting(room, partial(_waiting_event, inbox, backlog))
-    obstacles, descendants = _obstacles(waiting, backlog, ordered), _descendants(room, ordered)
+    obstacles = _obstacles(waiting, backlog, ordered)
+    descendants = _descendants(room, backlog, ordered)
     date_waiting = cache(partial(_date_waiting, shard, room_id, ordered))
     for heir in filter(new.__contains__, ordered):
         waiting.room = room = require_room(shard, room_id)
@@ -171,12 +172,13 @@ def _obstacles(
     return found
 
 
-def _descendants(room: Room, ordered: list[Waiter]) -> dict[str, tuple[int, ...]]:
+def _descendants(room: Room, backlog: Backlog, ordered: list[Waiter]) -> dict[str, tuple[int, ...]]:
     """For each waiter that the timeline has gone past, see `Candidate.descendants`. Pauses."""
     offered, found = dict[str, set[int]](), dict[str, tuple[int, ...]]()
     for waiter in reversed(ordered) if room.head.gaps else ():
         numbers = offered.pop(waiter.event_id, set())
         numbers.update(room.order.waiting_children(room.events.fingerprint(waiter.event_id)))
+        numbers.update(distant_descendants(room, backlog, waiter.event_id))
         if numbers:
             first_judged = min(numbers, key=lambda each: overtaken_at(room, each) or inf)
             found[waiter.event_id] = min(numbers, key=room.order.cursor_of), first_judged
