@@ -33,7 +33,9 @@ Those have no verdict until the parent comes, which may be never. So the later m
 
 The first fix left a bug here. The walk had shown that the held oldest events lead to the hole, and forgot it. So the withheld parent, once pushed, joined the end of the timeline with them.
 Each waiter that a walk meets now records the hole (`Waiter.leads_to`, table 780), and `ordering` follows that like a stored link. When the last such waiter leaves, the hole is asked about at once.
-It costs one small row for each of those waiters, which is not charged to the origin's share, and a read for each waiter after a failover. `test_walks_that_end_early.py` failed without it.
+It costs one small row for each copy of those waiters, and a read for each waiter when it leaves and after a failover. `test_walks_that_end_early.py` failed without it.
+The row is charged to the copy's origin, but never refused, since a walk only happens when the share is full.
+A review found that the hole's own event did not count as a descendant once it had been crossed to, so the parent went between it and the message. It counts now.
 
 **What lost,** by reasoning. Waiting for ever lets one server stop a room: see the first step below. Keeping the record in memory alone loses it at a failover, and no walk follows a crossing to find it again.
 

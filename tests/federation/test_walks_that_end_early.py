@@ -6,6 +6,8 @@ See the limits of promise 4.
 
 import pytest
 
+from cairn.cluster.budget.reservations import held
+from cairn.cluster.shard.budget_classes import INBOX
 from cairn.federation.fetch.front import long_walk
 from cairn.federation.fetch.shard import long_gaps
 from cairn.federation.fetch.shard.gaps import cross
@@ -117,3 +119,32 @@ async def test_an_ancestor_beyond_the_longest_walk_moves_once_it_is_linked(
     await scene.reaches(chain[-1])
     assert await last_events(scene, len(chain)) == (chain, [])
     assert await is_limited(scene, end)
+
+
+async def test_what_a_walk_notes_is_charged_to_the_origin(scene, chain):
+    def stored_and_charged(shard):
+        rows = [*EVENTS.under(shard), *LEADS_TO.under(shard)]
+        return sum(len(key) + len(row) for key, row in rows), held(shard, INBOX, "a.test")
+
+    assert await walk(scene, chain[1:]) is Page.DEAD_END
+    stored, charged = await scene.run(stored_and_charged)
+    assert charged == stored > 0
+    await scene.push("a.test", chain[0])
+    await is_shown(scene, chain[HELD])
+    assert await walk(scene, chain) is Page.TAKEN
+    await scene.reaches(chain[-1])
+    assert await scene.run(stored_and_charged) == (0, 0)
+
+
+async def test_the_withheld_parent_goes_ahead_of_the_hole_once_that_is_crossed_to(scene, chain):
+    assert await walk(scene, chain[1:]) is Page.DEAD_END
+    await scene.push("a.test", chain[-2])
+    parent, hole = (event.event_id for event in chain[-3:-1])
+    await in_room(
+        scene, lambda room: cross(room.shard, room.room_id, hole, {parent: room.current}, {})
+    )
+    await is_shown(scene, chain[-1])
+    await scene.push("a.test", chain[0])
+    await is_shown(scene, chain[HELD])
+    listed = [*chain[: HELD + 1], *chain[-2:]]
+    assert await last_events(scene, len(listed)) == (listed, [[parent]])

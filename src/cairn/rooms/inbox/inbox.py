@@ -55,7 +55,7 @@ ROW_BYTES = 700
 MAX_LINKS = 500_000
 """From a room's waiters to what they lack. Each takes about 600 bytes of memory."""
 MAX_LEADS = 10
-"""For one waiter, so that its row in `LEADS_TO` is smaller than its event."""
+"""For one waiter. Its row in `LEADS_TO` is never refused for space, so it must stay small."""
 REFUSED = MemoryClass("refused events", 8 * MIB)
 AT_HAND = MemoryClass("events in inboxes", 16 * MIB)
 """In a busy room most events wait here for a moment, behind some parent that is being fetched."""
@@ -75,8 +75,8 @@ _UNTIL_JUDGED = Retention(
 EVENTS = Table(150, "inbox", _UNTIL_JUDGED)
 UNVERIFIED = Table(151, "inbox, awaiting keys", _UNTIL_JUDGED)
 TRAY_BYTES = Records(152, "inbox trays", int, _UNTIL_JUDGED)
-LEADS_TO = Records(780, "inbox, distant descendants", list[str], _UNTIL_JUDGED)
-"""`Waiter.leads_to`, by room and event ID."""
+LEADS_TO = Table(780, "inbox, distant descendants", _UNTIL_JUDGED)
+"""`Waiter.leads_to`, under the key of each copy in `EVENTS`, and charged to its origin."""
 
 # A row is a stamp and then MessagePack. The stamp is a byte for its class, the time of storing and,
 # if that byte has `_WITH_STATE`, the room's current state at that time. Format 5 set another bit,
@@ -89,6 +89,7 @@ _STAMP_BYTES = 7
 _STATE_BYTES = 8
 _decode_event = msgspec.msgpack.Decoder(Event).decode
 _decode_json = msgspec.msgpack.Decoder(bytes).decode
+_decode_ids = msgspec.msgpack.Decoder(list[str]).decode
 
 
 @dataclass(slots=True)
@@ -217,6 +218,9 @@ class Inbox:
             row = self._put(EVENTS, key, event.room_id, origin, contents, current)
             self._resize(event.room_id, origin, len(event.json))
             self._at_hand.put(place, (event, key, row), 1200 + 3 * len(event.json))
+            waiter = self.backlogs[event.room_id].waiters.get(event.event_id)
+            if waiter and waiter.leads_to:
+                self._store_descent(event.room_id, origin, event.depth, waiter)
 
     def note_descent(self, hole: Hole, event_id: str) -> None:
         """A walk back from the hole has reached this event. That is kept while the event waits."""
@@ -225,10 +229,12 @@ class Inbox:
             return
         if hole.event_id not in waiter.leads_to and len(waiter.leads_to) < MAX_LEADS:
             backlog.note_descent(waiter, hole.event_id)
-            LEADS_TO.put(self._shard, hole.room_id, event_id, value=list(waiter.leads_to))
+            for origin, depth in waiter.copies:
+                self._store_descent(hole.room_id, origin, depth, waiter)
 
-    def recall_descent(self, room_id: str, waiter: Waiter) -> None:
-        for heir_id in LEADS_TO.get(self._shard, room_id, waiter.event_id) or ():
+    def recall_descent(self, room_id: str, origin: str, depth: int, waiter: Waiter) -> None:
+        row = LEADS_TO.get(self._shard, _key(room_id, origin, depth, waiter.event_id))
+        for heir_id in _decode_ids(_contents(row)) if row else ():
             self.backlogs[room_id].note_descent(waiter, heir_id)
 
     def ask_to_sort(self, room_id: str) -> None:
@@ -271,9 +277,7 @@ class Inbox:
         else:
             return
         self._remove(EVENTS, key, row, origin)
-        backlog = self.backlogs.get(room_id)
-        if backlog is None or event_id not in backlog.waiters:  # Dropped, or never sorted.
-            self._forget_descent(room_id, event_id)
+        self._forget_descent(key, origin)
         self._resize(room_id, origin, -len(event.json))
 
     def settle(self, room_id: str, event_id: str) -> list[Waiter]:
@@ -283,8 +287,6 @@ class Inbox:
         if (waiter := backlog.waiters.get(event_id)) is not None:
             for origin, depth in waiter.copies:
                 self.delete(room_id, origin, depth, event_id)
-            if waiter.leads_to:
-                self._forget_descent(room_id, event_id)
             backlog.remove(waiter)
         return backlog.fill(event_id)
 
@@ -353,9 +355,13 @@ class Inbox:
         news, self._news = self._news, News()
         return news
 
-    def _forget_descent(self, room_id: str, event_id: str) -> None:
-        if LEADS_TO.get(self._shard, room_id, event_id) is not None:
-            LEADS_TO.delete(self._shard, room_id, event_id)
+    def _store_descent(self, room_id: str, origin: str, depth: int, waiter: Waiter) -> None:
+        self._forget_descent(key := _key(room_id, origin, depth, waiter.event_id), origin)
+        self._put(LEADS_TO, key, room_id, origin, msgspec.msgpack.encode(waiter.leads_to))
+
+    def _forget_descent(self, key: bytes, origin: str) -> None:
+        if row := LEADS_TO.get(self._shard, key):
+            self._remove(LEADS_TO, key, row, origin)
 
     def _stuck_rooms(self, origin: str) -> list[str]:
         return [

@@ -65,6 +65,8 @@ def distant_descendants(room: Room, backlog: Backlog, event_id: str) -> list[int
         numbers += room.order.waiting_children(room.events.fingerprint(heir_id))
         if known := backlog.descendants.get(heir_id):
             numbers.append(known)
+        if (record := room.events.find(heir_id)) and room.events.cursor(record):
+            numbers.append(record.number)
     return numbers
 
 

@@ -97,6 +97,7 @@ def _hold_oldest(room: Room, origin: str, hole: Hole, events: list[Event]) -> bo
         lacks, hole.jammed_since = absent_parents(room, event), None
         waiter = inbox.add(origin, event, room.current)
         inbox.backlogs[room_id].note(waiter, lacks, origin)
+        inbox.note_descent(hole, event.event_id)  # Before it can be released, or the next one fit.
         release_later(room.shard, room_id, [] if lacks else [waiter])
         room.shard.pause()
     return fits

@@ -196,7 +196,7 @@ def sort_event(room: Room, origin: str, event: Event) -> None:
         backlog = inbox.backlogs[room.room_id]
         waiter = backlog.add(event.event_id, origin, event.depth)
         backlog.note(waiter, lacks, origin)
-        inbox.recall_descent(room.room_id, waiter)
+        inbox.recall_descent(room.room_id, origin, event.depth, waiter)
         if not lacks:
             release_later(room.shard, room.room_id, [waiter])
 
