@@ -20,7 +20,7 @@ A front walks back keeping two IDs for each page, and then fetches each page aga
 Each page that a peer supplies restarts the hole's clocks, and so does a late loan. If the walk ends at a withheld parent, the oldest events overdraw the share by up to a quarter.
 They are crossed to or shown as usual, and give their space to the next. `test_gaps_larger_than_the_inbox.py` covers the three endings.
 
-**Cost.** What does not fit is fetched and verified twice, or more where the graph forks. While the oldest events wait for space, the walk is repeated after each second's rest. A failover starts it again.
+**Cost.** What does not fit is fetched and verified twice, or more where the graph forks. While the oldest events wait for space, the walk is resumed after each second's rest. A failover starts it again.
 
 **What lost,** by reasoning. Keeping one event of each page in the inbox has no bound if a peer gives events singly. Keeping only the frontier makes the fetching quadratic.
 
@@ -38,6 +38,17 @@ The row is charged to the copy's origin, but never refused, since a walk only ha
 A review found that the hole's own event did not count as a descendant once it had been crossed to, so the parent went between it and the message. It counts now.
 
 **What lost,** by reasoning. Waiting for ever lets one server stop a room: see the first step below. Keeping the record in memory alone loses it at a failover, and no walk follows a crossing to find it again.
+
+## Slow walks
+
+**A dripping peer.** Each page restarted the hole's clocks, so one event a minute held other servers' messages for 100,000 minutes, and the next walk began afresh.
+A gap that fits had the same fault, by fetch or by push, since each parent opened a new hole with new clocks. Now a walk's time passes from a hole to the event that fills it, and on to that event's holes.
+After ten minutes the messages are shown behind a marked gap. The walk goes on, and what it brings is placed ahead of them, so only an ancestor that is pushed before its link is stored comes out of order.
+Ten minutes is a choice, not a measurement. A step counts for a minute at most, or an origin that returns from an outage would have all that it serves shown before its verdict. A failover restarts the count.
+A least rate of events lost, by reasoning: an endless chain can be served at any rate.
+
+**A walk that waited for space** fetched every page again each second. The front now keeps its trail, and asks only for the hole's page and the last one. It walks the whole chain once more before it gives up, to meet new waiters.
+Sleeping inside the errand lost, by reasoning: three such walks would take all of the origin's errands, including those that free the space. `test_slow_walks.py` covers both faults.
 
 ## What no server can avoid
 

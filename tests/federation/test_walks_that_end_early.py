@@ -44,17 +44,19 @@ async def chain(scene, monkeypatch):
     return events
 
 
-def walk(scene, served):
+def walk(scene, served, trail=None, asked=None):
     ids = [event.event_id for event in served]
 
     async def fetch(wanted):
         (event_id,) = wanted
+        if asked is not None:
+            asked.append(event_id)
         return served[: ids.index(event_id) + 1][-PAGE:] if event_id in ids else []
 
     def take(*page):
         return scene.run(lambda shard: take_page(shard, scene.room_id, "a.test", ids[-2], *page))
 
-    return long_walk.walk(ids[-2], ids[-1], fetch, take)
+    return long_walk.walk(ids[-2], ids[-1], fetch, take, trail)
 
 
 async def show_last(scene, chain, has_state=False):

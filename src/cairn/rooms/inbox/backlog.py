@@ -12,6 +12,10 @@ from math import inf
 from cairn.runtime import clock
 
 FIRST_STRIDE = 20
+LONGEST_WALK_S = 600.0
+"""For which a server can hold up the messages behind a gap, by giving ever more ancestors."""
+LONGEST_STEP_S = 60.0
+"""No step counts for more, so that an outage does not use up a walk's time."""
 
 
 @dataclass(slots=True, eq=False)
@@ -32,6 +36,8 @@ class Waiter:
     """The place that its earliest descendant had when its parents were last told."""
     leads_to: tuple[str, ...] = ()
     """Missing events that descend from it, by links that a walk has passed and not stored."""
+    walked_s: float = 0.0
+    """How long the walk back to it took. The holes that it opens count on from there."""
 
 
 @dataclass(slots=True, eq=False)
@@ -63,6 +69,8 @@ class Hole:
     """When the messages behind it are shown without it."""
     jammed_since: float | None = None
     """Since when not even the oldest of its missing ancestors has found space."""
+    walked_s: float = 0.0
+    """How long the walk had taken at `since`."""
     _heard_s: float = 0.0
     _heard_since: float | None = None
 
@@ -71,6 +79,11 @@ class Hole:
         """Its age, without the time in which this server could not ask or could hear nobody."""
         since = self._heard_since
         return self._heard_s + (0.0 if since is None else clock.monotonic_s() - since)
+
+    @property
+    def walk_s(self) -> float:
+        """How long the walk has taken by now."""
+        return self.walked_s + min(clock.monotonic_s() - self.since, LONGEST_STEP_S)
 
     def note_heard(self, asked_at: float) -> None:
         if self.first_heard_at is None:
@@ -123,7 +136,8 @@ class Backlog:
     def add(self, event_id: str, origin: str, depth: int) -> Waiter:
         if (waiter := self.waiters.get(event_id)) is None:
             waiter = self.waiters[event_id] = Waiter(event_id, [], [])
-            self.holes.pop(event_id, None)
+            if hole := self.holes.pop(event_id, None):
+                waiter.walked_s = hole.walk_s
         if (origin, depth) not in waiter.copies:
             waiter.copies.append((origin, depth))
         return waiter
@@ -141,8 +155,11 @@ class Backlog:
             if event_id not in stale:
                 self.children.setdefault(event_id, []).append(waiter)
             if event_id not in self.waiters and event_id not in self.holes:
-                opened.append(self.holes.setdefault(event_id, Hole(self.room_id, event_id, origin)))
-                self._on_due(opened[-1])
+                hole = Hole(self.room_id, event_id, origin, walked_s=waiter.walked_s)
+                opened.append(self.holes.setdefault(event_id, hole))
+                self._on_due(hole)
+                if hole.walked_s >= LONGEST_WALK_S:
+                    self.note_overdue(hole)
         for event_id in stale:
             if event_id not in waiter.lacks:
                 self._unlink(waiter, event_id)
@@ -206,6 +223,14 @@ class Backlog:
         """A server gives the event, and the delay is ours. It counts against nobody."""
         hole.start_afresh()
         self._overdue.discard(hole)
+
+    def note_page(self, hole: Hole) -> None:
+        """A server has given more of the event's ancestors, and the hole stays open."""
+        if (walk_s := hole.walk_s) >= LONGEST_WALK_S:
+            self.note_overdue(hole)
+        else:
+            hole.walked_s = walk_s
+            self.note_supplied(hole)
 
     def overdue(self) -> list[Hole]:
         self._overdue = {hole for hole in self._overdue if self.holes.get(hole.event_id) is hole}

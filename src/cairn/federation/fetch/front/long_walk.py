@@ -10,11 +10,27 @@ MAX_PAGES = 100_000
 
 Fetch = Callable[[dict[str, str]], Awaitable[list[Event]]]
 Take = Callable[[str, list[Event], bool], Awaitable[tuple[Page, dict[str, str]]]]
+Trail = list[tuple[str, str]]
+"""From the hole backwards, the newest event of each page that is yet to be taken, with a child."""
 
 
-async def walk(hole_id: str, child_id: str, fetch: Fetch, take: Take) -> Page:
-    """Gives what became of the last page. `fetch` is given a missing parent, with a child."""
-    trail, tried = [(hole_id, child_id)], {hole_id}
+async def walk(
+    hole_id: str, child_id: str, fetch: Fetch, take: Take, trail: Trail | None = None
+) -> Page:
+    """Gives what became of the last page. `fetch` is given a missing parent, with a child.
+
+    After `MUST_WAIT`, a call with the same `trail` goes on from that page.
+    """
+    trail = [] if trail is None else trail
+    # Only a whole walk gives up, as it must meet the events that have begun to wait meanwhile.
+    if trail and (page := await _follow(trail, fetch, take)) is not Page.DEAD_END:
+        return page
+    trail[:] = [(hole_id, child_id)]
+    return await _follow(trail, fetch, take)
+
+
+async def _follow(trail: Trail, fetch: Fetch, take: Take) -> Page:
+    hole_id, tried = trail[0][0], {wanted for wanted, _ in trail}
     while trail:
         if len(tried) > MAX_PAGES:
             return Page.DEAD_END

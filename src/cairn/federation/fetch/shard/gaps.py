@@ -83,8 +83,10 @@ def stash(
     size = sum(len(event.json) + ROW_BYTES for event, _ in needed)
     has_space = not needed or inbox.has_space(room_id, origin, size, PULLED_SHARE)
     room.note_fetched(event for event, _ in needed)
+    backlog = inbox.backlogs.get(room_id)
+    given = filter(offered.__contains__, wanted)
+    holes = list(filter(None, map(backlog.holes.get, given))) if backlog else []
     if not has_space:
-        backlog = inbox.backlogs.get(room_id)
         # Only `long_gaps` can tell which of these go ahead of a descendant that is shown.
         if not backlog or backlog.descendants.keys().isdisjoint(wanted):
             left = judge_at_once(room, origin, [event for event, _ in needed], wanted)
@@ -94,14 +96,15 @@ def stash(
             hole.stride = step.stride  # A longer list may reach what the room has.
         is_full = inbox.is_full(room_id, origin, size, PULLED_SHARE)
         if backlog and not is_full:
-            for hole in filter(None, map(backlog.holes.get, filter(offered.__contains__, wanted))):
+            for hole in holes:
                 backlog.note_supplied(hole)
         return Stashed.FULL if is_full else Stashed.AWAITS_LOAN
-    ready = []
+    ready, walked_s = [], max((hole.walk_s for hole in holes), default=0.0)
     try:
         # Oldest first, so that the next step of the walk sets out while these are being stored.
         for event, lacks in sorted(needed, key=lambda new: new[0].depth):
             waiter = inbox.add(origin, event, room.current)
+            waiter.walked_s = walked_s
             for hole in inbox.backlogs[room_id].note(waiter, lacks, origin):
                 hole.stride, hole.is_stock = step.stride, step.is_stock
             if not lacks:

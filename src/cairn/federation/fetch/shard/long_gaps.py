@@ -51,7 +51,7 @@ def take_page(
     if backlog is None or (hole := backlog.holes.get(hole_id)) is None:
         return Page.UNWANTED, {}
     if not _is_jammed(hole):
-        backlog.note_supplied(hole)
+        backlog.note_page(hole)
     offered = {
         event.event_id: event
         for event in events

@@ -19,7 +19,7 @@ from cairn.cluster.duties import Duties
 from cairn.cluster.front import Front, standing
 from cairn.federation.errors import RemoteError
 from cairn.federation.fetch.front.forgotten_senders import recover_targets
-from cairn.federation.fetch.front.long_walk import walk
+from cairn.federation.fetch.front.long_walk import Trail, walk
 from cairn.federation.fetch.front.rechecking import ask_about_old_edges, recheck
 from cairn.federation.fetch.front.source import KEY_PATIENCE_S, Source
 from cairn.federation.fetch.front.true_copies import with_true_copies
@@ -47,7 +47,9 @@ from cairn.rooms.inbox.inbox import NO_ORIGIN
 from cairn.rooms.model import StateVersion
 from cairn.rooms.write.arrival import WHOLE
 from cairn.runtime import clock
+from cairn.runtime.cache import Cache
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.memory import MIB, MemoryClass
 
 logger = logging.getLogger(__name__)
 
@@ -63,6 +65,7 @@ KEY_GRACE_S = 2.5
 """How long to wait for a server's keys before taking a state that lacks its events."""
 HEAD_START_S = 2.0
 """That one server has over the next, where one that hangs must not hold up the room."""
+TRAILS = MemoryClass("walks that wait for space", 4 * MIB)
 
 States = dict[str, StateVersion]
 _decode_errand = msgspec.msgpack.Decoder(Errand).decode
@@ -73,6 +76,8 @@ class GapFiller:
     def __init__(self, front: Front) -> None:
         self._front = front
         self._running = 0
+        self.trails: Cache[tuple[str, str, str], Trail] = Cache(TRAILS)
+        """By room, hole and server. A walk whose trail is lost starts again from its hole."""
         front.cluster.dialer.handlers[ERRAND] = self._on_errand
         front.service(Duties).add(self._attend)
 
@@ -256,10 +261,13 @@ class _Run:
                 return []  # Its child goes to the inbox, and the failure counts for that hole.
             return events
 
-        ends = set()
+        ends, trails = set(), self._front.service(GapFiller).trails
         for hole_id in dict.fromkeys(hole_ids):
             take = partial(self._take_page, hole_id)
-            ends.add(await walk(hole_id, self._wanted[hole_id], fetch, take))
+            trail = trails.pop(key := (self._room_id, hole_id, source.server)) or []
+            ends.add(end := await walk(hole_id, self._wanted[hole_id], fetch, take, trail))
+            if end is Page.MUST_WAIT:
+                trails[key] = trail
         if Page.TAKEN not in ends and ends & {Page.MUST_WAIT, Page.UNWANTED}:
             raise Unavailable("The inbox has no space until older events leave it")
         return Page.TAKEN in ends
