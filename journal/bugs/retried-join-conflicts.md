@@ -20,3 +20,14 @@ The record does not say which of them the checker met. Declines and invites neve
 - Closing the wish only when its last try gives up: a dead front's try would hold it open, so its count of signatures would never start again. Ageing would remain.
 
 **Cost.** One more commit for each remote join, knock or decline. A request whose front dies leaves a small row for 30 days, or until the member asks for another membership. The row sends nothing, and counts towards the member's 1 MiB.
+
+## What that fix left
+
+Two suspicions came from reading it, and were tried on running servers.
+
+**A join that a leave had ended got a 502** if its request to the other server then failed. Clients repeat a 5xx as they do a 429, which would undo the leave. Both now become a 409.
+
+**A non-member's leave gets a 200 while a join of theirs is unanswered.** If that join's front died, this lasts until the first leave, or for 30 days. It is no bug: the shard cannot tell a dead front from a slow one, and the client does not know whether it joined.
+The 200 says that the member is out and that the join will not take effect, and both are true. The next leave gets a 403.
+
+But the same leave, sent with `PUT /state`, got a 200 with an empty `event_id`, as no event is made. It now cancels the join and gets a 403.

@@ -10,7 +10,7 @@ from cairn.federation.errors import Unreachable
 from cairn.protocol.canonical import encode_canonical
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.membership import rows
-from cairn.rooms.membership.machine import Aged, GaveUp, Outcome, Signed
+from cairn.rooms.membership.machine import Aged, GaveUp, Outcome, Signed, Wish
 from cairn.services.membership.front import requests
 from cairn.services.membership.front.driver import change_by_handshake
 from cairn.services.membership.shard import store
@@ -91,6 +91,28 @@ async def test_a_leave_ends_a_try_that_has_outlived_its_wish(begin, kind):
     assert await (await begin("leave"))(fails=True) == 200
     third, fourth = await begin(kind), await begin(kind)
     assert (await second(), await third(fails=True), await fourth()) == (409, 502, 429)
+
+
+@pytest.mark.parametrize("kind", ["join", "knock"])
+async def test_a_try_that_fails_after_a_leave_is_not_to_be_repeated(begin, kind):
+    finish = await begin(kind)
+    assert await (await begin("leave"))(fails=True) == 200
+    assert await finish(fails=True) == 409
+
+
+async def test_a_non_member_can_leave_only_while_a_join_is_unanswered(local, begin):
+    async def leave():
+        return await status_of(new_front(local), BEN, ROOM, membership="leave")
+
+    assert await leave() == 403
+    assert await (await begin("join"))(fails=True) == 502
+    assert await leave() == 403
+    # This request's front dies, and another try gives up their wish.
+    await local.cluster.call(store.make_wish, ROOM, BEN, Wish("join"), ["far.test"])
+    assert await (await begin("join"))(fails=True) == 502
+    assert await (await begin("leave"))(fails=True) == 200
+    assert await local.cluster.call(membership_in, BEN, ROOM) is None
+    assert await leave() == 403
 
 
 async def test_both_tries_of_a_decline_succeed_when_one_gives_up(local, begin):

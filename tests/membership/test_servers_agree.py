@@ -1,6 +1,7 @@
 """A handshake's request is lost, late or unanswered. Both servers agree once the network heals."""
 
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -318,3 +319,30 @@ def test_a_real_servers_preview_is_believed(home, far):
     room = invited(fay, ada, version="12")
     events = ada.sync_since()["rooms"]["invite"][room]["invite_state"]["events"]
     assert {"m.room.create", "m.room.join_rules"} <= {event["type"] for event in events}
+
+
+@pytest.mark.parametrize("how", ["leave", "state"])
+def test_a_leave_ends_a_join_whose_template_then_fails(home, far, how):
+    """No event is made, so a request that must name one cannot succeed."""
+    (ada, bob), asked, has_left = members(home, far), threading.Event(), threading.Event()
+    room = bob.room()
+
+    def fail_later(request):
+        if "/make_join/" not in request.path:
+            return None
+        asked.set()
+        has_left.wait(60)
+        return 503
+
+    far.gate.rule = fail_later
+    with ThreadPoolExecutor() as pool:
+        join = pool.submit(ada.try_join, room, far)
+        assert asked.wait(60)
+        if how == "leave":
+            status = post(ada, room, "leave")
+        else:
+            path = f"/rooms/{q(room)}/state/m.room.member/{q(ada.id)}"
+            status, _ = ada.ask("PUT", path, {"membership": "leave"})
+        has_left.set()
+        assert (status, join.result()[0]) == (200 if how == "leave" else 403, 409)
+    assert (shown(ada, room), bob.membership(room, ada.id)) == ("leave", None)

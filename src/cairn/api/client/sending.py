@@ -10,7 +10,7 @@ from cairn.api.client.auth import (
 from cairn.api.http import Reply, Request, route
 from cairn.protocol import names
 from cairn.protocol.canonical import decode_object, encode_checked
-from cairn.protocol.errors import MatrixError
+from cairn.protocol.errors import MatrixError, forbidden
 from cairn.protocol.parsing import MAX_EVENT_BYTES
 from cairn.protocol.versions import room_version
 from cairn.rooms.actions.founding import CANONICAL_ALIAS
@@ -96,6 +96,8 @@ async def put_state(
         content = decode_object(body)
         membership = content.get("membership")
         event_id = await change_membership(front, sender, room_id, state_key, membership, content)
+        if not event_id:
+            raise forbidden("You are not in this room. Your request to enter it is cancelled")
         return {"event_id": event_id}
     if type == CANONICAL_ALIAS:
         await check_canonical_aliases(front, room_id, decode_object(body))

@@ -33,7 +33,10 @@ _TRY_ANOTHER = ("M_UNABLE_TO_AUTHORISE_JOIN", "M_UNABLE_TO_GRANT_JOIN", "M_UNREC
 async def change_by_handshake(
     front: Front, user_id: str, room_id: str, content: bytes, via: Sequence[str]
 ) -> str:
-    """Join, knock or leave. It goes on if the client leaves. Gives the member's event ID."""
+    """Join, knock or leave. It goes on if the client leaves.
+
+    Gives the member's event ID, or "" for a leave that only cancelled a join or knock.
+    """
     call, kind = front.cluster.call, decode_object(content)["membership"]
     held = await call(membership_in, user_id, room_id) or Membership("", "", "")
     servers = held.servers_besides(front.server_name, *via)
@@ -52,8 +55,8 @@ async def change_by_handshake(
             event_id = await wishes.run((room_id, number), driver.serve)
         except MatrixError as error:
             is_contradicted = await call(store.end_request, room_id, user_id, number)
-            # Clients repeat a request after a 429, which would undo the leave that ended it.
-            if is_contradicted and kind != "leave" and error.status == HTTPStatus.TOO_MANY_REQUESTS:
+            # Clients repeat a request after a 429 or a 5xx, which would undo the leave.
+            if is_contradicted and kind != "leave" and is_passing(error):
                 reason = "Another request ended this one"
                 raise MatrixError(HTTPStatus.CONFLICT, "M_UNKNOWN", reason) from None
             raise
@@ -122,7 +125,7 @@ class Driver:
         is_changed = held is not None and (not self._held or held.event_id != self._held.event_id)
         if not self._is_granted and not (held and held.membership == self._kind and is_changed):
             raise failure
-        return held.event_id if held else ""
+        return held.event_id if held and (is_changed or held.membership == self._kind) else ""
 
     async def retry(self) -> None:
         """Settle what no client waits for."""
