@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Sequence
+from itertools import compress
 
 from cairn.cluster.front import Front
 from cairn.cluster.shard.ages import read_aged_ms
@@ -9,7 +10,7 @@ from cairn.federation.keyring import Keyring
 from cairn.federation.verify.front.inquiry import Inquiry
 from cairn.federation.verify.front.large_answers import Unstored
 from cairn.federation.verify.front.verifier import Verifier
-from cairn.federation.verify.front.witnesses import Provenance
+from cairn.federation.verify.front.witnesses import Provenance, Signed
 from cairn.federation.verify.shard.late_state import Point
 from cairn.federation.verify.shard.left_out_store import (
     PAGE_BYTES,
@@ -21,7 +22,7 @@ from cairn.federation.verify.shard.left_out_store import (
     read_left_out,
     settle_left_out,
 )
-from cairn.federation.verify.shard.room_keys import standing_in
+from cairn.federation.verify.shard.room_keys import note_objectors, standing_in
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER
 from cairn.protocol.parsing import UnverifiedEvent, parse_pdu
@@ -105,7 +106,10 @@ async def retry_left_out(front: Front, room_id: str, version: RoomVersion) -> bo
             hopeless += [row.event_id for row, o in zip(rows, outcomes, strict=True) if o is None]
             if provenance:
                 unproven = [event for event in outcomes if isinstance(event, UnverifiedEvent)]
-                hopeless += await _disowned(unproven, verifier, inquiry, front.service(Keyring))
+                disowned = await _disowned(unproven, verifier, inquiry, front.service(Keyring))
+                for owner in {server for server, _ in disowned}:
+                    await call(note_objectors, room_id, owner, [owner])
+                hopeless += [event.event_id for _, event in disowned]
         has_gained |= await call(settle_left_out, room_id, sound, hopeless)
         after = page[-1].event_id
     return has_gained
@@ -113,7 +117,7 @@ async def retry_left_out(front: Front, room_id: str, version: RoomVersion) -> bo
 
 async def _disowned(
     events: list[UnverifiedEvent], verifier: Verifier, inquiry: Inquiry, keyring: Keyring
-) -> list[str]:
+) -> list[Signed]:
     """Those that their supposed signer, which is in the room, has neither the key for nor holds."""
     asked = [
         (server, event)
@@ -122,7 +126,7 @@ async def _disowned(
         if not keyring.is_silent(server)
     ][:MAX_PUT_TO_SIGNERS]
     denials = await asyncio.gather(*(inquiry.denies(*each) for each in asked))
-    return [event.event_id for (_, event), no in zip(asked, denials, strict=True) if no]
+    return list(compress(asked, denials))
 
 
 def _provenance_of(each: LeftOut) -> Provenance | None:

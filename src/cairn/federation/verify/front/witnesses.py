@@ -29,6 +29,8 @@ from cairn.federation.verify.front.inquiry import Inquiry
 from cairn.federation.verify.shard.room_keys import (
     MAX_WITNESSES,
     Standing,
+    note_objectors,
+    objectors_to,
     room_keys,
     room_keys_for,
     standing_in,
@@ -139,6 +141,7 @@ class Witnesses:
         standing: Standing,
         inquiry: Inquiry,
     ) -> bool:
+        call = self._front.cluster.call
         named = [provenance.source, *standing.witnesses, *provenance.others]
         useless = {"", self._front.server_name, *filter(self._keyring.is_silent, named[1:])}
         if len(owners := {server for server, _ in samples}) == 1:
@@ -157,35 +160,45 @@ class Witnesses:
                 return await self._keyring.has_answered_lately(server)
             return not await self._keyring.is_gone(server)
 
-        async def vote_of(server: str, owner: str, event: UnverifiedEvent) -> int:
-            if (verdict := await inquiry.backs(server, event, owner)) is not None:
-                return 1 if verdict else -1
+        async def vote_of(server: str, verdict: bool | None, has_objected: bool) -> int:
+            """An objection stands until its server backs the event, even if that has left."""
+            if verdict:
+                return int(server in voters)
+            if verdict is False or has_objected:
+                return -1
             if provenance.join:  # The join's server could have left any witness unnamed.
                 return 0
             return -1 if not leaders or await keeps_its_say(server) else 0
 
         async def is_upheld(owner: str, event: UnverifiedEvent, backers: set[str]) -> bool:
-            if (
-                verdict := owner in backers or await inquiry.backs(owner, event, owner)
-            ) is not None:
-                return verdict
-            if await keeps_its_say(owner):
+            if verdict := owner in backers or await inquiry.backs(owner, event, owner):
+                return True
+            if verdict is False:
+                await call(note_objectors, room_id, owner, [owner])
+                return False
+            objectors = await call(objectors_to, room_id, owner)
+            if owner in objectors or await keeps_its_say(owner):
                 return False
             # After the join, whoever offers a key can choose a moment at which others are away.
             # So it takes the leaders' word, and those who are away count against.
             if leaders and backers.isdisjoint(leaders):
                 return False
-            others = voters - backers - {owner}
+            others = sorted({*voters, *objectors} - backers - {owner})
             if len(backers) > len(others):
                 return True
-            votes = await asyncio.gather(*(vote_of(server, owner, event) for server in others))
-            return len(backers) + sum(votes) > 0
+            verdicts = await asyncio.gather(*(inquiry.backs(s, event, owner) for s in others))
+            heard = list(zip(others, verdicts, strict=True))
+            votes = await asyncio.gather(*(vote_of(s, said, s in objectors) for s, said in heard))
+            if len(backers) + sum(votes) > 0:
+                return True
+            await call(note_objectors, room_id, owner, [s for s, said in heard if said is False])
+            return False
 
         async def take(server: str, event: UnverifiedEvent, offered: _Offers) -> bool:
             for (key_id, key), (until_ms, vouchers) in offered.items():
                 if await is_upheld(server, event, (vouchers | {provenance.source}) - {""}):
                     keys = {key_id: PublicKey(key, min(until_ms, clock.now_ms()))}
-                    await self._front.cluster.call(take_room_keys, room_id, server, keys)
+                    await call(take_room_keys, room_id, server, keys)
                     await self.load(room_id, [server])
                     return True
             return False

@@ -1,4 +1,4 @@
-"""The shard's side of `witnesses`: whom a room would ask, and the keys that it has taken."""
+"""The shard's side of `witnesses`: whom a room would ask, who objected, and the keys it took."""
 
 import heapq
 
@@ -19,6 +19,8 @@ from cairn.rooms.room import Room
 from cairn.rooms.servers import is_allowed, shared_room
 
 MAX_WITNESSES = 5
+MAX_OBJECTORS = 16
+"""More than can ever vote for one key."""
 
 ROOM_KEYS = Records(
     60,
@@ -26,6 +28,13 @@ ROOM_KEYS = Records(
     Keys,
     Retention(Keep.FLOOR, "A row for each server whose events a room took on others' word."),
 )
+OBJECTORS = Records(
+    885,
+    "objectors to a room's keys",
+    list[str],
+    Retention(Keep.FLOOR, "A row for each server in whose name a room refused an event."),
+)
+"""By room and supposed signer. Not by key or event, as a forger can make new ones at will."""
 
 
 class Standing(msgspec.Struct):
@@ -60,6 +69,19 @@ def room_keys_for(shard: Shard, room_id: str, origin: str, servers: list[str]) -
 def take_room_keys(shard: Shard, room_id: str, server: str, keys: Keys) -> None:
     merged = merge_keys(ROOM_KEYS.get(shard, room_id, server) or {}, keys)
     ROOM_KEYS.put(shard, room_id, server, value=merged)
+
+
+@operation("federation.objectors_to")
+def objectors_to(shard: Shard, room_id: str, owner: str) -> list[str]:
+    return OBJECTORS.get(shard, room_id, owner) or []
+
+
+@operation("federation.note_objectors")
+def note_objectors(shard: Shard, room_id: str, owner: str, servers: list[str]) -> None:
+    known = objectors_to(shard, room_id, owner)
+    merged = sorted(dict.fromkeys([*known, *servers]), key=owner.__ne__)[:MAX_OBJECTORS]
+    if merged != known:
+        OBJECTORS.put(shard, room_id, owner, value=merged)
 
 
 @operation("federation.standing_in")

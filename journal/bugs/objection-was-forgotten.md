@@ -1,0 +1,25 @@
+# A forged key was taken once the server that objected was gone
+
+**Found by** a model that read [the proof](joins-server-chose-its-witnesses.md#with-and-without-a-notary) that a forgery cannot be detected without a notary. The proof needs the same bytes to reach us from an honest room and a forged one. After an objection they differ.
+
+**How it showed.** On a running server, a forged topic was kept out at the join, and entered the state at a later search in each of four cases:
+the owner had been silent for a day, the witness had, the witness said that it was out of the room, or the forger had kicked the witness's member. The last needs no wait, and is the forger's own choice.
+
+**Cause.** Each search took a new vote, and nothing recorded the last.
+
+**Fix.** When a key is refused or an event disowned, the room stores who objected, under the supposed signer. Those servers are asked at each later vote, in the room or not, and count against unless they back the event.
+One that is no longer a witness can only withdraw its vote, or a forger could gain voters by having accomplices object first.
+
+| Option, by reasoning | Why not |
+|---|---|
+| Store the refused key, or the event | The forger signs again with another key, or makes another event. Rows would grow with each |
+| Store a bare "refused" | A witness that was only behind could never let a true key in |
+| Forget an objector once it backs a key | It can back the owner's true key and object to a made-up one |
+
+**Cost.** One table, and a read before each vote. If an objector dies, a true key of that owner can stay out of that room for good, until a notary is listed.
+An objection includes a server that knows the room and shows nothing even when handed our join, as an honest one does after a forgery. So a server that fails in that way, and never answers again, counts too.
+
+**What remains.** A forger who offers no key until the witnesses are gone or kicked meets no objection. Before a key is offered, a witness's lack of the event is not asked for, as it may only lack the key too.
+That is the limit's "hides the room's other servers". Objections made before this fix were not stored.
+
+**Tests.** The four cases are in `tests/federation/test_objections_to_keys.py`, and failed before the fix. Each restarts the server between the objection and the search.
