@@ -38,4 +38,4 @@ In one more graph, in the old code too, a false state had dropped the ban, as th
 **The passes were quadratic.** In a chain of invites and joins, each needs the one before, so each pass showed one event. A refused event now gets a walk of its own, until such a walk is in vain.
 One run each: 200 and 400 events took 3.2 and 12.4 s of CPU before, and 400 and 800 take 6.1 and 7.8 s now. Most of that is resolution, which starts afresh for each event until a conflict has 200 keys.
 
-**A gap that closes in many steps** still costs the steps times the soft failures, which is the known issue `gaps-retest-soft-failures`. A hundred steps beside 1,000 took 1.6 to 4.9 s in three shapes, against 0.8 to 3.9 s before this fix.
+**A gap that closes in many steps** cost the steps times the soft failures, until [a later fix](gaps-retest-soft-failures.md). A hundred steps beside 1,000 took 1.6 to 4.9 s in three shapes, against 0.8 to 3.9 s before this fix.

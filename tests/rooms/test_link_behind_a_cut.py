@@ -4,12 +4,12 @@ import pytest
 
 from cairn.federation.fetch.shard.stranding import judge_stranded
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
-from cairn.rooms.gaps.soft_failures import FAILURES
+from cairn.rooms.gaps.soft_failures import FAILED_AT, FAILURES
 from cairn.rooms.intake import stranded
 from cairn.rooms.model import Verdict
 from cairn.rooms.store.schema import LINKS
 from cairn.rooms.write import parking, unjudged
-from cairn.rooms.write.moments import MOMENTS
+from cairn.rooms.write.moments import MOMENTS, SPANS
 from tests.rooms.room_rig import ADA, Branch, facts, receive, say, state_ids
 from tests.rooms.test_closing_gaps import EVE, LEVELS, TROLL, across, fill, peopled
 
@@ -107,6 +107,7 @@ def test_what_a_stale_extremity_hid_is_shown_when_the_gap_closes(on_shard, way):
         assert verdicts(room, *hidden) == {Verdict.ACCEPTED}
         compact_room(shard, room.room_id, 0)
         assert not any(FAILURES.under(shard)) and not any(MOMENTS.under(shard))
+        assert not any(FAILED_AT.under(shard)) and not any(SPANS.under(shard))
 
     on_shard(check)
 

@@ -159,10 +159,11 @@ def _join_up(room: StoredRoom, arrived: dict[str, Record], restated: restating.R
         raise RuntimeError(f"{room.room_id} has lost what it was told of event {number}")
     if given.counts or number in counting:
         counting = counting | covered
+    has_new_state = room.head.is_restating or disputes.is_disputed(room, number)
     if room.head.is_restating or not _is_fixed(room, number, given):
         DISPUTED.delete(room.shard, room.events.key(number))
     corrected = {tip.number for tip in restated.tips}
-    soft_failures.follow_closing(room, number, arrived.values(), corrected)
+    soft_failures.follow_closing(room, number, arrived.values(), corrected, has_new_state)
 
     def finish() -> None:
         provisional.list_behind(room, number, covered)

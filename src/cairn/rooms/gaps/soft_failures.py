@@ -17,8 +17,9 @@ An event that passes is shown, but becomes no extremity: the state must not depe
 has freed it first.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from functools import partial
+from itertools import takewhile
 
 from msgspec import Struct
 
@@ -26,7 +27,7 @@ from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.gaps import disputes, late_extremities, latecomers
 from cairn.rooms.model import SOFT_FAILED, StateVersion
 from cairn.rooms.past.amended_states import amended_after
-from cairn.rooms.store.record import Record
+from cairn.rooms.store.record import DISPLACED, VERDICT, Record
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import links, moments, parking, provisional
 from cairn.rooms.write.arrival import state_before
@@ -42,13 +43,13 @@ class Failure(Struct, array_like=True):
     """Any gap that closes behind it may change its verdict."""
 
 
-FAILURES = Records(
-    513,
-    "soft failures at gaps",
-    Failure,
-    Retention(Keep.COMPACTED, "Until a cut frees the event, or the anchor horizon passes it."),
+_WITH_THE_EVENT = Retention(
+    Keep.COMPACTED, "Until a cut frees the event, or the anchor horizon passes it."
 )
+FAILURES = Records(513, "soft failures at gaps", Failure, _WITH_THE_EVENT)
 """By room, moment and event number."""
+FAILED_AT = Records(782, "moments by soft failure", list[int], _WITH_THE_EVENT)
+"""By room and event number: its moments in `FAILURES`."""
 
 
 class Closing(Struct):
@@ -64,6 +65,8 @@ class Closing(Struct):
 def note(room: StoredRoom, at: int, number: int, followed: Collection[int] = ()) -> None:
     if moments.note(room, at):
         FAILURES.put(room.shard, room.room_id, at, number, value=Failure(list(followed)))
+        earlier = FAILED_AT.get(room.shard, room.room_id, number) or ()
+        FAILED_AT.put(room.shard, room.room_id, number, value=sorted({at, *earlier}))
 
 
 def note_past(room: StoredRoom, at: int, number: int) -> None:
@@ -72,7 +75,7 @@ def note_past(room: StoredRoom, at: int, number: int) -> None:
     if is_new and (moment := moments.recall(room, at)):
         listed = state_before(room, _states_after(room, moment.tips) or {moment.state})
         moment.has_parked |= not disputes.are_equal(room, listed, moment.state)
-        MOMENTS.put(room.shard, room.room_id, at, value=moment)
+        moments.add(room, at, moment)
     note(room, at, number)
 
 
@@ -84,9 +87,16 @@ def noted(room: StoredRoom) -> Iterator[tuple[int, int]]:
 
 
 def follow_closing(
-    room: StoredRoom, child: int, parents: Collection[Record], corrected: set[int]
+    room: StoredRoom,
+    child: int,
+    parents: Collection[Record],
+    corrected: set[int],
+    has_new_state: bool,
 ) -> None:
-    """For a child whose state stands for these parents, which have arrived. Pauses."""
+    """For a child whose state stands for these parents, which have arrived. Pauses.
+
+    `has_new_state` says that it has been judged again, or that its state was disputed until now.
+    """
     shard, since = room.shard, _trusted_from(room, child)
     walk = links.late_ancestors(
         room, parents, since or room.head.last, partial(disputes.is_disputed, room)
@@ -97,20 +107,17 @@ def follow_closing(
             other.trusted_from = min(_trusted_from(room, number) or since, since)
             provisional.save(room, number, other)
         shard.pause()
-    first, touched = min([*behind, (since or room.head.last) - 1]), set[int]()
-    is_parked = bool(room.head.parked and parking.parked_among(room, behind))
-    for key, moment in MOMENTS.under(shard, room.room_id, start=(first,)):
-        if (is_parked and moment.has_parked) or not behind.isdisjoint(moment.tips):
-            touched.add(at := parts_of(key, int)[0])
-            if 0 < since <= at:
-                moment.tips, moment.had_stale = [n for n in moment.tips if n not in behind], True
-            moment.had_stale |= is_parked
-            MOMENTS.put(shard, room.room_id, at, value=moment)
-        shard.pause()
+    touched = _drop_stale_tips(room, behind, since)
+    given = provisional.given_for(room, child)
+    is_closed = given is None or len(given.states) <= len(parents)
+    if has_new_state or given is None or not _are_all_in_doubt(room, walk):
+        others: Iterable[tuple[int, int]] = noted(room)
+    elif len(behind) > len(walk) or len(given.parents) > len(parents):
+        others = takewhile(lambda each: not 0 < since <= each[0], noted(room))
+    else:
+        others = ()  # The child still leads only to a gap, so its descendants are where they were.
 
     def is_due(at: int, number: int) -> bool:
-        if at in touched or number in behind:
-            return True
         failure = FAILURES.get(shard, room.room_id, at, number)
         if 0 < since <= at and not (failure and failure.depends_on_ancestors):
             return False
@@ -118,10 +125,57 @@ def follow_closing(
         return not room.cut <= room.order.cursor_of(number) < place
 
     place = room.order.cursor_of(child)
-    given = provisional.given_for(room, child)
-    is_closed = given is None or len(given.states) <= len(parents)
-    due = [each for each in noted(room) if is_due(*each)]
-    retry(room, due, Closing(child if is_closed else 0, behind if since else set(), corrected))
+    due = {*_noted_for(room, touched, behind), *(each for each in others if is_due(*each))}
+    closing = Closing(child if is_closed else 0, behind if since else set(), corrected)
+    retry(room, sorted(due), closing)
+    for number in closing.stale:
+        moments.end_span(room, number, since)
+        shard.pause()
+
+
+def _drop_stale_tips(room: StoredRoom, behind: set[int], since: int) -> set[int]:
+    """Gives the moments that had any of these, also when repeated after a crash. Pauses."""
+    shard, touched = room.shard, set[int]()
+    if is_parked := bool(room.head.parked and parking.parked_among(room, behind)):
+        first = min([*behind, (since or room.head.last) - 1])
+        rows = MOMENTS.under(shard, room.room_id, start=(first,))
+        found: Iterable[tuple[int, Moment]] = ((parts_of(k, int)[0], row) for k, row in rows)
+    else:
+        found = moments.around(room, behind)
+    for at, moment in found:
+        if (is_parked and moment.has_parked) or not behind.isdisjoint(moment.tips):
+            touched.add(at)
+            if 0 < since <= at:
+                moment.tips, moment.had_stale = [n for n in moment.tips if n not in behind], True
+            moment.had_stale |= is_parked
+            MOMENTS.put(shard, room.room_id, at, value=moment)
+        elif moment.had_stale:
+            touched.add(at)
+        shard.pause()
+    return touched
+
+
+def _are_all_in_doubt(room: StoredRoom, walk: dict[int, list[int]]) -> bool:
+    """Whether each of these rests on a peer's word, by links that count at any moment. Pauses."""
+    for number, parents in walk.items():
+        if not room.events.kept_record(number).flags & (DISPLACED | VERDICT):
+            return False
+        if walk.keys().isdisjoint(parents) and not disputes.is_unfounded(room, number):
+            return False
+        room.shard.pause()
+    return bool(walk)
+
+
+def _noted_for(room: StoredRoom, ats: set[int], numbers: set[int]) -> Iterator[tuple[int, int]]:
+    """The failures at these moments, and those of these events. Pauses."""
+    for at in ats:
+        for key, _ in FAILURES.under(room.shard, room.room_id, at):
+            yield at, parts_of(key, int)[0]
+        room.shard.pause()
+    for number in numbers:
+        for at in FAILED_AT.get(room.shard, room.room_id, number) or ():
+            yield at, number
+        room.shard.pause()
 
 
 def _trusted_from(room: StoredRoom, child: int) -> int:
@@ -241,8 +295,13 @@ def forget_compacted(room: StoredRoom) -> None:
         if is_hidden and room.head.gaps and (number > room.head.cut or room.entry(number)):
             needed.add(at)
         else:
-            FAILURES.delete(shard, room.room_id, at, number)
-    for key, _ in MOMENTS.under(shard, room.room_id):
-        if (at := parts_of(key, int)[0]) <= room.head.cut and at not in needed:
-            MOMENTS.delete(shard, room.room_id, at)
-        shard.pause()
+            _forget(room, at, number)
+    moments.forget_compacted(room, needed)
+
+
+def _forget(room: StoredRoom, at: int, number: int) -> None:
+    FAILURES.delete(room.shard, room.room_id, at, number)
+    if left := set(FAILED_AT.get(room.shard, room.room_id, number) or ()) - {at}:
+        FAILED_AT.put(room.shard, room.room_id, number, value=sorted(left))
+    else:
+        FAILED_AT.delete(room.shard, room.room_id, number)

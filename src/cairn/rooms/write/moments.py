@@ -4,9 +4,11 @@ An extremity is stale if another descends from it through a gap. A row is kept f
 whose state an event was soft-failed, or a late one may yet be. See `gaps.soft_failures`.
 """
 
+from collections.abc import Iterable, Iterator
+
 from msgspec import Struct
 
-from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.model import StateVersion
 from cairn.rooms.store.schema import NUMBER_BYTES, PAST_TIPS, unpack_numbers
 from cairn.rooms.stored_room import StoredRoom
@@ -28,6 +30,13 @@ MOMENTS = Records(
     Retention(Keep.COMPACTED, "Until a cut finds that no open gap or soft failure needs them."),
 )
 """By room and event number."""
+SPANS = Records(
+    781,
+    "moments by extremity",
+    tuple[int, int],
+    Retention(Keep.COMPACTED, "Until a cut finds that no moment lists the event."),
+)
+"""By room and event number: the first and last moments that may list it."""
 
 
 def note(room: StoredRoom, at: int) -> bool:
@@ -35,8 +44,58 @@ def note(room: StoredRoom, at: int) -> bool:
     if MOMENTS.get(room.shard, room.room_id, at) is not None:
         return True
     if moment := recall(room, at):
-        MOMENTS.put(room.shard, room.room_id, at, value=moment)
+        add(room, at, moment)
     return moment is not None
+
+
+def add(room: StoredRoom, at: int, moment: Moment) -> None:
+    MOMENTS.put(room.shard, room.room_id, at, value=moment)
+    for tip in moment.tips:
+        first, last = SPANS.get(room.shard, room.room_id, tip) or (at, at)
+        SPANS.put(room.shard, room.room_id, tip, value=(min(first, at), max(last, at)))
+
+
+def around(room: StoredRoom, tips: Iterable[int]) -> Iterator[tuple[int, Moment]]:
+    """Those within the spans of these events, in order. Pauses."""
+    spans, start = [], 0
+    for tip in tips:
+        if span := SPANS.get(room.shard, room.room_id, tip):
+            spans.append(span)
+        room.shard.pause()
+    for first, last in sorted(spans):
+        for key, moment in MOMENTS.under(room.shard, room.room_id, start=(max(first, start),)):
+            if (at := parts_of(key, int)[0]) > last:
+                break
+            yield at, moment
+            room.shard.pause()
+        start = max(start, last + 1)
+
+
+def end_span(room: StoredRoom, tip: int, end: int) -> None:
+    """No moment from `end` on lists the event any more."""
+    if (span := SPANS.get(room.shard, room.room_id, tip)) and span[1] >= end:
+        if span[0] < end:
+            SPANS.put(room.shard, room.room_id, tip, value=(span[0], end - 1))
+        else:
+            SPANS.delete(room.shard, room.room_id, tip)
+
+
+def forget_compacted(room: StoredRoom, needed: set[int]) -> None:
+    """Pauses."""
+    shard, listed = room.shard, set[int]()
+    for key, moment in MOMENTS.under(shard, room.room_id):
+        if (at := parts_of(key, int)[0]) > room.head.cut or at in needed:
+            listed.update(moment.tips)
+        shard.pause()
+    # Moments go last, as a cut comes here only while there are some.
+    for key, _ in SPANS.under(shard, room.room_id):
+        if (tip := parts_of(key, int)[0]) not in listed:
+            SPANS.delete(shard, room.room_id, tip)
+        shard.pause()
+    for key, _ in MOMENTS.under(shard, room.room_id):
+        if (at := parts_of(key, int)[0]) <= room.head.cut and at not in needed:
+            MOMENTS.delete(shard, room.room_id, at)
+        shard.pause()
 
 
 def recall(room: StoredRoom, at: int) -> Moment | None:
