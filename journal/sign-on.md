@@ -40,3 +40,19 @@ The API is served only beside a provider. Clients that see it give up their own 
   and then a member cannot be told that the mail server is down. The requests are limited by caller instead.
 - The provider's keys are fetched at each sign-in: one more request, and no rule for when a cache is stale.
 - Every worker imports Authlib, Jinja2 and aiosmtplib, configured or not. A new interpreter took 0.3 s to start and import them.
+
+## What a trial on three nodes found
+
+It used Chromium, matrix-js-sdk 45.4, `oidc-provider` and an SMTP sink.
+
+| Bug | Cause and fix |
+|---|---|
+| The reset link for `ada@faß.test` went to `fass.test` | The whole address was case-folded. The domain is now only put in lower case |
+| With two nodes paused, a refresh got a 429 after 52 s | The specification has clients sign out at any 4xx, though this SDK does not. It is now a 503. The status changes as the reply leaves: in the handler, that would miss a move's refusals, and stop a retired cluster from passing the request on. A connection that is refused for lack of memory before it is parsed still gets a 429, and a lock its 401 |
+| `login%54oken=` in `redirectUrl` came back as a second `loginToken`, and `app:///back` as `app:/back` | One function filtered the raw query, and Authlib then decoded and rebuilt the address. One function now does both jobs, and keeps the spelling |
+| A removed address's link said "Confirmed", and worked if the address came back | Only the last step checked. Removal now deletes the tickets |
+| A lock used up a link without changing the password | The link was confirmed before the account was checked |
+| A locked member's client showed only a failed refresh | Expiry was checked before the lock |
+| A member with no password was offered a change of it | The capability was constant |
+
+A wrong guess: a consent form's spent nonce goes back in a restore, so it seemed open to a replay. The restore's new key ends its seal.

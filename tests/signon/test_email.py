@@ -118,6 +118,34 @@ def test_a_change_of_the_account_ends_a_confirmed_reset(server, mailbox, change)
     assert taking.ok == (change != "password")
 
 
+def test_removing_an_address_ends_its_links_for_good_and_no_others(server, mailbox):
+    (ada, removed), kept, url = member_with_address(server), "kept@example.org", server.client_url
+    operator(server).ok("PUT", USERS + ada.user_id, addresses(kept, removed))
+    begin_reset(url, removed), begin_reset(url, kept)
+    for held in (addresses(kept), addresses(kept, removed)):
+        operator(server).ok("PUT", USERS + ada.user_id, held)
+        assert confirm(*mailbox.links_to(removed), url) == 400
+    assert confirm(*mailbox.links_to(kept), url) == 200
+
+
+def test_a_lock_refuses_a_link_without_using_it_up(server, mailbox):
+    (ada, address), url = member_with_address(server), server.client_url
+    finish = begin_reset(url, address)
+    for is_locked, status in ((True, 401), (False, 200)):
+        operator(server).ok("PUT", USERS + ada.user_id, {"locked": is_locked})
+        assert confirm(*mailbox.links_to(address), url) == status
+    Device(url).ok(*finish)
+
+
+def test_a_reset_link_never_goes_to_another_domain(server, mailbox):
+    """Case folding makes "ss" of "ß", but those are two domains, which may have two owners."""
+    operator(server).ok("PUT", USERS + register(server).user_id, addresses("Ada@Faß.test"))
+    anyone = Device(server.client_url)
+    assert anyone.refusal("POST", RESET, wish("ada@fass.test")) == (400, "M_THREEPID_NOT_FOUND")
+    anyone.ok("POST", RESET, wish("ADA@faß.TEST"))
+    assert mailbox.links_to("ada@faß.test") and not mailbox.links_to("ada@fass.test")
+
+
 def test_unknown_and_bad_addresses_get_no_mail(server, mailbox):
     anyone, before = Device(server.client_url), len(mailbox.mails)
     assert anyone.refusal("POST", RESET, wish("no@example.org")) == (400, "M_THREEPID_NOT_FOUND")

@@ -8,7 +8,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import WebDriverWait
 
 from sim.servers.cairn import Cairn
-from tests.accounts.members import PASSWORD, Device, Key, fresh_name, operator, register
+from tests.accounts.members import PASSWORD, Device, Key, eventually, fresh_name, operator, register
 from tests.accounts.test_accounts_on_a_cluster import urls
 from tests.move.moving_rig import tracebacks
 from tests.operations.browsing import chromium
@@ -236,3 +236,33 @@ def test_a_lock_shuts_every_way_in_and_keeps_the_session(server):
         assert page.status_code == 401 and "has been locked" in page.text
     operator(server).ok("PUT", path, {"locked": False})
     Device(url, app.refresh(tokens)["access_token"]).ok("GET", WHOAMI)
+
+
+def test_a_refresh_that_must_wait_gets_no_status_at_which_clients_sign_out(start_cairn, provider):
+    server = start_cairn(shards=2, settings=provider.settings | {"limits.rate": "true"})
+    app, anyone = App(server.client_url), Device(server.client_url)
+    form = app.own | app.post(code=app.code_for(register(server))) | {"grant_type": "refresh_token"}
+    replies = (anyone.request("POST", OAUTH + "/token", data=form) for _ in range(10_000))
+    refused = next(reply for reply in replies if not reply.ok)
+    assert (refused.status_code, refused.json()["errcode"]) == (503, "M_LIMIT_EXCEEDED")
+    assert refused.headers["retry-after"]
+    eventually(lambda: next(replies).ok)
+
+
+def test_a_locked_member_is_told_so_after_the_access_token_has_expired(start_cairn, provider):
+    server = start_cairn(shards=2, settings=provider.settings | {"sessions.refresh_after": "1s"})
+    ada, app = register(server), App(server.client_url)
+    device = Device(app.url, app.post(code=app.code_for(ada))["access_token"])
+    eventually(lambda: device.refusal("GET", WHOAMI) == (401, "M_UNKNOWN_TOKEN"))
+    for is_locked, errcode in ((True, "M_USER_LOCKED"), (False, "M_UNKNOWN_TOKEN")):
+        operator(server).ok("PUT", f"/_synapse/admin/v2/users/{ada.user_id}", {"locked": is_locked})
+        assert device.refusal("GET", WHOAMI) == (401, errcode)
+
+
+@pytest.mark.parametrize(("mode", "joint"), [("query", "&"), ("fragment", "#")])
+def test_a_code_goes_to_the_very_address_that_was_registered(server, mode, joint):
+    uri, visitor = "org.example.app:///back?bare&a=%ff", Visitor(server.client_url)
+    app = App(server.client_url, redirect_uri=uri, application_type="native")
+    visitor.open(app.link(response_mode=mode))
+    page = visitor.press("Sign in", username=register(server).user_id, password=PASSWORD)
+    assert page.headers["location"].startswith(f"{uri}{joint}code=")

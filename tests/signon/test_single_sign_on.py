@@ -1,4 +1,5 @@
 import asyncio
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -172,3 +173,24 @@ async def test_a_sign_in_goes_on_through_a_move(start_cairn, provider):
     await move(old, "cutover")
     for each in (login, token_login(visitor.press())):
         assert Device(new.client_url).ok(*each)["user_id"] == ada.user_id
+
+
+@pytest.mark.parametrize(
+    ("given", "expected"),
+    [
+        (APP + "?login%54oken=planted&loginToken", APP + "?loginToken=T"),
+        (APP + "?bare&a=%ff%20#/room?b", APP + "?bare&a=%ff%20&loginToken=T#/room?b"),
+        ("im.app:///back", "im.app:///back?loginToken=T"),
+        ("element://", "element://?loginToken=T"),
+    ],
+)
+def test_a_client_gets_its_own_address_back_with_one_token(server, given, expected):
+    (visitor := Visitor(server.client_url)).open(START + quote(given))
+    pass_provider(visitor, fresh_name())
+    assert re.sub(r"cairn1[\w.-]+", "T", visitor.press().headers["location"]) == expected
+
+
+def test_only_a_member_with_a_password_is_offered_to_change_it(server):
+    members = [register(server), sign_on(server.client_url, fresh_name())]
+    offers = [each.ok("GET", "/capabilities")["capabilities"] for each in members]
+    assert [each["m.change_password"]["enabled"] for each in offers] == [True, False]

@@ -10,6 +10,7 @@ import secrets
 
 import msgspec
 
+from cairn.accounts.tickets import void_resets
 from cairn.accounts.users import (
     ACCOUNTS,
     Account,
@@ -122,6 +123,8 @@ def release_claim(shard: Shard, name: str, link: Link) -> None:
 def remove_link(shard: Shard, user_id: str, identity: Identity) -> None:
     if link := LINKS.get(shard, user_id, identity.kind, identity.name):
         LINKS.delete(shard, user_id, identity.kind, identity.name)
+        if identity.kind == EMAIL:
+            void_resets(shard, user_id, identity.name)
         post(shard, release_claim, identity.name, link)
 
 

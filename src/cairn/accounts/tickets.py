@@ -120,3 +120,9 @@ def spend_ticket(shard: Shard, holder: str, key: TicketKey) -> Ticket | None:
         return None
     TICKETS.delete(shard, holder, key.purpose, key.digest)
     return ticket
+
+
+def void_resets(shard: Shard, user_id: str, address: str) -> None:
+    for key, ticket in list(TICKETS.under(shard, user_id, Purpose.RESET_PASSWORD)):
+        if ticket.note == address:
+            TICKETS.delete(shard, user_id, Purpose.RESET_PASSWORD, *parts_of(key, str))

@@ -16,8 +16,10 @@ from cairn.net.http.responses import Answer
 from cairn.net.http.server import HttpServer
 from cairn.runtime.abandonment import abandoned_if
 from cairn.runtime.clock import monotonic_s
+from cairn.services.signon.settings import TOKEN_PATH
 
 LONG_POLL = "/sync"
+_RETRY_LATER, _UNAVAILABLE = 429, 503
 _FEDERATION = "/_matrix/federation/"
 _USUAL_SYNC = "/_matrix/client/v3/sync"
 _SYNC = re.compile(r"/_matrix/client/(unstable/)?[^/]+/sync")
@@ -77,6 +79,9 @@ def http_server(
             is_late = monotonic_s() - request.arrived_s >= SHORTEST_PATIENCE_S
             if is_passing_status(reply[0]) or is_late or has_hung_up():
                 on_failure(request.header("authorization"))
+        elif reply[0] == _RETRY_LATER and request.path == TOKEN_PATH:
+            # The specification has a client sign out when a refresh gets any 4xx.
+            return _UNAVAILABLE, reply[1], reply[2]
         return reply
 
     return HttpServer(FrontRequest, serve, (sends, transactions, syncs, reads), lane_of)

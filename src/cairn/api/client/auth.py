@@ -43,10 +43,10 @@ async def authenticate(
         raise MatrixError(401, "M_MISSING_TOKEN", "Missing access token")
     authenticator = request.front.service(Authenticator)
     session = authenticator.known(token) or await authenticator.look_up(token)
-    if (now_s := wall_s()) > session.expires_s and not even_expired:
-        raise expired_token()
     if session.requester.is_locked and not even_locked:
         raise account_locked()
+    if (now_s := wall_s()) > session.expires_s and not even_expired:
+        raise expired_token()
     if reaches_others and session.requester.is_suspended:
         raise account_suspended()
     if now_s > session.seen_s + SEEN_INTERVAL_S:

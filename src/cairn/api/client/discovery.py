@@ -5,6 +5,7 @@ from cairn.api.client.auth import (
     for_members,
 )
 from cairn.api.client.calls import transports
+from cairn.api.client.interactive import PASSWORD, stages_for
 from cairn.api.http import Reply, Request, for_anyone, route
 from cairn.protocol.errors import not_found
 from cairn.protocol.versions import ROOM_VERSIONS
@@ -28,11 +29,12 @@ async def get_capabilities(request: Request, who: Requester) -> Reply:
     default = request.front.settings.of(RoomSettings).default_version
     available = dict.fromkeys(ROOM_VERSIONS, "stable")
     moderation = {"m.account_moderation": {"suspend": True, "lock": True}} if who.is_admin else {}
+    stages = await stages_for(request.front, who.user_id)
     return {
         "capabilities": {
             **moderation,
             "m.room_versions": {"default": default, "available": available},
-            "m.change_password": {"enabled": True},
+            "m.change_password": {"enabled": PASSWORD in stages},
             "m.set_displayname": {"enabled": True},
             "m.set_avatar_url": {"enabled": True},
             "m.profile_fields": {"enabled": True},

@@ -2,8 +2,6 @@
 
 from urllib.parse import urlsplit
 
-from authlib.common.urls import add_params_to_uri
-
 from cairn.accounts.identities import require_usable
 from cairn.accounts.sessions import list_devices
 from cairn.accounts.tickets import Purpose, TicketKey
@@ -12,6 +10,7 @@ from cairn.api.signon.pages import page, redirect
 from cairn.services.signon.goals import AccountVisit, Approval, Authorization, ClientLogin, Goal
 from cairn.services.signon.login_tickets import grant_ticket, new_ticket
 from cairn.services.signon.oauth import grant_code
+from cairn.services.signon.return_addresses import with_fields
 
 
 def describe(goal: Goal) -> str:
@@ -38,7 +37,7 @@ async def finish(
             return await account_page(request, goal, user_id, token)
         case ClientLogin():
             token = await new_ticket(front, user_id, Purpose.LOGIN_TOKEN)
-            return redirect(add_params_to_uri(goal.redirect_url, [("loginToken", token)]))
+            return redirect(with_fields(goal.redirect_url, {"loginToken": token}))
         case Approval():
             key = TicketKey.of(Purpose.APPROVAL, goal.secret())
             await front.cluster.call(grant_ticket, user_id, key, "", None)

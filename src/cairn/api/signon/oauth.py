@@ -12,7 +12,7 @@ from cairn.services.accounts.tokens import hash_token, user_named_in
 from cairn.services.signon import oauth
 from cairn.services.signon.goals import ACCOUNT_ACTIONS
 from cairn.services.signon.oauth_clients import GRANT_TYPES, register_client
-from cairn.services.signon.settings import PAGES, public_url
+from cairn.services.signon.settings import PAGES, TOKEN_PATH, public_url
 
 OAUTH = PAGES + "/oauth"
 
@@ -23,7 +23,7 @@ async def get_metadata(request: Request) -> Reply:
     return {
         "issuer": f"{base}/",
         "authorization_endpoint": f"{base}{OAUTH}/authorize",
-        "token_endpoint": f"{base}{OAUTH}/token",
+        "token_endpoint": base + TOKEN_PATH,
         "registration_endpoint": f"{base}{OAUTH}/register",
         "revocation_endpoint": f"{base}{OAUTH}/revoke",
         "account_management_uri": f"{base}{PAGES}/account",
@@ -65,7 +65,7 @@ async def get_authorize(request: Request) -> Reply:
     return sign_in_page(request, goal)
 
 
-@route("POST", OAUTH + "/token", for_oauth)
+@route("POST", TOKEN_PATH, for_oauth)
 async def post_token(request: Request) -> Reply:
     limit_rate(request.front, LOOKUP, address := request.peer_address())
     try:

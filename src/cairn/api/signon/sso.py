@@ -120,7 +120,6 @@ async def _begin(request: Request, goal: Goal) -> Reply:
 
 
 def _client_url(given: str) -> str:
-    """Without any login token of its own, which the client might take for ours."""
     url = quote(given, safe="%/:?#[]@!$&'()*+,;=")
     try:
         parts = urlsplit(url)
@@ -129,8 +128,7 @@ def _client_url(given: str) -> str:
     is_bad_site = parts and parts.scheme in ("http", "https") and not is_server_name(parts.netloc)
     if not parts or is_bad_site or len(url) > MAX_URL_LENGTH or not _URL.fullmatch(url):
         raise invalid_param("redirectUrl is not the address of a site or an app")
-    kept = [field for field in parts.query.split("&") if not field.startswith("loginToken=")]
-    return url.replace(f"?{parts.query}", f"?{'&'.join(kept)}", 1)
+    return url
 
 
 def _is_secure(request: Request) -> bool:

@@ -23,7 +23,9 @@ _ADDRESS = re.compile(r'[^\s@<>()\[\],;:"\\]+@[\w-]+(\.[\w-]+)*')
 
 def folded_address(typed: str) -> Identity:
     """Mail goes to this form too, so a look-alike that folds to a member's address gets none."""
-    return Identity(EMAIL, typed.strip().casefold())
+    local, at, domain = typed.strip().rpartition("@")
+    # Folding would make "ss" of "ß", and so name a domain with another owner.
+    return Identity(EMAIL, local.casefold() + at + domain.lower())
 
 
 def parse_address(typed: str) -> Identity:

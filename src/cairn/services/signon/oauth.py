@@ -5,7 +5,6 @@ from collections.abc import Mapping
 from typing import Any
 
 import msgspec
-from authlib.common.urls import add_params_to_uri
 from authlib.oauth2.rfc6749 import (
     AuthorizationCodeGrant,
     AuthorizationServer,
@@ -30,6 +29,7 @@ from cairn.services.accounts.tokens import client_mark_in, user_named_in
 from cairn.services.signon.goals import Authorization
 from cairn.services.signon.login_tickets import new_ticket, sign_in_by_ticket
 from cairn.services.signon.oauth_clients import Client, find_client
+from cairn.services.signon.return_addresses import with_fields
 
 RESPONSE_MODES = ("query", "fragment")
 MAX_STATE_BYTES = 1000
@@ -108,7 +108,7 @@ async def grant_code(
     note = msgspec.json.encode(msgspec.structs.replace(asked, state="")).decode()
     code = await new_ticket(front, user_id, Purpose.AUTHORIZATION_CODE, note, password_hash)
     fields = {"code": code} | ({"state": asked.state} if asked.state else {})
-    return add_params_to_uri(asked.redirect_uri, fields, asked.in_fragment)
+    return with_fields(asked.redirect_uri, fields, asked.in_fragment)
 
 
 async def grant_tokens(front: Front, form: Mapping[str, str], address: str) -> JsonObject:

@@ -11,6 +11,7 @@ from cairn.protocol.identifiers import is_server_name
 
 PAGES = "/_matrix/cairn"
 """Under `/_matrix/`, as proxies pass little else."""
+TOKEN_PATH = PAGES + "/oauth/token"
 PROVIDER_ID = "oidc"
 """What clients and admin tools call the configured provider."""
 

@@ -107,6 +107,8 @@ async def open_link(front: Front, token: str) -> tuple[MailedLink, str]:
     ticket = await front.cluster.call(read_ticket, link.holder, link.key)
     if ticket is None or not ticket.awaits(link.session_digest):
         raise _dead_link()
+    if link.key.purpose is Purpose.RESET_PASSWORD:
+        await front.cluster.call(check_resettable, link.holder)
     return link, ticket.note
 
 
