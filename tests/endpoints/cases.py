@@ -26,6 +26,7 @@ class Case:
     grows: str = ""
     note: str = ""
     check: Callable | None = None
+    status: int = 200
 
     @property
     def label(self):

@@ -15,13 +15,14 @@ import tempfile
 from pathlib import Path
 
 from sim.servers.authority import Authority
-from tests.endpoints import account_cases, federation_cases, room_cases
+from tests.endpoints import account_cases, federation_cases, room_cases, signon_cases
 from tests.endpoints.meter import Meter
 from tests.endpoints.world import World
 from tests.rigs.cairn import running_cairn
+from tests.signon.steps import counterparts
 
 # Accounts come last, since a new display name adds an event to every room.
-CASES = [*room_cases.CASES, *federation_cases.CASES, *account_cases.CASES]
+CASES = [*room_cases.CASES, *federation_cases.CASES, *signon_cases.CASES, *account_cases.CASES]
 SETTINGS = {
     "processes.fronts": "1",
     "processes.shard_workers": "1",
@@ -47,7 +48,7 @@ async def answer(case, world, meter):
         # A login, say, goes on being told to every room after its reply.
         await meter.rest()
     cost, response = await meter.cost(request, 0 if case.method == "GET" else SETTLE_S)
-    assert response.status == 200, f"{case.label}: {response.status} {response.body[:200]}"
+    assert response.status == case.status, f"{case.label}: {response.status} {response.body[:200]}"
     if case.check:
         case.check(world, json.loads(response.body))
     return cost
@@ -59,8 +60,10 @@ async def compare(case, sides):
     return [statistics.median(cost.cpu_ms for cost in costs) for costs in zip(*rounds, strict=True)]
 
 
-async def tabulate(servers, cases):
-    worlds = await asyncio.gather(*[World(s, scale).build() for scale, s in servers.items()])
+async def tabulate(servers, cases, mailbox):
+    worlds = await asyncio.gather(
+        *[World(s, scale, mailbox).build() for scale, s in servers.items()]
+    )
     sides = [(world, Meter(world.server)) for world in worlds]
     await asyncio.gather(*[meter.calibrate() for _, meter in sides])
     print("| Endpoint | Job grows with | Usual | Ten times | Ratio |\n|---|---|--:|--:|--:|")
@@ -79,14 +82,16 @@ async def tabulate(servers, cases):
 def main(pattern=""):
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as running:
         authority = Authority(Path(directory, "authority"))
+        settings, mailbox = running.enter_context(counterparts())
+        settings = SETTINGS | settings
         servers = {
             scale: running.enter_context(
-                running_cairn(Path(directory, str(scale)), authority, shards=4, settings=SETTINGS)
+                running_cairn(Path(directory, str(scale)), authority, shards=4, settings=settings)
             )
             for scale in (1, 10)
         }
         cases = [case for case in CASES if re.search(pattern, case.label)]
-        sys.exit(bool(asyncio.run(tabulate(servers, cases))))
+        sys.exit(bool(asyncio.run(tabulate(servers, cases, mailbox))))
 
 
 if __name__ == "__main__":

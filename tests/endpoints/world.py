@@ -66,8 +66,8 @@ def device_keys(device):
 class World:
     """Ada is in every room. `room` is the large one, which a scripted server shares."""
 
-    def __init__(self, server, scale):
-        self.server = server
+    def __init__(self, server, scale, mailbox=None):
+        self.server, self.mailbox = server, mailbox
         self.size = {name: max(2, int(count * scale)) for name, count in USUAL.items()}
         self.target = Target.of(server)
         self.peers = Federation(server.authority.issue(), self.target)

@@ -12,24 +12,31 @@ from cairn.api.http import ROUTES
 from cairn.cluster.deployment.certificates import create_authority, issue
 from cairn.cluster.deployment.home import Home
 from cairn.net.rpc.connection import WIRE_VERSION
+from tests.accounts.members import register
 from tests.move.moving_rig import move
 from tests.operations.watching import ask, operator_token, watcher_token
+from tests.rigs.cairn import running_cairn
+from tests.signon.steps import STEPS, Attempt, counterparts
 
 PUBLIC = re.compile(
     r"/health|/ready|/_cairn/dashboard(/\{name\})?|/\.well-known/matrix/\w+"
     r"|/_matrix/key/v2/.*|/_matrix/federation/v1/version|/_matrix/client/versions"
     r"|/_matrix/client/v3/(login|refresh|register|register/available)"
     r"|/_matrix/client/v1/register/m.login.registration_token/validity"
-    r"|/_matrix/client/v3/account/(3pid|password)/email/requestToken|/_matrix/cairn/.*"
-    r"|/_matrix/client/v3/(login/sso/redirect.*|auth/m.login.sso/fallback/web)"
+    r"|/_matrix/client/v3/account/(3pid|password)/email/requestToken"
+    r"|/_matrix/client/v3/login/sso/redirect(/\{provider\})?"
+    r"|/_matrix/cairn/(oauth/(register|authorize|revoke)|sign-in/forgotten)"
     r"|/_matrix/client/v1/auth_metadata"
 )
 """What the specification, or a load balancer, needs to reach with no credentials."""
 PUBLIC_READS = re.compile(
     r"GET /_matrix/(client/v3/(profile|directory)/.*|client/.*summary/\{room\}"
-    r"|media/v3/(download|thumbnail)/.*)"
+    r"|cairn/account|media/v3/(download|thumbnail)/.*)"
 )
-"""These show only what is published, and the media routes nothing unless a setting says so."""
+"""These show only what is published or a sign-in form. Media routes also need a setting."""
+PROVEN = [step for step in STEPS if step.proof]
+"""Steps of sign-on that take a proof in a field."""
+TOKENLESS = {str(step) for step in PROVEN} - {"POST /_matrix/client/v3/account/3pid/add"}
 WATCHABLE = re.compile(r"/_cairn/admin/v1/(metrics|overview|outlook)")
 SHARED_SECRET = "/_synapse/admin/v1/register"
 """It gives a nonce to anyone, and an account for a MAC of that nonce."""
@@ -37,6 +44,16 @@ SHARED_SECRET = "/_synapse/admin/v1/register"
 
 def is_admin_route(template):
     return template.startswith(("/_synapse/", "/_cairn/")) and not PUBLIC.fullmatch(template)
+
+
+@pytest.fixture(scope="module")
+def with_sign_on(tmp_path_factory, authority):
+    """A server that has all of it configured, and its mailbox."""
+    with (
+        counterparts() as (settings, mailbox),
+        running_cairn(tmp_path_factory.mktemp("cairn"), authority, settings=settings) as server,
+    ):
+        yield server, mailbox
 
 
 @pytest.fixture
@@ -75,10 +92,31 @@ def all_but(found, *expected):
 def test_only_public_routes_answer_a_stranger(cairn, everything):
     guarded = [r for r in everything if not PUBLIC.fullmatch(r[1]) and r[1] != SHARED_SECRET]
     guarded = [r for r in guarded if not PUBLIC_READS.fullmatch(f"{r[0]} {r[1]}")]
+    guarded = [r for r in guarded if f"{r[0]} {r[1]}" not in TOKENLESS]
     assert len(guarded) > 150
     forged = {"Authorization": f'X-Matrix origin="{cairn.server_name}",key="ed25519:a",sig="AA"'}
     for credentials in ({}, {"token": "guessed"}, {"headers": forged}):
         assert all_but(statuses(cairn, guarded, **credentials), 401) == {}
+
+
+def test_a_step_of_sign_on_takes_only_its_own_kind_of_proof(with_sign_on):
+    server, _ = with_sign_on
+    attempts = [Attempt(step, *with_sign_on) for step in PROVEN]
+    tokens = ["", "guessed", register(server).token, operator_token(server)]
+    for attempt in attempts:
+        step = attempt.step
+        right = attempt.fields[step.proof]
+        others = [a.fields[a.step.proof] for a in attempts if a.step.prepare != step.prepare]
+        for wrong in (*tokens, *others, right[:-4]):
+            assert attempt.send(**{step.proof: wrong}).status_code in (400, 403), (step, wrong)
+    for attempt in attempts:
+        assert attempt.send().status_code == attempt.step.status, attempt.step
+
+
+def test_no_page_of_sign_on_is_served_unless_configured(cairn, everything):
+    pages = [r for r in everything if re.search(r"^/_matrix/cairn/|sso/|auth_metadata", r[1])]
+    links = {f"{method} /_matrix/cairn/email/confirm": 400 for method in ("GET", "POST")}
+    assert all_but(statuses(cairn, pages), 404) == links
 
 
 async def test_admin_routes_refuse_members_and_the_watcher(cairn, everything, new_user):
