@@ -13,7 +13,10 @@ import uvloop
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
-from cairn.cluster.deployment.release_check import require_fitting_release
+from cairn.cluster.deployment.release_check import (
+    require_fitting_release,
+    require_no_node_before_levels,
+)
 from cairn.move.state import read_standing
 from cairn.node.directories import NodeDirectory
 from cairn.node.ports import is_loopback
@@ -35,6 +38,7 @@ def with_access(directory: Path, work: Callable[[Access], Awaitable[T]]) -> T:
     async def run() -> T:
         access = Access(Home.around(directory))
         try:
+            await require_no_node_before_levels(access)
             if not _has_running_node(access):
                 await require_fitting_release(access)
             await _follow_own_removal(access)

@@ -23,7 +23,7 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.deployment.home import Home, SetupError
-from cairn.cluster.deployment.strangers import find_estranged
+from cairn.cluster.deployment.strangers import find_estranged, find_outdated
 from cairn.cluster.deployment.zones import storage_by_zone
 from cairn.cluster.directory import View
 from cairn.cluster.roster import NodeEntry
@@ -59,7 +59,10 @@ def command(directory: Path, as_json: bool) -> None:
 
 async def _status(access: Access) -> dict[str, Any]:
     health = await examine(access)
-    health = replace(health, estranged=await find_estranged(access, health.down()))
+    estranged, outdated = await asyncio.gather(
+        find_estranged(access, health.down()), find_outdated(access, health.down())
+    )
+    health = replace(health, estranged=estranged, outdated=outdated)
     if health.view and health.view.arrival:
         with contextlib.suppress(Unavailable):
             await adopt_terms(access)

@@ -58,6 +58,8 @@ class Health:
     estranged: list[str] = field(default_factory=list)
     """Nodes that count as down, as they run with other secrets. `examine` does not look for any."""
     absences: Absences = field(default_factory=Absences)
+    outdated: list[str] = field(default_factory=list)
+    """Like `estranged`, for nodes that run a release before 0.6.0."""
 
     def disk_of(self, node: str) -> dict[str, int]:
         """By part. A node that is down counts as it last reported, unless it is written off."""
@@ -105,6 +107,10 @@ class Health:
             "to that machine from one that did not, and restart its node."
             for name in self.estranged
         ]
+        found += [
+            f"{name} runs a release before 0.6.0. Stop it, and start it with this one."
+            for name in self.outdated
+        ]
         if len(down) == len(self.reports):
             return found
         found += self.overloads() + self.ledgers_down()
@@ -123,7 +129,7 @@ class Health:
             f"{name} is down. Start it there with: cairn node run --name {name}. "
             f"If it is gone for good: cairn node {remedy} {name}"
             for name in down
-            if name not in self.estranged
+            if name not in self.estranged + self.outdated
         ]
         found += self.advise_naming_together()
         found += [

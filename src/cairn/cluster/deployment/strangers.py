@@ -1,4 +1,4 @@
-"""What the certificate of a node that does not answer says about that node's secrets."""
+"""What the certificate of a node that does not answer says about its secrets and release."""
 
 import asyncio
 import contextlib
@@ -35,6 +35,14 @@ async def find_estranged(access: Access, names: Collection[str]) -> list[str]:
     nodes = [node for node in access.charter.roster.nodes if node.name in names]
     shown = await asyncio.gather(*[_trust_at(access, node) for node in nodes])
     return [node.name for node in compress(nodes, (each not in (None, "", *own) for each in shown))]
+
+
+async def find_outdated(access: Access, names: Collection[str]) -> list[str]:
+    """Those of these nodes that run a release before 0.6.0."""
+    tls = access.credentials.context(is_server=False)
+    nodes = [node for node in access.charter.roster.nodes if node.name in names]
+    shown = await asyncio.gather(*[_trust_at(access, node, tls) for node in nodes])
+    return [node.name for node in compress(nodes, (each == "" for each in shown))]
 
 
 async def is_shut_out_by(access: Access, node: NodeEntry) -> bool:
