@@ -34,6 +34,10 @@ These were reasoned about, and not built.
 `tests/upgrade/` copies the source and gives the copy a level of its own, with a call, a row and a sealed index that this release cannot read.
 Three nodes go forward, back and forward, and are finalized, while members write and read through each in turn. One node is killed in each step, and so is the command that finalizes.
 
+Trying it beside a real 0.5.0 showed that only `cairn node run` knew of the old nodes. Other commands blamed etcd, or said that no node ran, and `cairn backup` was silent for over 40 s.
+The status advised declaring a node lost that had only missed the upgrade. Old nodes were first found by a ping in each old wire version, but that logs errors on a new node, so the status could not send it.
+Their certificates carry no name of the trusted keys, which tells them apart in the handshake, and the ping is gone.
+
 ## What it costs
 
 A number in each heartbeat, and one more key in each join. A node that starts, and a command on a machine with no running node, first ask every node for its level, which takes up to 1.5 s if one hangs.

@@ -32,7 +32,7 @@ def newer_command(monkeypatch):
     [
         (None, View(), "a is down"),
         (UPGRADED, View({"a/0": SimpleNamespace(node="a", newest_level=LEVEL - 1)}), "workers"),
-        (UPGRADED, View(arrival=directory.encode(Arrival("new"))), "A move"),
+        (UPGRADED, View(arrival=directory.encode(Arrival("new"))), "create a new standby"),
     ],
 )
 def test_what_holds_up_finalizing(report, view, obstacle):

@@ -177,5 +177,6 @@ def test_a_continuous_backup_must_be_upgraded_too_and_keeps_the_way_back(world, 
     follower.wait(90)
 
     restore = "restore", "--from", backups, "--budget", "2GB"
-    assert TOO_OLD in refuse(cluster, "r", *restore)
+    assert TOO_OLD in (said := refuse(cluster, "r", *restore))
+    assert f"--at {old.name}" in said
     succeed(cluster, "r", *restore, "--at", old.name)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from cairn.backup.files import Damaged
 from cairn.backup.fitting import explaining_full_disks, refuse_small_disks
 from cairn.backup.shards import Tell, add_segment, for_each, log_rows, patiently, rebuild
-from cairn.backup.store import BlobFiles, Point, ShardCopy
+from cairn.backup.store import BlobFiles, Point, ShardCopy, Store
 from cairn.cluster import directory
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.commit.replica import extend_digest
@@ -34,10 +34,19 @@ from cairn.storage.vault import BlobMissing
 DATED_TOKENS_FORMAT = 5
 
 
+def require_known_format(store: Store, wanted: str | None) -> None:
+    """The refusal names the backup from before an upgrade was finalized, which is the way back."""
+    point = store.choose(wanted)
+    if point.data_format <= NEWEST_LEVEL:
+        return
+    refusal = UnknownFormat(f"The backup {point.name}", point.data_format, NEWEST_LEVEL)
+    if older := [each.name for each in store.sound_points() if each.data_format <= NEWEST_LEVEL]:
+        raise SetupError(f"{refusal} To go back to before the upgrade, give --at {older[-1]}")
+    raise refusal
+
+
 async def check_backup(point: Point, files: BlobFiles, scratch: Path | None, tell: Tell) -> None:
     """Raises `Damaged` unless every shard opens and every blob matches its checksum."""
-    if point.data_format > NEWEST_LEVEL:
-        raise UnknownFormat(f"The backup {point.name}", point.data_format, NEWEST_LEVEL)
     tell("Checking the files")
     try:
         await for_each(point.blobs(), files.audit)

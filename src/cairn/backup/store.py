@@ -298,7 +298,7 @@ class Store:
     def thin_out(self, keep: int, newest: Point | None = None) -> list[Path]:
         """Delete all but `keep` backups, and return the blobs' files that those do not need."""
         names = self.point_names()
-        sound = [point for point in map(self._sound_point, names) if point and point != newest]
+        sound = [point for point in self.sound_points() if point != newest]
         kept = _daily([*sound, newest] if newest else sound)[-keep:]
         # Those that are damaged stay until they are older than all the kept ones.
         dropped = names[: names.index(kept[0].name)] if len(kept) == keep else []
@@ -318,6 +318,9 @@ class Store:
             for increment in self.increments(point):
                 names.update(*(growth.catalogue for growth in increment.growths))
         return names
+
+    def sound_points(self) -> list[Point]:
+        return [point for point in map(self._sound_point, self.point_names()) if point]
 
     def _sound_point(self, name: str) -> Point | None:
         with contextlib.suppress(Damaged):

@@ -57,8 +57,13 @@ class Releases:
                     "with the new one, or give it up with cairn backup --unfollow."
                 )
         move = Standing.parse(self.view.departure, self.view.arrival)
-        if move.is_arriving or move.phase not in (None, Phase.ABORTED):
-            found.append("A move or a restore is under way. Finish it or abort it first.")
+        if move.is_arriving:
+            found.append(
+                "This standby holds the copy of a move or a restore. Finish that first. "
+                "If it was aborted, create a new standby with this release."
+            )
+        elif move.phase not in (None, Phase.ABORTED):
+            found.append("A move is under way. Finish it or abort it first.")
         return found
 
 

@@ -11,7 +11,13 @@ from msgspec.structs import replace
 from cairn.backup.files import KEY_VARIABLE, recovery_key
 from cairn.backup.fitting import loss_on_restore
 from cairn.backup.growing import open_backup
-from cairn.backup.restoring import check_backup, finish_if_restored, has_served, restore_backup
+from cairn.backup.restoring import (
+    check_backup,
+    finish_if_restored,
+    has_served,
+    require_known_format,
+    restore_backup,
+)
 from cairn.backup.shards import Tell, patiently
 from cairn.backup.store import BlobFiles, Point, Store
 from cairn.cli import options
@@ -95,6 +101,7 @@ def command(
                 f"{KEY_VARIABLE} is set, but the backups in {store.path} are not encrypted. "
                 "If you made them without it, unset it."
             )
+        require_known_format(store, at)
         point, files = uvloop.run(open_backup(store, at))
         budget_bytes = None if budget is None else parse_budget(budget)
         if not dry_run and home.charter_file.exists() and not _was_interrupted(home, point):
