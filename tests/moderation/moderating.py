@@ -1,5 +1,9 @@
 """An operator who calls the admin API."""
 
+import json
+import os
+import subprocess
+
 from tests.operations.watching import operator_token
 from tests.rigs.basics import count
 from tests.rigs.members import Member
@@ -24,3 +28,19 @@ def new_admin(server):
 
 def refusal(answer):
     return answer[0], answer[1].get("errcode")
+
+
+def synadm_for(server, address):
+    """Runs the program that `$SYNADM` names, and gives its last reply."""
+    config = server.data.with_suffix(".synadm")
+    settings = {"user": "operator", "token": operator_token(server), "protocol": "http"}
+    settings |= {"base_url": "http://{}:{}".format(*address), "homeserver": server.server_name}
+    settings |= {"admin_path": ADMIN, "matrix_path": "/_matrix", "timeout": 90, "format": "json"}
+    config.write_text(json.dumps(settings))
+
+    def run(*words):
+        command = [os.environ["SYNADM"], "-c", config, "--no-confirm", "-o", "minified", *words]
+        said = subprocess.check_output(command, env={"HOME": str(config.parent)})
+        return json.loads(said.splitlines()[-1])
+
+    return run

@@ -87,7 +87,11 @@ FEATURES = {
         "api.admin.users",
         "api.client.reports",
     ),
-    "moderation": ("api.admin.sanctions",),
+    "moderation": (
+        "api.admin.bulk_redaction",
+        "api.admin.sanctions",
+        "services.rooms.bulk_redaction",
+    ),
     "monitoring": (
         "api.admin.monitoring",
         "cluster.ownership.links",

@@ -8,6 +8,7 @@ from cairn.protocol.power import with_integer_levels
 from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.actions.sending import set_state
 from cairn.rooms.registry import require_room
+from cairn.rooms.room import Room
 
 LEVELS = "m.room.power_levels"
 ADMIN_LEVEL = 100
@@ -20,11 +21,8 @@ def empower(shard: Shard, room_id: str, user_id: str) -> tuple[str, str | None]:
     with room.writing():
         if (membership := room.membership(user_id)) != "join":
             refuse_if_blocked(shard, room_id)
-        levels, members = room.power_levels(), []
-        for member, _ in room.members("join", shard.server_name):
-            members.append(member)
-            shard.pause()
-        grantor, event = max(members, key=levels.user, default=None), room.state_event((LEVELS, ""))
+        levels = room.power_levels()
+        grantor, event = most_powerful_member(room), room.state_event((LEVELS, ""))
         if not grantor or levels.user(grantor) < levels.needed_to_send(LEVELS, is_state=True):
             raise invalid_param("No member of this server may change that room's power levels")
         if event is None:
@@ -38,3 +36,12 @@ def empower(shard: Shard, room_id: str, user_id: str) -> tuple[str, str | None]:
         if levels.user(user_id) < level:
             set_state(room, grantor, LEVELS, "", content | {"users": users | {user_id: level}})
         return grantor, membership
+
+
+def most_powerful_member(room: Room) -> str | None:
+    """Of this server's. Pauses."""
+    members = []
+    for member, _ in room.members("join", room.shard.server_name):
+        members.append(member)
+        room.shard.pause()
+    return max(members, key=room.power_levels().user, default=None)

@@ -1,0 +1,25 @@
+# Redacting all of a user's events
+
+An admin needed 30 s for 200 redactions through the client API. The target was 10,000 in 30 s.
+
+## Choices
+
+| Question | Chosen | Lost |
+|---|---|---|
+| Finding the events | Scan the bodies, newest first, in the background | An index by sender would cost every event a row, for a rare job |
+| Finding the rooms | Every shard looks through its own | The account lists neither forgotten rooms nor a remote user's |
+| Where progress lives | On the room's shard, committed with each redaction | One row on the user's shard would repeat a batch after a fault, and miscount it |
+| Who drives | A front's task, which takes its bytes from the lane for redactions | A shard's job is simpler, but would write past the budget |
+| Default limit | None | Synapse's 1,000 a room reports success and leaves the rest |
+| State events | Only the user's own member events | A redacted `m.room.encryption` or ACL breaks the room |
+
+The alternatives were reasoned about, not built.
+
+Compacted messages are out of reach, since anchors and `AUTHORSHIP` are keyed hashes. Keeping IDs would add 32 bytes
+of floor to each message's 8. A peer could be asked for them by `/backfill`: that was not tried.
+
+## Wrong guesses
+
+- A test expected a message that had just been cut to survive on Synapse. It was redacted, from the copy that the cut keeps
+  until delivery is recorded. The test now stops Synapse, so that the copy is certain.
+- A flood of 60 KB messages for 100 s never got "budget is full" from a 200 MB server. The test lowers the line instead.

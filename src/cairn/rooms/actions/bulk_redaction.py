@@ -1,0 +1,213 @@
+"""Redacting all of a user's events.
+
+Every shard goes through its own rooms, since the user may be remote, or have forgotten a room.
+Its progress is committed with each redaction, so no fault repeats or skips one.
+"""
+
+from http import HTTPStatus
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from cairn.cluster.outbox import post
+from cairn.cluster.shard.ages import stamp_ms
+from cairn.cluster.shard.budget_classes import DAY_MS, FLOOR
+from cairn.cluster.shard.lifetimes import expires
+from cairn.cluster.shard.operations import command, operation, shard_of
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention
+from cairn.cluster.subscriptions.topics import key_on_shard
+from cairn.cluster.tasks.queue import Task, add_task
+from cairn.protocol.errors import MatrixError, forbidden
+from cairn.protocol.events import redact_event
+from cairn.protocol.identifiers import server_of
+from cairn.protocol.names import MEMBER, REDACTION
+from cairn.rooms.actions.sent_events import sent_before
+from cairn.rooms.actions.taking_over import most_powerful_member
+from cairn.rooms.model import REJECTED, Entry
+from cairn.rooms.outbox.outbound_log import OutboundLog
+from cairn.rooms.outbox.undelivered import entry_or_copy
+from cairn.rooms.registry import open_room, room_ids
+from cairn.rooms.room import Room
+from cairn.rooms.write.redactions import is_plain_member_event
+
+REDACT_EVENTS = "redact a user's events"
+"""A task, with an `Order` as its details."""
+PAGES_PER_CALL = 32
+MAX_LISTED = 20
+"""Of one shard's failures, and of its compacted rooms."""
+
+
+class Order(Struct, array_like=True, frozen=True):
+    job_id: str
+    user_id: str
+    rooms: list[str] | None
+    """None means all."""
+    reason: str | None
+    limit: int | None
+    """For each room."""
+    admin: str | None
+    only_as_admin: bool
+
+
+class Progress(Struct, array_like=True):
+    changed_ms: int
+    is_done: bool = False
+    room_id: str = ""
+    before: int = 0
+    """The room's events from this number on are dealt with. Zero once they all are."""
+    tried_in_room: int = 0
+    redacted: int = 0
+    failed: int = 0
+    failures: dict[str, str] = {}
+    """Reasons, by event ID."""
+    compacted_rooms: list[str] = []
+
+
+PROGRESS = Records(
+    910,
+    "bulk redactions",
+    Progress,
+    Retention(
+        Keep.EXPIRES,
+        "For a week after it ends.",
+        (FLOOR,),
+        Lifetime(7 * DAY_MS, lambda row: row.changed_ms),
+    ),
+)
+
+
+@expires(PROGRESS)
+def _expire(shard: Shard, key: bytes, progress: Progress) -> None:
+    if progress.is_done:
+        PROGRESS.table.delete(shard, key)
+
+
+@command("rooms.order_redactions")
+def order_redactions(shard: Shard, user_id: str, order: Order) -> None:
+    for index in range(count := shard.host.shard_count):
+        rooms = order.rooms and [each for each in order.rooms if shard_of(each, count) == index]
+        post(shard, begin_redactions, index, replace(order, rooms=rooms))
+
+
+@operation("rooms.begin_redactions", is_postable=True)
+def begin_redactions(shard: Shard, index: int, order: Order) -> None:
+    progress = Progress(stamp_ms(shard), is_done=order.rooms == [])
+    PROGRESS.put(shard, order.job_id, value=progress)
+    if not progress.is_done:
+        subject = key_on_shard(index, shard.host.shard_count)
+        add_task(shard, Task(REDACT_EVENTS, subject, msgspec.msgpack.encode(order)))
+
+
+@operation("rooms.redaction_progress")
+def redaction_progress(shard: Shard, index: int, job_id: str) -> Progress | None:
+    return PROGRESS.get(shard, job_id)
+
+
+@operation("rooms.redact_some")
+def redact_some(shard: Shard, subject: str, order: Order, most: int) -> tuple[int, bool]:
+    """How many redactions it sent, and whether the shard is done."""
+    with shard.lock((REDACT_EVENTS, order.job_id)):
+        if (progress := PROGRESS.get(shard, order.job_id)) is None:
+            return 0, True
+        earlier = progress.redacted
+        for _ in range(PAGES_PER_CALL):
+            if progress.is_done or progress.redacted == earlier + most:
+                break
+            if progress.before and (room := open_room(shard, progress.room_id)):
+                _redact_page(room, order, progress, earlier + most)
+            else:
+                _enter_next_room(shard, order, progress)
+            _save(shard, order, progress)
+            shard.pause()
+        return progress.redacted - earlier, progress.is_done
+
+
+def _save(shard: Shard, order: Order, progress: Progress) -> None:
+    PROGRESS.put(shard, order.job_id, value=replace(progress, changed_ms=stamp_ms(shard)))
+
+
+def _enter_next_room(shard: Shard, order: Order, progress: Progress) -> None:
+    if order.rooms is None:
+        room_id = next(room_ids(shard, progress.room_id), None)
+    else:
+        room_id = min((each for each in order.rooms if each > progress.room_id), default=None)
+    if room_id is None:
+        progress.is_done = True
+        return
+    progress.room_id, progress.before, progress.tried_in_room = room_id, 0, 0
+    if (room := open_room(shard, room_id)) and (order.rooms or room.membership(order.user_id)):
+        progress.before = room.last_number + 1
+
+
+def _redact_page(room: Room, order: Order, progress: Progress, stop_at: int) -> None:
+    shard = room.shard
+    with shard.in_background():
+        numbers, onward = sent_before(room, order.user_id, progress.before)
+        sender = _choose_sender(room, order) if numbers else None
+    for number in numbers:
+        if progress.redacted == stop_at:
+            return
+        shard.local(OutboundLog).require_room(room.room_id)
+        with room.writing():
+            if (entry := entry_or_copy(room, number)) and _should_go(room, entry):
+                if sender and not _may_redact(room, sender, order.user_id):
+                    sender = _choose_sender(room, order)
+                _redact(room, order, progress, sender, entry.event.event_id)
+            progress.before = 0 if progress.tried_in_room == order.limit else number
+            _save(shard, order, progress)
+        if not progress.before:
+            return
+        shard.pause()
+    progress.before = onward
+    if not onward and room.head.cut and len(progress.compacted_rooms) < MAX_LISTED:
+        progress.compacted_rooms.append(room.room_id)
+
+
+def _should_go(room: Room, entry: Entry) -> bool:
+    """Other state stays, since the room's rules and its encryption depend on the content."""
+    event = entry.event
+    if entry.verdict is REJECTED or entry.redacted_by or event.type == REDACTION:
+        return False
+    if event.state_key is None:
+        return bool(event.content)
+    if event.key != (MEMBER, event.sender):
+        return False
+    bare = redact_event(event, room.version)
+    is_still_authorised = is_plain_member_event(event) == is_plain_member_event(bare)
+    return is_still_authorised and bare.content != event.content
+
+
+def _choose_sender(room: Room, order: Order) -> str | None:
+    for sender in (order.admin,) if order.only_as_admin else (order.user_id, order.admin):
+        if sender and _may_redact(room, sender, order.user_id):
+            return sender
+    sender = None if order.only_as_admin else most_powerful_member(room)
+    return sender if sender and _may_redact(room, sender, order.user_id) else None
+
+
+def _may_redact(room: Room, sender: str, author: str) -> bool:
+    if server_of(sender) != room.shard.server_name or room.membership(sender) != "join":
+        return False
+    levels = room.power_levels()
+    may_send = levels.user(sender) >= levels.needed_to_send(REDACTION, is_state=False)
+    return may_send and (sender == author or levels.may(sender, "redact"))
+
+
+def _redact(room: Room, order: Order, progress: Progress, sender: str | None, target: str) -> None:
+    """A refusal is noted, unless it is a passing one. The task is then tried again."""
+    reason = {"reason": order.reason} if order.reason else {}
+    try:
+        if sender is None:
+            who = "You may not" if order.only_as_admin else "No member of this server may"
+            raise forbidden(f"{who} redact it in {room.room_id}")
+        room.send(sender, REDACTION, {"redacts": target, **reason})
+        progress.redacted += 1
+    except MatrixError as refusal:
+        if refusal.status == HTTPStatus.TOO_MANY_REQUESTS:
+            raise
+        progress.failed += 1
+        if len(progress.failures) < MAX_LISTED:
+            progress.failures[target] = refusal.message
+    progress.tried_in_room += 1

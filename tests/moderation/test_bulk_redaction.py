@@ -1,0 +1,182 @@
+"""Redacting all of a user's events."""
+
+from collections import Counter
+
+import pytest
+
+from tests.moderation.moderating import ADMIN, Operator, new_admin, newcomer
+from tests.move.moving_rig import patched_program
+from tests.rigs.basics import SETTINGS, need, parallel, q, until
+from tests.rigs.members import Member
+
+
+def begin(admin, user_id, **wish):
+    return admin.ok("POST", f"{ADMIN}/v1/user/{user_id}/redact", {"rooms": []} | wish)["redact_id"]
+
+
+def status(admin, job):
+    return admin.ok("GET", f"{ADMIN}/v1/user/redact_status/{job}")
+
+
+def outcome(admin, job):
+    assert until(lambda: status(admin, job)["status"] == "complete", 120), status(admin, job)
+    return status(admin, job)
+
+
+def redact(admin, user_id, **wish):
+    return outcome(admin, begin(admin, user_id, **wish))
+
+
+def texts(reader, room, sender):
+    sent = [event["content"] for event in reader.history(room) if event["sender"] == sender.id]
+    return [content["body"] for content in sent if "body" in content]
+
+
+def redactions(reader, room):
+    return [event for event in reader.history(room) if event["type"] == "m.room.redaction"]
+
+
+@pytest.mark.parametrize("version", ["1", "10", "12"])
+def test_messages_and_names_go_while_rules_and_other_people_stay(cairn, version):
+    operator, spammer, other = Operator(cairn), newcomer(cairn), newcomer(cairn)
+    other.join(room := spammer.room(version=version))
+    spammer.put_state(room, "m.room.encryption", {"algorithm": "m.megolm.v1.aes-sha2"})
+    parallel(lambda n: (spammer if n % 2 else other).say(room), range(600))
+    before = other.state(room)
+    operator.ok("PUT", f"{ADMIN}/v1/suspend/{spammer.id}", {"suspend": True})
+    jobs = [begin(operator, spammer.id, reason="spam") for _ in range(2)]
+    assert sum(outcome(operator, job)["redacted"] for job in jobs) == 301
+    assert (texts(other, room, spammer), len(texts(other, room, other))) == ([], 300)
+    assert [each["content"]["reason"] for each in redactions(other, room)] == ["spam"] * 301
+    changed = [k for k, now in other.state(room).items() if now["content"] != before[k]["content"]]
+    assert changed == [("m.room.member", spammer.id)]
+
+
+def test_a_limit_takes_the_newest_of_each_named_room(cairn):
+    spammer = newcomer(cairn)
+    rooms = [spammer.room() for _ in range(3)]
+    for room in rooms:
+        for body in "abc":
+            spammer.say(room, body)
+    assert redact(Operator(cairn), spammer.id, rooms=rooms[:2] * 2, limit=2)["redacted"] == 4
+    assert ["".join(texts(spammer, room, spammer)) for room in rooms] == ["a", "a", "abc"]
+
+
+def test_a_moderator_acts_for_one_who_is_out_and_what_nobody_may_redact_is_named(cairn):
+    admin, spammer, other = new_admin(cairn), newcomer(cairn), newcomer(cairn)
+    spammer.join(moderated := other.room())
+    other.join(abandoned := spammer.room())
+    _, stays = spammer.say(moderated), spammer.say(abandoned)
+    other.do(moderated, "ban", spammer.id)
+    spammer.do(moderated, "forget")
+    spammer.do(abandoned, "leave")
+    assert redact(admin, spammer.id, use_admin=True)["redacted"] == 0
+    result = redact(admin, spammer.id)
+    assert abandoned in result["failed_redactions"][stays]
+    assert result["failed"] == len(result["failed_redactions"])
+    assert texts(other, moderated, spammer) == []
+    assert {each["sender"] for each in redactions(other, moderated)} == {other.id}
+
+
+def test_bad_orders_are_refused(cairn):
+    operator, member = Operator(cairn), newcomer(cairn)
+    for asker, user_id, wish, expected in [
+        (member, member.id, {"rooms": []}, 403),
+        (operator, "nobody", {"rooms": []}, 400),
+        (operator, f"@nobody:{cairn.server_name}", {"rooms": []}, 404),
+        (operator, member.id, {}, 400),
+        (operator, member.id, {"rooms": ["!no:where"]}, 404),
+        (operator, member.id, {"rooms": [], "limit": 0}, 400),
+        (operator, member.id, {"rooms": [], "reason": "x" * 501}, 400),
+        (operator, member.id, {"rooms": [], "use_admin": True}, 400),
+        (operator, member.id, {"rooms": [], "after_ts": 1}, 400),
+    ]:
+        assert asker.ask("POST", f"{ADMIN}/v1/user/{user_id}/redact", wish)[0] == expected, wish
+    assert operator.ask("GET", f"{ADMIN}/v1/user/redact_status/none")[0] == 404
+    assert member.ask("GET", f"{ADMIN}/v1/user/redact_status/none")[0] == 403
+
+
+def test_synapse_shows_each_redaction_of_what_a_cut_has_left(world):
+    home, away = world.cairn(), world.synapse()
+    world.start()
+    operator, owner, spammer, far = Operator(home), newcomer(home), newcomer(home), Member(away)
+    spammer.join(room := owner.room())
+    far.join(room, home)
+    pinned, theirs = spammer.say(room), far.say(room)
+    last = owner.put_state(room, "m.room.pinned_events", {"pinned": [pinned]})
+    need(until(lambda: far.sees(room, last) and owner.sees(room, theirs)), "delivery")
+    away.stop()
+    undelivered = spammer.say(room)
+    parallel(lambda _: owner.say(room), range(10))
+    home.must("compact", "--room", room, "--keep-newest", "5", "--yes")
+    need(not owner.sees(room, undelivered), "a cut")
+    parallel(lambda _: spammer.say(room), range(40))
+    for user in spammer, far:
+        result = redact(operator, user.id)
+        assert (result["failed"], result["compacted_rooms"]) == (0, [room])
+    away.start()
+    far.send(room, "org.example.back", {})
+    last = owner.say(room)
+    assert until(lambda: far.sees(room, last) and far.sees(room, undelivered), 90)
+    assert texts(far, room, spammer) + texts(far, room, far) == []
+
+
+def flood(server, each=1500):
+    spammer = newcomer(server)
+    room = spammer.room()
+    return spammer, room, parallel(lambda _: spammer.say(room), range(each))
+
+
+def assert_redacted_once(result, spammer, room, sent):
+    targets = Counter(each["content"]["redacts"] for each in redactions(spammer, room))
+    assert targets == Counter([*sent, spammer.state_ids(room)["m.room.member", spammer.id]])
+    assert (result["redacted"], result["failed"]) == (len(targets), 0)
+    assert texts(spammer, room, spammer) == []
+
+
+def test_it_outlives_the_node_that_owned_the_room(world):
+    server = world.cairn(nodes=3)
+    world.start()
+    operator, (spammer, room, sent) = Operator(server), flood(server)
+    owner, nodes = server.owners()(room), server.nodes()
+    spared = next(node for node in nodes if node.name != owner)
+    operator.server = spammer.server = server.address_of(spared)
+    job = begin(operator, spammer.id)
+    so_far = until(lambda: status(operator, job)["redacted"], rest=0.005)
+    server.kill(*(node for node in nodes if node.name == owner))
+    need(0 < so_far < len(sent), "a kill in the middle")
+    assert_redacted_once(outcome(operator, job), spammer, room, sent)
+
+
+def test_it_outlives_a_move(start_cairn, tmp_path):
+    """The old cluster has no space for redactions, so the job is sure to be unfinished."""
+    code = "from cairn.services.budget import policy; policy.CLOSES_ABOVE = (0.88, 0.93, 0)"
+    old = start_cairn(shards=2, settings=SETTINGS, program=patched_program(tmp_path / "full", code))
+    new = start_cairn(standby=True, server_name=old.server_name, settings=SETTINGS)
+    operator, (spammer, room, sent) = Operator(old), flood(old, 100)
+    job = begin(operator, spammer.id)
+    old.run("move", "start", "--to", new.data)
+    assert status(operator, job)["redacted"] == 0
+    old.run("move", "cutover")
+    old.stop()
+    spammer.server = new
+    assert_redacted_once(outcome(Operator(new), job), spammer, room, sent)
+
+
+def test_it_works_on_a_disk_too_full_for_messages(world, tmp_path):
+    """A real flood is slowed as it nears the line, so the line is lowered instead."""
+    code = f"""
+import os
+from cairn.services.budget import policy
+if os.path.exists("{tmp_path}/lowered"):
+    policy.CLOSES_ABOVE = (0, 0, 0.95)
+"""
+    server = world.cairn(program=patched_program(tmp_path / "full", code))
+    world.start()
+    spammer, room, sent = flood(server, 100)
+    server.stop()
+    (tmp_path / "lowered").touch()
+    server.start()
+    path = f"/rooms/{q(room)}/state/m.room.topic"
+    need(until(lambda: "budget is full" in str(spammer.ask("PUT", path, {}))), "a full disk")
+    assert_redacted_once(redact(Operator(server), spammer.id), spammer, room, sent)
