@@ -31,3 +31,14 @@ Two suspicions came from reading it, and were tried on running servers.
 The 200 says that the member is out and that the join will not take effect, and both are true. The next leave gets a 403.
 
 But the same leave, sent with `PUT /state`, got a 200 with an empty `event_id`, as no event is made. It now cancels the join and gets a 403.
+
+The other answers to a non-member's leave were compared with a running Synapse:
+
+| The user | Server in the room: both | Cairn outside it | Synapse outside it |
+|---|---|---|---|
+| Never joined | 403 | 403 | 404 |
+| Has left | 200 | 200 | 200 |
+| Was kicked | 403 | 200 | 403 |
+| Is banned | 403 | 403 | 403 |
+
+The 200 after a kick stays: the membership is `leave`, as the user asked, and nothing is changed.

@@ -346,3 +346,22 @@ def test_a_leave_ends_a_join_whose_template_then_fails(home, far, how):
         has_left.set()
         assert (status, join.result()[0]) == (200 if how == "leave" else 403, 409)
     assert (shown(ada, room), bob.membership(room, ada.id)) == ("leave", None)
+
+
+def test_a_knock_waits_for_the_leave_that_it_has_overtaken(home, far):
+    ada, bob = members(home, far)
+    ada.join(room := invited(bob, ada), far)
+    bob.put_state(room, "m.room.join_rules", {"join_rule": "knock"})
+
+    def was_refused():
+        return any("/make_knock/" in each.path and each.status == 403 for each in far.gate.log)
+
+    def hold_transactions(request):
+        if request.is_send:
+            until(was_refused)
+
+    far.gate.log.clear()
+    far.gate.rule = hold_transactions
+    ada.do(room, "leave")
+    assert ada.ask("POST", f"/knock/{q(room)}?via={q(far.server_name)}", {})[0] == 200
+    agree(ada, bob, room, "knock")

@@ -188,7 +188,7 @@ class Driver:
             else:
                 await self._begin(server, row, move)
         except Refused as refusal:
-            if refusal.remote_status != HTTPStatus.FORBIDDEN or not await self._is_just_invited():
+            if refusal.remote_status != HTTPStatus.FORBIDDEN or not await self._may_be_early():
                 raise
             await asyncio.sleep(5 * POLL_S)
         return True
@@ -198,12 +198,20 @@ class Driver:
         is_awaited = self._number is not None and row.signatures < len(row.servers)
         return is_awaited and monotonic_s() - self._began_s > PATIENCE_S
 
-    async def _is_just_invited(self) -> bool:
-        """We show an invite once we have signed it, which is before its sender has stored it."""
+    async def _may_be_early(self) -> bool:
+        """Whether a refused request may have overtaken the member's last event.
+
+        We show an invite before its sender has stored it, and a leave before it is delivered.
+        """
         held = await self._call(membership_in, self._user_id, self._room_id)
-        if held is None or held.membership != "invite" or held.room_position:
+        if held is None:
             return False
-        return abs(now_ms() - held.recorded_ms) < PATIENCE_S * 1000
+        if held.room_position:
+            may_lag = (self._kind, held.membership) == ("knock", "leave")
+            may_lag &= self._front.is_local(held.sender)
+        else:
+            may_lag = held.membership == "invite"
+        return may_lag and abs(now_ms() - held.recorded_ms) < PATIENCE_S * 1000
 
     async def _begin(self, server: str, row: Row, move: Draft) -> None:
         kind = move.membership
