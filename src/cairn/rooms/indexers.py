@@ -8,7 +8,7 @@ from cairn.rooms import erased, relations, unconfirmed
 from cairn.rooms.actions import heirs, listings
 from cairn.rooms.compaction import lapsing
 from cairn.rooms.ephemeral import companions, presence, receipts, typists
-from cairn.rooms.history import handed, leaves, listing, spans
+from cairn.rooms.history import handed, leaves, listing, spans, trails
 from cairn.rooms.inbox import ordering
 from cairn.rooms.membership import withdrawals
 from cairn.rooms.notifications import (
@@ -87,6 +87,7 @@ _indexers.redacted.indexers[:0] = [
 _indexers.cut.indexers[:0] = [
     relations.note_cut,
     handed.drop_handed,
+    trails.drop_trails,
     spans.drop_spans,
     loud.drop_blocks,
     tallies.drop_blocks,

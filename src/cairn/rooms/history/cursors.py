@@ -18,7 +18,8 @@ from cairn.rooms.store.schema import NUMBER_BYTES
 
 _CURSOR = "(?:[0-9a-f]{2}){0,1024}"
 _POSITIONS = "p[0-9]{1,19}(?:[_.][0-9]{1,19})?"
-_TOKEN = re.compile(f"c{_CURSOR}(?:_[0-9]{{1,19}}-{_CURSOR}){{0,8}}|{_POSITIONS}")
+_TRAIL = f"(?:_[0-9]{{1,19}}-{_CURSOR}){{0,8}}(?:_t[0-9a-f]{{40}})?"
+_TOKEN = re.compile(f"c{_CURSOR}{_TRAIL}|{_POSITIONS}")
 SYNAPSE_TOKEN = re.compile(
     r"(?:[sm]|t(?P<depth>[0-9]{1,19})-)(?P<stream>-?[0-9]{1,19})(?:[_~][0-9_~.m]*)?"
 )

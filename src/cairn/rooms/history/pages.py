@@ -13,7 +13,7 @@ from cairn.protocol import names
 from cairn.rooms.history.cursors import cursor_from, cursor_token
 from cairn.rooms.history.handed import Handed, note_handed
 from cairn.rooms.history.leaves import LEAF_SLOTS, Print, print_of, shared_page
-from cairn.rooms.history.trails import Trail
+from cairn.rooms.history.trails import Trail, stretch_suffix
 from cairn.rooms.model import (
     START,
     Checkpoint,
@@ -165,7 +165,7 @@ def read_context(
         if moves == sight.room.head.moves:
             break
     if before.end is not None:
-        before.end += Trail(cursor_from(sight.room, after.reached)).suffix(moves, has_gone_on=True)
+        before.end += stretch_suffix(moves, cursor_from(sight.room, after.reached))
     last: Print | Entry = later[-1] if later else entry
     # A former member sees their own later invites, but not the room as it was by then.
     has_left, state = readable.version != sight.room.current, readable
@@ -195,7 +195,7 @@ def _end_for(sight: Sight) -> Cursor:
 def _walk_back(
     sight: Sight, start: Cursor, stop: Cursor | None, walk: Walk, is_delivered: bool
 ) -> tuple[Chunk, list[Print]]:
-    head, trail = sight.room.head, Trail.of(sight.room, walk.start, start)
+    head, trail = sight.room.head, Trail.of(sight.room, sight.viewer, walk.start, start)
     while True:
         moves = head.moves
         chunk, entries = _walk(sight, start, stop, walk, trail)
@@ -208,7 +208,7 @@ def _walk_back(
         movable = {e.number: e.cursor for e in entries if sight.room.order.may_move(e, e.number)}
         note_handed(sight.room, sight.viewer, walk.wanted, stretch, movable)
     if chunk.end is not None:
-        chunk.end += trail.suffix(moves, has_gone_on=chunk.end != chunk.start)
+        chunk.end += trail.suffix(sight.room, sight.viewer, moves, chunk.end != chunk.start)
     return chunk, entries
 
 

@@ -17,7 +17,7 @@ from cairn.rooms.ephemeral.companions import PRESENT
 from cairn.rooms.history.cursors import cursor_token
 from cairn.rooms.history.handed import Handed, note_handed, take_back
 from cairn.rooms.history.listing import listed_events
-from cairn.rooms.history.trails import Trail
+from cairn.rooms.history.trails import stretch_suffix
 from cairn.rooms.model import EMPTY_STATE, START, Cursor, Entry, StateVersion
 from cairn.rooms.notifications.recent import has_more_after
 from cairn.rooms.past.past_states import PastState
@@ -118,7 +118,7 @@ class Stretch:
         if entries:
             self._news.shown = entries[0].position, entries[-1].position
         low = (entries[0].cursor or START) if entries else self._end
-        self._news.prev_batch = cursor_token(low) + Trail(self._end).suffix(moves, has_gone_on=True)
+        self._news.prev_batch = cursor_token(low) + stretch_suffix(moves, self._end)
         if stop is not None:
             take_back(room, viewer, stop)
             movable = {
