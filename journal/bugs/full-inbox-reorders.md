@@ -63,9 +63,12 @@ So some links must be forgotten, and then count as missing. A chain with no end 
 The proof shows that bounds must exist. It does not show that ours are the largest: a server that kept bare IDs instead of events would remember more in the same space.
 The best behaviour is to place rightly what is remembered, and to move the rest, with a `limited` sync, when the link comes. `test_walks_that_end_early.py` asserts both.
 
+**Checked** by a third reader, a model. The counting holds, and so does step 1 for a slow chain: after any time, it cannot be told from an endless one. Ten minutes, 100,000 pages and ten gaps are choices, which an honest server can pass.
+
 ## A child before its parent in one reply
 
 Three replies of seed 9101 had that. In each, both events were in the fill, which is several pages of `/messages` read backwards across marked gaps, 24 to 47 events apart. None was in a sync's own timeline.
 In the first, another reader had been given the parent without the child two seconds earlier. The other two were the same pair at the same moment, and three fills that ended 1.6 to 16 s later had it in order.
 No reader had been given either child before. That fits a child that arrived between two pages and pulled its parent ahead, after the reader had passed the parent: the limit on missing links.
 It is inferred, since the record has neither page boundaries nor times of arrival.
+[Later runs](long-walk-repeats.md#a-child-before-its-parent), which timed each page, had such pairs for that reason.

@@ -30,3 +30,9 @@ It kept the last eight. An event from a forgotten stretch that had moved into th
 A row's name is its digest, so a retry writes nothing new until the next move. A client can make tokens up, so a user gets 32 rows for each move in the room, and then an error. Cuts delete the rows.
 
 **Test.** `tests/federation/test_walks_beside_late_links.py` gave 23 of 30 moved events twice before the fix.
+
+## A page that waited for a gap
+
+Later runs had three pairs whose child had been seen before the parent's page. In each, the child lay above where the walk began, and both moved later: the same limit, with a longer chain.
+Two showed another fault. A page was read, waited 1.8 s for a backfill that added nothing, and was then given as it had been read, though the gap had closed.
+Its mark was false, and going forwards it skipped what had come. `/timestamp_to_event` did the same. Both now read again after every wait, which costs one more read at a gap that stays open.

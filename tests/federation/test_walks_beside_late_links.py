@@ -1,8 +1,15 @@
 """Links come between the pages of a walk back. See the limits of promise 4."""
 
+import asyncio
+import time
+from types import SimpleNamespace
+from urllib.parse import unquote
+
 import pytest
 
 from cairn.rooms.history import trails
+from cairn.services.history.markers import GAPS_KEY
+from sim.remote.server import RemoteServer
 from tests.federation.scenes import Scene, bodies, crash
 from tests.federation.test_gaps_and_cuts import forget, said_before
 
@@ -72,3 +79,33 @@ async def test_made_up_tokens_cannot_fill_the_disk(scene):
         path = f"/rooms/{scene.room.id}/messages?dir=b&limit=1&from={start}{n:04x}"
         statuses.append((await scene.alice.request("GET", path)).status)
     assert statuses == [200] * trails.MAX_WALKS + [400, 200]
+
+
+@pytest.mark.parametrize("question", ["messages?limit=100", "timestamp_to_event?ts={}"])
+async def test_a_gap_that_closes_while_a_read_waits_is_not_skipped(
+    cairn, peers, new_user, monkeypatch, question
+):
+    asked, closed = asyncio.Event(), asyncio.Event()
+
+    async def answer_late(server, request, answer=RemoteServer.answer):
+        if "/backfill/" in request.path and link.id in unquote(request.path):
+            asked.set()
+            await closed.wait()
+        return await answer(server, request)
+
+    link = SimpleNamespace(id="none yet")
+    monkeypatch.setattr(RemoteServer, "answer", answer_late)
+    scene = await Scene.set(await new_user(cairn), peers)
+    dated = time.time_ns() // 1_000_000 + 1000
+    link, last = scene.say("link", timestamp_ms=dated), scene.say("last", timestamp_ms=dated + 1)
+    forget(scene, link, last, knows_state=True)
+    await deliver(scene, last)
+    path = f"/rooms/{scene.room.id}/{question.format(dated)}&dir=f"
+    version = "v3" if question.startswith("messages") else "v1"
+    reading = asyncio.create_task(scene.alice.request("GET", path, version=version))
+    await asyncio.wait_for(asked.wait(), 60)
+    await deliver(scene, link)
+    closed.set()
+    reply = (await reading).ok()
+    assert link.id in [event["event_id"] for event in reply.get("chunk", [reply])]
+    assert GAPS_KEY not in reply

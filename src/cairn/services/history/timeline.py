@@ -91,9 +91,13 @@ async def context(
 
 async def event_at(front: Front, room_id: str, user_id: str, ts: int, back: bool) -> JsonObject:
     deadline = asyncio.get_running_loop().time() + BACKFILL_PATIENCE_S
+    nearest = await front.cluster.call(find_by_date, room_id, user_id, ts, back)
     for _ in range(MAX_BACKFILLS):
+        if nearest.gap is None:
+            break
+        gap, has_gained = nearest.gap, await _fill(front, room_id, nearest.gap, deadline)
         nearest = await front.cluster.call(find_by_date, room_id, user_id, ts, back)
-        if nearest.gap is None or not await _fill(front, room_id, nearest.gap, deadline):
+        if not has_gained and nearest.gap == gap:
             break
     signed = markers.compacted_key(front, room_id, nearest.cut) if nearest.cut else {}
     if nearest.event_id is None:
@@ -107,13 +111,15 @@ async def _read_filling_gaps(front: Front, room_id: str, viewer: Viewer, walk: W
     for _ in range(MAX_BACKFILLS):
         if chunk.gap is None or (walk.backwards and len(chunk.events) >= walk.limit):
             break
-        if not await _fill(front, room_id, chunk.gap, deadline):
+        gap, has_gained = chunk.gap, await _fill(front, room_id, chunk.gap, deadline)
+        # A push or another reader may have filled it meanwhile.
+        chunk = await front.cluster.call(read_messages, room_id, viewer, walk)
+        if not has_gained and chunk.gap == gap:
             # A client takes an empty chunk to be the end, so go on to the other side.
             if walk.backwards and not chunk.events:
                 beyond = replace(walk, start=chunk.end, crosses_gap=True)
                 return await front.cluster.call(read_messages, room_id, viewer, beyond)
             break
-        chunk = await front.cluster.call(read_messages, room_id, viewer, walk)
     return chunk
 
 
