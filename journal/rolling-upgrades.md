@@ -34,6 +34,14 @@ These were reasoned about, and not built.
 `tests/upgrade/` copies the source and gives the copy a level of its own, with a call, a row and a sealed index that this release cannot read.
 Three nodes go forward, back and forward, and are finalized, while members write and read through each in turn. One node is killed in each step, and so is the command that finalizes.
 
+The same steps passed the promise checker with `everyday` three times in three, with no wrong answer and nothing lost. Nodes and load shared three cores. These loads never used the new call.
+
+| Nodes | `everyday` | Events | The checker's p99 in a drained restart | In a step with a kill | |
+|---|---|---|---|---|---|
+| 3 | 10/s | 7,885 | 76 to 496 ms | 2.4 to 2.7 s | 70 ms before the first step |
+| 5 | 10/s | 19,231 | 0.2 to 19 s | 2.5 to 11 s | Tests ran on the same cores |
+| 3 | 30/s | 25,441 | 0.5 to 117 s | 2.9 to 114 s | Overloaded once a second cluster ran on the same cores |
+
 Trying it beside a real 0.5.0 showed that only `cairn node run` knew of the old nodes. Other commands blamed etcd, or said that no node ran, and `cairn backup` was silent for over 40 s.
 The status advised declaring a node lost that had only missed the upgrade. Old nodes were first found by a ping in each old wire version, but that logs errors on a new node, so the status could not send it.
 Their certificates carry no name of the trusted keys, which tells them apart in the handshake, and the ping is gone.
