@@ -135,6 +135,13 @@ def test_nodes_that_are_down_count_among_those_spared(down, spared):
     assert len(view.starved_nodes()) == spared
 
 
+def test_a_front_node_is_not_taken_for_one_that_is_down():
+    view = view_of(LoadReport(is_starved=True), LoadReport(), LoadReport())
+    workers = view.workers | {"b": replace(view.workers["b"], fronts=["b/front0", "d/front0"])}
+    view = View(workers, declarations=dict.fromkeys("abcd", b""))
+    assert view.starved_nodes() == ["a"]
+
+
 def test_a_machine_that_a_lost_nodes_clients_crowd_keeps_its_work_unless_that_lasts(machine):
     machine.view = view_of(*[LoadReport(1e-4)] * 4)
     machine.run(1, live=0.5)

@@ -215,7 +215,9 @@ class View(msgspec.Struct, frozen=True):
     def most_starved(self) -> int:
         """How many nodes' work the rest can be given, beyond that of those that are down."""
         working = self.answering_nodes() - self.drained.keys()
-        down = len(self.declarations.keys() - self.drained.keys() - working)
+        with_fronts = {front.partition("/")[0] for front in self.fronts()}
+        front_nodes = with_fronts - {worker.node for worker in self.workers.values()}
+        down = len(self.declarations.keys() - self.drained.keys() - working - front_nodes)
         return max(0, max(1, (len(working) + down) // 4) - down) if len(working) > 2 else 0
 
     def starved_nodes(self) -> list[str]:
