@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import itertools
 import os
 import shutil
 from types import SimpleNamespace
@@ -17,7 +18,7 @@ from cairn.cluster.roster import NodeEntry, Roster
 from cairn.cluster.settings import Settings
 from cairn.node import identity
 from cairn.node.directories import NodeDirectory
-from cairn.node.etcd import joining, pulse, standing
+from cairn.node.etcd import joining, pulse, standing, wal
 from cairn.node.etcd.member import Member
 from cairn.node.etcd.recovery import Generation
 from cairn.node.etcd.seats import Seat
@@ -135,6 +136,24 @@ async def test_a_joiner_that_receives_nothing_new_stalls_and_then_rests(director
         await joiner.require_ready(0)
     now_s += joining.FIRST_REST_S
     await joiner.require_ready(0)
+
+
+async def test_a_learner_that_waits_for_a_slow_leader_has_not_stalled(directory, monkeypatch):
+    now_s, indexes, member = 0.0, itertools.count(1), object.__new__(Member)
+    monkeypatch.setattr(joining, "monotonic_s", lambda: now_s)
+    monkeypatch.setattr(joining, "STALL_S", 0.1)
+    monkeypatch.setattr(wal, "read", lambda _: SimpleNamespace(last_index=next(indexes)))
+
+    async def require_base():
+        nonlocal now_s
+        now_s += 2 * joining.STALL_S
+        await eventually(lambda: not member._joining.is_stalled)
+        raise Unavailable("no base yet")
+
+    member._directory, member._joining = directory, joining.Joining(directory)
+    member._copy = SimpleNamespace(require_base=require_base)
+    with pytest.raises(Unavailable, match="no base yet"):
+        await member._earn_vote(standing.Admission(1, {}, 1))
 
 
 async def test_the_warden_waits_for_no_learner_that_has_stalled():

@@ -2,11 +2,12 @@
 
 import asyncio
 import shutil
+from collections.abc import Awaitable
 
 import humanfriendly
 
 from cairn.node.directories import NodeDirectory
-from cairn.node.etcd.wal import FILE_BYTES
+from cairn.node.etcd import wal
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.files import allocated_bytes
@@ -31,12 +32,28 @@ class Joining:
         """Call before the old seat and copy are given up."""
         if monotonic_s() < self._rest_until:
             raise Unavailable(self._failure)
-        if (lacking := FILE_BYTES + database_bytes - await asyncio.to_thread(self._room)) > 0:
+        if (lacking := wal.FILE_BYTES + database_bytes - await asyncio.to_thread(self._room)) > 0:
             size = humanfriendly.format_size(-(-lacking // 10**6) * 10**6)
             raise Unavailable(f"its disk is too full to take the log, so free at least {size}")
 
     def begin(self) -> None:
         self._most_bytes, self._index, self._moved_at = 0, 0, monotonic_s()
+
+    async def look(self) -> int:
+        """The index of the last entry that has come."""
+        index = (await asyncio.to_thread(wal.read, self._directory.etcd)).last_index
+        await self.note_progress(index)
+        return index
+
+    async def keep_looking(self, work: Awaitable[None]) -> None:
+        """Until `work` ends. A learner that waits for a slow leader has not stalled."""
+        working = asyncio.ensure_future(work)
+        try:
+            while not (await asyncio.wait([working], timeout=STALL_S / 3))[0]:
+                await self.look()
+            working.result()
+        finally:
+            working.cancel()
 
     async def note_progress(self, index: int) -> None:
         """A database shows in no index until it has all arrived. A failed try frees its bytes."""

@@ -19,7 +19,7 @@ from cairn.cluster.ownership.links import ROUND_S, LinkWatch
 from cairn.cluster.roster import NodeEntry
 from cairn.net.rpc.peers import Server
 from cairn.node.directories import NodeDirectory
-from cairn.node.etcd import audit, copy_files, wal, wiping
+from cairn.node.etcd import audit, copy_files, wiping
 from cairn.node.etcd import standing as calls
 from cairn.node.etcd.control import Control
 from cairn.node.etcd.copy_files import GENERATION_KEY, Copy, generation_row
@@ -375,11 +375,12 @@ class Member:
 
     async def _earn_vote(self, admission: Admission) -> None:
         """Judged by the files, as etcd often takes 7 s to open its port, and others are waiting."""
-        index = (await asyncio.to_thread(wal.read, self._directory.etcd)).last_index
-        await self._joining.note_progress(index)
-        if index < admission.index:
+        if await self._joining.look() < admission.index:
             await asyncio.sleep(RETRY_S)
             raise Unavailable("catching up")
+        await self._joining.keep_looking(self._ask_for_vote(admission))
+
+    async def _ask_for_vote(self, admission: Admission) -> None:
         await self._copy.require_base()
         leader = self._leader_among(await survey(self._access))
         await self._dialer.call(leader.address(), calls.promote, admission.member_id)
