@@ -1,6 +1,7 @@
 """Founding a cluster on cores that are far too few."""
 
 import asyncio
+import os
 import shutil
 import struct
 
@@ -26,6 +27,11 @@ async def test_a_cluster_starts_though_no_handshake_is_quick(start_cairn, tmp_pa
     (tmp_path / "sitecustomize.py").write_text(HASTY_SUPERVISORS)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     await healthy(start_cairn(nodes=3, shards=3))
+
+
+def test_each_node_of_cairn_up_has_a_sessions_share_of_the_cores(start_cairn):
+    nodes = start_cairn(nodes=3, shards=1).nodes()
+    assert len({os.getsid(node.pid) for node in nodes}) == len(nodes)
 
 
 async def test_a_member_stopped_as_it_made_its_files_does_not_bar_the_founding(start_cairn):

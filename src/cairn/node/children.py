@@ -36,7 +36,8 @@ class Program:
     input: bytes = b""
     descriptors: Sequence[int] = ()
     environment: Mapping[str, str] = field(default_factory=dict)
-    leads_group: bool = False
+    leads_session: bool = False
+    """Linux may share the cores equally among sessions, however many processes each has."""
     inherits: bool = True
     """Whether it gets this process's environment too."""
 
@@ -55,7 +56,7 @@ def spawn(program: Program, log: int = subprocess.PIPE) -> subprocess.Popen[byte
             stderr=log,
             pass_fds=program.descriptors,
             env={**(os.environ if program.inherits else {}), **program.environment},
-            process_group=0 if program.leads_group else None,
+            start_new_session=program.leads_session,
         )
 
 

@@ -152,7 +152,8 @@ class Launcher:
 
     async def _run_node(self, name: str) -> None:
         command = [*python_module("cairn.node.start"), str(self._home.path), name]
-        child = self._nodes[name] = Child(Program(name, command, leads_group=True), _echo)
+        # In our session, all nodes together would get the share of one that is started by hand.
+        child = self._nodes[name] = Child(Program(name, command, leads_session=True), _echo)
         try:
             code = await child.launch()
         except Exception as error:
