@@ -162,7 +162,11 @@ class Crowd:
         ):
             await loop.run_in_executor(thread, fleet.set_up)
             outcome = loop.run_in_executor(thread, self._offer, fleet)
-            yield
+            try:
+                yield
+            except BaseException:
+                outcome.cancel()  # Or it would report the death of the processes that we now kill.
+                raise
             summary, late_replies = await outcome
             recorder.note("everyday", **summary)
             for waited in (
