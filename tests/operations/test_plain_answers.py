@@ -26,6 +26,17 @@ def test_status_does_not_deny_a_node_that_runs_and_is_silent(start_cairn):
     assert server.status()["problems"] == ["No node is running."]
 
 
+def test_status_does_not_advise_replacing_a_node_that_runs(start_cairn):
+    server = start_cairn(nodes=3, shards=1)
+    _, paused, killed = server.nodes()
+    server.pause(paused)
+    server.kill(killed)
+    advice = {each.partition(" is down")[0]: each for each in server.status()["problems"]}
+    assert "its process runs on this machine" in advice[paused.name]
+    assert "cairn node" not in advice[paused.name]
+    assert "cairn node run" in advice[killed.name]
+
+
 def test_a_name_that_the_cluster_lacks_is_not_asked_for_again(cairn):
     assert "gone was removed" in cairn.run("node", "run", "--name", "gone", check=False).stderr
 

@@ -108,10 +108,11 @@ def _problems(health: Health, nodes: list[dict[str, Any]]) -> list[str]:
         node["name"] for node in nodes if node["pid"] and node["name"] not in health.estranged
     ]
     if any(health.reports.values()) or not silent:
-        return health.problems()
+        return health.problems(running_here=silent)
     return [
         f"No node answers, though these run on this machine: {', '.join(silent)}. "
-        "They may be starting, paused, or of another release than this command."
+        "They may be starting, paused, short of processor time, "
+        "or of another release than this command."
     ]
 
 

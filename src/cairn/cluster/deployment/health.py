@@ -98,7 +98,7 @@ class Health:
         workers = self.view.workers.values() if self.view and self.reports[node] else []
         return sum(len(worker.serving) for worker in workers if worker.node == node)
 
-    def problems(self) -> list[str]:
+    def problems(self, running_here: Collection[str] = ()) -> list[str]:
         """The obstacles, and what to do about each node that is down, slow or short of disk."""
         found, down = self.obstacles(), self.down()
         found += [
@@ -126,7 +126,10 @@ class Health:
         # Replacing a node takes a commit, so without a log it has to be declared lost first.
         remedy = "replace" if self.view else "lost"
         found += [
-            f"{name} is down. Start it there with: cairn node run --name {name}. "
+            f"{name} is down, though its process runs on this machine. "
+            "It may be starting, paused, or short of processor time."
+            if name in running_here
+            else f"{name} is down. Start it there with: cairn node run --name {name}. "
             f"If it is gone for good: cairn node {remedy} {name}"
             for name in down
             if name not in self.estranged + self.outdated
