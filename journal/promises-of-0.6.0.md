@@ -45,4 +45,4 @@ In all four upgrades, state was unchanged and `cairn verify` passed. An absent p
 In seed 3901 the cluster was healthy 16 s after five were killed, 17 s after five were erased, and 10 to 22 s after each of twelve drains.
 Five nodes of the move's new cluster were then killed around the copy. That cluster was not healthy within 240 s: its last status had no node voting, and "The log does not answer".
 Its workers still logged repairs meanwhile, so the status's probes may only have timed out. A load process also died. The load average was about 130, with the other runs beside it.
-Overload is a guess, and the cause was not found. The cutover and the last fault, five paused, were never reached.
+The cause was found later: [its seven survivors had one node's share of the cores](bugs/twelve-nodes-one-share.md). The cutover and the last fault, five paused, were never reached.

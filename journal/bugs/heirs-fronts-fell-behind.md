@@ -14,6 +14,8 @@ We read [the traced run](../toward-five-thousand.md#five-machines-are-killed-at-
 
 **Costs.** More connections take an extra hop for as long as they last. While a quarter of the nodes are down, or one of fewer than eight, a starved machine keeps its work.
 
+**Found in review.** A front node has no shard worker, so it counted as down. With one, no starved machine of a small cluster was ever relieved. It now counts only while its fronts are gone.
+
 **Built, and lost.** `alternatives/quicker_starvation.patch` finds a starved machine within 5 s again. On made-up clocks, spells of 4 s then took a node out for two minutes, as brief spells had on real machines. For its first 5 s a spell looks the same as lasting starvation.
 
 **Wrong guess.** That the balancer's rest left heirs too full. In the run of 26 s no worker averaged over 0.61 of a core.
