@@ -23,3 +23,14 @@ of floor to each message's 8. A peer could be asked for them by `/backfill`: tha
 - A test expected a message that had just been cut to survive on Synapse. It was redacted, from the copy that the cut keeps
   until delivery is recorded. The test now stops Synapse, so that the copy is certain.
 - A flood of 60 KB messages for 100 s never got "budget is full" from a 200 MB server. The test lowers the line instead.
+
+## Deleting a room
+
+Only the shutdown is built. A purge is refused, since answering "complete" with the state still on disk would be false.
+What a purge needs:
+
+- Each table must declare whether a room owns its rows, by prefix or by ID. About 175 tables are declared in the layers that know rooms.
+- An end to a `Room`'s life. About 170 calls open one, and readers hold it across pauses with no lock.
+- A tombstone. The next prefix is the last head's plus one, and anchors, which are keyed by hash, would point into the next room.
+  It must also keep the last checkpoint.
+- Former members' next sync, and absent servers, must still get the leaves.

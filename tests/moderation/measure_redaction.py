@@ -42,3 +42,13 @@ def test_ten_thousand_events(world, scene):
     assert until(lambda: reader.sees(room, last), 1500, rest=1)
     print(f"The reader's server had them after {time.monotonic() - began_s:.1f} s")
     assert shown(spammer, room) == shown(reader, room) == (1, 10_000)
+
+
+def test_shutting_a_room_down(cairn):
+    synadm, member = synadm_for(cairn, ("127.0.0.1", cairn.port)), newcomer(cairn)
+    job = synadm("room", "delete", room := member.room(), "--block", "--no-purge")["delete_id"]
+    assert until(lambda: synadm("room", "delete-status", "-d", job)["status"] == "complete")
+    [result] = synadm("room", "delete-status", "-r", room)["results"]
+    assert result["shutdown_room"]["kicked_users"] == [member.id]
+    assert "--no-purge" in synadm("room", "delete", room)["error"]
+    assert synadm("room", "block", room, "--unblock") == {"block": False}

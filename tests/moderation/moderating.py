@@ -4,8 +4,9 @@ import json
 import os
 import subprocess
 
+from tests.move.moving_rig import patched_program
 from tests.operations.watching import operator_token
-from tests.rigs.basics import count
+from tests.rigs.basics import count, need, until
 from tests.rigs.members import Member
 
 ADMIN = "/_synapse/admin"
@@ -44,3 +45,23 @@ def synadm_for(server, address):
         return json.loads(said.splitlines()[-1])
 
     return run
+
+
+def server_to_fill(world, directory):
+    """With a function after which it refuses writes. A flood is only slowed, so the line moves."""
+    code = f"""
+import os
+from cairn.services.budget import policy
+if os.path.exists("{directory}/lowered"):
+    policy.CLOSES_ABOVE = (0, 0, 0.95)
+"""
+    server = world.cairn(program=patched_program(directory / "full", code))
+    world.start()
+
+    def fill_disk(member):
+        server.stop()
+        (directory / "lowered").touch()
+        server.start()
+        need(until(lambda: "is full" in str(member.ask("POST", "/createRoom", {}))), "a full disk")
+
+    return server, fill_disk

@@ -4,9 +4,9 @@ from collections import Counter
 
 import pytest
 
-from tests.moderation.moderating import ADMIN, Operator, new_admin, newcomer
+from tests.moderation.moderating import ADMIN, Operator, new_admin, newcomer, server_to_fill
 from tests.move.moving_rig import patched_program
-from tests.rigs.basics import SETTINGS, need, parallel, q, until
+from tests.rigs.basics import SETTINGS, need, parallel, until
 from tests.rigs.members import Member
 
 
@@ -164,19 +164,7 @@ def test_it_outlives_a_move(start_cairn, tmp_path):
 
 
 def test_it_works_on_a_disk_too_full_for_messages(world, tmp_path):
-    """A real flood is slowed as it nears the line, so the line is lowered instead."""
-    code = f"""
-import os
-from cairn.services.budget import policy
-if os.path.exists("{tmp_path}/lowered"):
-    policy.CLOSES_ABOVE = (0, 0, 0.95)
-"""
-    server = world.cairn(program=patched_program(tmp_path / "full", code))
-    world.start()
+    server, fill_disk = server_to_fill(world, tmp_path)
     spammer, room, sent = flood(server, 100)
-    server.stop()
-    (tmp_path / "lowered").touch()
-    server.start()
-    path = f"/rooms/{q(room)}/state/m.room.topic"
-    need(until(lambda: "budget is full" in str(spammer.ask("PUT", path, {}))), "a full disk")
+    fill_disk(spammer)
     assert_redacted_once(redact(Operator(server), spammer.id), spammer, room, sent)

@@ -90,7 +90,9 @@ FEATURES = {
     "moderation": (
         "api.admin.bulk_redaction",
         "api.admin.sanctions",
+        "api.admin.shutdown",
         "services.rooms.bulk_redaction",
+        "services.rooms.shutdown",
     ),
     "monitoring": (
         "api.admin.monitoring",

@@ -7,18 +7,16 @@ Its progress is committed with each redaction, so no fault repeats or skips one.
 from http import HTTPStatus
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.ages import stamp_ms
-from cairn.cluster.shard.budget_classes import DAY_MS, FLOOR
-from cairn.cluster.shard.lifetimes import expires
 from cairn.cluster.shard.operations import command, operation, shard_of
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention
 from cairn.cluster.subscriptions.topics import key_on_shard
 from cairn.cluster.tasks.queue import Task, add_task
+from cairn.cluster.tasks.statuses import Status, status_table
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.protocol.events import redact_event
 from cairn.protocol.identifiers import server_of
@@ -51,37 +49,19 @@ class Order(Struct, array_like=True, frozen=True):
     only_as_admin: bool
 
 
-class Progress(Struct, array_like=True):
-    changed_ms: int
-    is_done: bool = False
+class Progress(Status):
     room_id: str = ""
     before: int = 0
     """The room's events from this number on are dealt with. Zero once they all are."""
     tried_in_room: int = 0
     redacted: int = 0
     failed: int = 0
-    failures: dict[str, str] = {}
+    failures: dict[str, str] = field(default_factory=dict)
     """Reasons, by event ID."""
-    compacted_rooms: list[str] = []
+    compacted_rooms: list[str] = field(default_factory=list)
 
 
-PROGRESS = Records(
-    910,
-    "bulk redactions",
-    Progress,
-    Retention(
-        Keep.EXPIRES,
-        "For a week after it ends.",
-        (FLOOR,),
-        Lifetime(7 * DAY_MS, lambda row: row.changed_ms),
-    ),
-)
-
-
-@expires(PROGRESS)
-def _expire(shard: Shard, key: bytes, progress: Progress) -> None:
-    if progress.is_done:
-        PROGRESS.table.delete(shard, key)
+PROGRESS = status_table(910, "bulk redactions", Progress)
 
 
 @command("rooms.order_redactions")
