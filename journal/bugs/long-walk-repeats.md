@@ -15,6 +15,9 @@ Then `link` comes. Every later page of that walk is older than `first` to the cl
 It cannot take the first page back, and giving `first` again is a repeat. Leaving `link` out, with `last` and all else that descends from `first`, hides acknowledged messages.
 An error leaves a client that keeps its token unable to read further back. Cairn gives `link`, and the next sync is `limited`. The limits named only syncs, and now name walks too.
 
+**Checked** by a second reader, a model. The proof holds. It does not depend on giving `link`: `last` was acknowledged before the walk began, and can only come in a later page than `first`.
+The line in the limits said too much, that a later page always gives `link`. A walk that has crossed the gap never does, as a test now shows, and the line is corrected.
+
 ## The repeat
 
 The same runs gave some events twice in one walk, 201 times in the worst. A token lists the stretches that its walk has read, and a move between two pages starts a new one.
@@ -30,6 +33,8 @@ It kept the last eight. An event from a forgotten stretch that had moved into th
 A row's name is its digest, so a retry writes nothing new until the next move. A client can make tokens up, so a user gets 32 rows for each move in the room, and then an error. Cuts delete the rows.
 
 **Test.** `tests/federation/test_walks_beside_late_links.py` gave 23 of 30 moved events twice before the fix.
+`tests/rooms/test_trails_behind_a_cut.py` fails if a cut keeps the rows of a walk that it has passed, or deletes those of one that can go on.
+By reading, a cut examines only a room's first 2,048 rows, so any others wait for later cuts.
 
 ## A page that waited for a gap
 
