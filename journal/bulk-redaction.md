@@ -18,6 +18,18 @@ The alternatives were reasoned about, not built.
 Compacted messages are out of reach, since anchors and `AUTHORSHIP` are keyed hashes. Keeping IDs would add 32 bytes
 of floor to each message's 8. A peer could be asked for them by `/backfill`: that was not tried.
 
+## Measured
+
+`tests/moderation/measure_redaction.py`: 10,000 messages in one room, ordered with `synadm`, on three nodes that share three cores.
+
+| Scene | Until `complete` |
+|---|---|
+| Alone | 11.7, 12.1 and 9.2 s |
+| Shared with Synapse, and the room's node killed at once (one run) | 16.9 s |
+
+Synapse showed all 10,000 as redacted after 957 s. It ran on SQLite, on the same cores beside other tests, and took about
+22 events a second. Half of that time went on the messages themselves. None of them was compacted.
+
 ## Wrong guesses
 
 - A test expected a message that had just been cut to survive on Synapse. It was redacted, from the copy that the cut keeps
