@@ -13,4 +13,4 @@
 **The same runs** made 1,201 requests through ten kills of one to three nodes. Of 130 comparisons after healing, three differed. In each, Synapse's user had withdrawn a knock, which Synapse sends to no server. That is now in the limits.
 
 **A run after the fix** made 2,196 requests through nine kills, and none of our 109 answered knocks was refused. One of its 117 comparisons found a knock that stood after a leave had got a 200.
-That is open, as `knock-crosses-first-join`, and needs no kill. By reading, `accounts.memberships.record` lets the older leave in a join's state replace the knock, so the new leave counts as a repeat.
+That was [another bug](knock-crossed-a-first-join.md), which needs no kill.

@@ -46,6 +46,7 @@ MAX_PREVIEWS_BYTES = 2 << 20
 EXPIRED_KEPT_MS = 30 * DAY_MS
 """How long a device has to learn that an invite has expired."""
 MAX_PAST_INVITES = 16
+_DECLINED = "$declined-"
 
 
 class Place(msgspec.Struct, array_like=True, frozen=True):
@@ -84,13 +85,19 @@ class Membership(msgspec.Struct, array_like=True, gc=False):
     past_invites: tuple[str, ...] = ()
     """The last that this row has replaced. Their sender may repeat a request for one."""
     place: Place | None = None
-    """Of a leave by handshake, which a room that comes here later may lack."""
+    """Stored only for an event that a room which comes here later may lack."""
     hidden: bytes = b""
     """The encoded row of an invite or knock that this leave hides, and that may be shown again."""
 
     @property
     def size(self) -> int:
         return ROW_BYTES + len(self.shown) + len(self.hidden)
+
+    @property
+    def ending(self) -> Place | None:
+        """Of a leave or ban that the room's server has. One for the user alone has no event."""
+        is_real = self.membership not in PENDING and not self.event_id.startswith(_DECLINED)
+        return self.place if is_real else None
 
     def servers_besides(self, ours: str, *first: str) -> list[str]:
         """A knock leaves no other trace of who is in the room than the senders of its preview."""
@@ -175,13 +182,17 @@ def membership_in(shard: Shard, user_id: str, room_id: str) -> Membership | None
 @operation("accounts.memberships.record", is_postable=True)
 def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> None:
     known = MEMBERSHIPS.get(shard, user_id, room_id)
+    if membership.room_position:
+        if known and _lags_behind(known, membership):
+            return
+        membership.place = None
     if known and (known.event_id, known.membership) == (membership.event_id, membership.membership):
         if known.room_position or not membership.room_position:
             return
         if known.membership != "join":
             # The room has caught up with what a handshake told us. That is no news to the user.
             known.room_position, known.payer = membership.room_position, None
-            known.shown = membership.shown or known.shown
+            known.shown, known.place = membership.shown or known.shown, None
             _store(shard, user_id, room_id, known)
             return
     if known and _has_declined(user_id, known, membership):
@@ -201,6 +212,18 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
         add_task(shard, Task(LEAVE_ROOMS, user_id))
     elif membership.membership == "join":
         follow_join(shard, user_id, room_id, membership.event_id)
+
+
+def _lags_behind(known: Membership, in_room: Membership) -> bool:
+    """Another member's join can bring a state from before the user's last handshake.
+
+    Depth alone would not do, as a new event is shallow too if it is made on that join's fork.
+    """
+    held, offered = known.place, in_room.place
+    if held is None or offered is None:
+        return False
+    is_earlier = offered.sent_ms <= max(held.sent_ms, known.recorded_ms)
+    return in_room.event_id in held.auth_events or (offered.depth < held.depth and is_earlier)
 
 
 def _has_declined(user_id: str, known: Membership, pending: Membership) -> bool:
@@ -234,6 +257,7 @@ def remote_membership(
     kind = event.membership or "leave"
     held = Membership(kind, event.event_id, event.sender, 0, shown, room_version, payer=payer)
     held.sent_ms = event.origin_server_ts
+    held.place = Place(held.sent_ms, event.depth, ())  # `size` would not count a sender's IDs.
     return held
 
 
@@ -262,7 +286,7 @@ def record_remote(
         return  # It takes back a join that the user never had, or repeats their own leave.
     if known is None or _follows(event, known, began_from):
         own = remote_membership(event, room_version, stripped)
-        own.place = place_of(event) if event.membership == "leave" else None
+        own.place = place_of(event)
         record(shard, user_id, event.room_id, own)
 
 
@@ -359,7 +383,7 @@ def as_shown(user_id: str, held: Membership, ignored: frozenset[str]) -> Members
 
 def declined_id(pending_id: str) -> str:
     """Of the leave that ends an invite or knock for the user alone."""
-    return f"$declined-{pending_id[1:]}"
+    return _DECLINED + pending_id[1:]
 
 
 def as_declined(user_id: str, pending: Membership, ts: int) -> Membership:
@@ -372,7 +396,7 @@ def as_declined(user_id: str, pending: Membership, ts: int) -> Membership:
         "state_key": user_id,
         "type": "m.room.member",
     }
-    return Membership("leave", event_id, user_id, 0, preview_of([leave]))
+    return Membership("leave", event_id, user_id, 0, preview_of([leave]), place=pending.place)
 
 
 @operation("accounts.forget")

@@ -77,8 +77,9 @@ def change_own_membership(
             return Elsewhere(last_known=other_servers(room))
         if leave := open_leave(rows.read(shard, room_id, user_id)):
             decline = place_of(leave)
-        is_unknown = held_elsewhere in PENDING and room.membership(user_id) in (None, "leave")
-        if is_unknown and fields["membership"] == "leave":
+        held_here = room.membership(user_id)
+        is_unknown = held_elsewhere in PENDING and held_here not in ("join", held_elsewhere)
+        if is_unknown and fields["membership"] != "join":
             return Elsewhere(last_known=other_servers(room))
         try:
             outcome = _change_here(
@@ -100,7 +101,7 @@ def _may_cross_handshake(room: Room, user_id: str, held_elsewhere: str) -> bool:
     event_id, membership = (current.event_id, current.membership) if current else ("", None)
     if needs_handshake(rows.read(room.shard, room.room_id, user_id), event_id):
         return membership != "join"
-    return held_elsewhere == "leave" and membership in PENDING
+    return held_elsewhere in ("leave", "ban") and membership in PENDING
 
 
 def _change_here(

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from cairn.accounts.memberships import PENDING, Membership, record
+from cairn.accounts.memberships import PENDING, Membership, place_of, record
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -76,6 +76,7 @@ def _move(room: Room, user_id: str, change: StateChange) -> None:
         shown,
         room.version.identifier,
         sent_ms=event.origin_server_ts,
+        place=None if standing.membership == "join" else place_of(event),
     )
     is_first_join = standing.membership == "join" and not standing.left_position
     if is_first_join and not is_importing(room.shard) and (old := predecessor(room)):

@@ -96,7 +96,7 @@ async def _change_own(
     known: Membership | None,
 ) -> str:
     call, encoded = front.cluster.call, encode_checked(content, strict=False)
-    remote = (known.membership, known.place) if known and not known.room_position else ("", None)
+    remote = (known.membership, known.ending) if known and not known.room_position else ("", None)
     outcome = await call(members.change_own_membership, room_id, user_id, encoded, None, *remote)
     if isinstance(outcome, NeedsRooms):
         joined = await call(rooms_of, user_id)

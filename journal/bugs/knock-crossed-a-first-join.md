@@ -1,0 +1,18 @@
+# A knock crossed another member's first join
+
+**Seen.** In a run with kills, a leave got a 200 while both servers kept the member's knock. It needs no kill.
+
+**Cause.** A join's answer has the state as of its template. The room posts each local member's event in it to that member's shard, and `record` let any event from a room replace one from a handshake. Its one exception was a declined invite.
+So the member was shown their older leave, and their withdrawal counted as a repeat of it. Likewise an invite vanished, a withdrawn knock came back, and a lifted ban returned.
+
+**Fix.** Every row from a handshake keeps its event's depth and date. `record` ignores an event from the room that the member's own event cites, or that is both shallower and earlier.
+A descendant is always deeper, so none is ignored. The date is compared with the later of the held event's date and the time when we recorded it, so skew between us and its sender does not matter.
+
+| Option that lost | Why |
+|---|---|
+| Only the cited event | Two changes can cross one join, such as an unban and a knock |
+| Only the date | A slow clock would hide a real ban |
+| Only the depth | A new event on the join's fork can be shallower than the handshake's |
+| Ignore every row of the import | The import may be the only news of a ban, and the room also posts older events as it catches up |
+
+**Test.** `tests/membership/test_crossing_a_first_join.py`. Before the fix, 17 of its first 22 cases showed the wrong membership.
