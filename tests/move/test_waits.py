@@ -23,8 +23,8 @@ class Front:
         self.now += seconds
         return write
 
-    def serve(self, *write, is_answered=True):
-        self.waits.end(self.open(*write), is_answered)
+    def serve(self, *write, is_put_off=False, has_left=False):
+        self.waits.end(self.open(*write), is_put_off=is_put_off, has_left=has_left)
 
 
 @pytest.fixture
@@ -39,23 +39,40 @@ def test_an_open_write_counts_however_many_quick_ones_pass_it(front):
     for number in range(100):
         front.serve("@ada:a", f"/{number}", 0)
     assert front.waits.longest() == (12, "@ada:a")
-    front.waits.end(slow, True)
+    front.waits.end(slow, is_put_off=False, has_left=False)
     assert front.waits.longest() == NO_WAIT
 
 
 def test_a_stranger_does_not_count(front):
-    front.serve("", "/1", 30, is_answered=False)
+    front.serve("", "/1", 30, has_left=True)
     front.open("", "/2", 15)
     assert front.waits.longest() == NO_WAIT
 
 
 def test_repeats_add_up_without_the_rests_between_them_until_they_stop(front):
     for _ in range(6):
-        front.serve("@ada:a", "/1", 2, is_answered=False)
+        front.serve("@ada:a", "/1", 2, has_left=True)
         front.now += 5
     assert front.waits.longest() == (12, "@ada:a")
     front.now += MEMORY_S
     assert front.waits.longest() == NO_WAIT
+
+
+def test_late_refusals_add_up_until_a_timely_one(front):
+    for _ in range(3):
+        front.serve("peer", "/1", 6, is_put_off=True)
+    assert front.waits.longest() == (18, "peer")
+    front.serve("peer", "/1", 0.5, is_put_off=True)
+    assert front.waits.longest() == NO_WAIT
+
+
+@pytest.mark.parametrize("queued_s", [0, 3600])
+def test_a_sender_who_is_refused_for_ever_is_no_backlog(front, queued_s):
+    for _ in range(200):
+        front.serve("flooder", "/1", 0.5, queued_s, is_put_off=True)
+        front.now += 3
+    front.open("flooder", "/1", 0.5, queued_s)
+    assert front.waits.longest() == (0.5, "flooder")
 
 
 def test_a_servers_queue_counts_until_it_is_empty(front):

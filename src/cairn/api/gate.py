@@ -168,7 +168,7 @@ class Gate:
             self._writes.discard(write)
             self._dropped.discard(task)
             if is_timed:
-                self.waits.end(request, status < _RETRY_LATER and not has_left())
+                self.waits.end(request, is_put_off=status >= _RETRY_LATER, has_left=has_left())
         if self._usher.stage is not Stage.RETIRED or _is_upload(request):
             return answer
         is_cut_short = answer[0] == _FAILED and _is_repeatable(request)

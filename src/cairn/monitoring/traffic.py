@@ -10,10 +10,10 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.reports import ask_every_node
 from cairn.cluster.directory import VIEW_SPAN, parse_view
 from cairn.monitoring.activity import BOUNDS_S, KEPT_SLOTS, SLOT_S, NodeActivity, read_activity
-from cairn.move.waits import NO_WAIT
+from cairn.move.waits import LATE_S, NO_WAIT
 from cairn.runtime.clock import wall_s
 
-LATE_S, MAX_LATE_SHARE = 5.0, 0.1
+MAX_LATE_SHARE = 0.1
 LONGEST_WAIT_S = 10.0
 """Of the minute after which senders give up. The rest is for a seal, and for the new cluster to
 work off the queue with cold caches."""

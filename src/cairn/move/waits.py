@@ -9,6 +9,7 @@ from typing import NamedTuple, Protocol
 from cairn.net.http.request import PATIENCE_S
 from cairn.runtime.clock import monotonic_s
 
+LATE_S = 5.0
 MEMORY_S = 20.0
 """How long an unfinished wait counts after its last request. The next may reach another front."""
 MOST_REMEMBERED = 10_000
@@ -49,15 +50,20 @@ class Waits:
     def begin(self, write: Write) -> None:
         self._open[id(write)] = write
 
-    def end(self, write: Write, is_answered: bool) -> None:
-        """A write that is not answered will be repeated."""
+    def end(self, write: Write, *, is_put_off: bool, has_left: bool) -> None:
+        """A write that is put off, or whose sender has left, will be repeated.
+
+        A timely refusal still ends the wait. Its cause is the sender's own, such as a full share
+        of the disk, and may last for ever on a cluster that has no backlog.
+        """
         del self._open[id(write)]
-        if is_answered and not write.queued_s:
+        is_behind = monotonic_s() > _arrival(write) + LATE_S if is_put_off else write.queued_s > 0
+        if not (is_behind or has_left):
             if self._unfinished:
                 self._unfinished.pop(_line_of(write), None)
         elif write.proven_sender:
             line, wait = _line_of(write), self._so_far(write)
-            if is_answered:
+            if not (is_put_off or has_left):
                 wait = wait._replace(began_at=max(wait.began_at, _arrival(write) - write.queued_s))
             self._unfinished.pop(line, None)
             self._unfinished[line] = wait
