@@ -70,3 +70,20 @@ Each of three workers copies four blobs at once, and each of those rests by itse
 A step's time is mostly waiting, which is a poor measure of its cost. A rest by the CPU that a step takes in both clusters has not been tried.
 The patch's new sign of lateness was also run alone, once, without its change to `blob_copy.py`. Sends fell from 184 a second to 108, the longest took 43 s instead of 88, and the copy took 204 s.
 That is promising, but is not in the product: it is one run, and a copy that takes twice as long has not been tried under the promise checker.
+
+## The new sign of lateness lost too
+
+It was tried again, read from the front's oldest open write, on one core of a busy machine. `start` was given 600 s instead of 300 in the last two runs, to see it end.
+
+| In order | Sends a second, before and during | Longest send during it | `start` ended after |
+|---|---|---|---|
+| With the sign | 42, and stopped, as other work starved its clients | | |
+| With the sign | 85, not known | | Not in 300 s |
+| As built | 303, 131 | 39 s | 97 s |
+| With the sign | 420, 103 | 69 s | 469 s |
+| With the sign | 164, about 104 | | Stopped after 135 s |
+
+The rate before a move varied fivefold, so the shares of sends say little. But no copy was as quick with the sign, and the test never passed. It stays out of the product, and `copy-slows-serving` stays open.
+
+In samples of 10 s the standby took 31 to 48% of the core with the sign, and 42 to 43% without. Its etcd alone took 12 to 18%. So most of its cost seems to go by time and not by bytes, and resting only makes that last longer.
+Making an idle and a following standby cheaper has not been tried.
