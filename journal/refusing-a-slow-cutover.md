@@ -59,10 +59,38 @@ The command waits for that to be under 10 s. The front that drives the cutover a
 **Options that lost,** all reasoned. The age of events alone: a peer that was away for a day, or has a wrong clock, would bar every cutover. Every open request: a join waits for other servers, and a long poll for news.
 A higher percentile: the bound is on each request.
 
-**Cost.** One sender who is being held back, such as a flooding peer, bars a cutover. The refusal names that sender, and `--force` goes on.
+**Cost.** One sender who is being held back bars a cutover. The refusal names that sender, and `--force` goes on.
 A front sees only the repeats that reach it, so with many fronts it learns of a backlog later. Nothing predicts how fast the new cluster will work off the pause's own queue: in seed 3301 sends that began just before the seal took up to 42 s.
 
 Before the change, seed 3301 passed on four cores of its own, with 18.6 s. On two cores beside a busy loop, requests waited for minutes before any move had begun. Neither run reproduced the seal over a backlog, so its test holds one send instead.
+
+## A flooder barred every cutover
+
+After that change, all 11 cutovers of a run of seed 3301 were refused, for a wait of 84 s. That run's record and options were not kept, so two more runs logged every refusal. They showed two ways to such a figure:
+
+| Sender | What happened |
+|---|---|
+| The checker's flooder | Its share of the disk is full, so it gets a 429 every 3 s for the whole run. The times of those were added up, with no end: to 13.5 s over three fronts in 95 s, and on full cores to 103 s in four minutes. **Counted wrongly,** and the likely cause, since it never passes |
+| A member, at `--everyday 150 --press` on four cores | Sends were open for up to 59 s and then put off, while the outbound log was full and a shard overloaded. The cutover rightly waited, and named 88 s |
+
+A refusal within 5 s now ends a wait. Later ones still add up, and so do requests that their senders gave up on. A busy shard refuses at once too, but only while older calls are open, and those count.
+
+**Options that lost,** both reasoned. Reverting the check brings back the seal over a real backlog. Marking each refusal as the sender's fault or ours touches about thirty places, and one that is missed bars moves again.
+
+Every run, of `python -m sim.promises local --nodes 3 --everyday 50 --seed SEED` on a busy machine. The seeds were fixed beforehand. "The sign" is [a change to the copy](cheap-moves.md#the-new-sign-of-lateness-lost-too) that was then dropped.
+
+| Build | Seed | Cores | Cutover commands | Longest wait in a cutover | Verdict |
+|---|---|---|---|---|---|
+| Before | 3301 | 4 | One refused, then moved | 16.5 s | Passed |
+| With the sign | 3301 | 4, shared with another run by mistake | Refused after 43 and 25 s, then moved | 33.4 s | Passed |
+| With the sign | 7342 | 4 | Moved | 11.4 s | Passed |
+| With the sign | 5101 | 4 | Moved twice | 16.0 and 9.7 s | Passed |
+| With the sign | 7342 | 2 | Refused after 99 and 80 s | | Stopped |
+| Now | 3301 | 3 | Moved | 25.6 s | Passed |
+| Now | 7342 | 3 | One seal ran out during the fault, then moved | 27.6 s | Passed |
+| Now | 7342 | 2 | Not reached | | **Failed:** `start` had not ended in the checker's 300 s |
+
+On two cores the copy was still gaining a little, so `start` went on waiting. It gives up only after 90 s with no gain.
 
 ## What no design avoids
 
