@@ -36,3 +36,8 @@ It now goes on looking while it waits. With two of five nodes restarted, and a w
 - **That elections or generations go round for ever when slow.** The starved new cluster founded no second generation, and was healthy about 6 s after the other processes were paused.
 - **That a load process had crashed.** The checker kills them when a run fails, and then reported their death.
 - **That only the status's probes were late.** The nodes were truly starved. But the status advised starting or replacing nodes that were running. It now says that their processes run.
+
+## Founding twelve nodes
+
+The [slower start](../quiet-nodes.md) did not show on seven idle cores after the fix. In turn, 0.5.0 was ready in 10.9, 12.0 and 15.8 s, and this build in 12.1, 12.8 and 11.2 s.
+They used 39, 47 and 46 s of CPU, against 46, 49 and 45. Four busy cores were not tried again.
