@@ -16,6 +16,9 @@ We read [the traced run](../toward-five-thousand.md#five-machines-are-killed-at-
 
 **Found in review.** A front node has no shard worker, so it counted as down. With one, no starved machine of a small cluster was ever relieved. It now counts only while its fronts are gone.
 
+**Tried once on five running nodes,** with sharing forced on, as `cairn up` has none. One node was killed, and 1,500 TLS clients called another. Its peers were then paused, killed and drained, one each.
+It forwarded 1,687 connections in all. Each of 12,000 messages was stored once. The longest send took 4.8 s in the pause, and 6.7 s in the first surge, where the client's own CPU was the limit.
+
 **Built, and lost.** `alternatives/quicker_starvation.patch` finds a starved machine within 5 s again. On made-up clocks, spells of 4 s then took a node out for two minutes, as brief spells had on real machines. For its first 5 s a spell looks the same as lasting starvation.
 
 **Wrong guess.** That the balancer's rest left heirs too full. In the run of 26 s no worker averaged over 0.61 of a core.
