@@ -64,14 +64,15 @@ A front sees only the repeats that reach it, so with many fronts it learns of a 
 
 Before the change, seed 3301 passed on four cores of its own, with 18.6 s. On two cores beside a busy loop, requests waited for minutes before any move had begun. Neither run reproduced the seal over a backlog, so its test holds one send instead.
 
-## A flooder barred every cutover
+## Eleven refusals in a row
 
-After that change, all 11 cutovers of a run of seed 3301 were refused, for a wait of 84 s. That run's record and options were not kept, so two more runs logged every refusal. They showed two ways to such a figure:
+After that change, all 11 cutovers of a run of seed 3301 were refused, for a wait of 84 s. That run's record and options were not kept, so two more runs logged every refusal. They and a later run showed three ways to such a figure. Which it was is not known.
 
 | Sender | What happened |
 |---|---|
-| The checker's flooder | Its share of the disk is full, so it gets a 429 every 3 s for the whole run. The times of those were added up, with no end: to 13.5 s over three fronts in 95 s, and on full cores to 103 s in four minutes. **Counted wrongly,** and the likely cause, since it never passes |
+| The checker's flooder | Its share of the disk is full, so it gets a 429 every 3 s for the whole run. The times of those were added up, with no end: to 13.5 s over three fronts in 95 s, and on full cores to 103 s in four minutes. **Counted wrongly** |
 | A member, at `--everyday 150 --press` on four cores | Sends were open for up to 59 s and then put off, while the outbound log was full and a shard overloaded. The cutover rightly waited, and named 88 s |
+| Busy peers, in seed 5101 on three full cores | Their queues of transactions never emptied. Refusals named 66 to 141 s, and by the checker's own record events were up to 55 to 111 s late in each of those minutes. So these were right too |
 
 A refusal within 5 s now ends a wait. Later ones still add up, and so do requests that their senders gave up on. A busy shard refuses at once too, but only while older calls are open, and those count.
 
@@ -88,6 +89,7 @@ Every run, of `python -m sim.promises local --nodes 3 --everyday 50 --seed SEED`
 | With the sign | 7342 | 2 | Refused after 99 and 80 s | | Stopped |
 | Now | 3301 | 3 | Moved | 25.6 s | Passed |
 | Now | 7342 | 3 | One seal ran out during the fault, then moved | 27.6 s | Passed |
+| Now | 5101 | 3 | Moved once. The second move was refused 8 times, each after 51 to 76 s | | **Stopped** after 14 minutes, with no verdict |
 | Now | 7342 | 2 | Not reached | | **Failed:** `start` had not ended in the checker's 300 s |
 
 On two cores the copy was still gaining a little, so `start` went on waiting. It gives up only after 90 s with no gain.
