@@ -167,4 +167,9 @@ def test_it_works_on_a_disk_too_full_for_messages(world, tmp_path):
     server, fill_disk = server_to_fill(world, tmp_path)
     spammer, room, sent = flood(server, 100)
     fill_disk(spammer)
+    operator, wish = Operator(server), {"suspended": True, "locked": False}
+    for version in "v1", "unstable/uk.timedout.msc4323":
+        for verb in "suspend", "lock":
+            path = f"/_matrix/client/{version}/admin/{verb}/{spammer.id}"
+            assert operator.ask("PUT", path, wish)[0] == 200
     assert_redacted_once(redact(Operator(server), spammer.id), spammer, room, sent)

@@ -21,7 +21,7 @@ _EXCEPTIONS = re.compile(
     r"|/_matrix/federation/v1/(get_missing_events/|user/keys/|publicRooms)"
     r"|/_matrix/client/[^/]+/(login|logout|refresh|keys/(query|claim)|publicRooms|user_directory/"
     r"|account/(password|deactivate)|delete_devices|[^/]+/sync|rooms/[^/]+/typing/"
-    r"|user/[^/]+/openid/)"
+    r"|user/[^/]+/openid/|(uk\.timedout\.msc4323/)?admin/(suspend|lock)/)"
 )
 """What is not an ordinary write. Apart from the essentials, these store nothing that grows."""
 
