@@ -4,6 +4,7 @@ import pytest
 
 from tests.moderation.moderating import ADMIN, Operator, new_admin, newcomer
 from tests.rigs.basics import q
+from tests.rigs.members import text
 
 
 @pytest.mark.parametrize("version", ["1", "11", "12"])
@@ -26,9 +27,10 @@ def test_a_banned_admin_takes_a_private_room_over(cairn, version):
 def test_a_report_keeps_what_its_sender_then_redacts(cairn):
     operator, spammer, reporter = Operator(cairn), newcomer(cairn), newcomer(cairn)
     reporter.join(room := spammer.room())
-    spam = q(spammer.say(room, "buy"))
+    spam = q(event_id := spammer.say(room, "buy"))
     reporter.ok("POST", f"/rooms/{q(room)}/report/{spam}", {})
-    assert operator.ok("GET", f"{ADMIN}/v1/fetch_event/{spam}")["event"]["content"]["body"] == "buy"
+    event = operator.ok("GET", f"{ADMIN}/v1/fetch_event/{spam}")["event"]
+    assert (event["event_id"], event["room_id"], event["content"]) == (event_id, room, text("buy"))
     spammer.ok("PUT", f"/rooms/{q(room)}/redact/{spam}/a", {})
     assert operator.ok("GET", f"{ADMIN}/v1/fetch_event/{spam}")["event"]["content"] == {}
     assert operator.ask("GET", f"{ADMIN}/v1/fetch_event/$none")[0] == 404

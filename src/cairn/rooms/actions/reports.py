@@ -2,7 +2,7 @@
 
 from itertools import islice
 
-from msgspec import Struct
+from msgspec import Raw, Struct, json
 from msgspec.structs import replace
 
 from cairn.cluster.shard.ages import stamp_ms
@@ -118,5 +118,9 @@ def read_evidence(shard: Shard, index: int, number: int) -> bytes:
 
 @operation("reports.event_in_any_room")
 def event_in_any_room(shard: Shard, index: int, event_id: str) -> bytes | None:
-    _, found = find_event(shard, event_id)
-    return found.entry.event.json if isinstance(found, Found) else None
+    """With its IDs, which newer room versions leave out of an event."""
+    room, found = find_event(shard, event_id)
+    if room is None or not isinstance(found, Found):
+        return None
+    fields = json.decode(found.entry.event.json, type=dict[str, Raw])
+    return json.encode({**fields, "event_id": event_id, "room_id": room.room_id})
