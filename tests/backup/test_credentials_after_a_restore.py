@@ -85,7 +85,7 @@ async def test_an_older_backup_revives_no_token_and_names_what_it_may_lack(start
     await in_thread(old.stop)
     async with restored(old, tmp_path / "backups", tmp_path / "new", by_default=True) as new:
         assert people.token_statuses() == [401] * 3
-        for kind in ("Passwords", "accounts that were closed", "Admin rights", "--follow"):
+        for kind in ("Passwords", "accounts that were closed", "Admin rights", "locks", "--follow"):
             assert kind in new.said_at_restore
         assert sign_in(new, "ada", PASSWORD)[0] == 200
 

@@ -38,8 +38,9 @@ UNFINISHED = "restoring"
 """A file with the backup's name, until the command has ended well."""
 PASSWORDS = (
     "Passwords that were changed since the backup are back to the old ones, and accounts that were "
-    "closed are open again. Admin rights that were removed are back. Repeat those changes, and "
-    "tell your members. With cairn backup --follow, the newest backup has them all."
+    "closed are open again. Admin rights that were removed are back, and newer suspensions and "
+    "locks are undone. Repeat those changes, and tell your members. With cairn backup --follow, "
+    "the newest backup has them all."
 )
 FOLLOWED = (
     "This continuous backup has every sign-out, password and key that was confirmed until {}. "
