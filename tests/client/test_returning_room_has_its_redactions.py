@@ -26,3 +26,23 @@ async def test_a_returning_room_has_a_stand_in(ada, limits, is_reply_lost):
     for _ in range(1 + is_reply_lost):
         assert targets(reply := await sync(limits[2], pos)) == [secret]
     assert targets(await sync(3, reply["pos"])) == []
+
+
+async def test_so_has_one_that_returns_to_a_list_after_a_cut(start_cairn, enrol):
+    ada = await enrol(cairn := start_cairn(), "ada")
+    other, room = await ada.create_room(), await ada.create_room()
+    (secret,) = await ada.say(room, "my address")
+    body, reply = {"lists": {"all": {"ranges": [[0, 0]], "timeline_limit": 1}}}, {"pos": None}
+
+    async def rooms():
+        nonlocal reply
+        reply = (await ada.ask("POST", SLIDING, body, pos=reply["pos"])).ok()
+        return reply["rooms"]
+
+    assert (await rooms())[room]["timeline"][-1]["event_id"] == secret
+    await ada.say(other, "hi")
+    assert list(await rooms()) == [other]
+    await ada.call("PUT", "rooms", room, "redact", secret, "1", body={})
+    await ada.say(room, *"abc")
+    cairn.run("compact", "--room", room, "--keep-newest", "0")
+    assert [e["redacts"] for e in (await rooms())[room]["timeline"] if "redacts" in e] == [secret]

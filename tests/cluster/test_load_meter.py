@@ -89,7 +89,7 @@ def test_a_burst_that_fills_a_sound_worker_is_averaged_as_usual(machine):
 
 
 def test_a_machine_is_starved_until_a_while_after_its_host_has_stopped_stealing(machine):
-    machine.run(15, live=0.55, stolen_cores=1.7)
+    machine.run(12, live=0.55, stolen_cores=1.7)  # The documented 10 s, once the meter shows it.
     assert machine.meter.report.is_starved
     machine.run(300, live=0, stolen_cores=1.7)
     machine.run(60, live=0)

@@ -1,7 +1,7 @@
 import pytest
 
 from cairn.cluster.budget.reservations import Ledger, charge, most_for_one, own_part
-from cairn.cluster.shard.budget_classes import INBOX
+from cairn.cluster.shard.budget_classes import INBOX, STRANGERS
 from cairn.rooms.ephemeral import early_receipts
 from cairn.rooms.views.updates import Receipt
 from tests.rigs.local import LocalCluster
@@ -14,15 +14,16 @@ def with_overdraft(shard, budget_class):
     return most_for_one(shard, budget_class) + overdraft
 
 
+@pytest.mark.parametrize("share", [INBOX, STRANGERS], ids=["resident", "outsider"])
 @pytest.mark.parametrize(("limit", "kept"), [(own_part, [RECEIPT]), (with_overdraft, [])])
 async def test_one_is_dropped_for_a_full_share_and_not_for_a_late_loan(
-    tmp_path, monkeypatch, limit, kept
+    tmp_path, monkeypatch, limit, kept, share
 ):
     monkeypatch.setattr(Ledger, "_ask", lambda _: None)
 
     def hold(shard):
-        charge(shard, INBOX, "b.test", limit(shard, INBOX))
-        early_receipts.hold(shard, "!room:b.test", RECEIPT, is_server_in_room=True)
+        charge(shard, share, "b.test", limit(shard, share))
+        early_receipts.hold(shard, "!room:b.test", RECEIPT, is_server_in_room=share is INBOX)
         return early_receipts.take(shard, "!room:b.test", RECEIPT.user_id)
 
     async with LocalCluster(tmp_path, shards=4, budget=50_000_000) as local:
