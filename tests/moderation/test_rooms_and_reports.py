@@ -24,6 +24,17 @@ def test_a_banned_admin_takes_a_private_room_over(cairn, version):
     assert admin.ask("POST", path, {})[0] == 400
 
 
+def test_one_who_cannot_be_invited_gets_no_power_until_they_join(cairn):
+    admin, owner = new_admin(cairn), newcomer(cairn)
+    room = owner.room(power_level_content_override={"invite": 101})
+    path, before = f"{ADMIN}/v1/rooms/{q(room)}/make_room_admin", owner.state_ids(room)
+    status, _ = admin.ask("POST", path, {})
+    assert (owner.state_ids(room), status) == (before, 400)
+    admin.join(room)
+    admin.ok("POST", path, {})
+    assert owner.state_content(room, "m.room.power_levels")["users"][admin.id] == 100
+
+
 def test_a_report_keeps_what_its_sender_then_redacts(cairn):
     operator, spammer, reporter = Operator(cairn), newcomer(cairn), newcomer(cairn)
     reporter.join(room := spammer.room())
@@ -34,6 +45,10 @@ def test_a_report_keeps_what_its_sender_then_redacts(cairn):
     spammer.ok("PUT", f"/rooms/{q(room)}/redact/{spam}/a", {})
     assert operator.ok("GET", f"{ADMIN}/v1/fetch_event/{spam}")["event"]["content"] == {}
     assert operator.ask("GET", f"{ADMIN}/v1/fetch_event/$none")[0] == 404
+    for _ in range(12):  # A cut spares the last few bodies.
+        reporter.say(room)
+    cairn.run("compact", "--room", room, "--keep-newest", "0", "--at-once", "--yes")
+    assert operator.ask("GET", f"{ADMIN}/v1/fetch_event/{spam}")[0] == 404
     [report] = operator.ok("GET", f"{ADMIN}/v1/event_reports")["event_reports"]
     shown = operator.ok("GET", f"{ADMIN}/v1/event_reports/{report['id']}")
     assert shown["event_json"]["content"]["body"] == "buy"

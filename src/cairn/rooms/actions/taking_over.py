@@ -27,6 +27,8 @@ def empower(shard: Shard, room_id: str, user_id: str) -> tuple[str, str | None]:
             raise invalid_param("No member of this server may change that room's power levels")
         if event is None:
             raise invalid_param("That room has no power levels to change")
+        if membership not in ("join", "invite") and not levels.may(grantor, "invite"):
+            raise invalid_param("No member of this server may invite, so that user must join first")
         if membership == "ban":  # First, since nobody may unban an equal.
             set_state(room, grantor, MEMBER, user_id, {"membership": "leave"})
         content = with_integer_levels(event.content)
