@@ -36,6 +36,12 @@ Synapse showed all 10,000 as redacted after 957 s. It ran on SQLite, on the same
   until delivery is recorded. The test now stops Synapse, so that the copy is certain.
 - A flood of 60 KB messages for 100 s never got "budget is full" from a 200 MB server. The test lowers the line instead.
 
+## A shutdown straight after a redaction
+
+In the manual's order, the members left while the redaction ran, and 1,453 of its 1,501 events failed for good. The leaves now wait
+for each job on the room's shard that has not passed the room. That can include a job for an unrelated user. A block holds at once.
+A warning in the manual lost, since nobody can join a private room again to repeat the job.
+
 ## Deleting a room
 
 Only the shutdown is built. A purge is refused, since answering "complete" with the state still on disk would be false.

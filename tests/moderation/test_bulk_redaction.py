@@ -6,7 +6,7 @@ import pytest
 
 from tests.moderation.moderating import ADMIN, Operator, new_admin, newcomer, server_to_fill
 from tests.move.moving_rig import patched_program
-from tests.rigs.basics import SETTINGS, need, parallel, until
+from tests.rigs.basics import SETTINGS, need, parallel, q, until
 from tests.rigs.members import Member
 
 
@@ -50,6 +50,18 @@ def test_messages_and_names_go_while_rules_and_other_people_stay(cairn, version)
     assert [each["content"]["reason"] for each in redactions(other, room)] == ["spam"] * 301
     changed = [k for k, now in other.state(room).items() if now["content"] != before[k]["content"]]
     assert changed == [("m.room.member", spammer.id)]
+
+
+def test_reasons_for_invites_and_bans_go_while_the_memberships_stay(cairn):
+    spammer, invited, banned, plain = (newcomer(cairn) for _ in range(4))
+    room = spammer.room("private_chat", invite=[plain.id])
+    for verb, target in ("invite", invited), ("ban", banned):
+        spammer.ok("POST", f"/rooms/{q(room)}/{verb}", {"user_id": target.id, "reason": "buy!"})
+    assert redact(Operator(cairn), spammer.id)["redacted"] == 3
+    for verb, target in ("invite", invited), ("ban", banned):
+        assert spammer.state_content(room, "m.room.member", target.id) == {"membership": verb}
+    assert "buy!" not in str(invited.sync()["rooms"]["invite"][room])
+    invited.join(room)
 
 
 def test_a_limit_takes_the_newest_of_each_named_room(cairn):

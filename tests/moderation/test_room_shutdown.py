@@ -3,6 +3,7 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+from tests.moderation import test_bulk_redaction as redaction
 from tests.moderation.moderating import ADMIN, Operator, newcomer, server_to_fill
 from tests.move.moving_rig import patched_program
 from tests.rigs.basics import SETTINGS, need, parallel, q, until
@@ -47,6 +48,15 @@ def test_members_invites_knocks_aliases_and_the_listing_go(cairn):
     assert owner.sees(room, said)
     cairn.run("compact", "--room", room, "--keep-newest", "0", "--at-once", "--yes")
     assert not owner.sees(room, said)
+
+
+def test_members_stay_until_an_earlier_redaction_has_ended(cairn):
+    operator, (spammer, room, sent) = Operator(cairn), redaction.flood(cairn)
+    job = redaction.begin(operator, spammer.id)
+    assert outcome(operator, begin(operator, room))["kicked_users"] == [spammer.id]
+    result = redaction.outcome(operator, job)
+    assert (result["redacted"], result["failed"]) == (len(sent) + 1, 0)
+    assert redaction.texts(spammer, room, spammer) == []
 
 
 def test_the_room_for_a_members_notices_stays(cairn):

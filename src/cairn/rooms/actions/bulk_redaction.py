@@ -85,6 +85,15 @@ def redaction_progress(shard: Shard, index: int, job_id: str) -> Progress | None
     return PROGRESS.get(shard, job_id)
 
 
+def awaits_redactions(shard: Shard, room_id: str) -> bool:
+    """Whether a job has yet to pass this room. Pauses."""
+    for _, progress in PROGRESS.under(shard):
+        if not progress.is_done and progress.room_id <= room_id:
+            return True
+        shard.pause()
+    return False
+
+
 @operation("rooms.redact_some")
 def redact_some(shard: Shard, subject: str, order: Order, most: int) -> tuple[int, bool]:
     """How many redactions it sent, and whether the shard is done."""
@@ -152,7 +161,7 @@ def _should_go(room: Room, entry: Entry) -> bool:
         return False
     if event.state_key is None:
         return bool(event.content)
-    if event.key != (MEMBER, event.sender):
+    if event.type != MEMBER or not (event.state_key == event.sender or "reason" in event.content):
         return False
     bare = redact_event(event, room.version)
     is_still_authorised = is_plain_member_event(event) == is_plain_member_event(bare)

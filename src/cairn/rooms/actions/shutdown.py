@@ -11,8 +11,9 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
 from cairn.cluster.tasks.queue import Task, add_task
 from cairn.cluster.tasks.statuses import Status, status_table
-from cairn.protocol.errors import invalid_param
+from cairn.protocol.errors import invalid_param, retry_later
 from cairn.rooms.actions.blocking import set_blocked
+from cairn.rooms.actions.bulk_redaction import awaits_redactions
 from cairn.rooms.actions.notices import notices_user
 from cairn.rooms.registry import open_room, require_room
 
@@ -51,6 +52,8 @@ def next_to_leave(
     shard: Shard, room_id: str, job_id: str, membership: str, after: str | None
 ) -> list[str]:
     """Nobody once the job is done, so a front that repeats it spares those who have come back."""
+    if membership == "join" and after is None and awaits_redactions(shard, room_id):
+        raise retry_later("A redaction of a user's events may still need the room's members", 1000)
     room = open_room(shard, room_id)
     if room is None or not room.is_joined:
         return []
