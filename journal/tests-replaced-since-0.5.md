@@ -21,4 +21,29 @@ A redesign deletes tests with their mechanism, and can lose a check unnoticed. T
 The first check was ported and failed: a batch of 100 later updates went one transaction ahead of the message. It passes now, as events go first if all of them are older than the updates. With events on both sides the batch still goes first, since splitting them would cost a third transaction. Nothing passes updates now.
 Both cost a round trip for each hundred updates, and lose nothing.
 
-Not compared: the other deleted tests of `tests/known_bugs/`. Single tests that left other files were matched by name only.
+Single tests that left other files were matched by name only.
+
+## Changed tests
+
+A model that wrote none of these changes read them.
+
+| Test | Verdict |
+|---|---|
+| `test_slow_links` | As strict. It has the same assertions, rounds and limit of 60 s. Supervisors now get one exchange a round, where a spinning loop gave them many |
+| `test_load_meter`: starved after 15 s, once 5 s | Looser than it had to be. 0.5.0 had no starvation, so the 5 s were never released, and the [wait of 10 s](bugs/heirs-fronts-fell-behind.md) is meant. The made-up clock needs exactly 12 s, which is now the limit |
+| `test_a_walk_waits_for_a_full_inbox_to_drain`: no `/state_ids` | Rightly dropped. A walk now passes a full inbox, reaches the withheld parent and should ask for its state. The old check passed in one run, and saw 10 requests when the parent came 5 s later. The test instead refuses them, and checks the order of all 152 events. `test_gaps_and_cuts` still has three such checks |
+
+## Deleted expected failures
+
+Each test that left `tests/known_bugs/` was set beside its successor. Most assert the fix. The others assert a line of `docs/limits.md`, whose proofs were not read again.
+
+| 0.5.0 checked | The successor | Now |
+|---|---|---|
+| A room that returns to a sliding list brings a compacted redaction | Had neither a list nor a cut | Restored, and passes |
+| A device hears of 1,001 compacted redactions | Had no cut | Restored, and passes |
+| An outsider's receipt meets a full `shares.strangers` | Covered only `shares.inbox` | Restored, and passes |
+| A quiet room passes 1,000 queued events in a set time | Has 500, and must pass before half have arrived | Kept: a count replaces the time |
+| A late invite stays hidden on Synapse for 60 s | Reads once, past Synapse's cache | Kept |
+| A decline lands after 680 s | Delivers it after a new invite and join, with no wait | Kept. The wait was not tried again |
+
+No test was found that asserts these two limits: a stranger takes a lost name's invites once registration is reopened, and the status is healthy over unread damage. Their defences are tested: closed registration, and the scrub.

@@ -125,7 +125,8 @@ async def test_one_in_a_gap_has_a_stand_in_unless_filtered_out(ada, bob, is_from
     assert targets(await bob.now(room_filter(timeline={"types": ["m.room.message"]})), room) == []
 
 
-async def test_more_than_a_reply_takes_come_in_the_next(ada, bob):
+@pytest.mark.parametrize("is_cut", [False, True])
+async def test_more_than_a_reply_takes_come_in_the_next(cairn, ada, bob, is_cut):
     await bob.join(room := await ada.create_room())
     parts = await asyncio.gather(*[ada.say(room, *"x" * 77) for _ in range(13)])
     await bob.now()
@@ -136,6 +137,8 @@ async def test_more_than_a_reply_takes_come_in_the_next(ada, bob):
 
     await asyncio.gather(*map(redact_all, parts))
     await ada.say(room, *"abcdefghijk")
+    if is_cut:
+        cairn.run("compact", "--room", room, "--keep-newest", "0")
     replies = [targets(await bob.now(), room) for _ in range(3)]
     assert list(map(len, replies)) == [1000, 1, 0]
     assert set().union(*replies) == set().union(*parts)
