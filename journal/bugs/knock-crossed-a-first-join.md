@@ -16,3 +16,6 @@ A descendant is always deeper, so none is ignored. The date is compared with the
 | Ignore every row of the import | The import may be the only news of a ban, and the room also posts older events as it catches up |
 
 **Test.** `tests/membership/test_crossing_a_first_join.py`. Before the fix, 17 of its first 22 cases showed the wrong membership.
+
+**A join in the state** is never ignored, as the room would treat its member as joined all the same. So a leave that takes back an unanswered join must reach the room itself.
+It outdates other members' unsigned templates, and waits in the inbox for a join that is under way. In the second case the member is joined until the inbox releases the leave.

@@ -115,6 +115,14 @@ def retry_now(shard: Shard, room_id: str) -> None:
         shard.local(Schedule).begin(room_id, parts_of(key, str)[0])
 
 
+def outdate_join_templates(shard: Shard, room_id: str) -> None:
+    """Give each join that has yet to be signed a new turn, so that its front asks again."""
+    for key, (row, _) in list(HANDSHAKES.under(shard, room_id)):
+        if row.wish.membership == "join" and not (row.signed or row.is_settled):
+            row = replace(row, signatures=row.signatures + 1)
+            save(shard, room_id, parts_of(key, str)[0], row)
+
+
 def suggest_server(shard: Shard, room_id: str, server: str) -> None:
     """0.5.0 did not keep the server of a join. One that has taken it sends us the room's events."""
     for key, (row, _) in list(HANDSHAKES.under(shard, room_id)):

@@ -14,6 +14,7 @@ from cairn.protocol.errors import MatrixError, forbidden, retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER
 from cairn.rooms.actions.blocking import refuse_if_blocked
+from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.membership import machine, rows
 from cairn.rooms.membership.intents import LOCK, joins_under_way, take_lock
 from cairn.rooms.membership.machine import Drafted, Heard, Observation, Outcome, Row, Wish
@@ -121,7 +122,8 @@ def observe(
 ) -> Row:
     """`preview` is what the answer to a knock shows of the room."""
     with holding(shard, room_id) as room:
-        row, effects = machine.step(rows.read(shard, room_id, member), seen)
+        before = rows.read(shard, room_id, member)
+        row, effects = machine.step(before, seen)
         for effect in effects:
             if isinstance(effect, machine.Dismiss):
                 post(shard, reject_remote, member, room_id, effect.pending_id, now_ms())
@@ -130,6 +132,8 @@ def observe(
                 _add_to_room(room, member, effect)
             if isinstance(effect, machine.Show):
                 own = effect.signed
+                if room is None and before.strays:
+                    _tell_other_joins(shard, own)
                 post(
                     shard, record_remote, member, own.event, own.version, preview or [], own.held_id
                 )
@@ -153,6 +157,15 @@ def store_join(shard: Shard, room_id: str, join: Event, ancestors: list[str] | N
             return False
         rows.advance(shard, room_id, join.sender, Heard(join.event_id, Outcome.STORED))
     return True
+
+
+def _tell_other_joins(shard: Shard, own: machine.Signed) -> None:
+    """Their templates may predate this event, so their state would bring back the stray it ends."""
+    room_id = own.event.room_id
+    rows.outdate_join_templates(shard, room_id)
+    if joins_under_way(shard, room_id):
+        shard.local(Inbox).store(own.server, own.event)
+        shard.local(Inbox).ask_to_sort(room_id)
 
 
 def _add_to_room(room: Room, member: str, effect: machine.Show | machine.LeaveHere) -> None:
