@@ -11,6 +11,7 @@ from cairn.federation.send.front import transmitter
 from cairn.federation.send.front.blame import OwnFaults
 from cairn.federation.send.front.destination import Destination, Parcel
 from cairn.federation.send.front.pacing import Pacer
+from cairn.federation.send.front.questions import Questions
 from cairn.federation.send.front.transmitter import Equipment, Transmitter
 from cairn.federation.transactions import TransactionMaker
 from cairn.rooms.outbox.outbound_rows import Pdu
@@ -78,6 +79,46 @@ async def test_an_answer_that_lists_events_is_noted(network):
     sending = to(network, await network.serve("a.test", answer))
     assert await sending.deliver([b"1"], [], 0) and not sending.names_events
     assert await sending.deliver([], [b'"$a"'], 0) and sending.names_events
+
+
+OTHER = b'{"server":{"name":"$Other"}}'
+
+
+@pytest.mark.parametrize(
+    ("status", "body", "is_trusted"),
+    [
+        (200, OTHER, True),
+        (200, b'{"server":{"name":"Synapse"}}', False),
+        (200, b'{"server":{"name":"\xff"}}', False),
+        (200, b"<html>", False),
+        pytest.param(200, b"[" * 100_000, False, id="deep"),
+        (503, OTHER, False),
+        ("hangs", OTHER, False),
+        ("closes", OTHER, False),
+    ],
+)
+async def test_transactions_go_on_however_the_version_is_answered(
+    network, status, body, is_trusted
+):
+    async def answer(request):
+        if request.method == "PUT":
+            return await peer(request)
+        asked.append(request.transport)
+        if status == "closes":
+            request.transport.abort()
+        elif status == "hangs":
+            await is_over.wait()
+        return web.Response(status=503 if status == 503 else 200, body=body)
+
+    peer, asked, is_over = Peer(), [], asyncio.Event()
+    sending = to(network, await network.serve("a.test", answer))
+    questions = Questions(None, sending.server)
+    for number in NUMBERS[:3]:
+        assert await sending.deliver([], [number], 0)
+        await questions.identify(sending.ask_version)
+        is_over.set()
+    assert (peer.taken, questions.is_trusted) == ([0, 1, 2], is_trusted)
+    assert len(asked) == 1 and asked[0] in peer.connections and not sending.names_events
 
 
 async def test_the_certificate_must_name_the_server_and_not_its_srv_target(network):
@@ -167,7 +208,7 @@ def queue_for(deliver):
         tasks=Tasks(),
     )
     sending = SimpleNamespace(server="b", is_connected=True, deliver=deliver, refused=set())
-    sending.names_events = False
+    sending.names_events, sending.ask_version = False, lambda: asyncio.sleep(0, b"")
     queue = Destination(context, sending)
     queue._questions.is_trusted = True
     return queue

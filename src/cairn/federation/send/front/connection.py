@@ -31,8 +31,10 @@ ANSWER_TIMEOUT_S = 65.0
 NEXT_ADDRESS_S = 0.25
 """Before a host's next address is dialled too, as RFC 8305 advises."""
 
-_REQUEST = (
-    b"PUT %b HTTP/1.1\r\nHost: %b\r\nUser-Agent: " + USER_AGENT.encode() + b"\r\n"
+_HEAD = b" HTTP/1.1\r\nHost: %b\r\nUser-Agent: " + USER_AGENT.encode()
+_GET = b"GET %b" + _HEAD + b"\r\n\r\n"
+_PUT = (
+    b"PUT %b" + _HEAD + b"\r\n"
     b"Authorization: %b\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
 )
 
@@ -54,6 +56,8 @@ class Connection(asyncio.Protocol):
         self._loop = asyncio.get_running_loop()
         self._parser = httptools.HttpResponseParser(self)
         self._answer: asyncio.Future[int] | None = None
+        self._body: bytearray | None = None
+        """Where the answer's body goes, if it is wanted."""
         self._status = self._answer_bytes = 0
         self._deadline = monotonic_s() + KEEP_ALIVE_S
 
@@ -79,14 +83,23 @@ class Connection(asyncio.Protocol):
 
     def put(self, uri: str, authorisation: str, body: bytes) -> asyncio.Future[int]:
         """The answer's status, or `Unreachable`."""
+        fields = uri.encode(), self._host, authorisation.encode(), len(body), body
+        return self._request(_PUT % fields, None)
+
+    async def get(self, uri: str) -> tuple[int, bytes]:
+        """The answer's status and body, or `Unreachable`."""
+        status = await self._request(_GET % (uri.encode(), self._host), body := bytearray())
+        return status, bytes(body)
+
+    def _request(self, request: bytes, answer_body: bytearray | None) -> asyncio.Future[int]:
         if not self.is_open or self._transport.is_closing() or self._answer is not None:
             self.close()
             raise ClosedUnanswered(self.route.address, "The connection is closed")
         answer = self._answer = self._loop.create_future()
         self._status = self._answer_bytes = 0
         self._deadline = monotonic_s() + ANSWER_TIMEOUT_S
-        fields = uri.encode(), self._host, authorisation.encode(), len(body), body
-        self._transport.write(_REQUEST % fields)
+        self._body = answer_body
+        self._transport.write(request)
         return answer
 
     def close(self, reason: str = "The request was given up") -> None:
@@ -124,7 +137,10 @@ class Connection(asyncio.Protocol):
         self._status = status if status >= 200 else 0
 
     def on_body(self, body: bytes) -> None:
-        self.names_events |= b"$" in body
+        if self._body is None:
+            self.names_events |= b"$" in body
+        else:
+            self._body += body
 
     def on_message_complete(self) -> None:
         if self._status:

@@ -284,6 +284,7 @@ class Destination:
         self._is_present = is_taken
         if is_taken and pdus:
             self._questions.note_answer(self._transmitter.names_events)
+            await self._questions.identify(self._transmitter.ask_version)
         if is_taken and (refused := self._transmitter.refused):
             await self._set_aside([parcel.row for parcel in pdus + edus if parcel.json in refused])
         elif not (is_taken or self._must_write_off):

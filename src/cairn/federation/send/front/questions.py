@@ -2,7 +2,10 @@
 
 from asyncio import Lock, Semaphore, gather
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Final, Literal
+
+import msgspec
 
 from cairn.cluster.front import Front
 from cairn.federation.client import REQUESTS_AT_ONCE, Body, Query, endpoint
@@ -51,13 +54,25 @@ class Questions:
         """Its answers are failing. Until the next poll it is not asked, and shows nothing."""
         self._software: str | None = None
         """Empty if the server will not say."""
-        self._is_unlike_synapse = False
+        self._is_unlike_synapse = self._has_tried_shortcut = False
 
     def note_answer(self, names_events: bool) -> None:
         """Of a transaction with events. Synapse's answer lists them, whatever its proxy hides."""
         self._is_unlike_synapse = not names_events
         if names_events and not self._software:
             self.is_trusted = False
+
+    async def identify(self, ask_version: Callable[[], Awaitable[bytes]]) -> None:
+        """Try once to learn its software in a cheaper way. If that fails, `are_needed` asks."""
+        if self._software is None and not self._has_tried_shortcut:
+            self._has_tried_shortcut, answer = True, await ask_version()
+            with suppress(ValueError, RecursionError):
+                self._note_version(msgspec.json.decode(answer))
+
+    def _note_version(self, answer: object) -> None:
+        match answer:
+            case {"server": {"name": str(name)}}:
+                self._software, self.is_trusted = name, "synapse" not in name.lower()
 
     async def are_needed(self) -> bool:
         """In the specification a 200 comes after processing. Only Synapse is known to differ."""
@@ -66,11 +81,9 @@ class Questions:
             if self._software is None:
                 status, answer = await self._ask(endpoint("v1/version"))
                 self.is_silent = status == NO_ANSWER
-                match answer:
-                    case {"server": {"name": str(name)}}:
-                        self._software, self.is_trusted = name, "synapse" not in name.lower()
-                    case _ if not is_passing_status(status):
-                        self._software = ""
+                self._note_version(answer)
+                if self._software is None and not is_passing_status(status):
+                    self._software = ""
         return not self.is_trusted
 
     async def shows(self, pdu: Pdu, *, was_pushed: bool = True) -> bool | None:

@@ -1,5 +1,6 @@
 """Getting transactions accepted by one server."""
 
+import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
@@ -7,6 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import count
 
+from cairn.federation.client import endpoint
 from cairn.federation.discovery import Discovery, Route
 from cairn.federation.errors import Unreachable
 from cairn.federation.request_signing import authorisation
@@ -30,6 +32,8 @@ when the server has had all of our patience."""
 REFUSALS_TO_BLAME = 2
 PROBE_BYTES = 4096
 """A server that refuses a transaction of this size takes no ordinary event, so it is at fault."""
+VERSION_PATIENCE_S = 2.0
+"""The server's next transaction waits meanwhile."""
 
 
 async def rest_after(error: Exception, what: str, failures: int) -> None:
@@ -83,6 +87,18 @@ class Transmitter:
             return await self._deliver(edus, pdus, patience_s)
         finally:
             self.conduct.end()
+
+    async def ask_version(self) -> bytes:
+        """Over the open connection, to save a handshake. Empty unless it answers well and soon."""
+        if (connection := self._connection) is None:
+            return b""
+        try:
+            async with asyncio.timeout(VERSION_PATIENCE_S):
+                status, body = await connection.get(endpoint("v1/version"))
+        except (Unreachable, TimeoutError):
+            connection.close()
+            return b""
+        return body if status == 200 else b""
 
     def abandon(self) -> None:
         """Make the delivery under way fail soon, and close the connection."""

@@ -131,7 +131,8 @@ class Window:
                         await POLL.wait(UNHURRIED_POLL)
                 finally:
                     self._patience = None
-        if self._sent < len(pdus := _pdus(self.parcels[:WINDOW_EVENTS])):
+        pdus = _pdus(self.parcels[:WINDOW_EVENTS])
+        if self._sent < len(pdus) and not questions.is_trusted:
             names = pdus[0].event.room_id, questions.server, [pdu.number for pdu in pdus]
             last = await self._context.call(within_one_pull, *names)
             self._reach = range(pdus[0].number or 1, last + 1)
