@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from cairn.api import http
 from cairn.api.http import Response
 from cairn.net.http import admission_queue, connection, request, server
 from cairn.net.http.connection import CONNECTIONS, INPUT, OUTPUT
@@ -227,6 +228,18 @@ async def test_polls_give_way_to_writes_that_have_waited_but_not_for_ever(
     started = await offer_at_once(serve, monkeypatch, requests, waited_s)
     methods = [each.method for _, each in started]
     assert fewest <= 300 - methods[::-1].index("PUT") <= most
+
+
+@pytest.mark.parametrize(
+    ("timeout_ms", "waited_s", "left_s"), [(30_000, 20, 10), (30_000, 40, 0.001), (0, 20, 0)]
+)
+async def test_the_wait_for_a_turn_is_part_of_a_polls_timeout(
+    serve, monkeypatch, timeout_ms, waited_s, left_s
+):
+    poll = b"GET /_matrix/client/v3/sync?timeout=%d" % timeout_ms
+    [(_, started)] = await offer_at_once(serve, monkeypatch, [(1, poll)])
+    monkeypatch.setattr(http, "monotonic_s", lambda: started.arrived_s + waited_s)
+    assert started.poll_timeout_s() == left_s
 
 
 async def test_one_partys_flood_does_not_queue_anothers_request(serve, monkeypatch):

@@ -17,10 +17,11 @@ from urllib.parse import unquote_plus
 import msgspec
 
 from cairn.cluster.front import Front
-from cairn.net.http.request import MAX_BODY_BYTES
+from cairn.net.http.request import MAX_BODY_BYTES, PATIENCE_S
 from cairn.protocol.errors import MatrixError, bad_json, invalid_param, missing_param
 from cairn.protocol.numbers import parse_count
 from cairn.runtime.cache import cached
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass
 
 T = TypeVar("T")
@@ -119,6 +120,16 @@ class Request(ABC):
     def param(self, name: str) -> str | None:
         values = (self._query or self.query).get(name)
         return values[0] if values else None
+
+    def poll_timeout_s(self) -> float:
+        """What is left of a long poll's `timeout`, as its client counts the wait for a turn too.
+
+        It is 0 only if the client said so, which asks for a strictly current answer.
+        """
+        if not (timeout_s := self.count("timeout", 0) / 1000):
+            return 0.0
+        waited_s = max(0.0, PATIENCE_S - (self.deadline_s - monotonic_s()))
+        return max(timeout_s - waited_s, 0.001)
 
     def required(self, name: str) -> str:
         if name not in self.query:

@@ -16,7 +16,7 @@ UNSTABLE_FEATURES[FEATURE] = True
 @route("POST", f"/_matrix/client/unstable/{FEATURE}/sync", for_members())
 async def sliding_sync(request: Request, who: Requester) -> Reply:
     body = await request.json(Body, empty=b"{}")
-    pos, timeout_s = request.param("pos") or None, request.count("timeout", 0) / 1000
+    pos, timeout_s = request.param("pos") or None, request.poll_timeout_s()
     presence = checked_presence(body.set_presence or request.param("set_presence"))
     asked = SlidingRequest(who.user_id, who.device_id, pos, timeout_s, body, presence)
     syncs = request.front.service(SlidingSyncs)

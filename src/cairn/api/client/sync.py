@@ -18,7 +18,7 @@ async def sync(request: Request, who: Requester) -> Reply:
         who.user_id,
         who.device_id,
         request.param("since") or None,
-        request.count("timeout", 0) / 1000,
+        request.poll_timeout_s(),
         request.param("filter") or "",
         _state_name(request),
         request.flag("full_state"),
