@@ -1,4 +1,5 @@
 import random
+from collections import Counter
 from types import SimpleNamespace
 
 import msgspec
@@ -59,8 +60,20 @@ def test_survivors_keep_their_own_lanes_and_share_those_of_lost_nodes_equally(se
     for count in list(range(1, 12)) * 3:
         left = rng.sample(nodes, count)
         after = share_lanes([f for f in fronts if f.split("/")[0] in left], senders, nodes)
-        assert_equal_shares(after)
+        of_seat = Counter()
+        for front, mask in after.items():
+            node, place = front.split("/front")
+            of_seat[node, min(int(place), fronts_each - 1 - int(place))] += mask
+        assert_equal_shares(of_seat)
         assert all(before.get(front, 0) & ~mask == 0 for front, mask in after.items())
+
+
+def test_a_large_loss_adds_nothing_to_the_senders_and_a_small_one_adds_no_sender():
+    nodes, fronts = cluster_of(12)
+    before, small, large = (share_lanes(fronts[: 2 * n], MOST_SENDERS, nodes) for n in (12, 11, 7))
+    assert small.keys() < before.keys()
+    assert large.keys() == set(fronts[:14])
+    assert all(large[front] == before[front] for front in large.keys() & before.keys())
 
 
 def test_senders_have_equal_shares_and_only_lose_lanes_to_a_further_sender_or_node():

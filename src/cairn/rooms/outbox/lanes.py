@@ -13,6 +13,8 @@ from xxhash import xxh3_64_intdigest
 LANES = 256
 MOST_SENDERS = 16
 """Each signs every event that it sends, and is pushed to by every shard."""
+MANY_LANES = LANES // MOST_SENDERS // 2
+"""Fewer are little work, and may hold too few servers to tell that our own network is down."""
 
 
 def lane_of(server: str) -> int:
@@ -32,12 +34,14 @@ def share_lanes(
     Lanes are first dealt as if all of the cluster's `nodes` were sending, and those of empty seats
     then go to the rest. So no loss takes a seat's own lanes from it, a node that returns gets the
     same ones back, and a front that replaces a neighbour takes just that one's lanes.
+
+    A seat that inherits many lanes leaves them to a front of its node that has no seat.
     """
     on_node: dict[str, list[str]] = {node: [] for node in nodes}
     for front in sorted(fronts):
         on_node.setdefault(front.partition("/")[0], []).append(front)
     front_at = {
-        f"{node}/{place}": front
+        f"{node}/{place}": (front, names[-1 - place])
         for node, names in on_node.items()
         for place, front in enumerate(names[: ceil(len(names) / 2)])
     }
@@ -49,10 +53,15 @@ def share_lanes(
     holders = [""] * LANES
     for count in range(min(len(seats), most_senders)):
         _even_out(holders, seats[: count + 1])
+    dealt = list(holders)
     _even_out(holders, [seat for seat in seats if seat in front_at][:most_senders])
+    inherited = Counter(seat for seat, first in zip(holders, dealt, strict=True) if seat != first)
+    relieved = {seat for seat in dealt if inherited[seat] >= MANY_LANES}
     shares: dict[str, int] = {}
     for lane, seat in enumerate(holders):
-        shares[front_at[seat]] = shares.get(front_at[seat], 0) | 1 << lane
+        sender, spare = front_at[seat]
+        front = spare if seat in relieved and seat != dealt[lane] else sender
+        shares[front] = shares.get(front, 0) | 1 << lane
     return shares
 
 
