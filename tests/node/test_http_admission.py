@@ -279,4 +279,4 @@ async def test_requests_keep_their_share_of_a_loop_whose_passes_other_work_stret
     while len(started) < 200:
         now_s += 0.1
         await asyncio.sleep(0)
-    assert now_s < 1.0, "They need 0.2 s of the loop"
+    assert now_s < 0.65, "They need 0.2 s of the loop"

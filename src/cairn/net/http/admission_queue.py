@@ -24,7 +24,7 @@ from cairn.runtime.memory import MIB, MemoryClass, Reservation
 R = TypeVar("R", bound=HttpRequest)
 
 TURN_S = 0.004
-LEAST_SHARE, LONGEST_TURN_S = 0.25, 0.04
+LEAST_SHARE, LONGEST_TURN_S = 0.5, 0.04
 """Other work can stretch a pass of the loop. Waiting requests still get this share of the time."""
 TURN_BYTES = 24 << 10
 """The signatures in this much take about a turn to check."""
