@@ -24,3 +24,5 @@ It forwarded 1,687 connections in all. Each of 12,000 messages was stored once. 
 **Wrong guess.** That the balancer's rest left heirs too full. In the run of 26 s no worker averaged over 0.61 of a core.
 
 **Left.** A new sender asks each server for its version over a second connection, whose handshake runs on the loop. Handshakes there were the second most common place of stalls, after signing the backlog.
+
+[Later runs](only-the-senders-fell-behind.md) timed these changes together, and that connection is gone.
