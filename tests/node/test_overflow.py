@@ -138,33 +138,3 @@ async def test_only_an_emptier_front_with_the_same_certificate_and_a_short_line_
     pair.far.http.connections, own = set(range(900)), pair.far.http.connections
     assert far.room(b"same", 1000) == 0
     pair.far.http.connections = own
-
-
-@pytest.mark.parametrize("has_lost_a_front", [True, False])
-async def test_a_lost_fronts_clients_are_shared_evenly_though_no_line_forms(
-    pair, authority, monkeypatch, has_lost_a_front
-):
-    """They come one by one, as they do at a front whose loop is too slow to accept them faster."""
-    monkeypatch.setattr(overflow, "SURGE_S", 300)
-    near, far = pair.near, pair.far
-    near.overflow._line = lambda: 0
-    for each in (near.overflow, far.overflow) if has_lost_a_front else ():
-        others, each._others = each._others, lambda: ["the lost front"]
-        each.review()
-        each._others = others
-        each.review()
-    trust, streams = ssl.create_default_context(cafile=authority.certificate), []
-    try:
-        for _ in range(8 * LONG_LINE):
-            streams.append(await asyncio.open_connection("127.0.0.1", near.port, ssl=trust))
-            near.overflow.review()
-            excess = len(near.http.connections) - len(far.http.connections)
-            if has_lost_a_front and excess > LONG_LINE:
-                await eventually(lambda: any(near.overflow._spare_room.values()))
-        answers = await asyncio.gather(*map(ask, streams))
-    finally:
-        for _, writer in streams:
-            writer.transport.abort()
-    kept, shared = (answers.count(b'["%b","127.0.0.1"]' % name) for name in (b"near", b"far"))
-    assert kept + shared == len(streams)
-    assert abs(kept - shared) <= 2 * LONG_LINE if has_lost_a_front else not shared

@@ -3,27 +3,18 @@
 A dead node's clients often all call the same other node. Its handshakes would take many seconds,
 and it would then carry several nodes' clients for good. Refusing them would help only those who
 know another address. So connections that still wait for their handshake are forwarded.
-
-A front that is short of CPU accepts slowly, so its line of handshakes can stay short while a
-thousand callers wait in the kernel. Once a front has been lost, a surge is therefore shared as it
-arrives, whatever the line, and until the fronts are even.
 """
 
 import asyncio
 import contextlib
-from collections import deque
 from collections.abc import Callable, Collection
-from math import inf
 from typing import Any
 
-from cairn.net.http.connection import Connection
 from cairn.net.http.forwarding import Forwarder, Receiver
 from cairn.net.http.handshakes import handshakes
 from cairn.net.http.server import HttpServer
 from cairn.net.http.tls import SecureConnection
-from cairn.net.rpc import connection as rpc
 from cairn.net.rpc.peers import Dialer, Server, remote
-from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.randomness import chance
 from cairn.runtime.tasks import Tasks
@@ -33,13 +24,9 @@ LONG_LINE = 32
 EVEN_SHARE, EVEN_MARGIN = 0.8, 100
 """A front with this share of another's connections, less the margin, is as full. Forwarding lasts
 as long as the connection, so a surge that reaches all fronts alike is not shared."""
-RECONNECTING_S = 60.0
-"""A lost front's clients may call for this long, as some first wait for a time limit."""
-SURGE_S = 2.0
-"""As many callers as make a long line, within this time, are a surge."""
 SCOUTS = 4
 """Fronts that are asked first, as the first call to each costs a handshake too."""
-ASK_PATIENCE_S, ROUND_S, DECLINED_REST_S = 3.0, 0.05, 0.5
+ASK_PATIENCE_S, ROUND_S, DECLINED_REST_S = 1.0, 0.05, 0.5
 
 
 class Overflow:
@@ -59,13 +46,7 @@ class Overflow:
         self._tasks = Tasks()
         self._sharing: asyncio.Task[None] | None = None
         self._is_open = True
-        self._known: set[str] = set()
-        self._lost_at = -inf
-        self._arrivals = deque([-inf], maxlen=LONG_LINE)
-        self._spare_room: dict[rpc.Connection, int] = {}
-        """What others have just offered beyond our line. The first takes the next caller."""
         self.takes_clients = True
-        http.divert = self._divert
         dialer.handlers |= self._forwarder.handlers
 
     def serve(self, server: Server) -> None:
@@ -74,9 +55,6 @@ class Overflow:
 
     def review(self) -> None:
         """Call often."""
-        known, self._known = self._known, set(self._others())
-        if known - self._known:
-            self._lost_at = monotonic_s()
         if self._is_swamped() and (self._sharing is None or self._sharing.done()):
             self._sharing = self._tasks.spawn(self._share())
 
@@ -85,8 +63,7 @@ class Overflow:
         # A client expects the certificate of the address that it called.
         if certificate != self._certificate or not (self._is_open and self.takes_clients):
             return 0
-        share = 1.0 if self._has_lately_lost_fronts() else EVEN_SHARE
-        fewer = int(share * connections) - EVEN_MARGIN - len(self._http.connections)
+        fewer = int(EVEN_SHARE * connections) - EVEN_MARGIN - len(self._http.connections)
         return max(0, min(fewer, LONG_LINE - self._line()))
 
     async def drain(self, patience_s: float) -> None:
@@ -105,32 +82,15 @@ class Overflow:
     def _line(self) -> int:
         return handshakes().waiting
 
-    def _has_lately_lost_fronts(self) -> bool:
-        return monotonic_s() < self._lost_at + RECONNECTING_S
-
     def _is_swamped(self) -> bool:
-        is_heir = self._has_lately_lost_fronts() and monotonic_s() < self._arrivals[0] + SURGE_S
-        return self._is_open and (is_heir or self._line() > LONG_LINE)
-
-    def _divert(self, connection: Connection, hello: bytes) -> bool:
-        self._arrivals.append(monotonic_s())
-        while self._spare_room and self._is_swamped():
-            room = self._spare_room.pop(link := next(iter(self._spare_room)))
-            if room and link.is_open:
-                self._spare_room[link] = room - 1
-                self._forwarder.forward(connection, hello, link)
-                return True
-        return False
+        return self._is_open and self._line() > LONG_LINE
 
     async def _share(self) -> None:
         others = chance.sample(addresses := sorted(self._others()), len(addresses))
-        scouts = [self._tasks.spawn(self._offer(address)) for address in others[:SCOUTS]]
-        for has_room in asyncio.as_completed(scouts):
-            if await has_room:
-                await asyncio.gather(*map(self._keep_offering, others), *scouts)
-                self._spare_room.clear()
-                return
-        await asyncio.sleep(DECLINED_REST_S)
+        if any(await asyncio.gather(*map(self._offer, others[:SCOUTS]))):
+            await asyncio.gather(*map(self._keep_offering, others))
+        else:
+            await asyncio.sleep(DECLINED_REST_S)
 
     async def _keep_offering(self, address: str) -> None:
         while self._is_swamped() and address in self._others():
@@ -153,7 +113,6 @@ class Overflow:
             if isinstance(connection, SecureConnection) and (hello := connection.withdraw()):
                 self._forwarder.forward(connection, hello, link)
                 left -= 1
-        self._spare_room[link] = left
         return room > 0
 
 

@@ -11,6 +11,7 @@ import logging
 import socket
 import ssl
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -19,7 +20,7 @@ from cairn.net.http.admission_queue import AdmissionQueue, Lane
 from cairn.net.http.connection import Connection
 from cairn.net.http.request import HttpRequest
 from cairn.net.http.responses import Answer, Heads, stream, whole
-from cairn.net.http.tls import Diversion, SecureConnection, server_context
+from cairn.net.http.tls import SecureConnection, server_context
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
@@ -32,8 +33,6 @@ BACKLOG = 16384
 ACCEPTS_IN_A_TURN = 16
 """libuv takes one connection from each listener in a turn, so it is given the socket this often.
 With one, a busy front took so few that callers timed out, and came again, for ever."""
-SECURE_ACCEPTS_IN_A_TURN = 64
-"""A dead node's clients call all at once, and none can be shared out until it is accepted."""
 SWEEP_INTERVAL_S = 5.0
 
 
@@ -48,7 +47,6 @@ class HttpServer(Generic[R]):
         self.new_request = new_request
         self.begin = AdmissionQueue(lanes, lane_of, self._start).enter
         self.connections: set[Connection] = set()
-        self.divert: Diversion = lambda connection, hello: False
         self._answer = answer
         self._loop = asyncio.get_running_loop()
         self._running: set[R] = set()
@@ -69,14 +67,14 @@ class HttpServer(Generic[R]):
         listener.setblocking(False)
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         with listener:
-            for _ in range(SECURE_ACCEPTS_IN_A_TURN if context else ACCEPTS_IN_A_TURN):
+            for _ in range(ACCEPTS_IN_A_TURN):
                 self._tasks.spawn(self._listen(listener.dup(), context))
 
     def secure_connection(self) -> SecureConnection:
         """For a client that another front has forwarded. It is not forwarded again."""
         if self._tls is None or self._is_draining:
             raise Unavailable("This front is not serving")
-        return SecureConnection(self, self._tls, divert=None)
+        return SecureConnection(self, self._tls, may_withdraw=False)
 
     async def drain(self, patience_s: float) -> None:
         """Take no more connections, and wait for the requests that are open."""
@@ -95,9 +93,7 @@ class HttpServer(Generic[R]):
         await asyncio.sleep(0.01)
 
     async def _listen(self, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
-        def accept() -> Connection:
-            return Connection(self) if tls is None else SecureConnection(self, tls, self.divert)
-
+        accept = partial(Connection, self) if tls is None else partial(SecureConnection, self, tls)
         self._listeners.append(
             await self._loop.create_server(accept, sock=listener, backlog=BACKLOG)
         )
