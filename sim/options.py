@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import click
 
@@ -29,7 +29,7 @@ _PATH = click.Path(path_type=Path)
 _POSITIVE = click.FloatRange(min=0, min_open=True)
 _COUNT = click.IntRange(min=1)
 _DECORATORS = (
-    click.argument("workload", type=click.Choice(["everyday", "bulk", "sliding"])),
+    click.argument("workload", type=click.Choice(get_args(Workload))),
     click.option("--target", type=click.Choice(_TARGETS), default="cairn"),
     click.option("--scale", type=_POSITIVE, default=0.02, help="1 is all of Kettleworth."),
     click.option("--rooms", type=_COUNT, help="This many rooms, whatever the scale."),
@@ -147,6 +147,7 @@ class Options:
             straggle_seconds=self.straggle,
             round_trip_seconds=self.round_trip / 1000,
             burst=self.burst,
+            first_timed_stage=1 + bool(self.warmup),
             setup_concurrency=self.setup_concurrency,
         )
 
@@ -169,6 +170,7 @@ class Options:
                 server = running.enter_context(launched(self._server, self.directory, self.cores))
                 names = tuple(f"127.0.0.1:{free_port()}" for _ in spec.census.all_servers)
                 site = Site(spread(server), names, server.authority.issue(), "127.0.0.1")
+                site = replace(site, gateways=tuple(f"127.0.0.1:{free_port()}" for _ in cells))
             fleet = running.enter_context(Fleet(spec, site, cells, self.processes))
             click.echo(f"Setting up {spec.census}", err=True)
             started = time.monotonic()
@@ -198,6 +200,7 @@ class Options:
             parts.server_names(self.spec.census, self.host_list, self.base_port),
             authority.issue(self.host_list[part]),
             self.bind,
+            gateways=parts.gateways(self.spec.census, self.host_list[part], self.base_port),
         )
 
     def _server(self, directory: Path) -> Homeserver:

@@ -17,6 +17,10 @@ def line(stage: Json) -> str:
             parts.append(
                 f"{name} " + "/".join(f"{latency[p]:.0f}" for p in ("p50", "p99", "p99.9"))
             )
+    if rush := stage.get("rush"):
+        send = (rush["meanwhile_ms"]["client_reply"] or {}).get("p99")
+        parts.append(f"rush {rush['served']}/{rush['devices']} in {rush['all_served_after_s']}s")
+        parts.append(f"(send p99 {send}) pushes {stage['counts'].get('pushes', 0)}")
     if server := stage["server"]:
         parts.append(f"{server['cpu_ms_per_event']}ms {server['memory_bytes'] / 1e9:.1f}GB")
         parts += _programs(server)

@@ -31,6 +31,8 @@ def make_kit(plan: Plan) -> bytes:
         f"federation.allow_networks={plan.network}",
         f"tls.certificate={identity.certificate}",
         f"tls.key={identity.key}",
+        # Only where it is needed, as --program may be a release that lacks the setting.
+        *([f"push.allow_networks={plan.network}"] if options.workload == "morning" else []),
         *options.settings,
     ]
     arguments = [f"--server-name={plan.server_name}", f"--engine={options.engine}"]

@@ -11,10 +11,11 @@ from collections.abc import Collection, Coroutine
 from sim.matrix.events import MEMBER, server_of
 from sim.matrix.signing import Json
 from sim.wire.client import RefusedError
+from sim.workloads.morning import RUSH_AFTER_SHARE, Gateway, Habit
 from sim.workloads.population import Population
 from sim.workloads.readers import Reader, SlidingReader
 from sim.workloads.spec import Site, Spec, Stage
-from sim.workloads.tally import Issued, Tally
+from sim.workloads.tally import Fate, Issued, PushesDue, Rush, Tally
 from sim.workloads.traffic import RoomLog, Traffic
 from sim.workloads.voices import LiveRoom
 from sim.workloads.witness import Witness
@@ -31,12 +32,14 @@ class Generator:
     def __init__(self, spec: Spec, site: Site, cells: Collection[int]) -> None:
         self._spec = spec
         self._target_name = site.target.server_name
-        self._trails = site.trails
+        self._site = site
         self._population = Population(spec, site, cells)
         self._stewards = set(map(steward_of, range(spec.census.cells)))
         self._witness = Witness(_NO_STAGE, Tally(), self._target_name)
         self._traffic: list[Traffic] = []
         self._stragglers: list[Reader] = []
+        self._following: dict[Reader, asyncio.Task[None]] = {}
+        self._pushed_members: set[int] = set()
         self._tasks: set[asyncio.Task[None]] = set()
         self._crash: BaseException | None = None
 
@@ -44,9 +47,11 @@ class Generator:
         population = self._population
         async with asyncio.timeout(self._spec.setup_timeout_seconds):
             await population.settle()
-            kind = SlidingReader if self._spec.workload == "sliding" else Reader
+            if self._spec.workload == "morning":
+                await self._set_pushers()
+            trails = self._site.trails
             readers = [
-                kind(device, client, lambda: self._witness, self._trails)
+                self._kind_of_reader(device)(device, client, lambda: self._witness, trails)
                 for device, client in population.clients.items()
                 if self._reads(device % self._spec.census.members)
             ]
@@ -62,7 +67,7 @@ class Generator:
             busiest = self._busiest_member()
             self._stragglers = [reader for reader in readers if reader.member == busiest]
         for reader in readers:
-            self._spawn(reader.follow(self._spec.sync_pause_seconds))
+            self._following[reader] = self._spawn(reader.follow(self._spec.sync_pause_seconds))
         # A full collection of this heap would stall the loop for longer than the latency limit.
         gc.collect()
         gc.freeze()
@@ -82,6 +87,10 @@ class Generator:
         for reader in self._stragglers:
             away_s = self._spec.straggle_seconds
             reader.away_until = stage.start + away_s if stage.seconds > away_s else 0.0
+        is_timed = stage.number >= self._spec.first_timed_stage and stage.seconds > 0
+        if self._spec.workload == "morning" and is_timed:
+            tally.rush = Rush(stage.seconds * RUSH_AFTER_SHARE, len(self._following))
+            self._spawn(self._rush(tally.rush, stage.start + tally.rush.at))
         cpu_before = time.process_time()
         offering = asyncio.gather(
             *(traffic.offer() for traffic in self._traffic),
@@ -101,6 +110,8 @@ class Generator:
         tally, commons = self._witness.tally, self._population.federation.commons
         self._witness.update_tally()
         tally.issued = {room.graph.id: self._issued(room, log) for room, log in self._logs()}
+        if self._pushed_members:
+            tally.pushes_due = {r.graph.id: self._pushes_due(r, log) for r, log in self._logs()}
         while commons.faults:
             tally.wrong.record("bad federation request", commons.faults.popleft())
         tally.count("signatures_verified", commons.verified_pdus)
@@ -123,6 +134,31 @@ class Generator:
         busiest = sorted(settled, key=lambda room: room.plan.number)[:_AUDITED_ROOMS]
         await self._population.each(busiest, self._audit_state)
         return await self.tally()
+
+    async def _set_pushers(self) -> None:
+        population, members = self._population, range(self._spec.census.members)
+        self._pushed_members = {m for m in members if Habit.PUSHER.is_of(m, self._spec)}
+        gateway = Gateway(self._site, min(population.cells), lambda: self._witness)
+        await gateway.listener.start()
+        own = [client for m, client in population.clients.items() if m in self._pushed_members]
+        await population.step("pushers", own, gateway.subscribe)
+
+    def _kind_of_reader(self, device: int) -> type[Reader]:
+        slides = self._spec.workload == "sliding" or Habit.SLIDING_SYNC.is_of(device, self._spec)
+        return SlidingReader if slides else Reader
+
+    async def _rush(self, rush: Rush, start: float) -> None:
+        async def come_back(reader: Reader, cancelled: asyncio.Task[None]) -> None:
+            await asyncio.wait([cancelled])
+            is_afresh = Habit.FIRST_SYNC.is_of(reader.member, self._spec)
+            await reader.reconnect(is_afresh)
+            (rush.first_sync if is_afresh else rush.resumed).record(time.time() - start)
+            await reader.follow(self._spec.sync_pause_seconds)
+
+        await asyncio.sleep(start - time.time())
+        for reader, task in self._following.items():
+            task.cancel()
+            self._following[reader] = self._spawn(come_back(reader, task))
 
     async def _audit_state(self, room: LiveRoom) -> None:
         tally = self._witness.tally
@@ -178,10 +214,19 @@ class Generator:
         devices = [device for member in readers for device in self._spec.census.devices_of(member)]
         return Issued(bytes(log.fates), log.digest, devices, servers)
 
-    def _spawn(self, work: Coroutine[None, None, None]) -> None:
+    def _pushes_due(self, room: LiveRoom, log: RoomLog) -> PushesDue:
+        members = room.plan.members
+        return PushesDue(
+            [self._population.user_id(m) for m in members if m in self._pushed_members],
+            None if Fate.UNCONFIRMED in log.fates else log.fingerprints.tolist(),
+            self._witness.newest_message(members[0], room.graph.id),
+        )
+
+    def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(self._reap)
+        return task
 
     def _reap(self, task: asyncio.Task[None]) -> None:
         """A task that crashed would silently lighten the load, so it fails the run."""

@@ -37,6 +37,12 @@ def server_names(census: Census, hosts: Sequence[str], base_port: int) -> tuple[
     )
 
 
+def gateways(census: Census, host: str, base_port: int) -> tuple[str, ...]:
+    """Their ports follow those of the servers."""
+    first = base_port + len(census.all_servers)
+    return tuple(f"{host}:{first + cell}" for cell in range(census.cells))
+
+
 def timetable(start: float, loads: Sequence[tuple[float, float]], drain: float) -> list[Stage]:
     """Stages for these rates and lengths, each followed by time to drain and audit."""
     stages = []

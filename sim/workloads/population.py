@@ -35,6 +35,8 @@ _KEPT_EVENTS = 50_000
 class Population:
     def __init__(self, spec: Spec, site: Site, cells: Collection[int]) -> None:
         self.world = World(spec.census, spec.seed)
+        if spec.workload == "morning":
+            self.world.seat_everyone_online()
         self.cells = cells
         self.federation = Federation(
             site.identity,
@@ -199,6 +201,9 @@ class Population:
         if errors := await link.send(events):
             raise RuntimeError(f"the target refused events of the set-up: {errors}")
         await room.steward.wait_for_event(room.graph.id, events[-1].id, 120)
+
+    def user_id(self, member: int) -> str:
+        return f"@{self._localpart(member)}:{self._site.target.server_name}"
 
     def _localpart(self, member: int) -> str:
         return f"s{self._spec.seed}m{member}"

@@ -15,6 +15,8 @@ from sim.workloads.witness import Witness
 
 _FILTER = {"room": {"timeline": {"limit": 100}, "state": {"lazy_load_members": True}}}
 _FIRST_FILTER = '{"room":{"timeline":{"limit":1},"state":{"lazy_load_members":true}}}'
+_AFRESH_FILTER = '{"room":{"timeline":{"limit":20},"state":{"lazy_load_members":true}}}'
+_LONG_POLL_MS = 30_000
 _GAP_PAGE = 1000
 _SLIDING = "unstable/org.matrix.simplified_msc3575"
 _SLIDING_PAGE = 100
@@ -31,6 +33,8 @@ _EXTENSIONS = {name: {"enabled": True} for name in ("e2ee", "account_data", "rec
 _CONTEXT_EVENTS = 200
 _PAUSE_AFTER_FAILURE_SECONDS = 0.5
 
+_Timelines = list[tuple[str, list[Json]]]
+
 
 class Reader:
     def __init__(
@@ -43,33 +47,59 @@ class Reader:
         self._witness = witness
         self._trail = Trail(member, trails)
         self._filter_id = ""
+        self._newest: dict[str, str] = {}
+        self._last_to_device: list[Json] = []
 
     async def catch_up(self) -> None:
         self._filter_id = await self._client.upload_filter(_FILTER)
-        await self._client.sync(0, _FIRST_FILTER)
+        given = _joined_timelines(await self._client.sync(0, _FIRST_FILTER))
+        self._note_newest([(room_id, each.get("events", [])) for room_id, each in given.items()])
 
     async def follow(self, pause_seconds: float) -> None:
         while True:
             if self.away_until > time.time():
                 await asyncio.sleep(self.away_until - time.time())
-            since = self._client.since
-            self._trail.begin_round()
-            try:
-                await self._read(since)
-            except (OSError, RefusedError) as error:
-                self._client.since = since
-                self._trail.failed(error)
-                self._witness().tally.trouble.record("sync failed", repr(error))
-                await asyncio.sleep(_PAUSE_AFTER_FAILURE_SECONDS)
+            await self._try_round(_LONG_POLL_MS)
             if pause_seconds:
                 await asyncio.sleep(pause_seconds)
 
-    async def _read(self, since: str | None) -> None:
+    async def reconnect(self, is_afresh: bool) -> None:
+        """Once `follow` is cancelled. Returns when the device is up to date on a new connection."""
+        self._client.close()
+        while not await self._try_round(0, is_afresh):
+            pass
+
+    async def _try_round(self, timeout_ms: int, is_afresh: bool = False) -> bool:
+        since = self._client.since
+        self._trail.begin_round()
+        try:
+            await (self._read_afresh() if is_afresh else self._read(since, timeout_ms))
+        except asyncio.CancelledError:
+            self._client.since = since
+            raise
+        except (OSError, RefusedError) as error:
+            self._client.since = since
+            self._trail.failed(error)
+            self._witness().tally.trouble.record("sync failed", repr(error))
+            await asyncio.sleep(_PAUSE_AFTER_FAILURE_SECONDS)
+            return False
+        return True
+
+    async def _read_afresh(self) -> None:
+        self._client.since = None
+        reply = await self._client.sync(0, _AFRESH_FILTER)
+        self._trail.synced(None, given := _joined_timelines(reply), "events")
+        timelines = await self._unread_of_first_sync(given, "events")
+        # The sync that would have acknowledged the last messages may have been cut off.
+        messages = reply.get("to_device", {}).get("events", [])
+        unread = [message for message in messages if message not in self._last_to_device]
+        await self._show(timelines, {"events": unread}, 0.0)
+
+    async def _read(self, since: str | None, timeout_ms: int) -> None:
         """Nothing is shown to the witness until all is fetched, so a failure can start again."""
-        reply = await self._client.sync(sync_filter=self._filter_id)
+        reply = await self._client.sync(timeout_ms, self._filter_id)
         timelines, answered, has_gaps = [], time.time(), False
-        joined = reply.get("rooms", {}).get("join", {})
-        given = {room_id: room.get("timeline", {}) for room_id, room in joined.items()}
+        given = _joined_timelines(reply)
         self._trail.synced(since, given, "events")
         for room_id, timeline in given.items():
             events = timeline.get("events", [])
@@ -79,12 +109,12 @@ class Reader:
             timelines.append((room_id, events))
         await self._show(timelines, reply.get("to_device", {}), answered if has_gaps else 0.0)
 
-    async def _show(
-        self, timelines: list[tuple[str, list[Json]]], to_device: Json, answered: float
-    ) -> None:
+    async def _show(self, timelines: _Timelines, to_device: Json, answered: float) -> None:
         """`answered` is when the reply came, if it had gaps."""
         witness, now = self._witness(), time.time()
         witness.tally.count("syncs")
+        self._note_newest(timelines)
+        self._last_to_device = to_device.get("events", [])
         if answered:
             witness.tally.gap_fill.record(now - answered)
         lags, wrong_orders = {}, {}
@@ -116,48 +146,6 @@ class Reader:
             self._witness().member_was_cut_off(self.member, room_id)
         return [event for page in pages for event in page["chunk"]][::-1]
 
-
-class SlidingReader(Reader):
-    """It has every room in view, and pages back from a gap until it meets an event that it has."""
-
-    def __init__(
-        self, member: int, client: Client, witness: Callable[[], Witness], trails: Path | None
-    ) -> None:
-        super().__init__(member, client, witness, trails)
-        self._newest: dict[str, str] = {}
-        self._to_device_since: str | None = None
-
-    async def catch_up(self) -> None:
-        reply = await self._slide(None)
-        self._accept(reply, [(r, room.get("timeline", [])) for r, room in reply["rooms"].items()])
-
-    async def _slide(self, pos: str | None) -> Json:
-        to_device = {"enabled": True, "since": self._to_device_since}
-        body = {"lists": {"all": _LIST}, "extensions": {**_EXTENSIONS, "to_device": to_device}}
-        path = f"/sync?timeout=30000&pos={quote(pos, safe='')}" if pos else "/sync"
-        reply: Json = (await self._client.request("POST", path, body, _SLIDING)).ok()
-        return reply
-
-    async def _read(self, since: str | None) -> None:
-        reply = await self._slide(since)
-        timelines, answered, has_gaps = [], time.time(), False
-        self._trail.synced(since, reply.get("rooms", {}), "timeline")
-        for room_id, room in reply.get("rooms", {}).items():
-            events = room.get("timeline", [])
-            if room.get("limited") and room_id in self._newest:
-                events = await self._back_to_newest(room_id, room["prev_batch"]) + events
-                has_gaps = True
-            timelines.append((room_id, events))
-        self._accept(reply, timelines)
-        to_device = reply["extensions"].get("to_device", {})
-        await self._show(timelines, to_device, answered if has_gaps else 0.0)
-
-    def _accept(self, reply: Json, timelines: list[tuple[str, list[Json]]]) -> None:
-        self._client.since = reply["pos"]
-        if to_device := reply["extensions"].get("to_device"):
-            self._to_device_since = to_device["next_batch"]
-        self._newest |= {room_id: events[-1]["event_id"] for room_id, events in timelines if events}
-
     async def _back_to_newest(self, room_id: str, start: str) -> list[Json]:
         self._witness().tally.count("gaps_filled")
         missed: list[Json] = []
@@ -170,3 +158,75 @@ class SlidingReader(Reader):
             if COMPACTED in page:
                 self._witness().member_was_cut_off(self.member, room_id)
         return missed[::-1]
+
+    async def _unread_of_first_sync(self, given: dict[str, Json], field: str) -> _Timelines:
+        """What follows the events that the device had before, so that the checks carry on."""
+        for room_id in self._newest.keys() - given.keys():
+            detail = f"{room_id} to member {self.member}"
+            self._witness().tally.wrong.record("room missing from a first sync", detail)
+        timelines = []
+        for room_id, timeline in given.items():
+            events, newest = timeline.get(field, []), self._newest.get(room_id)
+            ids = [event["event_id"] for event in events]
+            if newest in ids:
+                events = events[ids.index(newest) + 1 :]
+            elif newest and timeline.get("limited"):
+                events = await self._back_to_newest(room_id, timeline["prev_batch"]) + events
+            timelines.append((room_id, events))
+        return timelines
+
+    def _note_newest(self, timelines: _Timelines) -> None:
+        self._newest |= {room_id: events[-1]["event_id"] for room_id, events in timelines if events}
+
+
+def _joined_timelines(reply: Json) -> dict[str, Json]:
+    joined = reply.get("rooms", {}).get("join", {})
+    return {room_id: room.get("timeline", {}) for room_id, room in joined.items()}
+
+
+class SlidingReader(Reader):
+    """It has every room in view, and pages back from a gap until it meets an event that it has."""
+
+    def __init__(
+        self, member: int, client: Client, witness: Callable[[], Witness], trails: Path | None
+    ) -> None:
+        super().__init__(member, client, witness, trails)
+        self._to_device_since: str | None = None
+
+    async def catch_up(self) -> None:
+        reply = await self._slide(None)
+        self._accept(reply)
+        self._note_newest([(r, room.get("timeline", [])) for r, room in reply["rooms"].items()])
+
+    async def _slide(self, pos: str | None, timeout_ms: int = 0) -> Json:
+        to_device = {"enabled": True, "since": self._to_device_since}
+        body = {"lists": {"all": _LIST}, "extensions": {**_EXTENSIONS, "to_device": to_device}}
+        path = f"/sync?timeout={timeout_ms}&pos={quote(pos, safe='')}" if pos else "/sync"
+        reply: Json = (await self._client.request("POST", path, body, _SLIDING)).ok()
+        return reply
+
+    async def _read_afresh(self) -> None:
+        reply = await self._slide(None)
+        self._trail.synced(None, given := reply.get("rooms", {}), "timeline")
+        timelines = await self._unread_of_first_sync(given, "timeline")
+        self._accept(reply)
+        await self._show(timelines, reply["extensions"].get("to_device", {}), 0.0)
+
+    async def _read(self, since: str | None, timeout_ms: int) -> None:
+        reply = await self._slide(since, timeout_ms)
+        timelines, answered, has_gaps = [], time.time(), False
+        self._trail.synced(since, reply.get("rooms", {}), "timeline")
+        for room_id, room in reply.get("rooms", {}).items():
+            events = room.get("timeline", [])
+            if room.get("limited") and room_id in self._newest:
+                events = await self._back_to_newest(room_id, room["prev_batch"]) + events
+                has_gaps = True
+            timelines.append((room_id, events))
+        self._accept(reply)
+        to_device = reply["extensions"].get("to_device", {})
+        await self._show(timelines, to_device, answered if has_gaps else 0.0)
+
+    def _accept(self, reply: Json) -> None:
+        self._client.since = reply["pos"]
+        if to_device := reply["extensions"].get("to_device"):
+            self._to_device_since = to_device["next_batch"]

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
-from sim.workloads.tally import Fate, Incidents, Issued, Tally, View
+from sim.workloads.tally import Fate, Incidents, Issued, PushesDue, Tally, View
 
 _Mask = NDArray[np.bool_]
 
@@ -38,7 +38,28 @@ def reconcile(tally: Tally) -> Reckoning:
     owed = tally.counts.get("to_device_sent", 0) - tally.counts.get("to_device_received", 0)
     if owed > 0:
         result.undelivered.record("to a device", f"{owed} to-device messages", owed)
+    for room_id, due in tally.pushes_due.items():
+        _check_pushes(result, room_id, due, tally.pushed.get(room_id, {}))
+    for room_id in tally.pushed.keys() - tally.pushes_due.keys():
+        result.wrong.record("pushed an event that nobody sent", room_id)
+    if waiting := tally.rush.devices - tally.rush.served():
+        result.undelivered.record("to a reconnecting device", f"{waiting} not served", waiting)
     return result
+
+
+def _check_pushes(
+    result: Reckoning, room_id: str, due: PushesDue, pushed: dict[str, list[int]]
+) -> None:
+    """A server may skip a message for a newer one, so only the room's last is owed."""
+    if strangers := pushed.keys() - due.users:
+        result.wrong.record("pushed to an outsider", f"{room_id} to {strangers}")
+    if due.events is not None and set().union(*pushed.values()).difference(due.events):
+        result.wrong.record("pushed an event that nobody sent", room_id)
+    if due.newest is not None:
+        newest, sender = due.newest
+        for user in due.users:
+            if user != sender and newest not in pushed.get(user, ()):
+                result.undelivered.record("to a pusher", f"the last message of {room_id} to {user}")
 
 
 def _deliveries(

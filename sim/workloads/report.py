@@ -1,5 +1,6 @@
 """Turns a stage's tally into figures and a verdict."""
 
+import math
 from collections import Counter
 from dataclasses import dataclass
 
@@ -8,7 +9,7 @@ import msgspec
 from sim.matrix.signing import Json
 from sim.workloads.reconcile import reconcile
 from sim.workloads.spec import Stage
-from sim.workloads.tally import P99_LIMITS_SECONDS, Histogram, Incidents, Tally
+from sim.workloads.tally import P99_LIMITS_SECONDS, Histogram, Incidents, Rush, Tally
 
 _WINDOW_SECONDS = 5
 _QUANTILES = {"p50": 0.5, "p99": 0.99, "p99.9": 0.999, "max": 1.0}
@@ -60,6 +61,7 @@ def report(stage: Stage, tally: Tally, cost: ServerCost | None = None) -> Json:
             "local": reckoning.local,
         },
         "latency_ms": {name: _quantiles(histogram) for name, histogram in latencies.items()},
+        **({"rush": _rush(tally.rush)} if tally.rush.devices else {}),
         "late_percent_by_second": {
             name: _late_shares(stage, late, latencies[name]) for name, late in tally.late.items()
         },
@@ -76,6 +78,25 @@ def report(stage: Stage, tally: Tally, cost: ServerCost | None = None) -> Json:
         "wrong": _incidents(reckoning.wrong),
         "undelivered": _incidents(reckoning.undelivered),
         "trouble": _incidents(tally.trouble),
+    }
+
+
+def _rush(rush: Rush) -> Json:
+    is_over = rush.served() == rush.devices
+    seconds = max(rush.resumed.quantile(1), rush.first_sync.quantile(1)) if is_over else math.inf
+    kinds = ("client_reply", "transaction_reply")
+    replies = {kind: rush.replies_within(kind, seconds) for kind in kinds}
+    return {
+        "at_second": round(rush.at, 1),
+        "devices": rush.devices,
+        "served": rush.served(),
+        "all_served_after_s": round(seconds, 2) if is_over else None,
+        "served_ms": {
+            "resumed": _quantiles(rush.resumed),
+            "first_sync": _quantiles(rush.first_sync),
+        },
+        "replies_meanwhile": sum(each.count() for each in replies.values()),
+        "meanwhile_ms": {kind: _quantiles(each) for kind, each in replies.items()},
     }
 
 

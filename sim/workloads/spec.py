@@ -8,8 +8,9 @@ from sim.servers.authority import Identity
 from sim.target import Target
 from sim.workloads.world import Census
 
-Workload = Literal["everyday", "bulk", "sliding"]
-"""`sliding` is the traffic of `everyday`, read by sliding sync."""
+Workload = Literal["everyday", "bulk", "sliding", "morning"]
+"""`sliding` is the traffic of `everyday`, read by sliding sync. `morning` has that traffic too,
+with pushers, both kinds of sync, and a rush in which every device reconnects."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,6 +28,7 @@ class Spec:
     """To the median remote server."""
     burst: float = 1.0
     """The rate in a burst, over the mean rate."""
+    first_timed_stage: int = 1
     verify_every: int = 16
     setup_concurrency: int = 8
     setup_timeout_seconds: float = 900.0
@@ -43,6 +45,8 @@ class Site:
     bind: str
     trails: Path | None = None
     """A directory for the evidence of readers who fall behind or get a wrong order."""
+    gateways: tuple[str, ...] = ()
+    """For each cell, a host and port that a push gateway may take."""
 
 
 @dataclass(frozen=True, slots=True)

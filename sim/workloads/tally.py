@@ -93,6 +93,53 @@ class View(msgspec.Struct):
     parties: list[int]
 
 
+class PushesDue(msgspec.Struct):
+    """What the pushers of one room's members may be told, and must be. Events are fingerprints."""
+
+    users: list[str]
+    events: list[int] | None
+    """None while some are unconfirmed."""
+    newest: tuple[int, str] | None
+    """The last message in the room's timeline, and its sender."""
+
+
+class Rush(msgspec.Struct):
+    """Every device reconnects, `at` seconds into the stage."""
+
+    at: float = math.inf
+    devices: int = 0
+    resumed: Histogram = msgspec.field(default_factory=Histogram)
+    first_sync: Histogram = msgspec.field(default_factory=Histogram)
+    replies: dict[str, dict[int, Histogram]] = {}
+    """By kind, and by the second after `at` in which the event was due."""
+
+    def served(self) -> int:
+        return self.resumed.count() + self.first_sync.count()
+
+    def note_reply(self, kind: str, due: float, seconds: float) -> None:
+        if due >= self.at:
+            self._replies_in(kind, int(due - self.at)).record(seconds)
+
+    def replies_within(self, kind: str, seconds: float) -> Histogram:
+        total = Histogram()
+        for second, replies in self.replies.get(kind, {}).items():
+            if second <= seconds:
+                total.add(replies)
+        return total
+
+    def add(self, other: "Rush") -> None:
+        self.at = min(self.at, other.at)
+        self.devices += other.devices
+        self.resumed.add(other.resumed)
+        self.first_sync.add(other.first_sync)
+        for kind, by_second in other.replies.items():
+            for second, replies in by_second.items():
+                self._replies_in(kind, second).add(replies)
+
+    def _replies_in(self, kind: str, second: int) -> Histogram:
+        return self.replies.setdefault(kind, {}).setdefault(second, Histogram())
+
+
 class Tally(msgspec.Struct):
     client_reply: Histogram = msgspec.field(default_factory=Histogram)
     transaction_reply: Histogram = msgspec.field(default_factory=Histogram)
@@ -117,6 +164,10 @@ class Tally(msgspec.Struct):
     issued: dict[str, Issued] = {}
     member_views: dict[str, list[View]] = {}
     server_views: dict[str, list[View]] = {}
+    pushes_due: dict[str, PushesDue] = {}
+    pushed: dict[str, dict[str, list[int]]] = {}
+    """Fingerprints, by room and user."""
+    rush: Rush = msgspec.field(default_factory=Rush)
     last_read_seconds: float = 0.0
     generator_cpu_seconds: list[float] = []
 
@@ -146,6 +197,11 @@ class Tally(msgspec.Struct):
         self.trouble.add(other.trouble)
         _add_counts(self.counts, other.counts)
         self.issued |= other.issued
+        self.pushes_due |= other.pushes_due
+        for room_id, by_user in other.pushed.items():
+            for user, events in by_user.items():
+                self.pushed.setdefault(room_id, {}).setdefault(user, []).extend(events)
+        self.rush.add(other.rush)
         for room_id, views in other.member_views.items():
             self.member_views.setdefault(room_id, []).extend(views)
         for room_id, views in other.server_views.items():

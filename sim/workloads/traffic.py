@@ -4,6 +4,7 @@ import asyncio
 import heapq
 import random
 import time
+from array import array
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
@@ -27,7 +28,7 @@ _ROOM_KEY_SHARE = 0.1
 _MAX_LOCAL_SENDS = 128
 _NUMBERS_REMEMBERED = 256
 
-Spawn = Callable[[Coroutine[None, None, None]], None]
+Spawn = Callable[[Coroutine[None, None, None]], object]
 
 
 @dataclass(slots=True)
@@ -36,6 +37,7 @@ class RoomLog:
 
     fates: bytearray = field(default_factory=bytearray)
     digest: int = 0
+    fingerprints: "array[int]" = field(default_factory=lambda: array("I"))
     last_local: int | None = None
     numbers: "LRU[str, int]" = field(default_factory=lambda: LRU(_NUMBERS_REMEMBERED))
 
@@ -46,6 +48,7 @@ class RoomLog:
     def confirm(self, number: int, fate: Fate, digest: int) -> None:
         self.fates[number] = fate
         self.digest += digest
+        self.fingerprints.append(digest)
 
 
 @dataclass(slots=True)
@@ -125,7 +128,8 @@ class Traffic:
         marker = write_marker(self._stage.number, number, send.due, parents)
         kind, body = content.message(rng, marker, client.user_id, room.plan.encrypted)
         event_id = await client.send(room_id, body, kind)
-        self._tally.time(self._tally.client_reply, "reply", send.due, self._elapsed())
+        lag = self._tally.time(self._tally.client_reply, "reply", send.due, self._elapsed())
+        self._tally.rush.note_reply("client_reply", send.due, lag)
         log.confirm(number, Fate.LOCAL, fingerprint(event_id, client.user_id, marked_text(body)))
         log.numbers[event_id] = log.last_local = number
         self._tally.count("encrypted", room.plan.encrypted)
@@ -215,7 +219,8 @@ class Traffic:
                 # The way to the target and back is not the target's time.
                 away = item.send.voice.link.travelled_seconds - item.send.travelled_before
                 replies = self._tally.transaction_reply
-                self._tally.time(replies, "reply", item.send.due, elapsed - away)
+                lag = self._tally.time(replies, "reply", item.send.due, elapsed - away)
+                self._tally.rush.note_reply("transaction_reply", item.send.due, lag)
                 self.logs[room].confirm(item.number, Fate.REMOTE, item.digest)
             elif reason := errors[item.event.id]:
                 self._tally.wrong.record("valid event refused", f"{item.event.id}: {reason}")

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from sim.matrix.events import server_of
+from sim.matrix.events import MEMBER, server_of
 from sim.matrix.signing import Json
 from sim.workloads.marker import TICKS_PER_SECOND, Marker, fingerprint, marked_text, read_marker
 from sim.workloads.spec import Stage
@@ -17,6 +17,7 @@ class _Seen:
     flags: bytearray = field(default_factory=bytearray)
     digest: int = 0
     was_cut_off: bool = False
+    newest_message: tuple[int, str] | None = None
 
 
 class Witness:
@@ -47,7 +48,9 @@ class Witness:
             if absent:
                 child = {"event_id": event["event_id"], "number": marker[1], "absent": absent}
                 children.append(child | {"was_told_of_a_cut": seen.was_cut_off})
-            seen.digest += fingerprint(event["event_id"], event["sender"], text)
+            seen.digest += (digest := fingerprint(event["event_id"], event["sender"], text))
+            if "state_key" not in event:
+                seen.newest_message = digest, event["sender"]
             if away_until:
                 if elapsed - marker[2] / TICKS_PER_SECOND > P99_LIMITS_SECONDS["sync"]:
                     tally.catch_up.record(now - away_until)
@@ -88,6 +91,24 @@ class Witness:
         else:
             self._to_device.add(content["id"])
             self.tally.count("to_device_received")
+
+    def gateway_got(self, user: str, notification: Json) -> None:
+        """A notification may come twice, and one without an event only corrects a count."""
+        tally = self.tally
+        if not (event_id := notification.get("event_id")):
+            tally.count("pushed_counts")
+            return
+        if self._marker(text := marked_text(notification["content"])) is None:
+            return
+        tally.count("pushes")
+        if notification["sender"] == user or notification["type"] == MEMBER:
+            tally.wrong.record("pushed against the rules", f"{event_id} to {user}")
+        events = tally.pushed.setdefault(notification["room_id"], {}).setdefault(user, [])
+        events.append(fingerprint(event_id, notification["sender"], text))
+
+    def newest_message(self, member: int, room_id: str) -> tuple[int, str] | None:
+        """Its fingerprint and sender."""
+        return self._members.get((room_id, member), _Seen()).newest_message
 
     def events_seen(self, member: int, room_id: str) -> int:
         return self._members.get((room_id, member), _Seen()).flags.count(1)

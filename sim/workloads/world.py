@@ -11,7 +11,7 @@ import math
 import random
 import statistics
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 MEAN_FAN_OUT = 20
 ONLINE_ONE_IN = 5
@@ -22,6 +22,7 @@ _PRIVATE_SHARE = 0.5
 _ENCRYPTED_SHARE = 0.9
 _ALWAYS_PUBLIC = 3
 _OWN_SENDERS = 4
+_ROOMS_FOR_THE_ROOMLESS = 3
 _DISTANCES = ((0.35, 0.25), (0.45, 1.25), (0.20, 3.0))
 """The share of servers on our continent, an ocean away and beyond, and their round trips."""
 _DISTANCE_SPREAD = 0.3
@@ -175,6 +176,17 @@ class World:
         self._cell_online = self._by_cell(self._online, servers=False)
         self._cell_offline = self._by_cell(self._offline, servers=False)
         self.rooms = [self._populate(*numbered) for numbered in enumerate(self._draft_rooms())]
+
+    def seat_everyone_online(self) -> None:
+        """Those in no room join some of the quieter public ones, so the fan-out hardly changes."""
+        seated = {member for room in self.rooms for member in room.members}
+        public = [room.number for room in self.rooms if not room.private]
+        quiet = public[len(public) // 2 :]
+        for member in self._online.parties:
+            if member not in seated:
+                for number in self._rng.sample(quiet, min(len(quiet), _ROOMS_FOR_THE_ROOMLESS)):
+                    room = self.rooms[number]
+                    self.rooms[number] = replace(room, members=(*room.members, member))
 
     def _draw_health(self) -> list[Health]:
         """The first servers of every cell are healthy, so that each has some to speak."""

@@ -7,9 +7,10 @@ import pytest
 from sim.workloads.bench import search
 from sim.workloads.content import room_key
 from sim.workloads.marker import fingerprint, write_marker
+from sim.workloads.reconcile import reconcile
 from sim.workloads.report import report
 from sim.workloads.spec import Stage
-from sim.workloads.tally import Fate, Histogram, Issued, Tally, combine
+from sim.workloads.tally import Fate, Histogram, Issued, PushesDue, Tally, combine
 from sim.workloads.witness import Witness
 
 STAGE = Stage(number=3, rate=3, seconds=1, start=1000.0)
@@ -44,6 +45,26 @@ def judge(timeline=EVENTS, pdus=(LOCAL,), member=MEMBERS[1], delay=0.1, offered=
     sender.update_tally()
     receiver.update_tally()
     return report(STAGE, combine([sender.tally, receiver.tally]))
+
+
+@pytest.mark.parametrize(
+    ("user", "change", "verdicts"),
+    [
+        ("@d:target", {}, set()),
+        ("@c:target", {}, {"pushed against the rules", "to a pusher"}),
+        ("@e:target", {}, {"pushed to an outsider", "to a pusher"}),
+        ("@d:target", {"event_id": "$x"}, {"pushed an event that nobody sent", "to a pusher"}),
+    ],
+)
+def test_a_wrong_or_missing_push_is_caught(user, change, verdicts):
+    witness, sent = Witness(STAGE, Tally(), "target"), EVENTS[2] | {"type": "m.room.message"}
+    digest = fingerprint("$2", "@c:target", sent["content"]["body"])
+    due = PushesDue(["@c:target", "@d:target"], [digest], (digest, "@c:target"))
+    witness.gateway_got(user, sent | change)
+
+    result = reconcile(combine([witness.tally, Tally(pushes_due={ROOM: due})]))
+    result.wrong.add(witness.tally.wrong)
+    assert {*result.wrong.counts, *result.undelivered.counts} == verdicts
 
 
 def test_a_faithful_server_passes():

@@ -35,6 +35,18 @@ def test_every_event_is_delivered(workload, rate, readers):
     assert stage["server"]["cpu_seconds"] > 0
 
 
+def test_every_device_is_served_again_in_the_morning():
+    result = figures(start("run", "morning", "--rate", 50, "--drain", 60, *SMALL, *FEW_WORKERS))
+
+    [stage] = result["stages"]
+    rush = stage["rush"]
+    assert stage["events"]["readable"] == stage["events"]["offered"] > 100
+    assert stage["counts"]["pushes"]
+    assert rush["served"] == rush["devices"] == 60
+    assert all(rush["served_ms"].values())
+    assert rush["replies_meanwhile"]
+
+
 def run_with(*options):
     result = figures(
         start("run", "everyday", "--rate", 50, "--drain", 60, *SMALL, *FEW_WORKERS, *options)
