@@ -25,7 +25,7 @@ If every server that we can ask was chosen by the forger, two runs look the same
 
 Only a party that the host did not choose can help, such as a notary.
 
-**Tests.** `test_another_server_that_the_member_named_has_no_veto` in `tests/federation/test_keys_from_the_room.py` fails with that attempt. The expected failure is `tests/known_bugs/limits/test_joins_server_forges_a_dead_servers_event.py`.
+**Tests.** `test_another_server_that_the_member_named_has_no_veto` in `tests/federation/test_keys_from_the_room.py` fails with that attempt.
 
 ## With and without a notary
 

@@ -14,3 +14,6 @@
 
 **A run after the fix** made 2,196 requests through nine kills, and none of our 109 answered knocks was refused. One of its 117 comparisons found a knock that stood after a leave had got a 200.
 That was [another bug](knock-crossed-a-first-join.md), which needs no kill.
+
+**A second reader, a model, checked that limit** against the source of Synapse 1.167.1, without running it. It holds while Synapse is outside the room. `remote_rescind_knock` makes no request, and stores the leave only as a local outlier.
+So a withdrawn knock and a standing one look the same to us. Dropping knocks after some time would drop standing ones too.

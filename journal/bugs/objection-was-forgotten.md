@@ -23,3 +23,13 @@ An objection includes a server that knows the room and shows nothing even when h
 That is the limit's "hides the room's other servers". Objections made before this fix were not stored.
 
 **Tests.** The four cases are in `tests/federation/test_objections_to_keys.py`, and failed before the fix. Each restarts the server between the objection and the search.
+
+**A second reader, a model, checked what remains.** It holds, for a server with no notary. Take an honest room whose host is slow to supply a dead server's true key. Its witness lacks the key, and so the event, and is kicked for some other reason.
+Every byte that reaches us is the same as from the forger, even if we ask the witness before the kick. Counting that lack would keep the true key out for good. The forger gains no new power either: it could have left the witness out of its answer to the join.
+
+On a running server, the forger offered its key only after the join. With the witness kicked first, the topic entered the state. With the witness still there, it had not after 35 s. Each ran once.
+
+By reading, two more cases store no objection. Neither gives a forger more than holding back its key does.
+
+- An offer that is refused before the vote, as the owner is awaited or no leader backs it, is put to no witness. So the limit now says "before it is asked", where it said "before any key is offered".
+- Only 16 objectors are kept for an owner, and accomplices could take those places first.
