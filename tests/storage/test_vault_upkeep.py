@@ -205,3 +205,26 @@ async def test_upkeep_rests_only_on_a_busy_loop(monkeypatch, busy, rest_s):
         for _ in range(100):
             await pacer.take_turn(0.01)
     assert clock[0] - 100 == pytest.approx(rest_s)
+
+
+async def test_the_scrub_reads_small_files_together_at_the_same_pace(tmp_path, monkeypatch):
+    async def sleep(seconds):
+        rests.append(seconds)
+
+    files, rests, step = fragment_files.FragmentFiles(tmp_path), [], 1 << 20
+    for number, size in enumerate([0, *[4000] * 69, 3 * step]):
+        await files.store(f"s0/{number:02}", Fragment(Stripe(0, 1, size, 7), 0), bytes(size))
+    with monkeypatch.context() as patch:
+        patch.setattr(asyncio, "sleep", sleep)
+        assert await files.scrub_folder("s0", step) == 0
+    assert sum(rests) == 70 / 32 + 3
+    assert len(rests) <= 6
+    assert max(rests) < 2
+
+    paths = sorted((tmp_path / "s0").iterdir())
+    damaged = {paths[number] for number in (0, 1, 33, 34, 69, 70)}
+    for path in damaged:
+        path.write_bytes(path.read_bytes()[:-1] + b"!")
+    assert await scrub(files) == len(damaged)
+    assert set((tmp_path / "s0").iterdir()) == set(paths) - damaged
+    files.close()

@@ -47,7 +47,7 @@ MAX_WAITING_BYTES = 256 << 20
 TRIAL_WRITE_BYTES = 1 << 20
 SCRUB_BYTES_PER_S = 8 << 20
 SCRUB_STEP_BYTES = 1 << 20
-_LEAST_STEP_BYTES = 32 << 10
+_LEAST_READ_BYTES = 32 << 10
 """What opening a small file is charged as."""
 _PASSING_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 """These say nothing about the file."""
@@ -143,14 +143,11 @@ class FragmentFiles:
         await _run(self._readers, self.usage.of(folder).recount)
         if not NAME_PART.fullmatch(folder):
             return 0  # Another program made it, and it only takes space.
-        for leaf, fragment in await _run(self._readers, self._inventory, folder):
-            name, length = f"{folder}/{leaf}", fragment.stripe.fragment_bytes
-            for start in range(0, length or 1, SCRUB_STEP_BYTES):
-                end = min(start + SCRUB_STEP_BYTES, length)
-                if await self.fetch(name, fragment, start, end) is None:
-                    damaged += 1
-                    break
-                await asyncio.sleep(max(end - start, _LEAST_STEP_BYTES) / bytes_per_s)
+        steps = self._scrub_steps(folder)
+        while step := await _run(self._readers, lambda: next(steps, None)):
+            charged_bytes, is_damaged = step
+            damaged += is_damaged
+            await asyncio.sleep(charged_bytes / bytes_per_s)
         return damaged
 
     def close(self) -> None:
@@ -338,9 +335,27 @@ class FragmentFiles:
         on_disk = {entry.name for entry in os.scandir(self._root) if entry.is_dir()}
         return {*on_disk, *(folder for folder, _ in self._listings.items())} - {self._scratch.name}
 
-    def _inventory(self, folder: str) -> Iterator[tuple[str, Fragment]]:
+    def _scrub_steps(self, folder: str) -> Iterator[tuple[int, bool]]:
+        """The bytes that each step is charged, and whether it ended at a damaged fragment.
+
+        A step reads many small files, as waking a thread costs more than reading one.
+        """
         with self._listing(folder) as listing:
-            return listing.inventory()
+            inventory = listing.inventory()
+        charged_bytes = 0
+        for leaf, fragment in inventory:
+            name, length = f"{folder}/{leaf}", fragment.stripe.fragment_bytes
+            for start in range(0, length or 1, SCRUB_STEP_BYTES):
+                end = min(start + SCRUB_STEP_BYTES, length)
+                if self._fetch(name, fragment, start, end) is None:
+                    yield charged_bytes, True
+                    charged_bytes = 0
+                    break
+                charged_bytes += max(end - start, _LEAST_READ_BYTES)
+                if charged_bytes >= SCRUB_STEP_BYTES:
+                    yield charged_bytes, False
+                    charged_bytes = 0
+        yield charged_bytes, False
 
 
 async def _run(
