@@ -37,6 +37,30 @@ A node that was briefly silent during a pass kept its bookmark, and a survey cou
 The hourly pass stays, as a net under this bookkeeping.
 A worker's shards ask on the same tick, so that their calls can share frames. That saving was not measured.
 
+## The scrub
+
+In the first run at full size on twelve machines, 2,000 events a second did not hold, and the supervisors took 2.1 to 3.4 cores against 0.7 when empty. In one's profile, three quarters of the samples were at
+the waits of its threads and loop, which suggested wake-ups. The scrub gave each file to a thread and then slept, over 200 times a second. A small vault is read in seconds and then left for a minute, but 650,000 files take 50 minutes.
+
+A step now reads as many files as are charged 1 MiB, which is 32 small ones. The limit of 8 MiB/s is the same.
+
+| One node scrubs 2,000 fragments of 4 kB from a cold disk, three runs | Before | After |
+|---|---|---|
+| CPU | 0.96, 0.82, 0.99 s | 0.20, 0.20, 0.19 s |
+| Voluntary context switches | 8,449 to 9,222 | 2,188 to 2,241 |
+| Time | 9.5 to 9.6 s | 8.2 to 8.3 s |
+| So twelve nodes, by arithmetic | 1.2 cores | 0.3 cores |
+
+It was not run again on twelve machines, and it does not explain that run's spells of lateness, as the scrub is steady. Their hosts took away 1.3 to 4.8 cores meanwhile, and an empty cluster missed in two stages of four with 0.9 to 2.5 taken.
+The rest of the supervisors' time is probably whole passes. At least 16 shards changed owner during the second stage, each of which starts one, and `cairn status` has a new owner survey its blobs a second time.
+
+| Tried | Result |
+|---|---|
+| The guess that a lagging node makes passes repeat | With 20,000 blobs on five nodes, and one supervisor paused for up to 0.8 s again and again, 36 rounds made no pass. None was under way when the pauses began |
+| Surveying 256 blobs at a time, not 64 | A pass cost the worker 0.42 to 0.45 s against 0.54 to 0.59, and twelve nodes 1.3 to 1.4 s against 1.7 to 1.9. Left out, as a batch's last repair would act on a survey four times as old |
+
+Not tried: handing the caretaker's bookmarks to the next owner, and sharing its findings with `cairn status`. Those would remove the passes.
+
 ## Anchors' filters
 
 All filters shared a cache of 384 MiB with the other indexes. At 1.9 bytes an anchor, seven workers fill that at about 1.5 billion. Filters of 64 KiB or more now have a class of their own, which holds those of the shards
