@@ -4,9 +4,11 @@ import http.client
 import json
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from tests.moderation.moderating import ADMIN, Operator, new_admin, newcomer, refusal
 from tests.rigs.basics import q
-from tests.rigs.members import PASSWORD, sign_in, text
+from tests.rigs.members import PASSWORD, Member, sign_in, text
 
 SPEC = "/_matrix/client/v1/admin"
 SUSPENDED, LOCKED = (403, "M_USER_SUSPENDED"), (401, "M_USER_LOCKED")
@@ -78,6 +80,41 @@ def test_a_lock_ends_waiting_syncs_and_keeps_the_tokens(cairn):
     member.sync()
     member.ok("POST", "/refresh", renewal)
     assert refusal(spare.ask("GET", "/joined_rooms")) == (401, "M_UNKNOWN_TOKEN")
+
+
+@pytest.mark.parametrize("is_locked", [True, False], ids=["lock", "logout"])
+def test_an_idle_sliding_sync_ends_with_its_session(cairn, is_locked):
+    admin, member = new_admin(cairn), newcomer(cairn)
+    path = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync"
+    body = {"lists": {"all": {"ranges": [[0, 9]], "timeline_limit": 1, "required_state": []}}}
+    pos = member.ok("POST", path, body)["pos"]
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(member.ask, "POST", f"{path}?timeout=40000&pos={q(pos)}", body)
+        admin.room()
+        assert not waiting.done()
+        if is_locked:
+            admin.ok("PUT", f"{SPEC}/lock/{member.id}", {"locked": True})
+        else:
+            member.ok("POST", "/logout", {})
+        assert refusal(waiting.result(20)) == (LOCKED if is_locked else (401, "M_UNKNOWN_TOKEN"))
+    if is_locked:
+        admin.ok("PUT", f"{SPEC}/lock/{member.id}", {"locked": False})
+        room = member.room()
+        assert room in member.ok("POST", f"{path}?pos={q(pos)}", body)["rooms"]
+
+
+def test_locked_members_are_listed_only_on_request(cairn):
+    operator, free, locked = Operator(cairn), Member(cairn, "listed1"), Member(cairn, "listed2")
+    operator.ok("PUT", f"{SPEC}/lock/{locked.id}", {"locked": True})
+    for query, expected in [
+        ("", [free.id]),
+        ("&locked=false", [free.id]),
+        ("&locked=true", [free.id, locked.id]),
+    ]:
+        page = operator.ok("GET", f"{ADMIN}/v2/users?name=listed{query}")
+        assert [user["name"] for user in page["users"]] == expected
+        assert page["total"] == len(expected)
+    assert operator.ask("GET", f"{ADMIN}/v2/users?locked=maybe")[0] == 400
 
 
 def test_who_may_be_sanctioned_and_by_whom(cairn):

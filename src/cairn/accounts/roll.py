@@ -41,6 +41,7 @@ class Search(msgspec.Struct, array_like=True):
     order_by: str = "name"
     """A field of `Member`."""
     backwards: bool = False
+    with_locked: bool = False
 
     def first(self, members: Iterable[Member], count: int) -> list[Member]:
         """Members who are equal in the order go by their IDs, and no value comes before any."""
@@ -57,6 +58,7 @@ class Search(msgspec.Struct, array_like=True):
             self.in_user_id.lower() in member.name
             and self.in_name.lower() in names.lower()
             and (self.with_deactivated or not member.deactivated)
+            and (self.with_locked or not member.locked)
             and self.admins in (None, member.admin)
         )
 

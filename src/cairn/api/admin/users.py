@@ -83,7 +83,8 @@ async def get_users(request: Request) -> Reply:
     if order_by not in Member.__struct_fields__ or direction not in ("f", "b"):
         fields = ", ".join(Member.__struct_fields__)
         raise invalid_param(f"dir must be f or b, and order_by one of {fields}")
-    search = Search(*texts, request.flag("deactivated"), admins, order_by, direction == "b")
+    with_deactivated, with_locked = request.flag("deactivated"), request.flag("locked")
+    search = Search(*texts, with_deactivated, admins, order_by, direction == "b", with_locked)
     parts = await request.front.cluster.call_all(find_members, search, end)
     members = search.first((member for first, _ in parts for member in first), end)
     total = sum(count for _, count in parts)

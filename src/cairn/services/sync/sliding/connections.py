@@ -5,6 +5,7 @@ comes into view, or is asked for in more detail, is sent whole.
 """
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 import msgspec
@@ -44,6 +45,8 @@ class SlidingRequest:
     timeout_s: float
     body: Body
     presence: str
+    confirm_sender: Callable[[], Awaitable[None]]
+    """Raises after a lock or a logout. Those wake a connection, but may bring it no news."""
 
 
 def _unknown_pos() -> MatrixError:
@@ -113,6 +116,7 @@ class _Connection(Session):
             has_news |= counts is not None and counts != self._selection.counts
             if is_strict or has_news or self._hub.is_stopping or monotonic_s() >= deadline:
                 break
+            await request.confirm_sender()
             await self._watcher.wait(self._reporter.report(request.presence, deadline))
             if self._is_superseded:
                 return {"pos": request.pos, "lists": {}, "rooms": {}, "extensions": {}}
