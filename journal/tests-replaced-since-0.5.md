@@ -46,4 +46,4 @@ Each test that left `tests/known_bugs/` was set beside its successor. Most asser
 | A late invite stays hidden on Synapse for 60 s | Reads once, past Synapse's cache | Kept |
 | A decline lands after 680 s | Delivers it after a new invite and join, with no wait | Kept. The wait was not tried again |
 
-No test was found that asserts these two limits: a stranger takes a lost name's invites once registration is reopened, and the status is healthy over unread damage. Their defences are tested: closed registration, and the scrub.
+No test asserted these two limits: a stranger takes a lost name's invites once registration is reopened, and the status is healthy over unread damage. They now have `test_a_lost_names_invites` and `test_unread_damage`.
