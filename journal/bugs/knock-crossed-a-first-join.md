@@ -19,3 +19,8 @@ A descendant is always deeper, so none is ignored. The date is compared with the
 
 **A join in the state** is never ignored, as the room would treat its member as joined all the same. So a leave that takes back an unanswered join must reach the room itself.
 It outdates other members' unsigned templates, and waits in the inbox for a join that is under way. In the second case the member is joined until the inbox releases the leave.
+
+**Still open.** Each was reproduced on running servers, and ended once the held requests were let through.
+
+- `left-join-returns`: the member's send gets a 200 while the leave waits in the inbox for a parent. They are also shown as joined while `send_leave` fails, and briefly if `make_leave` does.
+- `fast-clock-hides-invite`: an unban dated 120 s ahead replaced an invite. An invite's row keeps no auth events, so the date decided.
