@@ -62,6 +62,29 @@ Fences go through the supervisor. A takeover waits for the ledger of every node 
 | The supervisor freezes | The ledger takes appends but hears no fence. It takes no new writer after 10 s, and refuses all once it is full | That is a partition. Too few are left unfenced for an old owner to commit |
 | A forced start cannot reach the ledger to draw a boot | The supervisor kills it | The next one has a new boot |
 
+## Spacing rounds by the machine's load lost
+
+Appends and their replies are over half of all frames on twelve machines, and most of a round's cost falls outside the worker whose load spaces it.
+So [a patch](alternatives/rounds_by_machine_load.patch) made the spacing rise four times as steeply on a half-busy machine, and doubled the period to 48 ms on one over 88% busy.
+
+These are traced runs of `everyday` at 2,000/s on the same twelve 4-core machines, in this order. The first stage took 40 s. The builds also differed by some unrelated commits.
+
+| One run each | Without | With | Without |
+|---|---|---|---|
+| Appends a second | 9,659 | 7,665 | 9,247 |
+| Thousands of packets a second | 178 | 169 | 176 |
+| Busy cores | 29.0 | 27.6 | 27.9 |
+| Reply p50 / p99, ms | 53 / 259 | 53 / 394 | 49 / 251 |
+| Five killed: appends a second, from 30 to 60 s later | | 3,547 | 4,266 |
+| Busy cores | | 22.4 | 22.8 |
+| Reply p50 / p99, ms | | 136 / 9,872 | 105 / 14,727 |
+
+**A fifth fewer appends gave only a twentieth fewer packets.** The saving in cores is about the difference between the two runs without it, and the steady p99 was worse.
+After the deaths the median was worse and the p99 better, but that p99 varies by seconds between runs. It was not tried at 5,000/s.
+
+The version in that trial applied to clusters of any size. On three local nodes with busy cores, a client that sent back to back fell from 138, 146 and 132 messages a second to 103, 94 and 99, in alternate runs.
+The patch therefore exempts three ledgers, which was not measured again.
+
 ## What was not built
 
 These were judged by profile, and not tried.
