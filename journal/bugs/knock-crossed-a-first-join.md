@@ -24,3 +24,11 @@ It outdates other members' unsigned templates, and waits in the inbox for a join
 
 - `left-join-returns`: the member's send gets a 200 while the leave waits in the inbox for a parent. They are also shown as joined while `send_leave` fails, and briefly if `make_leave` does.
 - `fast-clock-hides-invite`: an unban dated 120 s ahead replaced an invite. An invite's row keeps no auth events, so the date decided.
+
+| Fix considered, not built | Why not |
+|---|---|
+| Count the answer to a join under way as a receipt, and join again | It does nothing for an undelivered leave |
+| Make a local leave as the import ends | It forks the member's events, and their shard still gets the join first |
+| Hold first joins until every leave is delivered | One member's stuck leave would bar everyone |
+| Keep an invite's auth events | It misses a ban with a late date, if both the unban and the invite cross the join |
+| Ignore dates for the import's state | A real ban on a shallow fork would be hidden for good |

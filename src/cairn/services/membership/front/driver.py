@@ -121,11 +121,21 @@ class Driver:
             after = await self._observe(machine.GaveUp(self._number or 0, _is_final(error)))
             is_declined = (after.number, after.remedy) == (self._number, machine.Remedy.DECLINE)
             failure, self._is_granted = error, is_declined and self._kind == "leave"
+        if is_leave and not self._is_granted:
+            self._is_granted = await self._is_out()
         held = await self._call(membership_in, self._user_id, self._room_id)
         is_changed = held is not None and (not self._held or held.event_id != self._held.event_id)
         if not self._is_granted and not (held and held.membership == self._kind and is_changed):
             raise failure
         return held.event_id if held and (is_changed or held.membership == self._kind) else ""
+
+    async def _is_out(self) -> bool:
+        """A retry may have taken back a join, which changes nothing on the member's shard."""
+        row, _ = await self._look()
+        if not row.is_settled or machine.is_contradicted(row, self._number or 0):
+            return False
+        held = await self._call(membership_in, self._user_id, self._room_id)
+        return held is None or held.membership == "leave"
 
     async def retry(self) -> None:
         """Settle what no client waits for."""
