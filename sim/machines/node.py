@@ -1,5 +1,6 @@
 """One machine's node: running it, failing it on time, and measuring it from outside."""
 
+import os
 import signal
 import time
 from pathlib import Path
@@ -40,7 +41,8 @@ class Node:
         if action == "start":
             command = self._plan.cairn("node", "run", "--name", self._plan.node_name(self._host))
             if self._plan.preload:
-                command = ["env", f"PYTHONPATH={_PRELOAD_HOOK}", *command]
+                path = [str(_PRELOAD_HOOK), *filter(None, [os.getenv("PYTHONPATH")])]
+                command = ["env", f"PYTHONPATH={os.pathsep.join(path)}", *command]
             self._programs.start(command, self._plan.directory / "node.log")
         else:
             numbers = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP, "thaw": signal.SIGCONT}
