@@ -39,7 +39,7 @@ _POSITIVE = click.FloatRange(min=0, min_open=True)
     type=(click.IntRange(min=1), float, click.Choice(get_args(Action)), str),
     multiple=True,
     metavar="STAGE SECOND ACTION HOSTS",
-    help="Kill, freeze, thaw or start these hosts' nodes.",
+    help="Kill, stop by SIGTERM, freeze, thaw or start these hosts' nodes.",
 )
 @click.option(
     "--preload",

@@ -12,6 +12,8 @@ from sim.machines.plan import Action, Plan
 from sim.servers.processes import Programs, allocated_bytes, send_signal
 
 SAMPLE_SECONDS = 60.0
+_STOP_SECONDS = 60.0
+"""As in the systemd unit."""
 _PRELOAD_HOOK = Path(__file__).parents[2] / "tests" / "full_size" / "hook"
 
 
@@ -44,6 +46,8 @@ class Node:
                 path = [str(_PRELOAD_HOOK), *filter(None, [os.getenv("PYTHONPATH")])]
                 command = ["env", f"PYTHONPATH={os.pathsep.join(path)}", *command]
             self._programs.start(command, self._plan.directory / "node.log")
+        elif action == "stop":
+            self._programs.stop(grace_seconds=_STOP_SECONDS)
         else:
             numbers = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP, "thaw": signal.SIGCONT}
             send_signal(self._programs.living(), numbers[action])
