@@ -170,7 +170,7 @@ async def test_a_decline_does_not_overtake_a_join(alice, host, resident, script,
     status = (await post(alice, host.room.id, "leave")).status
     released.set()
     assert (status, resident.leaves) == (200, [])
-    assert (await slow).status == (502 if join == "fails" else 409)
+    assert (await slow).status == 409
     script(send_join=lambda _: asyncio.sleep(0), make_leave=resident._make)
     await eventually(lambda: resident.membership == "leave", 60)
     assert await shown_as(alice, host.room.id) is None
