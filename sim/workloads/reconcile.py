@@ -34,7 +34,9 @@ def reconcile(tally: Tally) -> Reckoning:
         result.local += int(local.sum())
         result.readable += int(read.sum())
     for room_id in (tally.member_views.keys() | tally.server_views.keys()) - tally.issued.keys():
-        result.wrong.record("events that nobody sent", room_id)
+        views = [*tally.member_views.get(room_id, []), *tally.server_views.get(room_id, [])]
+        if any(view.seen for view in views):  # A member who only met a cut has an empty view.
+            result.wrong.record("events that nobody sent", room_id)
     owed = tally.counts.get("to_device_sent", 0) - tally.counts.get("to_device_received", 0)
     if owed > 0:
         result.undelivered.record("to a device", f"{owed} to-device messages", owed)

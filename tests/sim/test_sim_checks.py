@@ -67,6 +67,15 @@ def test_a_wrong_or_missing_push_is_caught(user, change, verdicts):
     assert {*result.wrong.counts, *result.undelivered.counts} == verdicts
 
 
+@pytest.mark.parametrize("got", [[], EVENTS[:1]])
+def test_a_cut_in_a_silent_room_is_no_event(got):
+    witness = Witness(STAGE, Tally(), "target")
+    witness.member_was_cut_off(MEMBERS[0], ROOM)
+    witness.member_got(MEMBERS[0], ROOM, got, 1000.6)
+    witness.update_tally()
+    assert reconcile(witness.tally).wrong.counts == ({"events that nobody sent": 1} if got else {})
+
+
 def test_a_faithful_server_passes():
     result = judge([event(0, "@a:far", stage=2), *EVENTS], pdus=[LOCAL, LOCAL])
     assert result["limits_held"]
