@@ -128,3 +128,5 @@ That build still had [the late question about keys](bugs/quiet-delivery-waited-f
 
 1. Do they load into twelve nodes in an hour, and which rate then holds, with how much memory on a node?
 2. What does the release hold for ten minutes after ten, in `everyday` and in `bulk`, and how does it recover from the loss of one machine and of five?
+
+[The answers](twelve-machines-at-0.6.0.md) have their own entry.
