@@ -26,6 +26,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [rolling-upgrades](rolling-upgrades.md) | One level for the whole cluster, and the races around raising it |
 | [where-a-reply-waits](where-a-reply-waits.md) | Tracing the tail on twelve machines: fixed costs, the slowest machine, and what was tried |
 | [holds-by-load](holds-by-load.md) | One measure of load for every batch, priorities, and where twelve machines' cores go |
+| [twelve-machines-at-0.6.0](twelve-machines-at-0.6.0.md) | The runs behind the manual's figures: long stages, full size, the morning rush and lost machines |
 | [toward-five-thousand](toward-five-thousand.md) | Runs on twelve machines before and after the speed work of 0.6.0 |
 | [deterministic-simulation](deterministic-simulation.md) | The cluster core on a seeded clock, network and disk |
 | [zones](zones.md) | Racks and sites: why only standbys are placed by them |

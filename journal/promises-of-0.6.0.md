@@ -46,3 +46,36 @@ In seed 3901 the cluster was healthy 16 s after five were killed, 17 s after fiv
 Five nodes of the move's new cluster were then killed around the copy. That cluster was not healthy within 240 s: its last status had no node voting, and "The log does not answer".
 Its workers still logged repairs meanwhile, so the status's probes may only have timed out. A load process also died. The load average was about 130, with the other runs beside it.
 The cause was found later: [its seven survivors had one node's share of the cores](bugs/twelve-nodes-one-share.md). The cutover and the last fault, five paused, were never reached.
+
+The cause was found later: `cairn up` kept all its nodes in one process session, which Linux gave a single share of the busy cores.
+
+## Runs after the last fixes
+
+| Run, once each | Commit | Result |
+|---|---|---|
+| Twelve nodes, seed 3901, `--everyday 1000 --scale 0.05 --processes 4 --rate 20 --press`, five faults | a5bf31f4 | Passed all 14 checks, with 991,927 and 48,139 events. The cutover's longest wait was 31.9 s. **Syncs waited up to 100 s before it,** which no check limits |
+| Directories of 0.5.0 with one node and with three, killed under load | ef3b18e7 | Each opened in 12 s, with all 222,926 and 217,344 acknowledged messages |
+| Their backups, taken by 0.5.0 under load, restored with `--keep-sessions` | ef3b18e7 | All 207,963 and 206,323 |
+| Two small rehearsals of that script | ac834de8 | Both failed a wrong check of the script's: that a device's next long poll has its own message. [The manual](../docs/sync.md#a-devices-own-message-after-a-gap) allows an empty one after a gap. A probe saw the message in the following poll, and the full runs ask with `timeout=0` |
+| `scripts/start` in a fresh clone, a wheel and a local git URL, without root | ef3b18e7 | Each sent, synced, compacted and verified. `scripts/test` was not run there |
+| The 32 reproductions of 0.5.0's bugs | ef3b18e7 | 29 behave. Three scripts broke: two lacked nginx or promtool, and `torn_etcd_file_keeps_text` calls a function that is gone |
+| Those two with the programs, and the third's mended copy | ef3b18e7 | All behave |
+| Twelve nodes, seed 3902, `--everyday 500 --scale 0.02 --processes 3 --rate 20`, with `kill-minority` and `move+kill-minority` | ef3b18e7 | Passed all 14 checks, with 59,413 and 6,028 events. The cutover's longest wait was 8.4 s, for a join, and 1.3 s for an event of the load. Five deaths held sends for up to 3.1 s. The longest wait of all was a join's, 13.4 s |
+
+In all four upgrades, state was unchanged and `cairn verify` passed. An absent peer got its 20 queued events and 20 to-device messages, and 20 of its own that were sent without their parent were shown in order. The 185 reproductions of 0.4.0 were not run again.
+
+The longest waits of seed 3901, in seconds. A wait counts whole in each stage that it touches, and a long poll's starts at its timeout. The 70.3 and 100 are syncs, and the 25.6 a join.
+
+| Stage | Healthy after | An event of the load | Any other request |
+|---|--:|--:|--:|
+| Five killed | 18 | 4.3 | 9.0 |
+| Five erased | 18 | 4.3 | 8.7 |
+| Twelve drains and restarts | 13 to 22 | **32.7** | **70.3** |
+| The copy, with five new nodes killed | 12 | **39.6** | **100** |
+| The cutover, with five old nodes killed | 26 | 31.9 | 25.6 |
+| Five paused | 14 | 11.6 | 8.6 |
+
+In the rolling restart no member's send took over 2.5 s. The long waits came with the last two drains. Over the whole run, events reached `/sync` in 1.4 s at the median and 46 s at p99, so the load's limits on latency did not hold.
+The likely cause is that the load's clients go to the next node when theirs stops, and stay there, so restarts in order herd them onto one. The trails of late members show only nodes 8, 9, 10, 12, 1 and 2, in turn.
+On node 1 their syncs took 17 to 19 s at the median, and their pages under 1 s. The record does not name the node of the longest syncs, and no run with spread clients was made.
+The load average reached 190 during the move. Other work took up to 7 cores in the first three minutes, and about one later.

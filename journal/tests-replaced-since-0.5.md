@@ -47,3 +47,17 @@ Each test that left `tests/known_bugs/` was set beside its successor. Most asser
 | A decline lands after 680 s | Delivers it after a new invite and join, with no wait | Kept. The wait was not tried again |
 
 No test asserted these two limits: a stranger takes a lost name's invites once registration is reopened, and the status is healthy over unread damage. They now have `test_a_lost_names_invites` and `test_unread_damage`.
+
+## Tests changed from b4cbee29 to ac834de8
+
+Read by a model that wrote none of them. No limit, seed or timing was loosened.
+
+| Change | Verdict |
+|---|---|
+| Equal lanes, 6bd0c672 | Rightly changed, but it promises less: shares are equal for each sender and its spare together, no longer for each front. Each lane still has one sender, and survivors keep their own. In 132 random losses, the busiest front never had more lanes than under the old code, and at most 16 fronts sent |
+| `test_waits.py`, 582a4b19 | The old cases keep their figures, for senders who left. Refusals within 5 s no longer add up, which is the fix and is in the manual. Late ones have a new test. The code cannot tell a sender's 429 from our own quick 5xx, so a cluster that fails quickly shows no backlog |
+| `withheld_parent_reorders`, `shakes_hands_twice` | Now ordinary tests, with the same checks |
+| `each_page_of_a_gap_retests_soft_failures` | The old case is an ordinary test with the same bound. The expected failure and the known issue now have the narrower case |
+| `test_overflow.py`, one deleted | Removed with its feature, in c1bc8cf4 |
+| `test_guards.py`, endpoint cases, `test_load_meter.py`, `test_http_admission.py`, and the rest | As strict or stricter |
+| `scripts/test` | Without Node.js it now also leaves out `test_every_case_succeeds`, for all endpoints and not only sign-on's |

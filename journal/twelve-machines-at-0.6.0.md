@@ -47,3 +47,15 @@ One run each, with seed 9501. [The causes and fixes](bugs/only-the-senders-fell-
 
 ## Beside 0.5.0
 
+Three more machines were lost during these runs. That ended 0.5.0's long run after its first ten minutes, and three planned pairs of short runs after the first run. So the builds were not timed in turn three times.
+
+| At 2,000/s | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Set A, the first ten minutes: reply p99 | 368 | 980 |
+| Its last minute: busy cores, and stolen | 29.5, 0.8 | 30.3, 3.6 |
+| Memory then, GB | 20.5 | 27.5 |
+| Set A, three short stages, with c3c28edf: reply p99 | 432, 333, 156 | 200, 419, 246 |
+| Their busy cores | 25.1, 25.8, 26.4 | 28.7, 29.0, 28.3 |
+| Set B, one short stage: reply p99 | 527 | |
+
+Neither build held 2,000/s for ten minutes on these machines. 0.6.0 takes more memory and probably more CPU, and no gain is shown.
