@@ -61,3 +61,8 @@ Read by a model that wrote none of them. No limit, seed or timing was loosened.
 | `test_overflow.py`, one deleted | Removed with its feature, in c1bc8cf4 |
 | `test_guards.py`, endpoint cases, `test_load_meter.py`, `test_http_admission.py`, and the rest | As strict or stricter |
 | `scripts/test` | Without Node.js it now also leaves out `test_every_case_succeeds`, for all endpoints and not only sign-on's |
+
+## A flake in the test of lifetimes
+
+`test_rows_go_when_their_own_lifetime_has_passed` let days pass straight after a shard had reopened. If nothing had yet read the new owner's clock, those days looked like a long stop, which a shard rightly doubts.
+The test now reads the clock first, and its assertion is the same. It failed at least four times in about 400 runs before, and in none of 600 after. No second reader has checked this.

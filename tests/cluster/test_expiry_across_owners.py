@@ -65,6 +65,8 @@ async def test_rows_go_when_their_own_lifetime_has_passed(tmp_path, monkeypatch)
             )
             await local.on_shard(0, sweep)
             await local.reopen(0)
+            # The new owner's clock starts when first read. Days before that look like a stop.
+            await local.on_shard(0, ages.aged_ms)
     assert kept == [(["a"], True), (["a", "b"], False), (["a", "b", "c"], True), (["c", "d"], True)]
 
 
