@@ -20,7 +20,9 @@ EXCUSED = {}
 A table is never removed: its declaration moves to the migration that empties it.
 """
 
-WAITS_FOR_LEVEL = {}
+WAITS_FOR_LEVEL = {
+    "call cluster.node_report": "disk_failure is only shown, and level 6 skips it in a reply",
+}
 """Entries that have changed since an earlier level, each with what keeps to the old form there."""
 
 NEVER_STORED = ("call ", "hint ", "topic ", "version wire")

@@ -6,13 +6,15 @@ import random
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from cairn.cluster.deployment.fragments import connect_vault, serve_fragments
 from cairn.net.rpc.peers import Dialer, Server
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import BlobMissing, peers
+from cairn.storage.vault.fragment import Fragment, Stripe
 from cairn.storage.vault.fragment_files import FragmentFiles
-from cairn.storage.vault.fragment_format import parse_file_name
+from cairn.storage.vault.fragment_format import file_name, parse_file_name
 from cairn.storage.vault.placement import spares
 from cairn.storage.vault.striped import StripedVault
 
@@ -381,3 +383,41 @@ async def test_spares_are_counted_on_the_nodes_that_answer_and_stay(make_nodes):
     assert await measured() == (1, True, True)
     nodes.erase(["n0", "n1"])
     assert await measured() == (-1, False, False)
+
+
+@pytest.mark.parametrize("size", [100, len(DATA)])
+@pytest.mark.parametrize("field", ["generation", "needed", "size", "checksum"])
+async def test_a_misnamed_fragment_is_rebuilt_and_costs_no_other(make_nodes, field, size):
+    nodes = make_nodes(3)
+    await nodes.vault().put(NAME, DATA[:size])
+    path = nodes.paths()[0]
+    leaf, fragment = parse_file_name(path.name)
+    stripe = replace(fragment.stripe, **{field: getattr(fragment.stripe, field) + 1})
+    path.rename(path.with_name(file_name(leaf, replace(fragment, stripe=stripe))))
+    nodes.files.pop(path.parts[-3]).close()
+    assert await nodes.vault().mend("s0", [NAME]) == 0
+    for lost in nodes.names:
+        nodes.down = {lost}
+        assert await nodes.vault().read(NAME) == DATA[:size]
+
+
+async def test_a_sound_fragment_of_other_bytes_does_not_replace_the_blob(make_nodes):
+    nodes = make_nodes(3)
+    await nodes.vault().put(NAME, DATA)
+    await nodes.link("n0").store(NAME, Fragment(Stripe(1, 2, 800_000, 7), 0), bytes(400_000))
+    assert await nodes.vault().mend("s0", [NAME]) == 0
+    assert await nodes.vault().read(NAME) == DATA
+    assert nodes.shape() == [2] * 3
+
+
+async def test_a_stripe_stays_until_the_one_above_it_has_been_read(make_nodes):
+    nodes = make_nodes(3)
+    await nodes.vault().put(NAME, DATA)
+    first = nodes.paths()
+    above = replace(parse_file_name(first[0].name)[1].stripe, generation=1)
+    for index, node in enumerate(nodes.names):
+        await nodes.link(node).store(NAME, Fragment(above, index), bytes(above.fragment_bytes))
+    for path in set(nodes.paths()) - set(first):
+        path.write_bytes(path.read_bytes()[:-1])
+    await nodes.vault().mend("s0", [NAME])
+    assert await nodes.vault().read(NAME) == DATA

@@ -40,7 +40,7 @@ from cairn.node.set_aside import (
 )
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
-from cairn.storage.files import sync_directory
+from cairn.storage.files import LOST_AND_FOUND, sync_directory
 from cairn.storage.log import read_key
 from cairn.storage.vault.placement import spares
 
@@ -263,7 +263,7 @@ def find_node(access: Access, name: str) -> NodeEntry:
 
 def export_home(home: Home, target: Path) -> None:
     """Copy what a new machine needs: everything but the data."""
-    data = {home.nodes, RunDirectory(home.path).path}
+    data = {home.nodes, RunDirectory(home.path).path, home.path / LOST_AND_FOUND}
     target.mkdir(mode=0o700, parents=True, exist_ok=True)
     (note := target / UNFINISHED_EXPORT).touch()
     sync_directory(target)

@@ -1,12 +1,11 @@
 """Measuring a node's use of disk, as `du` would."""
 
 import asyncio
-import contextlib
 from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from cairn.runtime.clock import cpu_s, monotonic_s
-from cairn.storage.files import allocated_bytes
+from cairn.storage.files import NotingFailures, allocated_bytes
 
 PARTS = ("log", "engines", "vault", "process-logs")
 SET_ASIDE = "set-aside"
@@ -26,6 +25,8 @@ class DiskMeter:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self.counters: Counters = {}
+        self.failure = ""
+        """Why the last measurement left something out."""
         self._parts: dict[str, int] = {}
         self._stale_at = 0.0
         self._measuring: asyncio.Task[None] | None = None
@@ -39,21 +40,37 @@ class DiskMeter:
         return self._parts
 
     async def _measure(self) -> None:
+        failures: dict[str, list[OSError]] = {}
+
         def timed() -> tuple[dict[str, int], float]:
             started = cpu_s()
-            return measure_parts(self._directory, self.counters), cpu_s() - started
+            return measure_parts(self._directory, self.counters, failures), cpu_s() - started
 
-        self._parts, cost_s = await asyncio.to_thread(timed)
+        parts, cost_s = await asyncio.to_thread(timed)
+        self.failure = ""
+        for part, errors in failures.items():
+            if errors:  # What cannot be read has not gone.
+                parts[part] = max(parts[part], self._parts.get(part, 0))
+                self.failure = str(errors[0])
+        self._parts = parts
         self._stale_at = monotonic_s() + min(max(FRESH_S, cost_s * REST_FACTOR), LONGEST_REST_S)
 
 
-def measure_parts(directory: Path, counters: Counters | None = None) -> dict[str, int]:
-    parts = dict.fromkeys((*PARTS, "other"), 0)
-    with contextlib.suppress(FileNotFoundError):
+def measure_parts(
+    directory: Path,
+    counters: Counters | None = None,
+    failures: dict[str, list[OSError]] | None = None,
+) -> dict[str, int]:
+    """All that can be read. The rest is added to `failures`, by part."""
+    parts, failures = dict.fromkeys((*PARTS, "other"), 0), {} if failures is None else failures
+    children: list[Path] = []
+    with NotingFailures(errors := list[OSError]()):
         parts["other"] = directory.stat().st_blocks * 512
-        for child in directory.iterdir():
-            if counters and child.name in counters:
-                parts[child.name] = counters[child.name]()
-            elif child.name != SET_ASIDE:
-                parts[child.name if child.name in PARTS else "other"] += allocated_bytes(child)
+        children = [child for child in directory.iterdir() if child.name != SET_ASIDE]
+    failures.update({part: list(errors) for part in parts})
+    for child in children:
+        part = child.name if child.name in PARTS else "other"
+        with NotingFailures(failures[part]):
+            counter = counters.get(child.name) if counters else None
+            parts[part] += counter() if counter else allocated_bytes(child, failures[part])
     return parts

@@ -41,14 +41,12 @@ async def _shows_life(access: Access, node: NodeEntry) -> bool:
     """A paused process keeps its locks, and its ports take connections until their queues fill."""
 
     def is_listening(address: str) -> bool:
-        host, port = split_address(address)
-        with (
-            contextlib.suppress(OSError),  # Nothing is there, or something that is not this node.
-            socket.create_connection((host, port), CONNECT_PATIENCE_S) as link,
-        ):
-            with contextlib.suppress(TimeoutError):
-                return trust_on(access, link, host) is not None
-            return True
+        with contextlib.suppress(OSError):  # Nothing is there, or something that is not this node.
+            host, port = split_address(address)
+            with socket.create_connection((host, port), CONNECT_PATIENCE_S) as link:
+                with contextlib.suppress(TimeoutError):
+                    return trust_on(access, link, host) is not None
+                return True
         return False
 
     if NodeDirectory(access.home, node.name).run.holder():

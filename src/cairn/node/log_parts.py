@@ -46,6 +46,9 @@ class LogPart(Protocol):
     async def before_erasing(self) -> None:
         """A node that was declared lost first sets its data aside."""
 
+    def require_own_log(self) -> None:
+        """Raises `SetupError` if the others were seen to run another log than this disk's."""
+
 
 class WithoutEtcd:
     trusts_old_keys = is_ledger_down = False
@@ -60,6 +63,9 @@ class WithoutEtcd:
         return False
 
     async def before_erasing(self) -> None:
+        pass
+
+    def require_own_log(self) -> None:
         pass
 
 

@@ -189,6 +189,7 @@ class Supervisor:
             is_ledger_down=self._log_part.is_ledger_down,
             release=self._release,
             newest_level=NEWEST_LEVEL,
+            disk_failure=self._meter.failure,
         )
 
     def _free_bytes(self) -> int:
@@ -263,6 +264,7 @@ class Supervisor:
     async def _check_fitness(self) -> None:
         """A node that cannot do its work stops, so that the others take it over."""
         try:
+            self._log_part.require_own_log()
             await asyncio.to_thread(self._directory.require_usable)
             if self._access.charter.roster.find(self._entry.name) == self._entry:
                 await require_no_twin(self._access, self._entry, self._run)

@@ -3,10 +3,12 @@
 import ctypes
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
+LOST_AND_FOUND = "lost+found"
+"""A file system's own folder, at the top of a disk. Only root may read it."""
 _MFD_CLOEXEC = 1
 
 
@@ -19,19 +21,39 @@ def sync_directory(path: Path) -> None:
         os.close(descriptor)
 
 
-def allocated_bytes(path: Path) -> int:
-    """What `du` would say."""
-    blocks, waiting = 0, [str(path)]
-    with suppress(FileNotFoundError):
+def allocated_bytes(path: Path, failures: list[OSError] | None = None) -> int:
+    """What `du` would say. Given `failures`, it adds what it cannot read to them, and goes on."""
+    blocks, waiting, noting = 0, [str(path)], NotingFailures(failures)
+    with noting:
         blocks += path.lstat().st_blocks
     while waiting:
-        with suppress(FileNotFoundError, NotADirectoryError):
-            for entry in list(os.scandir(waiting.pop())):
-                with suppress(FileNotFoundError):
+        if os.path.basename(folder := waiting.pop()) == LOST_AND_FOUND:
+            continue
+        with noting:
+            for entry in list(os.scandir(folder)):
+                with noting:
                     blocks += entry.stat(follow_symlinks=False).st_blocks
                     if entry.is_dir(follow_symlinks=False):
                         waiting.append(entry.path)
     return blocks * 512
+
+
+class NotingFailures:
+    """Passes over a file that has gone. Other failures go to the list, or are raised if none."""
+
+    def __init__(self, failures: list[OSError] | None) -> None:
+        self._failures = failures
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> bool:
+        if isinstance(error, FileNotFoundError | NotADirectoryError):
+            return True
+        if isinstance(error, OSError) and self._failures is not None:
+            self._failures.append(error)
+            return True
+        return False
 
 
 @contextmanager

@@ -165,6 +165,12 @@ class Health:
             for name, report in self.reports.items()
             if report and report.scrub_age_ms > DAY_MS
         ]
+        found += [
+            f"Part of the disk of {name} cannot be measured, so it may pass the budget "
+            f"({report.disk_failure}). Let the node's user read that, or move it away."
+            for name, report in self.reports.items()
+            if report and report.disk_failure
+        ]
         return found + [
             f"The disk of {name} is nearly full. Make room there, or lower the budget."
             for name, report in self.reports.items()

@@ -74,6 +74,8 @@ class NodeReport(msgspec.Struct, frozen=True):
     is_ledger_down: bool = False
     release: str = ""
     newest_level: int = FIRST_LEVEL
+    disk_failure: str = ""
+    """Why `disk` leaves something out."""
 
 
 class Reporter(Protocol):

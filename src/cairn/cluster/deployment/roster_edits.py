@@ -8,6 +8,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.directory import commit_for_certain, decode, encode
 from cairn.cluster.roster import MAX_STORAGE_NODES, ROSTER_KEY, Roster
+from cairn.net.rpc.peers import can_be_looked_up
 from cairn.protocol.identifiers import is_server_name
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
@@ -28,7 +29,7 @@ async def edit_roster(access: Access, edit: Callable[[Roster], Roster]) -> None:
         new = _without_returned(replace(edit(old), version=old.version + 1))
         known = {node.name for node in new.startable()}
         new = replace(new, zones={name: zone for name, zone in new.zones.items() if name in known})
-        check_roster(new)
+        check_roster(new, old)
         change = Change([(ROSTER_KEY, stored)], [(ROSTER_KEY, encode(new))])
         if await commit_for_certain(access.log, change):
             break
@@ -51,14 +52,17 @@ async def swap_roster(access: Access, old: Roster, new: Roster) -> None:
         raise Unavailable(str(conflict)) from conflict
 
 
-def check_roster(roster: Roster) -> None:
+def check_roster(roster: Roster, old: Roster | None = None) -> None:
+    """A bad host that `old` already has may stay, or its node could not be removed."""
+    known_hosts = {node.host for node in old.nodes} if old else set()
     if not 1 <= len(roster.staying()) <= len(roster.storage()) <= MAX_STORAGE_NODES:
         raise SetupError(f"A cluster has from 1 to {MAX_STORAGE_NODES} storage nodes.")
     seen: set[str] = set()
     for node in roster.nodes:
         if not (node.name.isascii() and node.name.replace("-", "").isalnum()):
             raise SetupError(f"A node's name has letters, digits and dashes, unlike {node.name!r}.")
-        if not is_server_name(node.address()):
+        is_usable = node.host in known_hosts or can_be_looked_up(node.host)
+        if not (is_usable and is_server_name(node.address())):
             raise SetupError(f"{node.host!r} is not a host name or an IP address.")
         for claim in (f"name {node.name}", f"address {node.address()}"):
             if claim in seen:

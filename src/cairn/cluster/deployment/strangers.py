@@ -55,12 +55,10 @@ async def _trust_at(
     access: Access, node: NodeEntry, tls: ssl.SSLContext | None = None
 ) -> str | None:
     def look() -> str | None:
-        host, port = split_address(node.address())
-        with (
-            contextlib.suppress(OSError),
-            socket.create_connection((host, port), HANDSHAKE_TIMEOUT_S) as link,
-        ):
-            return trust_on(access, link, host, tls)
+        with contextlib.suppress(OSError):
+            host, port = split_address(node.address())
+            with socket.create_connection((host, port), HANDSHAKE_TIMEOUT_S) as link:
+                return trust_on(access, link, host, tls)
         return None
 
     return await asyncio.to_thread(look)

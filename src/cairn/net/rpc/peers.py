@@ -15,6 +15,7 @@ import contextlib
 import itertools
 import logging
 import os
+import socket
 import ssl
 from collections.abc import Awaitable, Callable
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
@@ -295,5 +296,17 @@ async def accepts_connections(address: str) -> bool:
 
 
 def split_address(address: str) -> tuple[str, int]:
+    """A host that cannot even be looked up raises `OSError`, like one that is not found."""
     host, _, port = address.rpartition(":")
+    if not can_be_looked_up(host):
+        raise socket.gaierror(socket.EAI_NONAME, f"{host!r} is not a host name")
     return host.strip("[]"), int(port)
+
+
+def can_be_looked_up(host: str) -> bool:
+    """False if a label is empty or too long, for which sockets raise no `OSError`."""
+    try:
+        host.encode("idna")
+    except UnicodeError:
+        return False
+    return True

@@ -15,6 +15,7 @@ from cairn.cluster.commit.ensembles import Ledgers, relay_fence
 from cairn.cluster.commit.proxy import serve_as_commit_proxy
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances
+from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.ownership.links import ROUND_S, LinkWatch
 from cairn.cluster.roster import NodeEntry
 from cairn.net.rpc.peers import Server
@@ -26,6 +27,7 @@ from cairn.node.etcd.copy_files import GENERATION_KEY, Copy, generation_row
 from cairn.node.etcd.founder import Founder
 from cairn.node.etcd.joining import Joining
 from cairn.node.etcd.leading import LOOK_INTERVAL_S
+from cairn.node.etcd.origin import OriginCheck
 from cairn.node.etcd.own_copy import OwnCopy, fold_base, read_base
 from cairn.node.etcd.process import EtcdProcess
 from cairn.node.etcd.pulse import Pulse
@@ -78,6 +80,7 @@ class Member:
         self._entry = access.entry()
         self._process = EtcdProcess(access, directory, on_line)
         self._copy = OwnCopy(access, self._process, on_line)
+        self._origin = OriginCheck(access, directory, self._copy)
         self._founder = Founder(access, self._copy, force_after_s)
         self._control = Control(self._entry.log_address, access.credentials)
         self._auditor = audit.Auditor(access, self._control, self._step_aside)
@@ -220,7 +223,12 @@ class Member:
         return await asyncio.shield(self._tasks.spawn(self._begin(ticket, founding)))
 
     async def before_erasing(self) -> None:
+        await self._origin.before_erasing()
         await self._keeper.before_erasing()
+
+    def require_own_log(self) -> None:
+        if self._origin.refusal:
+            raise SetupError(self._origin.refusal)
 
     def renew_certificate(self) -> None:
         self._process.renew_certificate()
@@ -354,6 +362,9 @@ class Member:
         raise Unavailable("waiting for the leader")
 
     async def _join(self, standings: dict[str, Standing]) -> None:
+        for each in standings.values():
+            if each.has_leader and each.generation:
+                await self._origin.require_same(each.generation)
         await self._process.choose_program([each.release for each in standings.values()])
         leader = self._leader_among(standings)
         if (generation := standings[leader.name].generation) is None:

@@ -11,6 +11,9 @@ Any other start is *forced*, on the operator's word. A silent node may then have
 higher number than any that was heard. So a forced start draws a *mark*, which every later
 generation inherits, and a copy ranks below any that has all its marks and more.
 
+A log that is founded empty draws a mark too, its *origin*. Nodes without their disks can found a
+second log by mistake, and neither ever takes the place of the other.
+
 `tests/node/recovery_search.py` and `generation_search.py` try every small case.
 """
 
@@ -20,6 +23,12 @@ import msgspec
 
 from cairn.storage.vault.placement import spares
 
+_ORIGIN = "origin-"
+TWO_LOGS_ADVICE = (
+    "One of them was founded while the disks were missing. Stop every node, mount or put back "
+    "the nodes/ directories that have the data, empty any other, and start again"
+)
+
 
 class Generation(msgspec.Struct, frozen=True):
     """The defaults describe a log from before format 6."""
@@ -28,6 +37,11 @@ class Generation(msgspec.Struct, frozen=True):
     marks: frozenset[str] = frozenset()
     name: str = ""
     """Random, and the mark of a forced start. etcd derives the cluster's ID from it."""
+
+    @property
+    def origin(self) -> str:
+        """The same in all generations of a log. Empty if it was founded before 0.7.0."""
+        return min((mark for mark in self.marks if mark.startswith(_ORIGIN)), default="")
 
 
 class LogCopy(msgspec.Struct, frozen=True):
@@ -56,6 +70,13 @@ class Testimony(msgspec.Struct, frozen=True):
     trouble: str = ""
     """Why the copy that the node has cannot be used."""
 
+    @property
+    def origin(self) -> str | None:
+        """Of the log to which the node's disk belongs, if to any."""
+        if self.copy:
+            return self.copy.generation.origin
+        return self.known.origin if self.known.number else None
+
 
 class Wait(msgspec.Struct, frozen=True):
     reason: str
@@ -79,6 +100,11 @@ def decide(
     silent = [name for name in nodes if name not in heard]
     if _can_elect([each for each in heard.values() if each.is_voting]):
         return Wait("waiting for an election")
+    origins = {name: each.origin for name, each in sorted(heard.items()) if each.origin is not None}
+    if others := [name for name in origins if origins[name] != origins[min(origins)]]:
+        return Wait(
+            f"{min(origins)} has one log, and {', '.join(others)} another. {TWO_LOGS_ADVICE}"
+        )
     if not copies:
         if any(each.has_remains for each in heard.values()):
             advice = (
@@ -108,7 +134,10 @@ def decide(
 
 def next_generation(heard: Collection[Testimony], name: str, is_forced: bool) -> Generation:
     last = covering([*(t.known for t in heard), *(t.copy.generation for t in heard if t.copy)])
-    return Generation(last.number + 1, last.marks | {name} if is_forced else last.marks, name)
+    marks = last.marks | {name} if is_forced else last.marks
+    if all(each.origin is None for each in heard):
+        marks |= {_ORIGIN + name}
+    return Generation(last.number + 1, marks, name)
 
 
 def covering(generations: Collection[Generation]) -> Generation:

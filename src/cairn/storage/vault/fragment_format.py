@@ -54,7 +54,10 @@ def preamble(name: str, fragment: Fragment, payload: bytes) -> bytes:
 
 def read_range(descriptor: int, name: str, fragment: Fragment, start: int, end: int) -> bytes:
     """Read and check only the blocks that the range touches."""
-    length, header = fragment.stripe.fragment_bytes, _header(fragment)
+    try:
+        length, header = fragment.stripe.fragment_bytes, _header(fragment)
+    except struct.error:  # Its name has a number that no header can hold.
+        raise Damaged(name) from None
     first, stop = start // BLOCK_BYTES, -(-end // BLOCK_BYTES)
     offset = first * BLOCK_BYTES
     size = min(stop * BLOCK_BYTES, length) - offset

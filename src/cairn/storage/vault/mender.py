@@ -2,6 +2,9 @@
 
 Mending only ever adds fragments, and removes a stripe only when a greater one is safe. So it can
 stop at any point, and any number of menders can work on one blob.
+
+Listings are only the names of files, which can be damaged too. So a stripe replaces another only
+once each of its fragments has been written or read.
 """
 
 import asyncio
@@ -13,7 +16,7 @@ from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.storage.vault import BlobMissing
-from cairn.storage.vault.fragment import Fragment, Holdings
+from cairn.storage.vault.fragment import Fragment, Holdings, Stripe, fingerprint_of
 from cairn.storage.vault.pace import Pace, transfer_cost_s
 from cairn.storage.vault.peers import STRAGGLER_GRACE_S, Peers
 from cairn.storage.vault.placement import (
@@ -85,7 +88,9 @@ class Mender:
                 continue
             await self._pace.take_turn(PLANNING_COST_S)
             placement, holdings = Placement(name, nodes), dict(zip(answers, held, strict=True))
-            if await self._repair(name, placement, holdings):
+            if len(stripes(holdings)) > 1:
+                holdings = await self._verify(name, holdings, only_headers=True)
+            if await self._repair(name, placement, holdings) and len(holdings) == len(answers):
                 settled.append(name)
             found[name] = placement.redundancy(holdings)
         return found, settled if len(answers) == len(asked) else []
@@ -102,9 +107,7 @@ class Mender:
         holdings = {
             n: held for n, (held,) in (await self._survey([name], peers.everyone())).items()
         }
-        verdicts = await peers.ask(
-            holdings, lambda node: self._intact(name, node, holdings[node]), lambda _: False, 0
-        )
+        verdicts = await self._verify(name, holdings)
         stripe = readable_stripe(verdicts)
         if stripe is None:
             self._reader.forget(name)
@@ -113,12 +116,25 @@ class Mender:
         damaged = sum(len(holdings[node]) - len(intact) for node, intact in verdicts.items())
         return max(damaged, placement.surely_missing(verdicts, stripe))
 
-    async def _intact(self, name: str, node: str, held: list[Fragment]) -> list[Fragment]:
+    async def _intact(
+        self, name: str, node: str, held: list[Fragment], *, only_headers: bool = False
+    ) -> list[Fragment]:
         store, intact = self._peers.store_at(node), []
         for fragment in held:
-            if await store.fetch(name, fragment, 0, fragment.stripe.fragment_bytes) is not None:
+            end = 0 if only_headers else fragment.stripe.fragment_bytes
+            if await store.fetch(name, fragment, 0, end) is not None:
                 intact.append(fragment)
         return intact
+
+    async def _verify(self, name: str, listed: Holdings, *, only_headers: bool = False) -> Holdings:
+        """Without the fragments that are damaged, and the nodes that do not answer."""
+
+        async def read(node: str) -> list[Fragment]:
+            return await self._intact(name, node, listed[node], only_headers=only_headers)
+
+        holding = [node for node, held in listed.items() if held]
+        found = await self._peers.ask(holding, read, lambda _: False, 0)
+        return {node: [] for node in listed if node not in holding} | found
 
     async def _survey(self, names: list[str], nodes: list[str]) -> dict[str, list[list[Fragment]]]:
         """By node that answers, what it holds of each blob."""
@@ -133,15 +149,32 @@ class Mender:
         """Update the blob and its holdings. Says whether there was nothing left to do."""
         if readable_stripe(holdings) is None:
             return False
-        answering = [node for node in placement.nodes if node in holdings]
+        listed, answering = dict(holdings), [node for node in placement.nodes if node in holdings]
         if placement.plan_repair(holdings, answering).indexes:
             usable = [node for node in answering if node not in self._peers.shunned]
             await self._rebuild(name, placement, holdings, usable)
         elif len(stripes(holdings)) == 1:
             return True
-        if safe := placement.safe_stripe(holdings):
-            await self._writer.prune(name, safe, holdings)
+        await self._prune(name, placement, holdings, listed)
         return False
+
+    async def _prune(
+        self, name: str, placement: Placement, holdings: Holdings, listed: Holdings
+    ) -> None:
+        """What `holdings` has beyond `listed` has just been written, and needs no reading."""
+        safe = placement.safe_stripe(holdings)
+        if safe is None or safe == stripes(holdings)[-1]:
+            return
+        unread = {node: [f for f in held if f.stripe == safe] for node, held in listed.items()}
+        if any(unread.values()):
+            async with self._repairing:
+                await self._pace.take_turn(transfer_cost_s(safe.size))
+                intact = await self._verify(name, unread)
+            for node, held in unread.items():
+                doubtful = set(held).difference(intact.get(node, ()))
+                holdings[node] = [each for each in holdings[node] if each not in doubtful]
+        if placement.safe_stripe(holdings) == safe:
+            await self._writer.prune(name, safe, holdings)
 
     async def _rebuild(
         self, name: str, placement: Placement, holdings: Holdings, usable: list[str]
@@ -156,5 +189,10 @@ class Mender:
                 data = await self._reader.read(name, 0, None)
             except (BlobMissing, Unavailable):
                 return
+            if (found := fingerprint_of(data)) != (plan.stripe.size, plan.stripe.checksum):
+                # The greatest stripe is of other bytes, and too little of it is left to read.
+                if len(usable) <= placement.spare:
+                    return
+                plan = placement.restripe(Stripe(0, 1, *found), holdings, usable)
             await self._writer.carry_out(name, data, plan, holdings)
             self._reader.remember(name, holdings)

@@ -115,7 +115,7 @@ class Placement:
             plan = self._fill(known[0], holdings, usable, shortfall)
             if len(plan.indexes) >= shortfall:
                 return plan
-        return self._restripe(blob, holdings, usable)
+        return self.restripe(blob, holdings, usable)
 
     def plan_repair(self, holdings: Holdings, usable: Collection[str]) -> Plan:
         """Move a stored blob towards its cheapest safe form.
@@ -136,20 +136,21 @@ class Placement:
             len(plan.indexes) < self._shortfall(holdings, top)
         )
         if free < shortfall or costs[0] < costs[1] or is_stranded:
-            return self._restripe(top, holdings, usable)
+            return self.restripe(top, holdings, usable)
         return plan
+
+    def restripe(self, blob: Stripe, holdings: Holdings, usable: Collection[str]) -> Plan:
+        """A new stripe above all others. There must be more usable nodes than spares."""
+        generation = max((each.generation + 1 for each in stripes(holdings)), default=0)
+        needed = cheapest_needed(blob.size, len(usable), self.spare)
+        stripe = Stripe(generation, needed, blob.size, blob.checksum)
+        return self._fill(stripe, holdings, usable, needed + self.spare)
 
     def _holders(self, holdings: Holdings, stripe: Stripe) -> dict[str, int]:
         return {n: index for n, index in holders(holdings, stripe).items() if n in self.nodes}
 
     def _shortfall(self, holdings: Holdings, stripe: Stripe) -> int:
         return stripe.needed + self.spare - len(set(self._holders(holdings, stripe).values()))
-
-    def _restripe(self, blob: Stripe, holdings: Holdings, usable: Collection[str]) -> Plan:
-        generation = max((each.generation + 1 for each in stripes(holdings)), default=0)
-        needed = cheapest_needed(blob.size, len(usable), self.spare)
-        stripe = Stripe(generation, needed, blob.size, blob.checksum)
-        return self._fill(stripe, holdings, usable, needed + self.spare)
 
     def _fill(
         self, stripe: Stripe, holdings: Holdings, usable: Collection[str], count: int

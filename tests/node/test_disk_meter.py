@@ -1,0 +1,54 @@
+"""A node's disk, of which some folders cannot be read."""
+
+import errno
+import os
+from pathlib import Path
+
+import pytest
+
+from cairn.node.disk import DiskMeter
+from tests.rigs.waiting import eventually
+
+
+@pytest.fixture
+def closed(monkeypatch):
+    """Names of folders that cannot be listed. Modes would not stop a test that runs as root."""
+    names, real = set(), os.scandir
+
+    def scandir(path):
+        if not isinstance(path, int) and Path(path).name in names:
+            raise PermissionError(errno.EACCES, "Permission denied", str(path))
+        return real(path)
+
+    monkeypatch.setattr(os, "scandir", scandir)
+    return names
+
+
+def fill(folder):
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "data").write_bytes(os.urandom(1 << 20))
+
+
+async def test_a_file_systems_own_folder_hides_nothing(tmp_path, closed):
+    fill(tmp_path / "log")
+    for disk in (tmp_path, tmp_path / "log"):
+        (disk / "lost+found").mkdir()
+    closed.add("lost+found")
+    meter = DiskMeter(tmp_path)
+    assert (await meter.parts())["log"] >= 1 << 20
+    assert not meter.failure
+
+
+async def test_what_cannot_be_read_is_named_and_counts_as_before(tmp_path, closed):
+    fill(tmp_path / "engines/first")
+    meter = DiskMeter(tmp_path)
+    before = await meter.parts()
+    closed.add("first")
+    fill(tmp_path / "log")
+
+    async def has_grown():
+        return (await meter.parts())["log"] >= 1 << 20
+
+    await eventually(has_grown, 10)
+    assert (await meter.parts())["engines"] == before["engines"]
+    assert "engines/first" in meter.failure
