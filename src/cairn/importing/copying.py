@@ -16,6 +16,7 @@ from cairn.importing.synapse.losses import DAMAGED_ROOMS, damaged_rooms
 from cairn.importing.synapse.media import MEDIA_PARTS
 from cairn.importing.synapse.peers import DELIVERY_PART, QUEUE_PARTS, SERVER_KEY_PART
 from cairn.importing.synapse.push import PUSHER_PART, start_pushers
+from cairn.importing.synapse.reserved_names import RESERVED_PARTS
 from cairn.importing.synapse.rooms import DIRECTORY_PARTS, room_part
 from cairn.importing.writer import several_at_once
 
@@ -58,6 +59,7 @@ async def copy_everything(
         await copy_parts(room_part(bounds[0]), names_events=True)
         await copier.writer.await_posts()  # Rooms tell of memberships and of avatars.
         await copy_parts(MEMBERSHIP_PART, names_events=True)
+        await copy_parts(*RESERVED_PARTS)
         await copy_parts(*DIRECTORY_PARTS, PUSHER_PART, SERVER_KEY_PART, *MEDIA_PARTS)
         await copy_parts(*QUEUE_PARTS, CLOSING_PART)
     if live:

@@ -128,6 +128,7 @@ FEATURES = {
         "migrations.m46_erasures",
         "migrations.m57_waiting_knocks",
         "migrations.m58_ended_invites",
+        "migrations.m130_imported_access",
         "migrations.m69_read_marks",
         "migrations.m61_gap_verdicts",
     ),

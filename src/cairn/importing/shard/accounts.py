@@ -10,6 +10,7 @@ from cairn.accounts.device_keys import DEVICE_KEYS, device_details
 from cairn.accounts.device_lists import DEVICE_UPDATE, VERSIONS, tell_own_devices, version_of
 from cairn.accounts.erasures import note_erasure
 from cairn.accounts.filters import FILTERS
+from cairn.accounts.held_data import HELD_DATA
 from cairn.accounts.identities import Link, add_link, claim_identity
 from cairn.accounts.memberships import MEMBERSHIPS, PENDING, Membership, forget, record
 from cairn.accounts.profiles import put_profile
@@ -22,16 +23,10 @@ from cairn.cluster.outbox import post
 from cairn.cluster.shard.budget_classes import TO_DEVICE
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.cluster.tasks.queue import LEAVE_ROOMS, Task, add_task
 from cairn.protocol.canonical import decode_object
 from cairn.rooms.outbox.outbound import queue_edu
 from cairn.runtime.clock import now_ms
-
-HELD_DATA = Records(
-    596, "imported data held unused", bytes, Retention(Keep.FLOOR, "What the account came with.")
-)
-"""By user, the source's table and a count: a row as JSON, for a feature that Cairn lacks."""
 
 
 class AccountCopy(Struct):

@@ -24,7 +24,6 @@ from cairn.importing.shard.accounts import (
     leave_rooms,
 )
 from cairn.importing.shard.phase import leave_out
-from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier, CopyPart
 from cairn.importing.synapse.database import among
 from cairn.importing.synapse.events import SourceEvent, read_events
@@ -32,7 +31,7 @@ from cairn.importing.synapse.identities import copy_links
 from cairn.importing.synapse.keys import KeyCopy
 from cairn.importing.synapse.push import read_push_rules
 from cairn.importing.synapse.stored_json import clean_json
-from cairn.importing.synapse.tables import HELD_TABLES
+from cairn.importing.synapse.tables import HELD_TABLES, IS_BARRED
 from cairn.importing.writer import in_batches
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import localpart_of
@@ -41,11 +40,6 @@ from cairn.services.accounts.imported_passwords import imported_hash, is_importe
 
 MAX_ENTRY_BYTES = 3 << 20
 """Of account data. It must fit in one step of a shard."""
-
-IS_BARRED = """(shadow_banned OR NOT approved OR name IN (
-    SELECT user_id FROM account_validity
-    WHERE %(expires)s AND expiration_ts_ms < extract(epoch FROM now()) * 1000)) IS TRUE"""
-"""Of a row of `users`: it is under a sanction that Cairn lacks."""
 
 _ACCOUNT = f"""
 SELECT coalesce(creation_ts, 0), coalesce(password_hash, ''), admin <> 0, deactivated <> 0,
@@ -96,12 +90,8 @@ class _User(NamedTuple):
         return self.is_deactivated or self.must_close
 
 
-def accounts_expire(config: SynapseConfig) -> bool:
-    return bool(config.setting("account_validity", "enabled"))
-
-
 async def _read_user(copier: Copier, user_id: str) -> _User | None:
-    expires = accounts_expire(copier.config)
+    expires = copier.config.accounts_expire
     rows = await copier.database.rows(_ACCOUNT, user=user_id, expires=expires)
     return _User(*rows[0]) if rows else None
 
@@ -175,7 +165,7 @@ async def _copy_identity(copier: Copier, user_id: str, user: _User, keys: KeyCop
     if may_sign_in and is_imported(user.password_hash):
         account.password_hash = imported_hash(user.password_hash, config.pepper, config.key)
     signing_keys = {} if is_closed else await keys.signing_keys()
-    profile = await _read_profile(copier, user_id)
+    profile = await read_profile(copier, user_id)
     copy = AccountCopy(account, profile, signing_keys, user.list_version)
     await writer.write(copy_account, user_id, copy)
     await copy_links(copier, user_id, user.is_barred)
@@ -194,7 +184,7 @@ async def _copy_identity(copier: Copier, user_id: str, user: _User, keys: KeyCop
         await writer.write(hold_rows, user_id, batch)
 
 
-async def _read_profile(copier: Copier, user_id: str) -> bytes:
+async def read_profile(copier: Copier, user_id: str) -> bytes:
     text = await copier.database.value(
         """SELECT (coalesce(fields, '{}') || jsonb_strip_nulls(
             jsonb_build_object('displayname', displayname, 'avatar_url', avatar_url)))::text
@@ -261,7 +251,9 @@ async def copy_token(copier: Copier, name: str) -> None:
         WHERE token = %(token)s""",
         token=name,
     )
-    token = RegistrationToken(*rows[0]) if rows else None
+    token, config = RegistrationToken(*rows[0]) if rows else None, copier.config
+    if token and (config.registration_checks or not config.allows_registration):
+        token.expiry_time = 0  # In Cairn a valid token is all that a newcomer needs.
     await copier.writer.write(copy_registration_token, HOME, name, token)
 
 

@@ -1,6 +1,7 @@
 """What a move needs from Synapse's `homeserver.yaml`."""
 
 import os
+import re
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -37,6 +38,20 @@ class _Provider(Struct):
     config: dict[str, Any] | None = None
 
 
+class _Notices(Struct):
+    system_mxid_localpart: str
+
+
+class _Namespace(Struct):
+    regex: str
+    exclusive: bool = False
+
+
+class _Bridge(Struct):
+    sender_localpart: str
+    namespaces: dict[str, list[_Namespace] | None] = {}
+
+
 class _File(Struct):
     server_name: str
     database: _DatabaseSection | None = None
@@ -46,7 +61,8 @@ class _File(Struct):
     password_config: _Passwords | None = None
     media_store_path: str = "media_store"
     media_storage_providers: list[_Provider] | None = None
-    app_service_config_files: list[Any] | None = None
+    app_service_config_files: list[str] | None = None
+    server_notices: _Notices | None = None
     modules: list[Any] | None = None
     password_providers: list[Any] | None = None
 
@@ -62,6 +78,9 @@ class SynapseConfig:
     pepper: str
     allows_passwords: bool
     media_folders: list[Path]
+    reserved_users: list[str]
+    reserved_patterns: list[str]
+    """Regular expressions for the user IDs that only a bridge may register."""
     settings: dict[str, Any]
     """All of them, as written."""
 
@@ -71,6 +90,32 @@ class SynapseConfig:
         for name in path:
             value = value.get(name) if isinstance(value, dict) else None
         return value
+
+    @property
+    def accounts_expire(self) -> bool:
+        return bool(self.setting("account_validity", "enabled"))
+
+    @property
+    def registration_checks(self) -> int:
+        """How many tests a newcomer must pass besides any token. Cairn makes none of them."""
+        approval = self.setting("experimental_features", "msc3866") or {}
+        checks = (
+            self.setting("registrations_require_3pid"),
+            self.setting("enable_registration_captcha"),
+            approval.get("enabled") and approval.get("require_approval_for_new_accounts"),
+        )
+        return sum(map(bool, checks))
+
+    @property
+    def allows_registration(self) -> bool:
+        if (is_closed := self.setting("disable_registration")) is not None:
+            return not _is_yes(is_closed)
+        return _is_yes(self.setting("enable_registration"))
+
+
+def _is_yes(value: object) -> bool:
+    """Synapse takes some switches as text too."""
+    return str(value).lower() in ("true", "t", "yes", "y", "on", "1")
 
 
 def read_config(paths: list[Path]) -> SynapseConfig:
@@ -100,6 +145,7 @@ def read_config(paths: list[Path]) -> SynapseConfig:
         old_keys[key_id] = decode_base64(old.key) or b"", old.expired_ts
     providers = (each.config or {} for each in parsed.media_storage_providers or ())
     stores = [parsed.media_store_path, *(each.get("directory") for each in providers)]
+    localparts, patterns = _reserved_names(parsed, folder)
     return SynapseConfig(
         server_name=parsed.server_name,
         connection=connection,
@@ -108,8 +154,24 @@ def read_config(paths: list[Path]) -> SynapseConfig:
         pepper=passwords.pepper or "",
         allows_passwords=passwords.enabled is True and passwords.localdb_enabled,
         media_folders=[folder / store for store in stores if isinstance(store, str)],
+        reserved_users=[f"@{localpart}:{parsed.server_name}" for localpart in localparts],
+        reserved_patterns=patterns,
         settings=settings,
     )
+
+
+def _reserved_names(parsed: _File, folder: Path) -> tuple[list[str], list[str]]:
+    localparts = [parsed.server_notices.system_mxid_localpart] if parsed.server_notices else []
+    patterns = list[str]()
+    for name in parsed.app_service_config_files or ():
+        try:
+            bridge = msgspec.convert(_load(folder / name), _Bridge)
+            localparts.append(bridge.sender_localpart)
+            users = bridge.namespaces.get("users") or ()
+            patterns += (re.compile(each.regex).pattern for each in users if each.exclusive)
+        except (SetupError, msgspec.ValidationError, re.error):
+            patterns.append("@")  # Its file is on another machine, so any name may be its.
+    return localparts, patterns
 
 
 def missing_media_folder(config: SynapseConfig) -> str | None:

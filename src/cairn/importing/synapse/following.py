@@ -13,6 +13,7 @@ from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.database import Database, SqlRow
 from cairn.importing.synapse.fence import CHANGES_TABLE, add_trigger, alter
 from cairn.importing.synapse.history import WHOLE_STREAM, HistoryCopy, HistoryPlan
+from cairn.importing.synapse.reserved_names import reserve_name
 from cairn.importing.synapse.states import PARTIAL_JOINS
 from cairn.importing.synapse.tables import HELD_TABLES
 from cairn.importing.writer import several_at_once
@@ -161,9 +162,10 @@ _OTHERS = [
             Watch("pushers", "user_name", occasion=_changing("ts, data, enabled, device_id")),
             Watch("devices", occasion="DELETE"),
             Watch("users", "name"),
-            Watch("users_pending_deactivation"),
+            *_each("users_pending_deactivation account_validity"),
         ],
     ),
+    Followed("names", _whole(reserve_name), _each("local_current_membership")),
     Followed("tokens", _whole(accounts.copy_token), _each("registration_tokens", "token")),
     Followed("aliases", _whole(rooms.copy_alias), _each("room_aliases", "room_alias")),
     Followed("listings", _whole(rooms.copy_listing), _each("rooms", "room_id")),
@@ -230,7 +232,7 @@ _MARK_OFFERED = f"""UPDATE {CHANGES_TABLE} SET part = '{_OFFERED}'
 WHERE ctid = ANY(ARRAY(SELECT ctid FROM {_DUE}))"""
 _REFUSAL = "RAISE 'Nothing can be purged while cairn move copies this database';"
 _EXPIRED = f"""INSERT INTO {CHANGES_TABLE}
-SELECT 'accounts', user_id, '' FROM account_validity
+SELECT part, user_id, '' FROM account_validity, unnest(ARRAY['accounts', 'pushers']) part
 WHERE expiration_ts_ms BETWEEN %(since)s AND %(now)s
 UNION SELECT 'devices', user_id, device_id FROM refresh_tokens
 WHERE least(expiry_ts, ultimate_session_expiry_ts) BETWEEN %(since)s AND %(now)s"""

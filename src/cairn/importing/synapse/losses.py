@@ -5,13 +5,12 @@ from collections.abc import Callable
 from msgspec import Struct
 from psycopg.sql import Identifier
 
-from cairn.importing.synapse.accounts import IS_BARRED, accounts_expire
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.database import Database
 from cairn.importing.synapse.fence import OUR_TABLES
 from cairn.importing.synapse.identities import openid_providers
 from cairn.importing.synapse.push import USABLE_PUSHERS
-from cairn.importing.synapse.tables import IS_USABLE_ADDRESS, KNOWN_TABLES
+from cairn.importing.synapse.tables import IS_BARRED, IS_USABLE_ADDRESS, KNOWN_TABLES
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.runtime.clock import now_ms
 
@@ -41,9 +40,14 @@ _IN_DATABASE = {
     ),
     "guests": (f"{_LIVING} AND is_guest <> 0", "guest accounts, which are deactivated"),
     "sanctions": (
-        f"{_LIVING} AND {IS_BARRED}",
-        "shadow-banned, unapproved or expired accounts. "
-        "They are signed out, and cannot sign in until an admin sets a password",
+        f"""{_LIVING} AND ({IS_BARRED}
+        OR name IN (SELECT user_id FROM account_validity WHERE %(expires)s))""",
+        "shadow-banned, unapproved or expiring accounts. Those that are yet to expire never do. "
+        "The others are signed out, and cannot sign in until an admin sets a password",
+    ),
+    "registration-tokens": (
+        "registration_tokens WHERE %(checks_newcomers)s AND coalesce(expiry_time > %(now)s, true)",
+        "registration tokens, which expire, as Cairn would ask for no email, captcha or approval",
     ),
     "tokens": (
         """access_tokens WHERE coalesce(valid_until_ms > %(now)s, true)
@@ -132,8 +136,9 @@ LOSS_NAMES = sorted((*_IN_DATABASE, *_IN_SETTINGS, MISSING_FILES, UNKNOWN_TABLES
 async def count_losses(database: Database, config: SynapseConfig) -> list[Loss]:
     losses = []
     for name, (rows, text) in _IN_DATABASE.items():
-        values = {"now": now_ms(), "expires": accounts_expire(config), "versions": [*ROOM_VERSIONS]}
+        values = {"now": now_ms(), "expires": config.accounts_expire, "versions": [*ROOM_VERSIONS]}
         values["provider"] = next(iter(openid_providers(config)), "")
+        values["checks_newcomers"] = config.allows_registration and config.registration_checks > 0
         losses.append(
             Loss(name, await database.value(f"SELECT count(*) FROM {rows}", **values), text)
         )

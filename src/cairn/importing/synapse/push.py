@@ -4,6 +4,7 @@ from cairn.importing.shard.pushers import copy_pushers, start_pushers_at
 from cairn.importing.synapse.copier import Copier, CopyPart
 from cairn.importing.synapse.database import Database
 from cairn.importing.synapse.stored_json import read_json
+from cairn.importing.synapse.tables import IS_BARRED
 from cairn.importing.writer import several_at_once
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.rooms.sync.catch_up import current_position
@@ -15,7 +16,8 @@ _KINDS = {1: "underride", 2: "sender", 3: "room", 4: "content", 5: "override"}
 
 USABLE_PUSHERS = f"""(
 SELECT * FROM (
-    SELECT p.*, row_number() OVER (PARTITION BY user_name ORDER BY p.id DESC) age FROM pushers p
+    SELECT p.*, row_number() OVER (PARTITION BY user_name ORDER BY p.id DESC) age,
+        {IS_BARRED} is_barred FROM pushers p
     JOIN devices d ON (d.user_id, d.device_id) = (user_name, p.device_id) AND hidden IS NOT TRUE
     JOIN users ON name = user_name AND deactivated = 0 AND is_guest = 0
     WHERE kind = 'http' AND enabled IS NOT FALSE
@@ -64,8 +66,9 @@ async def _copy_pushers(copier: Copier, user_id: str) -> None:
             'kind', kind, 'app_id', app_id, 'pushkey', pushkey, 'lang', lang,
             'app_display_name', app_display_name, 'device_display_name', device_display_name,
             'profile_tag', nullif(profile_tag, '')))
-        FROM {USABLE_PUSHERS} WHERE user_name = %(user)s ORDER BY id""",
+        FROM {USABLE_PUSHERS} WHERE user_name = %(user)s AND NOT is_barred ORDER BY id""",
         user=user_id,
+        expires=copier.config.accounts_expire,
     )
     pushers = []
     for app_id, pushkey, device_id, created_s, text, fields in rows:

@@ -22,6 +22,11 @@ users_pending_deactivation user_external_ids
 IS_USABLE_ADDRESS = "(medium = 'email' AND address = lower(address))"
 """Of a row of `user_threepids`. Synapse finds only addresses that are in lower case."""
 
+IS_BARRED = """(shadow_banned OR NOT approved OR name IN (
+    SELECT user_id FROM account_validity
+    WHERE %(expires)s AND expiration_ts_ms < extract(epoch FROM now()) * 1000)) IS TRUE"""
+"""Of a row of `users`: it is under a sanction that Cairn lacks."""
+
 HELD_TABLES = {
     "account_validity": "user_id = %(user)s",
     "dehydrated_devices": "user_id = %(user)s",

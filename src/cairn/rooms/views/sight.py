@@ -1,6 +1,7 @@
 """What one user may see of one room."""
 
 from collections.abc import Callable
+from functools import cached_property
 
 from msgspec.structs import replace
 
@@ -93,7 +94,9 @@ class Sight:
         setting, membership = self._at(before)
         if self.room.head.veils and membership != "join":
             setting = visibility_in(self.room, before, entry.number)
-        later = self.is_joined or entry.position <= self.standing.left_position
+        later = self.is_joined or (
+            entry.position <= self.standing.left_position and not self._has_left_in(before)
+        )
         user_id = self.viewer.user_id
         return user_may_see(entry.event, user_id, setting, membership, joined_later=later)
 
@@ -118,11 +121,9 @@ class Sight:
             return False
         if gone.state_before is None:
             return self.is_joined and visible(visibility_at(self.room), None, joined_later=True)
-        setting, membership = self._at(
-            PastState.at_event(self.room, gone.state_before, gone.number)
-        )
-        later = self.is_joined or self._left_after(gone)
-        return visible(setting, membership, joined_later=later)
+        before = PastState.at_event(self.room, gone.state_before, gone.number)
+        later = self.is_joined or (self._left_after(gone) and not self._has_left_in(before))
+        return visible(*self._at(before), joined_later=later)
 
     def checkpoint(self, checkpoint: Checkpoint | None) -> Checkpoint | None:
         """What to tell the viewer when a list of theirs ends at the room's latest."""
@@ -179,6 +180,21 @@ class Sight:
             setting = "joined" if membership == "join" else visibility_in(self.room, state)
             self._circumstances[state] = (setting, membership)
         return self._circumstances[state]
+
+    def _has_left_in(self, state: PastState) -> bool:
+        """Events that follow a departure can be stored before it takes effect here."""
+        key = (names.MEMBER, self.viewer.user_id)
+        return bool(self._departures) and state.number(self.room, key) in self._departures
+
+    @cached_property
+    def _departures(self) -> set[int]:
+        """The viewer's member events that lead from a join to the state at which they left."""
+        key, graph, found = (names.MEMBER, self.viewer.user_id), self.room.graph, set[int]()
+        number = self.room.state_number(key, self.standing.left_state)
+        while number and (node := graph.node(number)).membership != "join":
+            found.add(number)
+            number = next((cited for cited in node.auth if graph.node(cited).key == key), 0)
+        return found if number else set()
 
     def _last_readable(self) -> int:
         room, standing = self.room, self.standing

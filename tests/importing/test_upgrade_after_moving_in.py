@@ -1,0 +1,53 @@
+"""The upgrade takes back the access that 0.6.0's move from Synapse gave away."""
+
+import json
+
+from cairn.accounts.memberships import Membership, record
+from cairn.accounts.sessions import Device, Renewal
+from cairn.accounts.users import Account, read_account
+from cairn.importing.shard.accounts import (
+    AccountCopy,
+    DeviceCopy,
+    copy_account,
+    copy_devices,
+    hold_rows,
+)
+from cairn.importing.shard.ending import end_import
+from cairn.importing.shard.phase import begin_import
+from cairn.importing.shard.pushers import copy_pushers
+from cairn.migrations import m130_imported_access  # noqa: F401
+from cairn.services.push.pushers import Pusher, read_pushers
+from tests.rigs.local import LocalCluster
+from tests.rigs.migrations import migrate_again
+
+
+def move_in_as_before(shard):
+    begin_import(shard, 0, 1, 0)
+    record(shard, "@bot:a", "!room:a", Membership("join", "$join", "@bot:a", 1))
+    record(shard, "@newhire:a", "!room:a", Membership("invite", "$invite", "@bot:a", 2))
+    for user_id, is_banned, end_ms in (
+        ("@expired:a", False, 1),
+        ("@banned:a", True, 2**50),
+        ("@sso:a", False, 2**50),
+    ):
+        copy_account(shard, user_id, AccountCopy(Account(0), b"{}", {}, 0))
+        device = Device(b"hash", None, 0, "", Renewal(b"", 0, b"", [b"earlier"]))
+        copy_devices(shard, user_id, [DeviceCopy("PHONE", device, None, [], [])])
+        copy_pushers(shard, user_id, [Pusher("app", user_id, "PHONE", 0, "", b"{}")])
+        held = {
+            "users": {"shadow_banned": is_banned, "approved": None},
+            "account_validity": {"expiration_ts_ms": end_ms},
+        }
+        hold_rows(shard, user_id, [(name, 1, json.dumps(held[name]).encode()) for name in held])
+    end_import(shard, 0)
+
+
+async def test_bots_get_accounts_and_sanctioned_members_lose_their_pushers(tmp_path):
+    async with LocalCluster(tmp_path, shards=1) as local:
+        call = local.cluster.call
+        await local.on_shard(0, move_in_as_before)
+        await local.on_shard(0, migrate_again(130))
+        assert await call(read_account, "@bot:a") == Account(0)
+        assert await call(read_account, "@newhire:a") is None
+        pushed = [len(await call(read_pushers, f"@{n}:a")) for n in ("expired", "banned", "sso")]
+        assert pushed == [0, 0, 1]
