@@ -185,3 +185,72 @@ def test_it_works_on_a_disk_too_full_for_messages(world, tmp_path):
             path = f"/_matrix/client/{version}/admin/{verb}/{spammer.id}"
             assert operator.ask("PUT", path, wish)[0] == 200
     assert_redacted_once(redact(Operator(server), spammer.id), spammer, room, sent)
+
+
+def test_a_limit_goes_by_the_timeline_and_history_that_is_missing_is_named(world):
+    home, away = world.cairn(), world.cairn()
+    world.start()
+    admin, owner, spammer = new_admin(home), newcomer(away), newcomer(away)
+    levels = {"users": {owner.id: 100, admin.id: 50}}
+    scrolled, unread = rooms = [owner.room(power_level_content_override=levels) for _ in range(2)]
+    for room in rooms:
+        spammer.join(room)
+        for body in "abc":
+            spammer.say(room, body)
+        admin.join(room, away)
+    *_, last = (spammer.say(scrolled, body) for body in "de")
+    need(until(lambda: admin.sees(scrolled, last)), "delivery")
+    need(until(lambda: len(texts(admin, scrolled, spammer)) == 5), "the history")
+    for _ in range(2):
+        assert not redact(admin, spammer.id, rooms=[scrolled], limit=2).get("rooms_with_gaps")
+        assert texts(admin, scrolled, spammer) == list("abc")
+    for wish in {"limit": 2}, {}:
+        assert redact(admin, spammer.id, **wish)["rooms_with_gaps"] == [unread]
+
+
+def test_compacted_messages_count_towards_a_limit(cairn):
+    operator, owner, spammer = Operator(cairn), newcomer(cairn), newcomer(cairn)
+    spammer.join(room := owner.room())
+    pinned, *_ = (spammer.say(room) for _ in range(3))
+    owner.put_state(room, "m.room.pinned_events", {"pinned": [pinned]})
+    parallel(lambda _: owner.say(room), range(10))
+    cairn.run("compact", "--room", room, "--keep-newest", "5", "--yes")
+    spammer.say(room)
+    for limit, stays in (3, True), (4, False):
+        assert redact(operator, spammer.id, limit=limit)["compacted_rooms"] == [room]
+        assert bool(owner.ok("GET", f"/rooms/{q(room)}/event/{q(pinned)}")["content"]) == stays
+
+
+@pytest.mark.parametrize("wish", [{}, {"limit": 1}])
+def test_what_is_sent_after_the_order_stays(world, tmp_path, wish):
+    """The job is held back until the server restarts."""
+    code = f"""
+import os
+from cairn.rooms.actions import bulk_redaction
+bulk_redaction.PAGES_PER_CALL *= os.path.exists("{tmp_path}/go")
+"""
+    server = world.cairn(program=patched_program(tmp_path / "held", code))
+    world.start()
+    operator, spammer = Operator(server), newcomer(server)
+    spammer.say(room := spammer.room(), "before")
+    job = begin(operator, spammer.id, rooms=[room], **wish)
+    spammer.say(room, "after")
+    server.stop()
+    (tmp_path / "go").touch()
+    server.start()
+    outcome(operator, job)
+    assert texts(spammer, room, spammer) == ["after"]
+
+
+def test_a_name_goes_whatever_else_its_event_has_or_is_counted_as_failed(cairn):
+    owner, spammer = newcomer(cairn), newcomer(cairn)
+    spammer.join(room := owner.room())
+    join = {"membership": "join", "displayname": "abuse", "third_party_invite": {}}
+    spammer.put_state(room, "m.room.member", join, spammer.id)
+    rule = {"join_rule": "restricted", "allow": [{"type": "m.room_membership", "room_id": room}]}
+    owner.put_state(restricted := owner.room(version="8"), "m.room.join_rules", rule)
+    spammer.join(restricted)
+    result = redact(Operator(cairn), spammer.id)
+    assert "displayname" not in owner.state_content(room, "m.room.member", spammer.id)
+    stays = owner.state_ids(restricted)["m.room.member", spammer.id]
+    assert list(result["failed_redactions"]) == [stays]

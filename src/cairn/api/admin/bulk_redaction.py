@@ -62,4 +62,5 @@ async def get_redaction_status(request: Request, job_id: str) -> Reply:
         "redacted": sum(part.redacted for part in parts),
         "failed": sum(part.failed for part in parts),
         "compacted_rooms": sorted(room for part in parts for room in part.compacted_rooms),
+        "rooms_with_gaps": sorted(room for part in parts for room in part.rooms_with_gaps),
     }

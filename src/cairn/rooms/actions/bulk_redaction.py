@@ -15,15 +15,16 @@ from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.operations import command, operation, shard_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.subscriptions.topics import key_on_shard
-from cairn.cluster.tasks.queue import Task, add_task
+from cairn.cluster.tasks.queue import TASKS, Task, add_task
 from cairn.cluster.tasks.statuses import Status, status_table
 from cairn.protocol.errors import MatrixError, forbidden
-from cairn.protocol.events import redact_event
+from cairn.protocol.events import Event, redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import MEMBER, REDACTION
-from cairn.rooms.actions.sent_events import sent_before
+from cairn.rooms.actions.sent_events import is_in_order, newest_sent, sent_before
 from cairn.rooms.actions.taking_over import most_powerful_member
-from cairn.rooms.model import REJECTED, Entry
+from cairn.rooms.inbox.inbox import Inbox
+from cairn.rooms.model import REJECTED, START, Cursor, Entry
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.undelivered import entry_or_copy
 from cairn.rooms.registry import open_room, room_ids
@@ -34,7 +35,7 @@ REDACT_EVENTS = "redact a user's events"
 """A task, with an `Order` as its details."""
 PAGES_PER_CALL = 32
 MAX_LISTED = 20
-"""Of one shard's failures, and of its compacted rooms."""
+"""Of one shard's failures, and of each kind of room that it could not search in full."""
 
 
 class Order(Struct, array_like=True, frozen=True):
@@ -59,6 +60,11 @@ class Progress(Status):
     failures: dict[str, str] = field(default_factory=dict)
     """Reasons, by event ID."""
     compacted_rooms: list[str] = field(default_factory=list)
+    rooms_with_gaps: list[str] = field(default_factory=list)
+    ordered_at: int = 0
+    """The shard's position when the job was ordered. Zero if 0.6.0 has worked on it."""
+    place: Cursor = START
+    """With a limit, how far back the timeline is dealt with. The search by number follows."""
 
 
 PROGRESS = status_table(910, "bulk redactions", Progress)
@@ -74,6 +80,7 @@ def order_redactions(shard: Shard, user_id: str, order: Order) -> None:
 @operation("rooms.begin_redactions", is_postable=True)
 def begin_redactions(shard: Shard, index: int, order: Order) -> None:
     progress = Progress(stamp_ms(shard), is_done=order.rooms == [])
+    progress.ordered_at = shard.next_position()
     PROGRESS.put(shard, order.job_id, value=progress)
     if not progress.is_done:
         subject = key_on_shard(index, shard.host.shard_count)
@@ -101,16 +108,23 @@ def redact_some(shard: Shard, subject: str, order: Order, most: int) -> tuple[in
         if (progress := PROGRESS.get(shard, order.job_id)) is None:
             return 0, True
         earlier = progress.redacted
+        progress.ordered_at = progress.ordered_at or _position_of_task(shard, order)
         for _ in range(PAGES_PER_CALL):
             if progress.is_done or progress.redacted == earlier + most:
                 break
             if progress.before and (room := open_room(shard, progress.room_id)):
-                _redact_page(room, order, progress, earlier + most)
+                step = _redact_newest if progress.place else _redact_page
+                step(room, order, progress, earlier + most)
             else:
                 _enter_next_room(shard, order, progress)
             _save(shard, order, progress)
             shard.pause()
         return progress.redacted - earlier, progress.is_done
+
+
+def _position_of_task(shard: Shard, order: Order) -> int:
+    details = msgspec.msgpack.encode(order)
+    return next((t.number for _, t in TASKS.under(shard) if t.details == details), shard.position)
 
 
 def _save(shard: Shard, order: Order, progress: Progress) -> None:
@@ -127,45 +141,86 @@ def _enter_next_room(shard: Shard, order: Order, progress: Progress) -> None:
         return
     progress.room_id, progress.before, progress.tried_in_room = room_id, 0, 0
     if (room := open_room(shard, room_id)) and (order.rooms or room.membership(order.user_id)):
-        progress.before = room.last_number + 1
+        end = room.cursor_at(progress.ordered_at)
+        progress.before, progress.place = room.last_number + 1, end if order.limit else START
+        # Judged now, since the search misses what arrives later. A limit may end before a gap.
+        has_gap = not order.limit and room.order.gaps(START, end, 1)
+        if has_gap or shard.local(Inbox).origins(room_id):
+            _name(room, progress.rooms_with_gaps)
+
+
+def _name(room: Room, rooms: list[str]) -> None:
+    if len(rooms) < MAX_LISTED and room.room_id not in rooms:
+        rooms.append(room.room_id)
+
+
+def _redact_newest(room: Room, order: Order, progress: Progress, stop_at: int) -> None:
+    """It ends where history is unknown, since older events may not be among the newest."""
+    with room.shard.in_background():
+        found = newest_sent(room, order.user_id, progress.place)
+        sender = _choose_sender(room, order) if found.numbers else None
+    if is_compacted := room.head.cut and progress.place <= room.cut:
+        _name(room, progress.compacted_rooms)
+    for number, place in found.numbers.items():
+        if progress.redacted == stop_at or not progress.before:
+            return
+        sender = _deal_with(room, order, progress, sender, number, place)
+    progress.place = found.onward
+    if found.is_blocked and progress.before:
+        _name(room, progress.compacted_rooms if is_compacted else progress.rooms_with_gaps)
+        progress.before = 0
 
 
 def _redact_page(room: Room, order: Order, progress: Progress, stop_at: int) -> None:
-    shard = room.shard
-    with shard.in_background():
+    with room.shard.in_background():
         numbers, onward = sent_before(room, order.user_id, progress.before)
+        numbers = [each for each in numbers if not (order.limit and is_in_order(room, each))]
         sender = _choose_sender(room, order) if numbers else None
     for number in numbers:
         if progress.redacted == stop_at:
             return
-        shard.local(OutboundLog).require_room(room.room_id)
-        with room.writing():
-            if (entry := entry_or_copy(room, number)) and _should_go(room, entry):
-                if sender and not _may_redact(room, sender, order.user_id):
-                    sender = _choose_sender(room, order)
-                _redact(room, order, progress, sender, entry.event.event_id)
-            progress.before = 0 if progress.tried_in_room == order.limit else number
-            _save(shard, order, progress)
+        sender = _deal_with(room, order, progress, sender, number, START)
         if not progress.before:
             return
-        shard.pause()
     progress.before = onward
-    if not onward and room.head.cut and len(progress.compacted_rooms) < MAX_LISTED:
-        progress.compacted_rooms.append(room.room_id)
+    if not onward and room.head.cut:
+        _name(room, progress.compacted_rooms)
+
+
+def _deal_with(
+    room: Room, order: Order, progress: Progress, sender: str | None, number: int, place: Cursor
+) -> str | None:
+    """Redact one event if it should go, and move past it. Gives the sender for the next."""
+    room.shard.local(OutboundLog).require_room(room.room_id)
+    with room.writing():
+        entry = entry_or_copy(room, number)
+        if entry is None or entry.redacted_by:
+            # It is still one of the newest, so an order that is repeated takes no older ones.
+            progress.tried_in_room += 1
+        elif entry.position <= progress.ordered_at and _should_go(room, entry):
+            if sender and not _may_redact(room, sender, order.user_id):
+                sender = _choose_sender(room, order)
+            _redact(room, order, progress, sender, entry.event)
+        progress.place = place
+        if progress.tried_in_room == order.limit:
+            progress.before = 0
+        elif not place:
+            progress.before = number
+        _save(room.shard, order, progress)
+    room.shard.pause()
+    return sender
 
 
 def _should_go(room: Room, entry: Entry) -> bool:
     """Other state stays, since the room's rules and its encryption depend on the content."""
     event = entry.event
-    if entry.verdict is REJECTED or entry.redacted_by or event.type == REDACTION:
+    if entry.verdict is REJECTED or event.type == REDACTION:
         return False
     if event.state_key is None:
         return bool(event.content)
     if event.type != MEMBER or not (event.state_key == event.sender or "reason" in event.content):
         return False
-    bare = redact_event(event, room.version)
-    is_still_authorised = is_plain_member_event(event) == is_plain_member_event(bare)
-    return is_still_authorised and bare.content != event.content
+    return redact_event(event, room.version).content != event.content
 
 
 def _choose_sender(room: Room, order: Order) -> str | None:
@@ -184,19 +239,21 @@ def _may_redact(room: Room, sender: str, author: str) -> bool:
     return may_send and (sender == author or levels.may(sender, "redact"))
 
 
-def _redact(room: Room, order: Order, progress: Progress, sender: str | None, target: str) -> None:
+def _redact(room: Room, order: Order, progress: Progress, sender: str | None, event: Event) -> None:
     """A refusal is noted, unless it is a passing one. The task is then tried again."""
     reason = {"reason": order.reason} if order.reason else {}
     try:
         if sender is None:
             who = "You may not" if order.only_as_admin else "No member of this server may"
             raise forbidden(f"{who} redact it in {room.room_id}")
-        room.send(sender, REDACTION, {"redacts": target, **reason})
+        if is_plain_member_event(event) != is_plain_member_event(redact_event(event, room.version)):
+            raise forbidden(f"In {room.room_id} that would remove what authorises the membership")
+        room.send(sender, REDACTION, {"redacts": event.event_id, **reason})
         progress.redacted += 1
     except MatrixError as refusal:
         if refusal.status == HTTPStatus.TOO_MANY_REQUESTS:
             raise
         progress.failed += 1
         if len(progress.failures) < MAX_LISTED:
-            progress.failures[target] = refusal.message
+            progress.failures[event.event_id] = refusal.message
     progress.tried_in_room += 1

@@ -11,7 +11,7 @@ from msgspec import Struct
 from cairn.cluster.shard.ages import stamp_ms
 from cairn.protocol.events import Event, redact_event
 from cairn.protocol.identifiers import server_of
-from cairn.protocol.names import CREATE, MEMBER
+from cairn.protocol.names import CREATE, JOIN_AUTHORISER, MEMBER
 from cairn.protocol.power import LenientLevels
 from cairn.rooms.model import Cursor, Entry, StateVersion
 from cairn.rooms.past.past_states import levels_before
@@ -20,6 +20,9 @@ from cairn.rooms.store.record import AUTH, DISPLACED, KIND, REDACTED, Record
 from cairn.rooms.store.schema import NUMBER_BYTES, ORIGINALS, REDACTED_BY, WAITING_REDACTIONS
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.arrival import Arrival
+
+_ALSO_READ = {"invite": "third_party_invite", "join": JOIN_AUTHORISER}
+"""The one other field that the auth rules read in a member event."""
 
 
 class Claim(Struct, array_like=True):
@@ -103,8 +106,8 @@ def redact(room: StoredRoom, record: Record, event: Event, by: int) -> None:
 
 def is_plain_member_event(event: Event) -> bool:
     """Whether redacting it leaves everything that authorisation reads."""
-    fields = (b"third_party_invite", b"join_authorised_via_users_server")
-    return event.membership is not None and not any(field in event.json for field in fields)
+    membership = event.membership
+    return membership is not None and _ALSO_READ.get(membership) not in event.content
 
 
 def _claim_of(room: StoredRoom, redaction: Entry) -> Claim:
