@@ -55,6 +55,7 @@ async def test_any_node_reports_on_all_even_without_a_majority(start_cairn, new_
     cairn.pause(nodes[1])
     try:
         await eventually(lambda: ask(urls[0], "/ready").status == 503)
+        assert ask(urls[0], "/ready", method="OPTIONS").status == 503
         assert ask(urls[0], "/health").status == 200
         metrics = Metrics(urls[0], token)
         assert [metrics.total(n) for n in ("node_up", "ready", "unserved_shards")] == [1, 0, 4]

@@ -20,6 +20,8 @@ logger = logging.getLogger(__name__)
 
 UNAVAILABLE_RETRY_MS = 1000
 
+_PROBES = ("/ready", "/health")
+"""HAProxy checks these with OPTIONS, which is otherwise a browser's preflight."""
 _CORS = [("access-control-allow-origin", "*")]
 _JSON = [("content-type", "application/json"), ("cache-control", "no-store"), *_CORS]
 _PREFLIGHT = [
@@ -32,14 +34,16 @@ _encode = msgspec.json.Encoder().encode
 
 
 async def dispatch(router: Router, request: Request) -> Answer:
-    if request.method == "OPTIONS":
-        return 204, _PREFLIGHT, b""
+    if (method := request.method) == "OPTIONS":
+        if request.path not in _PROBES:
+            return 204, _PREFLIGHT, b""
+        method = "GET"
     kind, began, needs_backup = "other", monotonic_s(), False
     try:
-        route, arguments = router.find(request.method, request.path)
+        route, arguments = router.find(method, request.path)
         kind = route.kind
         lane = None
-        if request.method != "GET":
+        if method != "GET":
             needs_backup = changes_credentials(request.method, route.template, arguments)
             lane = lane_of(request)
         if lane is None:
