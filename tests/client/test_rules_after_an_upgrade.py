@@ -1,4 +1,5 @@
 from tests.accounts.members import register, share_room
+from tests.rigs.basics import until
 
 RULES = "/pushrules/global"
 
@@ -27,3 +28,18 @@ def test_every_rule_for_the_old_room_is_copied_but_for_one_that_the_member_has_s
         old: [],
         new: ["notify"],
     }
+
+
+def test_nothing_is_copied_until_the_old_room_names_its_successor(cairn):
+    ada, bob, stranger = register(cairn), register(cairn), register(cairn)
+    old, direct = share_room(ada, bob), f"/user/{bob.user_id}/account_data/m.direct"
+    bob.ok("PUT", direct, {ada.user_id: [old]})
+    link = {"predecessor": {"room_id": old, "event_id": "$last"}}
+    wish = {"preset": "public_chat", "creation_content": link}
+    new, false = (each.ok("POST", "/createRoom", wish)["room_id"] for each in (ada, stranger))
+    for room in false, new:
+        bob.ok("POST", f"/join/{room}", {})
+    assert bob.ok("GET", direct) == {ada.user_id: [old]}
+    tombstone = {"body": "Moved", "replacement_room": new}
+    ada.ok("PUT", f"/rooms/{old}/state/m.room.tombstone", tombstone)
+    assert until(lambda: bob.ok("GET", direct) == {ada.user_id: [old, new]})

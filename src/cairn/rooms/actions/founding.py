@@ -4,6 +4,7 @@ from itertools import islice
 
 from msgspec import Struct
 
+from cairn.cluster.outbox import post
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
@@ -17,6 +18,7 @@ from cairn.rooms.actions.sending import room_of_member, set_state
 from cairn.rooms.registry import create_room, open_room, require_room
 from cairn.rooms.room import Room
 from cairn.rooms.views.cards import ENCRYPTION_KEY
+from cairn.rooms.views.successors import carry_over
 
 TOMBSTONE = "m.room.tombstone"
 CANONICAL_ALIAS = "m.room.canonical_alias"
@@ -119,6 +121,8 @@ def retire_room(shard: Shard, room_id: str, sender: str, replacement: str) -> st
             return str(earlier)
         notice = {"body": "This room has been replaced", "replacement_room": replacement}
         set_state(room, sender, TOMBSTONE, "", notice)
+        if earlier is None:  # The tombstone causes this too, but only after the reply.
+            post(shard, carry_over, sender, room_id, replacement)
         levels = room.power_levels()
         floor = max(50, levels.needed("users_default") + 1)
         raised = {key: max(floor, levels.needed(key)) for key in ("events_default", "invite")}

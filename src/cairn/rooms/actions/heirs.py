@@ -7,24 +7,24 @@ from cairn.cluster.outbox import post
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.protocol.identifiers import is_room_id, server_of
+from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import MEMBER
 from cairn.rooms.actions.aliases import ALIASES, Alias, aliases_of, swap_alias
 from cairn.rooms.actions.listings import PUBLISHED, set_published
 from cairn.rooms.model import StateChange
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
-from cairn.rooms.views.successors import predecessor
-
-TOMBSTONE_KEY = ("m.room.tombstone", "")
+from cairn.rooms.views.successors import TOMBSTONE_KEY, predecessor, successor, vouch_for_successor
 
 
 def follow_upgrade(room: Room, changes: list[StateChange]) -> None:
     if is_importing(shard := room.shard):
         return
     for change in changes:
-        if change.key == TOMBSTONE_KEY and (new := _replacement(room)):
-            post(shard, claim, new, room.room_id)
+        if change.key == TOMBSTONE_KEY:
+            vouch_for_successor(room)
+            if new := _replacement(room):
+                post(shard, claim, new, room.room_id)
         elif _is_our_first_join(room, change) and (old := predecessor(room)):
             post(shard, bequeath, old, room.room_id)
 
@@ -40,8 +40,7 @@ def _replacement(room: Room) -> str | None:
     tombstone = room.state_event(TOMBSTONE_KEY)
     if tombstone is None or server_of(tombstone.sender) == room.shard.server_name:
         return None
-    named = tombstone.content.get("replacement_room")
-    return named if is_room_id(named) and named != room.room_id else None
+    return successor(room)
 
 
 @operation("rooms.actions.heirs.claim", is_postable=True)

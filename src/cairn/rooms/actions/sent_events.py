@@ -72,9 +72,9 @@ def is_in_order(room: Room, number: int) -> bool:
     """Whether `newest_sent` comes to it."""
     if (record := room.events.record(number)) is None:
         return False
-    return (
-        room.order.cursor_of(number) >= room.cut if record.flags & DISPLACED else record.has_place
-    )
+    if record.flags & DISPLACED:
+        return room.order.cursor_of(number) >= room.cut
+    return record.has_place
 
 
 def _behind_cut(room: Room, user_id: str, before: int) -> Found:

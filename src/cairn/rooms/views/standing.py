@@ -14,7 +14,7 @@ from cairn.rooms.model import EMPTY_STATE, StateChange, StateVersion
 from cairn.rooms.room import Room
 from cairn.rooms.views.gists import keep_gist
 from cairn.rooms.views.previews import preview_for
-from cairn.rooms.views.successors import carry_over, predecessor
+from cairn.rooms.views.successors import on_first_join
 
 
 class Standing(msgspec.Struct, array_like=True, gc=False):
@@ -79,6 +79,6 @@ def _move(room: Room, user_id: str, change: StateChange) -> None:
         place=None if standing.membership == "join" else place_of(event),
     )
     is_first_join = standing.membership == "join" and not standing.left_position
-    if is_first_join and not is_importing(room.shard) and (old := predecessor(room)):
-        post(room.shard, carry_over, user_id, old, room.room_id)
+    if is_first_join and not is_importing(room.shard):
+        on_first_join(room, user_id)
     post(room.shard, record, user_id, room.room_id, membership)

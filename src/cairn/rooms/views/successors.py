@@ -1,16 +1,29 @@
-"""Carrying a user's settings for a room over to the room that replaces it."""
+"""Carrying a user's settings for a room over to the room that replaces it.
+
+Anyone can name a predecessor, so nothing is copied until the old room's tombstone agrees.
+"""
 
 from cairn.accounts.account_data import GLOBAL, TAGS, read_account_data, write_account_data
 from cairn.accounts.memberships import membership_in
+from cairn.cluster.outbox import post
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.identifiers import is_room_id
+from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 from cairn.rooms.views.default_rules import PUSH_RULES
 
 DIRECT = "m.direct"
+TOMBSTONE_KEY = ("m.room.tombstone", "")
+
+CONFIRMED = Records(1200, "confirmed successors", bool, Retention(Keep.FLOOR, "One row a room."))
+EARLY_JOINS = Records(
+    1201, "joins before a tombstone", bool, Retention(Keep.FLOOR, "One row a local user and room.")
+)
 
 
 def predecessor(room: Room) -> str | None:
@@ -18,6 +31,46 @@ def predecessor(room: Room) -> str | None:
     link = None if create is None else create.content.get("predecessor")
     room_id = link.get("room_id") if isinstance(link, dict) else None
     return room_id if is_room_id(room_id) else None
+
+
+def successor(room: Room) -> str | None:
+    tombstone = room.state_event(TOMBSTONE_KEY)
+    named = None if tombstone is None else tombstone.content.get("replacement_room")
+    return named if is_room_id(named) and named != room.room_id else None
+
+
+def on_first_join(room: Room, user_id: str) -> None:
+    shard, new = room.shard, room.room_id
+    if (old := predecessor(room)) is None:
+        return
+    if level_of(shard) < 7 or CONFIRMED.get(shard, new):
+        post(shard, carry_over, user_id, old, new)
+    else:
+        EARLY_JOINS.put(shard, new, user_id, value=True)
+        post(shard, ask_predecessor, old)
+
+
+def vouch_for_successor(room: Room) -> None:
+    if level_of(room.shard) >= 7 and (new := successor(room)):
+        post(room.shard, confirm_successor, new, room.room_id)
+
+
+@operation("rooms.ask_predecessor", is_postable=True)
+def ask_predecessor(shard: Shard, old: str) -> None:
+    if (room := open_room(shard, old)) and (new := successor(room)):
+        post(shard, confirm_successor, new, old)
+
+
+@operation("rooms.confirm_successor", is_postable=True)
+def confirm_successor(shard: Shard, new: str, old: str) -> None:
+    if (room := open_room(shard, new)) is None or predecessor(room) != old:
+        return
+    CONFIRMED.put(shard, new, value=True)
+    for key, _ in EARLY_JOINS.under(shard, new):
+        [user_id] = parts_of(key, str)
+        EARLY_JOINS.delete(shard, new, user_id)
+        post(shard, carry_over, user_id, old, new)
+        shard.pause()
 
 
 @operation("rooms.client.successors.carry_over", is_postable=True)
