@@ -48,11 +48,11 @@ class Credentials(msgspec.Struct):
     address: str | None = None
     threepid_creds: MailSession | None = None
 
-    async def user_id(self, front: Front) -> str:
+    async def user_id(self, front: Front, if_unknown: str = "Invalid username or password") -> str:
         named = self.identifier or self
         if named.medium == EMAIL and named.address is not None:
             if (owner := await owner_of(front, folded_address(named.address))) is None:
-                raise forbidden("Invalid username or password")
+                raise forbidden(if_unknown)
             return owner
         if self.identifier is not None and self.identifier.type != "m.id.user":
             raise forbidden("This server knows users only by their usernames and email addresses")
@@ -145,6 +145,9 @@ async def confirm_cross_signing_reset(
 
 
 async def _has_password(front: Front, requester: Requester, auth: Credentials) -> bool:
-    if await auth.user_id(front) != requester.user_id:
-        raise forbidden("Those are another user's credentials")
-    return bool(await check_password(front, requester.user_id, auth.required_password()))
+    # The same words whether or not an address has an account, as nothing limits these requests.
+    not_yours = "Those are another user's credentials"
+    if await auth.user_id(front, if_unknown=not_yours) != requester.user_id:
+        raise forbidden(not_yours)
+    party = f"device {requester.device_id}"
+    return bool(await check_password(front, requester.user_id, auth.required_password(), party))

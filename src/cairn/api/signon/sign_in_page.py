@@ -10,7 +10,7 @@ from cairn.api.signon.sso import send_to_provider
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.services.accounts.limits import LOGIN, limit_everywhere
 from cairn.services.accounts.login import user_id_for
-from cairn.services.accounts.passwords import check_password
+from cairn.services.accounts.passwords import check_sign_in
 from cairn.services.accounts.seals import Seals
 from cairn.services.signon.goals import FLOW_LIFETIME_S, Goal
 from cairn.services.signon.identities import folded_address, owner_of
@@ -50,7 +50,8 @@ async def post_password(request: Request) -> Reply:
         await limit_everywhere(front, LOGIN, request.peer_address())
         name = form.get("username", "").strip()
         user_id = await owner_of(front, folded_address(name)) or await user_id_for(front, name)
-        if not (password_hash := await check_password(front, user_id, form.get("password", ""))):
+        password, address = form.get("password", ""), request.peer_address()
+        if not (password_hash := await check_sign_in(front, user_id, password, address)):
             raise forbidden("Invalid username or password")
         return await finish(request, goal, user_id, password_hash)
     except MatrixError as error:

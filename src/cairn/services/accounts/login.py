@@ -18,7 +18,7 @@ from cairn.protocol.errors import forbidden
 from cairn.protocol.identifiers import is_user_id, server_of
 from cairn.runtime.clock import now_ms
 from cairn.services.accounts.authenticator import refusal_of, refuse_if_suspended, unknown_token
-from cairn.services.accounts.passwords import check_password
+from cairn.services.accounts.passwords import check_sign_in
 from cairn.services.accounts.tokens import client_mark_in, hash_token, new_token, user_named_in
 
 DEVICE_ID_LENGTH = 10
@@ -71,7 +71,7 @@ async def user_id_for(front: Front, name: str) -> str:
 
 
 async def log_in(front: Front, login: Login, password: str) -> None:
-    password_hash = await check_password(front, login.user_id, password)
+    password_hash = await check_sign_in(front, login.user_id, password, login.device.address)
     if password_hash is None:
         raise forbidden("Invalid username or password")
     await front.cluster.call(sign_in, login.user_id, login.device, password_hash)

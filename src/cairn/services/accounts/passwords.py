@@ -5,6 +5,7 @@ import unicodedata
 from argon2 import PasswordHasher
 from argon2.exceptions import VerificationError
 
+from cairn.accounts.sessions import list_devices
 from cairn.accounts.users import read_account
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError, forbidden, invalid_param
@@ -28,12 +29,16 @@ async def hash_password(password: str) -> str:
     return await _THREADS.run(lambda: _HASHER.hash(_normalised(password)))
 
 
-async def check_password(front: Front, user_id: str, password: str) -> str | None:
-    """The stored hash, if this is the user's password."""
+async def check_password(front: Front, user_id: str, password: str, party: str = "") -> str | None:
+    """The stored hash, if this is the user's password.
+
+    Each `party` has its own count of wrong ones, so that strangers cannot lock the member out.
+    """
+    guesser = f"{user_id} {party}" if party else user_id
     account = await front.cluster.call(read_account, user_id)
     # Counted before the check, or guesses made at the same moment would all get through.
     # No call may come between this and the refund, as a client's hanging up would end it there.
-    await limit_everywhere(front, WRONG_PASSWORD, user_id)
+    await limit_everywhere(front, WRONG_PASSWORD, guesser)
     if account is not None and account.is_locked:
         raise forbidden(
             "This name belongs to an account that was lost in a restore. "
@@ -45,8 +50,15 @@ async def check_password(front: Front, user_id: str, password: str) -> str | Non
         lambda: _matches(front, account.password_hash, _normalised(password))
     ):
         return None
-    await refund_everywhere(front, WRONG_PASSWORD, user_id)
+    await refund_everywhere(front, WRONG_PASSWORD, guesser)
     return account.password_hash
+
+
+async def check_sign_in(front: Front, user_id: str, password: str, address: str) -> str | None:
+    """The addresses at which the member's devices were last seen are one party."""
+    devices = await front.cluster.call(list_devices, user_id)
+    is_familiar = any(device.seen_address == address for device in devices.values())
+    return await check_password(front, user_id, password, "familiar" if is_familiar else "")
 
 
 def _matches(front: Front, password_hash: str, password: str) -> bool:
