@@ -24,6 +24,11 @@ WAITS_FOR_LEVEL = {
     "call cluster.node_report": "disk_failure is only shown, and level 6 skips it in a reply",
     "table 00910 bulk redactions": "0.6.0 ignores the last three fields, and may drop them.",
     "call rooms.redaction_progress": "It gives a row of table 910.",
+    "table 00091 devices": "The last field is empty before level 7, and 0.6.0 ignores it.",
+    "topic sessions": "The same.",
+    "call accounts.list_devices": "It has rows of table 91.",
+    "call accounts.read_device": "The same.",
+    "call importing.copy_devices": "The same.",
 }
 """Entries that have changed since an earlier level, each with what keeps to the old form there."""
 

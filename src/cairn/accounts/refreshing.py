@@ -24,7 +24,7 @@ def refresh_session(
             device.renewal = Renewal(renewal.token_hash, renewal.expires_ms, presented, replaced)
             DEVICES.put(shard, user_id, device_id, value=device)
             is_admin = require_account(shard, user_id).is_admin
-            update = Sessions(is_admin, [device.started(device_id)], [ended])
+            update = Sessions(is_admin, ended=[ended]).starting({device_id: device})
             SESSIONS.publish(shard, user_id, update, urgent=True)
             return True
     return False

@@ -41,6 +41,8 @@ class Device(msgspec.Struct, array_like=True):
     renewal: Renewal | None = None
     generation: int = 0
     """The shard's `session_generation` when the device signed in."""
+    incarnation: str = ""
+    """Tells it from a deleted device that had its ID. Empty if it was made before level 7."""
 
     def is_signed_in(self, shard: Shard) -> bool:
         """Otherwise its tokens get a soft logout. It keeps its keys and its inbox."""
@@ -73,6 +75,13 @@ class Sessions(msgspec.Struct, array_like=True):
     """The last one, in a feed's first update."""
     sanctions: Sanctions | None = None
     """None if they have not changed."""
+    incarnations: dict[str, str] = {}
+    """Of the devices in `started` that have one."""
+
+    def starting(self, devices: dict[str, Device]) -> "Sessions":
+        self.started = [each.started(device_id) for device_id, each in devices.items()]
+        self.incarnations = {k: each.incarnation for k, each in devices.items() if each.incarnation}
+        return self
 
 
 DEVICES = Records(
@@ -102,8 +111,8 @@ def require_device(shard: Shard, user_id: str, device_id: str) -> None:
 def _all_sessions(shard: Shard, user_id: str) -> Sessions:
     account = ACCOUNTS.get(shard, user_id) or Account(0)
     devices = list_devices(shard, user_id).items()
-    started = [each.started(device_id) for device_id, each in devices if each.is_signed_in(shard)]
-    return Sessions(account.is_admin, started, [], last_restore(shard), account.sanctions)
+    update = Sessions(account.is_admin, restore=last_restore(shard), sanctions=account.sanctions)
+    return update.starting({key: each for key, each in devices if each.is_signed_in(shard)})
 
 
 SESSIONS = Topic("sessions", Sessions, _all_sessions)

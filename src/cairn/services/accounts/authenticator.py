@@ -20,7 +20,7 @@ from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.accounts.tokens import hash_token, issued_ms, user_named_in
 
 KNOWN = MemoryClass("access tokens", 192 * MIB)
-USER_BYTES, SESSION_BYTES = 1000, 700
+USER_BYTES, SESSION_BYTES = 1000, 780
 """With the longest user and device IDs."""
 SEEN_INTERVAL_S = 3600.0
 
@@ -32,6 +32,11 @@ class Requester:
     is_admin: bool = False
     is_suspended: bool = False
     is_locked: bool = False
+    incarnation: str = ""
+
+    def scoped(self, endpoint: str) -> str:
+        """Its name in a transaction, which must not match one of a deleted device with this ID."""
+        return f"{self.incarnation}/{endpoint}" if self.incarnation else endpoint
 
 
 @dataclass(slots=True)
@@ -48,9 +53,11 @@ class _User:
     sanctions: Sanctions = field(default_factory=Sanctions)
     token_hashes: set[bytes] = field(default_factory=set)
 
-    def requester(self, user_id: str, device_id: str) -> Requester:
+    def requester(self, user_id: str, device_id: str, incarnation: str) -> Requester:
         held = self.sanctions
-        return Requester(user_id, device_id, self.is_admin, held.is_suspended, held.is_locked)
+        return Requester(
+            user_id, device_id, self.is_admin, held.is_suspended, held.is_locked, incarnation
+        )
 
 
 def unknown_token() -> MatrixError:
@@ -172,10 +179,11 @@ class Authenticator:
         if user.is_admin != update.is_admin or update.sanctions:
             user.is_admin, user.sanctions = update.is_admin, update.sanctions or user.sanctions
             for session in map(self._sessions.__getitem__, user.token_hashes):
-                session.requester = user.requester(user_id, session.requester.device_id)
+                old = session.requester
+                session.requester = user.requester(user_id, old.device_id, old.incarnation)
         for token_hash, device_id, seen_ms, expires_ms in update.started:
             user.token_hashes.add(token_hash)
-            requester = user.requester(user_id, device_id)
+            requester = user.requester(user_id, device_id, update.incarnations.get(device_id, ""))
             expires_s = expires_ms / 1000 or math.inf
             self._sessions[token_hash] = Session(requester, seen_ms / 1000, expires_s, token_hash)
 

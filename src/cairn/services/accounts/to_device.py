@@ -64,7 +64,7 @@ async def send_to_devices(
         }
         for user_id, contents in messages.items()
     }
-    name = _digest(who.user_id, who.device_id, kind, transaction_id)
+    name = _digest(who.user_id, who.device_id, who.scoped(kind), transaction_id)
     edus: dict[str, list[bytes]] = defaultdict(list)
     for number, (server, part) in enumerate(_remote_parts(front, messages, events)):
         message_id = encode_base64(_digest(name.hex(), str(number)), url_safe=True)
