@@ -78,7 +78,8 @@ def is_in_order(room: Room, number: int) -> bool:
 
 
 def _behind_cut(room: Room, user_id: str, before: int) -> Found:
-    low, found = max(before - PAGE_ROWS, 1), {}
+    low = max(before - PAGE_ROWS, 1)
+    found: dict[int, Cursor] = {}
     for number in reversed(range(low, before)):
         if number <= room.head.horizon:
             return Found(found, START, is_blocked=True)
