@@ -4,6 +4,7 @@ Every shard goes through its own rooms, since the user may be remote, or have fo
 Its progress is committed with each redaction, so no fault repeats or skips one.
 """
 
+from collections.abc import Callable
 from http import HTTPStatus
 
 import msgspec
@@ -23,7 +24,6 @@ from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import MEMBER, REDACTION
 from cairn.rooms.actions.sent_events import is_in_order, newest_sent, sent_before
 from cairn.rooms.actions.taking_over import most_powerful_member
-from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.model import REJECTED, START, Cursor, Entry
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.undelivered import entry_or_copy
@@ -101,8 +101,9 @@ def awaits_redactions(shard: Shard, room_id: str) -> bool:
     return False
 
 
-@operation("rooms.redact_some")
-def redact_some(shard: Shard, subject: str, order: Order, most: int) -> tuple[int, bool]:
+def advance(
+    shard: Shard, order: Order, most: int, has_waiting_events: Callable[[str], object]
+) -> tuple[int, bool]:
     """How many redactions it sent, and whether the shard is done."""
     with shard.lock((REDACT_EVENTS, order.job_id)):
         if (progress := PROGRESS.get(shard, order.job_id)) is None:
@@ -117,6 +118,8 @@ def redact_some(shard: Shard, subject: str, order: Order, most: int) -> tuple[in
                 step(room, order, progress, earlier + most)
             else:
                 _enter_next_room(shard, order, progress)
+                if progress.before and has_waiting_events(progress.room_id):
+                    _name_room(progress, progress.rooms_with_gaps)
             _save(shard, order, progress)
             shard.pause()
         return progress.redacted - earlier, progress.is_done
@@ -144,14 +147,13 @@ def _enter_next_room(shard: Shard, order: Order, progress: Progress) -> None:
         end = room.cursor_at(progress.ordered_at)
         progress.before, progress.place = room.last_number + 1, end if order.limit else START
         # Judged now, since the search misses what arrives later. A limit may end before a gap.
-        has_gap = not order.limit and room.order.gaps(START, end, 1)
-        if has_gap or shard.local(Inbox).origins(room_id):
-            _name(room, progress.rooms_with_gaps)
+        if not order.limit and room.order.gaps(START, end, 1):
+            _name_room(progress, progress.rooms_with_gaps)
 
 
-def _name(room: Room, rooms: list[str]) -> None:
-    if len(rooms) < MAX_LISTED and room.room_id not in rooms:
-        rooms.append(room.room_id)
+def _name_room(progress: Progress, rooms: list[str]) -> None:
+    if len(rooms) < MAX_LISTED and progress.room_id not in rooms:
+        rooms.append(progress.room_id)
 
 
 def _redact_newest(room: Room, order: Order, progress: Progress, stop_at: int) -> None:
@@ -160,14 +162,14 @@ def _redact_newest(room: Room, order: Order, progress: Progress, stop_at: int) -
         found = newest_sent(room, order.user_id, progress.place)
         sender = _choose_sender(room, order) if found.numbers else None
     if is_compacted := room.head.cut and progress.place <= room.cut:
-        _name(room, progress.compacted_rooms)
+        _name_room(progress, progress.compacted_rooms)
     for number, place in found.numbers.items():
         if progress.redacted == stop_at or not progress.before:
             return
         sender = _deal_with(room, order, progress, sender, number, place)
     progress.place = found.onward
     if found.is_blocked and progress.before:
-        _name(room, progress.compacted_rooms if is_compacted else progress.rooms_with_gaps)
+        _name_room(progress, progress.compacted_rooms if is_compacted else progress.rooms_with_gaps)
         progress.before = 0
 
 
@@ -184,7 +186,7 @@ def _redact_page(room: Room, order: Order, progress: Progress, stop_at: int) -> 
             return
     progress.before = onward
     if not onward and room.head.cut:
-        _name(room, progress.compacted_rooms)
+        _name_room(progress, progress.compacted_rooms)
 
 
 def _deal_with(
