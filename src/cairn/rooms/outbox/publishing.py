@@ -73,8 +73,8 @@ def _parents_owed(room: StoredRoom, cut: int) -> Iterator[int]:
 def _kept_for_peers(room: StoredRoom, cut: int) -> Iterator[int]:
     """What a cut must leave, for peers to accept the events that are yet to reach them."""
     log, descents = room.shard.local(OutboundLog), Descents(room)
+    undelivered.keep_through(room, cut)  # It may add to the log.
     log.copy_bodies(room.room_id, cut)
-    undelivered.keep_through(room, cut)
     yield from _parents_owed(room, cut)
     for number in essentials_owed(room.shard, room.room_id, cut, log.oldest_event(room.room_id)):
         if descent := descents.of(number):

@@ -1,0 +1,207 @@
+"""Other servers' messages that lead from what an absent server has to our extremities.
+
+A server that cannot walk that path takes its old extremity for a fork. Resolving that old state
+with the new can void joins and bans, and its next event brings the result to every server. The
+messages' own servers may have gone, so a cut copies them. See `journal/paths-through-a-cut.md`.
+
+A *mark* is an event that we sent to every server. One that has taken a mark has its ancestors, so
+a message is kept while any server lacks the next mark. Where our members have said nothing since,
+the newest extremity is sent as a mark, which shows who is away.
+"""
+
+import logging
+from bisect import bisect_left
+from collections.abc import Iterator
+from itertools import islice
+from sys import maxsize
+
+from msgspec import Struct
+
+from cairn.cluster.shard.ages import ago_ms, stamp_ms
+from cairn.cluster.shard.import_phase import is_importing
+from cairn.cluster.shard.level import level_of
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, key_of
+from cairn.protocol.building import MAX_PREV_EVENTS
+from cairn.rooms.model import Entry
+from cairn.rooms.outbox import copies
+from cairn.rooms.outbox.copies import COPIES, DROPPED_AT_ONCE, WHILE_OWED, Copy
+from cairn.rooms.outbox.debts import AFTER_RETURN_MS, RETURNS
+from cairn.rooms.outbox.outbound_log import OutboundLog
+from cairn.rooms.outbox.outbound_rows import Pdu
+from cairn.rooms.store.record import KEPT
+from cairn.rooms.stored_room import StoredRoom
+
+logger = logging.getLogger(__name__)
+
+FROM_LEVEL = 7
+
+
+class Paths(Struct, array_like=True):
+    mark: int = 0
+    """The first mark that was found beyond the last cut, or the one that was sent for it."""
+    broken_at: int = 0
+    """The newest message that has no copy any more. Paths from before it are of no use."""
+    lacked: int = 0
+    """The room's oldest event in the outbound log, at `lacked_ms`."""
+    lacked_ms: int = 0
+
+
+PATHS = Records(1000, "paths of rooms", Paths, Retention(Keep.FLOOR, "A row a room."))
+STEPS = Records(1001, "copies on paths", int, WHILE_OWED)
+"""By room and event number, for each copy that is kept only for a path: the next mark."""
+
+
+def keep_through(room: StoredRoom, cut: int, too_old: int, space: float) -> None:
+    """Before a cut is made. If not all fit in `space`, the newest are kept. Pauses."""
+    shard, room_id, ours = room.shard, room.room_id, room.shard.server_name
+    first = max(room.head.cut, too_old) + 1
+    readers = room.joined_servers.keys() - {ours}
+    if level_of(shard) < FROM_LEVEL or not readers:
+        return
+    marks, speakers = [], set[str]()
+    for number, server in copies.senders(room, first, cut):
+        if server == ours:
+            marks.append(number)
+        else:
+            speakers.add(server)
+    if not speakers or len(readers | speakers) == 1:  # A server has its own events.
+        return
+    marks = sorted({*marks, _paths_of(shard, room_id).mark})
+    if marks[-1] <= cut:
+        marks += _next_mark(room, cut, marks[-1])
+    if (lacked := _first_lacked(shard, room_id)) is None:
+        return
+    taken = max((mark for mark in marks if mark < lacked), default=0)
+    for number in range(min(cut, marks[-1]), max(taken, first - 1), -1):
+        if space < 0:
+            _note_break(shard, room_id, number)
+            _warn(room_id)
+            return
+        mark = marks[bisect_left(marks, number)]
+        for entry in _with_parents(room, number):
+            space -= _store(room, entry, number, mark)
+        shard.pause()
+
+
+def note_pull(room: StoredRoom, server: str, its_extremities: list[str]) -> None:
+    """A server that asks for the way from behind the cut is served the copies for a while."""
+    shard, room_id = room.shard, room.room_id
+    if RETURNS.get(shard, room_id, server) is None and _oldest_steps(shard, room_id):
+        records = map(room.events.find, its_extremities[:MAX_PREV_EVENTS])
+        if any(record is None or record.number <= room.head.cut for record in records):
+            first, _ = RETURNS.get(shard, room_id, server) or (maxsize, 0)
+            RETURNS.put(shard, room_id, server, value=(first, stamp_ms(shard)))
+
+
+def lately_lacked(shard: Shard, room_id: str) -> list[int]:
+    """A server takes an event from the log first, and only later asks for its ancestors."""
+    paths = _paths_of(shard, room_id)
+    return [paths.lacked] if paths.lacked_ms > ago_ms(shard, AFTER_RETURN_MS) else []
+
+
+def drop_unneeded(shard: Shard, room_id: str) -> None:
+    """Pauses."""
+    while steps := _oldest_steps(shard, room_id):
+        lacked = _first_lacked(shard, room_id)
+        for number, mark in steps:
+            if lacked is not None and lacked <= mark:
+                return
+            drop_copy(shard, room_id, number)
+        shard.pause()
+
+
+def give_way(shard: Shard, room_id: str) -> bool:
+    """Drop a few of the room's oldest, for want of space. False if it has none."""
+    if not (steps := _oldest_steps(shard, room_id)):
+        return False
+    broken_at = _paths_of(shard, room_id).broken_at
+    if any(broken_at < first <= steps[-1][0] for first in copies.firsts_lacked(shard, room_id)):
+        _warn(room_id)
+    for number, _ in steps:
+        drop_copy(shard, room_id, number)
+    return True
+
+
+def drop_copy(shard: Shard, room_id: str, number: int) -> None:
+    if STEPS.get(shard, room_id, number) is not None:
+        STEPS.delete(shard, room_id, number)
+        _note_break(shard, room_id, number)
+    copies.drop(shard, room_id, number)
+
+
+def raise_rank(shard: Shard, entry: Entry) -> None:
+    """An event of ours needs this one, so it no longer gives way first."""
+    if STEPS.get(shard, entry.event.room_id, entry.number) is not None:
+        STEPS.delete(shard, entry.event.room_id, entry.number)
+
+
+def _next_mark(room: StoredRoom, cut: int, last_mark: int) -> list[int]:
+    """None if no event that counts is newer than the last. Pauses."""
+    shard, tip = room.shard, room.head.tips[-1]
+    mark = next(copies.own_events(room, cut + 1, room.head.last), 0)
+    may_send = room.is_joined and not is_importing(shard)
+    if not mark and may_send and tip.number > last_mark and (entry := room.entry(tip.number)):
+        log = shard.local(OutboundLog)
+        if (mark := log.oldest_event(room.room_id) or 0) < tip.number:
+            log.add_pdu(Pdu(entry.event, room.version.identifier, number=(mark := tip.number)))
+    if not mark:
+        return []
+    paths = _paths_of(shard, room.room_id)
+    paths.mark = mark
+    PATHS.put(shard, room.room_id, value=paths)
+    return [mark]
+
+
+def _first_lacked(shard: Shard, room_id: str) -> int | None:
+    """By a server whose path may still be whole. It also notes what `lately_lacked` gives."""
+    paths, lately = _paths_of(shard, room_id), lately_lacked(shard, room_id)
+    in_log = shard.local(OutboundLog).oldest_event(room_id)
+    if in_log and not any(paths.broken_at < each < in_log for each in lately):
+        paths.lacked, paths.lacked_ms = in_log, stamp_ms(shard)
+        PATHS.put(shard, room_id, value=paths)
+    firsts = copies.firsts_lacked(shard, room_id) + lately
+    return min((first for first in firsts if first >= paths.broken_at), default=None)
+
+
+def _with_parents(room: StoredRoom, number: int) -> Iterator[Entry]:
+    """The messages among them. No event is listed to a server unless its parents can be."""
+    if (entry := room.entry(number)) is not None and entry.state_before is not None:
+        records = room.events.record(number), *map(room.events.find, entry.event.prev_events)
+        for record in records:
+            if record and not record.flags & KEPT and (message := room.entry(record.number)):
+                yield message
+
+
+def _store(room: StoredRoom, entry: Entry, child: int, mark: int) -> int:
+    """Gives the bytes that this has added."""
+    shard, key = room.shard, (room.room_id, entry.number)
+    received_ms = room.events.kept_record(child).received_s * 1000
+    if (known := COPIES.get(shard, *key)) and known.is_owed_from(mark):
+        return 0
+    if known is None or STEPS.get(shard, *key) is not None:
+        STEPS.put(shard, *key, value=mark)
+    return copies.store(shard, Copy(received_ms, entry, False, mark))
+
+
+def _oldest_steps(shard: Shard, room_id: str) -> list[tuple[int, int]]:
+    rows = STEPS.table.under(shard, key_of(room_id), page_rows=DROPPED_AT_ONCE)
+    return [(int.from_bytes(k[-8:]), STEPS.decode(row)) for k, row in islice(rows, DROPPED_AT_ONCE)]
+
+
+def _paths_of(shard: Shard, room_id: str) -> Paths:
+    return PATHS.get(shard, room_id) or Paths()
+
+
+def _note_break(shard: Shard, room_id: str, number: int) -> None:
+    if (paths := _paths_of(shard, room_id)).broken_at < number:
+        paths.broken_at = number
+        PATHS.put(shard, room_id, value=paths)
+
+
+def _warn(room_id: str) -> None:
+    logger.warning(
+        "Absent servers will find a gap in %s, after which they can reset its state. "
+        "Raise shares.outbound to keep more of other servers' compacted events for them",
+        room_id,
+    )

@@ -1,0 +1,81 @@
+"""Each story is played in two rooms while a server is down, and one of the two is compacted.
+
+The third server that spoke has gone by the time that one returns. Then it speaks, which brings
+whatever it has made of the room to us. Both rooms must have the story's state on both servers.
+"""
+
+import random
+
+import pytest
+
+from tests.rigs.basics import need, parallel, q, until
+from tests.rigs.members import Member
+
+LEVELS, RULES = "m.room.power_levels", "m.room.join_rules"
+
+
+class Story:
+    """It has no fork. No run of others' events is longer than the ten that Synapse fetches."""
+
+    def __init__(self, members, seed, is_cut):
+        self.alice, self.dave, self.bob, self.admin, self.moderator = members
+        self.chance, self.is_cut, self.is_silent = random.Random(seed), is_cut, seed % 3 == 0
+        self.room = self.admin.room(version=("12", "10", "11", "6")[seed % 4])
+        self.levels = self.admin.state_content(self.room, LEVELS)
+        self.rank_moderator(50)
+        for member in self.moderator, self.alice, self.bob:
+            member.join(self.room, self.admin.server)
+        need(until(lambda: self.alice.membership(self.room, self.bob.id)), "the join")
+        self.reaches(self.alice.say(self.room), self.bob, self.admin)
+
+    def rank_moderator(self, level):
+        users = self.levels["users"] | {self.moderator.id: level}
+        return self.admin.put_state(self.room, LEVELS, self.levels | {"users": users})
+
+    def set_membership(self, sender, user_id, membership):
+        return sender.put_state(self.room, "m.room.member", {"membership": membership}, user_id)
+
+    def reaches(self, event_id, *members):
+        has_come = until(lambda: all(each.sees(self.room, event_id) for each in members), 120, 0.05)
+        need(has_come, "delivery")
+
+    def play(self):
+        room, moderator, chance = self.room, self.moderator, self.chance
+        spammer = f"@spammer:{moderator.server.server_name}"
+        steps = [lambda: self.set_membership(moderator, spammer, "ban")]
+        if not self.is_silent:
+            steps.append(lambda: self.set_membership(self.dave, self.dave.id, "join"))
+            steps += [lambda: self.alice.say(room)] * chance.randrange(3)
+        closing = [
+            lambda: self.admin.put_state(room, RULES, {"join_rule": "invite"}),
+            lambda: self.rank_moderator(0),
+        ]
+        chance.shuffle(steps)
+        chance.shuffle(closing)
+        for step in [lambda: moderator.say(room)] * chance.randint(4, 6) + steps + closing:
+            self.reaches(step(), self.alice, self.admin)
+        self.wanted = self.alice.state_ids(room)
+        if self.is_cut:
+            self.alice.server.must("compact", "--room", room, "--keep-newest", chance.randrange(3))
+
+    def resume(self):
+        self.reaches(self.alice.say(self.room), self.bob)
+        self.reaches(self.bob.say(self.room), self.alice)
+        return [member.state_ids(self.room) == self.wanted for member in (self.alice, self.bob)]
+
+
+@pytest.mark.parametrize("software", ["synapse", "cairn"])
+def test_a_cut_changes_no_servers_state(world, software):
+    home, third, away = world.cairn(), world.cairn(), getattr(world, software)()
+    world.start()
+    names = {"alice": home, "dave": home, "bob": away, "admin": third, "moderator": third}
+    alice, _, bob, *_ = members = [Member(server, name) for name, server in names.items()]
+    cases = [(seed, is_cut) for seed in range(4) for is_cut in (False, True)]
+    stories = parallel(lambda case: Story(members, *case), cases, 4)
+    away.stop()
+    parallel(Story.play, stories, 4)
+    third.stop()
+    away.start()
+    bob.ask("GET", f"/profile/{q(alice.id)}")  # Any request says that it is back.
+    outcomes = dict(zip(cases, parallel(Story.resume, stories), strict=True))
+    assert outcomes == {case: [True, True] for case in cases}
