@@ -14,7 +14,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from cairn.cluster.client import Cluster
-from cairn.cluster.directory import BUDGET_KEY
+from cairn.cluster.directory import BUDGET_KEY, LEVEL_KEY
+from cairn.cluster.levels import NEWEST_LEVEL, encode_level
 from cairn.cluster.ownership.viewing import ViewFollower
 from cairn.cluster.settings import Settings
 from cairn.cluster.subscriptions.feeds import Feeds
@@ -79,6 +80,7 @@ class LocalCluster:
         server_name="cairn.test",
         settings=None,
         budget=10 << 30,
+        level=NEWEST_LEVEL,
     ):
         self.directory = Path(directory)
         self.server_name = server_name
@@ -86,6 +88,7 @@ class LocalCluster:
         self.shard_count = shards
         self.engine = engine
         self.budget = budget
+        self._first_level = level
         self.names = [f"w{number}" for number in range(workers)]
         self.running = {}
         self._tasks = Tasks()
@@ -95,6 +98,8 @@ class LocalCluster:
         self._sockets = Path(tempfile.mkdtemp())
         self.log = EmbeddedLog(self.directory / "log", ALLOWANCE_BYTES)
         await self.log.commit([Change(put=[(BUDGET_KEY, b"%d" % self.budget)])])
+        stamp = LEVEL_KEY, encode_level(self._first_level)
+        await self.log.commit([Change([(LEVEL_KEY, None)], [stamp])])
         self.files = {name: FragmentFiles(self.directory / name / "vault") for name in self.names}
         self.vault = StripedVault(lambda: self.names, self.files.__getitem__)
         for name in self.names:
