@@ -4,7 +4,8 @@ import msgspec
 
 from cairn.cluster.shard.tables import PAGE_ROWS, key_of
 from cairn.rooms.model import START, Cursor
-from cairn.rooms.outbox.undelivered import COPIES, entry_or_copy
+from cairn.rooms.outbox.copies import COPIES
+from cairn.rooms.outbox.undelivered import entry_or_copy
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.event_store import split_body
