@@ -135,7 +135,8 @@ async def test_it_gives_way_to_our_own_events_in_any_room(rig, caplog):  # noqa:
         chatty.ours()
         chatty.cut()
         assert chatty.is_whole()
-        ours.owe([ours.ours("x" * 5000) for _ in range(count)][0])
+        first, *_ = [ours.ours("x" * 5000) for _ in range(count)]
+        ours.owe(first)
         ours.cut()
         assert (chatty.owed(), ours.owed(), chatty.is_whole()) == (2, count, False)
         assert held(shard, OUTBOUND) <= ours.fitting(1)
