@@ -115,10 +115,35 @@ async def test_transactions_go_on_however_the_version_is_answered(
     questions = Questions(None, sending.server)
     for number in NUMBERS[:3]:
         assert await sending.deliver([], [number], 0)
+        questions.note_answer(sending.names_events)
         await questions.identify(sending.ask_version)
         is_over.set()
     assert (peer.taken, questions.is_trusted) == ([0, 1, 2], is_trusted)
     assert len(asked) == 1 and asked[0] in peer.connections and not sending.names_events
+
+
+@pytest.mark.parametrize("is_named_first", [True, False])
+@pytest.mark.parametrize(
+    ("name", "names_events", "is_trusted"),
+    [
+        ("Fork", True, False),
+        ("Fork", False, True),
+        ("Cairn", True, True),
+        ("Synapse", False, False),
+    ],
+)
+async def test_a_server_that_answers_like_synapse_is_checked_under_any_name(
+    name, names_events, is_trusted, is_named_first
+):
+    async def version():
+        return b'{"server":{"name":"%b"}}' % name.encode()
+
+    questions = Questions(None, "a.test")
+    if is_named_first:
+        await questions.identify(version)
+    questions.note_answer(names_events)
+    await questions.identify(version)
+    assert questions.is_trusted == is_trusted
 
 
 async def test_the_certificate_must_name_the_server_and_not_its_srv_target(network):

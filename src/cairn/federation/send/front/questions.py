@@ -24,6 +24,10 @@ NOT_IN_ROOM, BANNED = "not in room", "banned from room"
 """Words of Synapse's own 403s. A proxy's may have the same error code."""
 STILL_JOINING = "UNABLE_DUE_TO_PARTIAL_STATE"
 """The end of the error code with which Synapse refuses until it has a room's whole state."""
+KEEP_WHAT_THEY_TAKE = frozenset(
+    ("cairn", "conduit", "conduwuit", "continuwuity", "dendrite", "grapevine", "tuwunel")
+)
+"""Software that does not descend from Synapse, so that its answers may look like Synapse's."""
 HELD: Final = "held"
 """The server has the event, but only questions that also count an outlier say so."""
 Answer = bool | Literal["held"] | None
@@ -59,8 +63,17 @@ class Questions:
     def note_answer(self, names_events: bool) -> None:
         """Of a transaction with events. Synapse's answer lists them, whatever its proxy hides."""
         self._is_unlike_synapse = not names_events
-        if names_events and not self._software:
+        if self._software:
+            self._judge(self._software)
+        elif names_events:
             self.is_trusted = False
+
+    def _judge(self, software: str) -> None:
+        """A fork of Synapse may have any name, so an unknown one must also answer unlike it."""
+        self._software = software.lower()
+        self.is_trusted = self._software in KEEP_WHAT_THEY_TAKE or (
+            self._is_unlike_synapse and "synapse" not in self._software
+        )
 
     async def identify(self, ask_version: Callable[[], Awaitable[bytes]]) -> None:
         """Try once to learn its software in a cheaper way. If that fails, `are_needed` asks."""
@@ -72,7 +85,7 @@ class Questions:
     def _note_version(self, answer: object) -> None:
         match answer:
             case {"server": {"name": str(name)}}:
-                self._software, self.is_trusted = name, "synapse" not in name.lower()
+                self._judge(name)
 
     async def are_needed(self) -> bool:
         """In the specification a 200 comes after processing. Only Synapse is known to differ."""
