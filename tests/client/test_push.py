@@ -282,3 +282,11 @@ async def test_presence_reaches_only_those_who_share_a_room(ada, bob, eve, room)
     await eve.join(room)
     await eve.until(shows(ada, presence="online"))
     await bob.until(shows(eve, presence="offline"))
+
+
+async def test_the_last_of_a_long_list_of_mentions_is_highlighted(ada, bob, room):
+    content = mention(bob)
+    server = bob.user_id.partition(":")[2]
+    content["m.mentions"]["user_ids"][:0] = [f"@u{n}:{server}" for n in range(1000)]
+    await ada.send(room, content)
+    assert await counts(bob, room) == (1, 1)

@@ -20,7 +20,6 @@ from cairn.rooms.views.push_rules import (
 )
 from cairn.rooms.views.updates import MAIN_THREAD, Alert, Line
 
-MAX_MENTIONS = 200
 MENTIONS = b'"m.mentions":{"'
 _PLAIN_LEVELS = {"m.room.message": NOTIFY, "m.room.encrypted": NOTIFY, names.MEMBER: SILENT}
 NOBODY = "@"
@@ -48,7 +47,7 @@ def alert_of(room: Room, entry: Entry, rendered: bytes = b"") -> Alert:
     if isinstance(user_ids := mentions.get("user_ids"), list):
         suffix = ":" + room.shard.server_name
         local = [user for user in user_ids if isinstance(user, str) and user.endswith(suffix)]
-        alert.mentions = tuple(local[:MAX_MENTIONS])
+        alert.mentions = tuple(dict.fromkeys(local))
     alert.level = level_of(rules_of(NOBODY, b"").actions(occasion_of(alert, form)))
     alert.thread = _thread_of(room, form["content"])
     return alert
