@@ -46,6 +46,12 @@ def test_ranges_cross_chunks(cairn):
     assert user.download(medium, headers={"Range": f"bytes={5 * MIB}-"}).status_code == 416
 
 
+def test_a_head_states_the_length_of_the_file(cairn):
+    user = register(cairn)
+    path = f"/_matrix/client/v1/media/download/{user.upload(b'x' * 5000)}"
+    assert user.request("HEAD", path).headers["content-length"] == "5000"
+
+
 def test_only_members_download(cairn):
     medium, anyone = register(cairn).upload(b"private"), Device(cairn.client_url)
     assert anyone.download(medium).status_code == 401

@@ -39,18 +39,24 @@ def _head(status: int, headers: Headers, is_last: bool, second: int) -> bytes:
     return "\r\n".join([*lines, ""]).encode()
 
 
-def whole(request: HttpRequest, status: int, head: bytes, body: bytes) -> bytes:
+def whole(request: HttpRequest, status: int, head: bytes, headers: Headers, body: bytes) -> bytes:
     if status in _BODILESS:
         return head + b"\r\n"
-    shown = b"" if request.method == "HEAD" else body
-    return b"%bcontent-length: %d\r\n\r\n%b" % (head, len(body), shown)
+    length = len(body)
+    if request.method == "HEAD":
+        length, body = _stated_length(headers) or length, b""
+    return b"%bcontent-length: %d\r\n\r\n%b" % (head, length, body)
+
+
+def _stated_length(headers: Headers) -> int | None:
+    return next((int(value) for name, value in headers if name.lower() == "content-length"), None)
 
 
 async def stream(
     request: HttpRequest, head: bytes, headers: Headers, body: AsyncIterator[bytes]
 ) -> None:
     connection, request.is_dispensable = request.connection, True
-    length = next((int(v) for name, v in headers if name.lower() == "content-length"), None)
+    length = _stated_length(headers)
     is_chunked = length is None and not request.is_legacy
     framing = b"" if length is None else b"content-length: %d\r\n" % length
     sent = 0

@@ -117,7 +117,7 @@ class HttpServer(Generic[R]):
                 request.is_last = True
             head = self._heads.make(status, headers, request.is_last)
             if isinstance(body, bytes):
-                connection.write(whole(request, status, head, body))
+                connection.write(whole(request, status, head, headers, body))
             else:
                 await stream(request, head, headers, body)
             is_sent = True
