@@ -25,6 +25,8 @@ from cairn.runtime.memory import MIB, MemoryClass
 from cairn.runtime.shared_work import SharedWork
 
 HOSTS_FILE = Path("/etc/hosts")
+RESOLV_CONF = Path("/etc/resolv.conf")
+"""Read for each query, since DHCP or an operator may change it at any time."""
 LOOKUP_TIMEOUT_S = 5.0
 OTHER_FAMILY_WAIT_S = 0.05
 """For IPv6 addresses, once the IPv4 ones are known."""
@@ -105,7 +107,7 @@ class Resolver(AbstractResolver):
         return listed
 
     async def _query(self, name: str, kind: str) -> dns.resolver.Answer:
-        servers = self._servers or dns.asyncresolver.get_default_resolver()
+        servers = self._servers or dns.asyncresolver.Resolver(str(RESOLV_CONF))
         return await servers.resolve(name, kind, lifetime=LOOKUP_TIMEOUT_S, search=kind != "SRV")
 
     async def _look_up(self, host: str) -> list[str]:

@@ -166,4 +166,5 @@ async def read_body(response: aiohttp.ClientResponse, limit: int) -> bytes:
 def _unreachable(url: str | URL, error: Exception) -> Unreachable:
     host = url.raw_host if isinstance(url, URL) else url.partition("?")[0][:200]
     kind = NotConnected if isinstance(error, _CONNECT_FAILURES) else Unreachable
-    return kind(host or "The host", str(error) or type(error).__name__)
+    # The error may quote the URL, whose query can hold a secret.
+    return kind(host or "The host", str(error).partition("?")[0] or type(error).__name__)

@@ -1,29 +1,34 @@
 """Putting one question about keys to every server that has some of the users."""
 
 import asyncio
+import json
 from collections import defaultdict
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import TypeVar
+
+import msgspec
 
 from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
-from cairn.federation.errors import Refused, RemoteError
+from cairn.federation.errors import Refused, RemoteError, Unreachable
 from cairn.federation.outside import remote
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param, too_large
 from cairn.protocol.identifiers import is_user_id, server_of
 
-T = TypeVar("T")
+Q = TypeVar("Q")
+T = TypeVar("T", bound=msgspec.Struct)
 
 MAX_USERS = 20_000
 MAX_AT_ONCE = 200
 DEFAULT_TIMEOUT_MS, LEAST_TIMEOUT_MS, MAX_TIMEOUT_MS = 10_000, 1000, 30_000
 
 
-def by_server(questions: Mapping[str, T]) -> dict[str, dict[str, T]]:
+def by_server(questions: Mapping[str, Q]) -> dict[str, dict[str, Q]]:
     if len(questions) > MAX_USERS:
         raise too_large(f"One request may name at most {MAX_USERS} users")
-    grouped: dict[str, dict[str, T]] = defaultdict(dict)
+    grouped: dict[str, dict[str, Q]] = defaultdict(dict)
     for user_id, question in questions.items():
         if not is_user_id(user_id):
             raise invalid_param(f"{user_id[:255]!r} is not a user ID")
@@ -48,9 +53,10 @@ async def ask_peers(
     async def ask(server: str, body: JsonObject) -> None:
         try:
             async with asyncio.timeout(timeout_s), turns:
-                answers[server] = await remote(front).call(
-                    server, "POST", endpoint(path), kind, body, is_shared=is_shared
+                data = await remote(front).call_raw(
+                    server, "POST", endpoint(path), body, is_shared=is_shared
                 )
+            answers[server] = _decode(server, data, kind, body)
         except RemoteError as error:
             status = error.remote_status if isinstance(error, Refused) else 503
             failures[server] = {"status": status, "message": error.message}
@@ -59,3 +65,23 @@ async def ask_peers(
 
     await asyncio.gather(*[ask(server, body) for server, body in bodies.items()])
     return answers, failures
+
+
+def _decode(server: str, data: bytes, kind: type[T], question: JsonObject) -> T:
+    """Each field of `kind` is by user. Users write their own keys, so a flaw costs only those."""
+    with suppress(ValueError, RecursionError):
+        return msgspec.json.decode(data, type=kind)
+    try:
+        answer = json.loads(data)  # Unlike msgspec, it reads half of a surrogate pair.
+        sections = {name: answer.get(name, {}).items() for name in kind.__struct_fields__}
+    except (ValueError, RecursionError, AttributeError) as error:
+        raise Unreachable(server, f"The answer is malformed: {error}") from None
+    [asked] = question.values()
+    sound = kind()
+    for name, entries in sections.items():
+        for user_id, keys in entries:
+            if user_id in asked:
+                with suppress(ValueError, RecursionError):
+                    one = msgspec.json.decode(json.dumps({name: {user_id: keys}}), type=kind)
+                    getattr(sound, name).update(getattr(one, name))
+    return sound

@@ -1,0 +1,65 @@
+"""What Cairn makes of its machine's name servers, of failed requests, and of odd answers."""
+
+import asyncio
+import json
+from types import SimpleNamespace
+
+import dns.asyncresolver
+import pytest
+from aiohttp import web
+
+from cairn.federation import resolver
+from cairn.federation.errors import Unreachable
+from cairn.services.keys import peers
+from cairn.services.keys.claims import claim
+from cairn.services.keys.queries import query_keys
+from tests.federation.network import Network
+
+
+@pytest.fixture
+async def network(authority, tmp_path):
+    async with Network(authority, tmp_path) as network:
+        yield network
+
+
+async def test_a_new_name_server_is_asked_at_once(tmp_path, monkeypatch):
+    async def answer_with_own_address(self, name, kind, **_):
+        return [SimpleNamespace(address=each) for each in self.nameservers if kind == "A"]
+
+    monkeypatch.setattr(dns.asyncresolver.Resolver, "resolve", answer_with_own_address)
+    monkeypatch.setattr(resolver, "RESOLV_CONF", file := tmp_path / "resolv.conf", raising=False)
+    names = resolver.Resolver(hosts_file=tmp_path / "hosts")
+    for host, server in ("a.test", "127.0.0.2"), ("b.test", "127.0.0.3"):
+        file.write_text(f"nameserver {server}\n")
+        assert await names.addresses(host) == [server]
+
+
+async def test_an_error_does_not_quote_the_query(network):
+    async def echo(reader, writer):
+        writer.write(await reader.readuntil(b"\r\n\r\n"))
+        writer.close()
+
+    async with await asyncio.start_server(echo, "127.0.0.1") as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/notify"
+        with pytest.raises(Unreachable) as failure:
+            await network.web.fetch("GET", url + "?auth=SECRET")
+    assert url in failure.value.message and "SECRET" not in failure.value.message
+
+
+@pytest.mark.parametrize("odd", [{"D": {"k": "\ud83d"}}, {"D": {"k": float("nan")}}, {"D": 1}, []])
+async def test_one_users_odd_keys_hide_nobody_elses(network, monkeypatch, odd):
+    async def answer(request):
+        users = {f"@odd:{server}": odd, **sound}
+        return web.Response(text=json.dumps({"device_keys": users, "one_time_keys": users}))
+
+    server = await network.serve("a.test", answer)
+    sound = {f"@friend:{server}": {"D": {"k": "v"}}}
+    monkeypatch.setattr(peers, "remote", lambda front: network.client)
+    front = SimpleNamespace(
+        server_name="home.test", is_local=None, cluster=SimpleNamespace(by_shard=dict)
+    )
+    users = [f"@odd:{server}", *sound]
+    found = await query_keys(front, "@ada:home.test", {user: [] for user in users}, 30_000)
+    assert (found.device_keys, found.failures) == ({users[0]: {}, **sound}, {})
+    claimed = await claim(front, {user: {"D": "k"} for user in users}, 30_000)
+    assert claimed == {"one_time_keys": sound, "failures": {}}
