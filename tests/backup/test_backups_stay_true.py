@@ -7,7 +7,8 @@ import pytest
 
 from cairn.backup import taking
 from cairn.backup.copying import Copier
-from cairn.backup.store import Point, Store
+from cairn.backup.points import Point
+from cairn.backup.store import Store
 from cairn.cli.connect import AdminClient
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home

@@ -8,9 +8,11 @@ from msgspec.structs import replace
 
 from cairn.backup.following import DIVERGED
 from cairn.backup.growing import open_backup
-from cairn.backup.store import SERIES_SPACING_MS, Growth, Increment, ShardCopy, Store
+from cairn.backup.points import Growth, Increment, ShardCopy
+from cairn.backup.store import Store
 from cairn.cli.connect import AdminClient
 from cairn.cluster.directory import Head, Manifest
+from cairn.cluster.shard.budget_classes import DAY_MS
 from sim.servers.processes import allocated_bytes
 from tests.backup.backup_rig import Follower, back_up, refusal, restored
 from tests.backup.test_backups_stay_true import points_at
@@ -164,15 +166,15 @@ async def test_it_ends_when_the_server_moves(start_cairn, tmp_path):
 
 
 def test_a_point_a_day_is_kept_beside_the_newest(tmp_path):
-    store, hour_ms = Store(tmp_path), SERIES_SPACING_MS // 24
+    store, hour_ms = Store(tmp_path), DAY_MS // 24
     for point in points_at(*range(0, 81 * hour_ms, 4 * hour_ms)):
         store.add(replace(point, series="a"))
         store.thin_out(3)
-    assert [store.choose(name).taken_ms // hour_ms for name in store.point_names()] == [48, 72, 80]
+    assert [store.choose(name).taken_ms // hour_ms for name in store.point_names()] == [44, 68, 80]
 
 
 async def test_a_restore_to_a_day_holds_nothing_of_the_next(tmp_path):
-    store, midnight_ms = Store(tmp_path), SERIES_SPACING_MS
+    store, midnight_ms = Store(tmp_path), DAY_MS
     (point,) = points_at(midnight_ms - 2000)
     store.add(point := replace(point, shards=[ShardCopy(Head(1, 0, 0), Manifest())]))
     for number, taken_ms in enumerate([midnight_ms - 1000, midnight_ms + 1000]):

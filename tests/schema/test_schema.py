@@ -29,6 +29,8 @@ WAITS_FOR_LEVEL = {
     "call accounts.list_devices": "It has rows of table 91.",
     "call accounts.read_device": "The same.",
     "call importing.copy_devices": "The same.",
+    "value backup point": "level 6 skips lost, and refuses a backup that has any as incomplete",
+    "value backup report": "only the backup itself reads mount, and level 6 skips it",
 }
 """Entries that have changed since an earlier level, each with what keeps to the old form there."""
 

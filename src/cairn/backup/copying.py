@@ -43,6 +43,8 @@ class Copier:
         """Blobs that this run has written or checked."""
         self.wanted: set[str] = set()
         """Those, and any that it may be copying."""
+        self.lost: set[str] = set()
+        """Blobs that a shard lists, and that all nodes together could not read when last asked."""
         self.copied_bytes = 0
         self._access = origin.access
         self._cluster = origin.cluster
@@ -61,6 +63,7 @@ class Copier:
     def want_only(self, names: set[str]) -> None:
         """Call it while nothing is being copied."""
         self.held &= names
+        self.lost &= names
         self.wanted = names
 
     async def copy(self, names: set[str]) -> None:
@@ -74,13 +77,14 @@ class Copier:
                     if not (name in self.held or await self._is_already_copied(name)):
                         await self._fetch(name)
                     self.held.add(name)
+                    self.lost.discard(name)
             if clock.monotonic_s() > self._told_at_s + TELL_INTERVAL_S:
                 self._told_at_s, left = clock.monotonic_s(), len(names - self.held)
                 self._tell(f"Copied {format_size(self.copied_bytes)}. {left} blobs to go.")
 
         self.wanted |= names
         await for_each(names - self.held, copy_one)
-        if not names <= self.held:
+        if names - self.held - self.lost:
             raise Overtaken
 
     async def _is_already_copied(self, name: str) -> bool:
@@ -94,6 +98,7 @@ class Copier:
         if may_recur(name):
             found = await patiently(lambda: self._access.vault.fingerprints([name]))
             if not found[name]:
+                await self._note_missing(name)
                 raise BlobMissing(name)
             if found[name] != {fingerprint_of(data)}:
                 raise NameReused
@@ -122,12 +127,20 @@ class Copier:
         async def ask() -> T:
             try:
                 return await question()
+            except BlobMissing:
+                await self._note_missing(name)
+                raise
             except Unavailable:
                 if await self._is_alive(name):
                     raise
                 raise BlobMissing(name) from None
 
         return await patiently(ask)
+
+    async def _note_missing(self, name: str) -> None:
+        """A blob is deleted only after it has left the list, so one that is still there is lost."""
+        if await self._cluster.call(is_listed, shard_of_blob(name), name):
+            self.lost.add(name)
 
     async def _is_alive(self, name: str) -> bool:
         index = shard_of_blob(name)

@@ -1,7 +1,9 @@
 """The files of a backup. Each ends with a checksum, and is encrypted if there is a recovery key."""
 
+import errno
 import os
 from hashlib import blake2b
+from itertools import takewhile
 from pathlib import Path
 
 from nacl.exceptions import CryptoError
@@ -16,10 +18,15 @@ CHECKSUM_BYTES = 32
 SALT_BYTES = argon2id.SALTBYTES
 _PASSES, _MEMORY_BYTES = 3, 64 << 20
 """Of Argon2id, as RFC 9106 recommends for little memory. They are part of the format."""
+_ERRORS_OF_A_FILE = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA, errno.EILSEQ)
+"""How disks and file systems report a bad sector or checksum."""
 
 
 class Damaged(SetupError):
-    """A file of a backup is not as it was written."""
+    """A file of a backup is not as it was written, or cannot be read.
+
+    That may pass, so nothing that the file may list is deleted.
+    """
 
 
 def recovery_key() -> bytes | None:
@@ -35,23 +42,50 @@ def cipher_for(key: bytes, salt: bytes) -> Aead:
 
 
 def write_checked(path: Path, content: bytes, cipher: Aead | None) -> None:
-    for folder in reversed([each for each in path.parents if not each.exists()]):
-        folder.mkdir(mode=0o700, exist_ok=True)
-        sync_directory(folder.parent)
     if cipher is not None:
         content = cipher.encrypt(content, _place(path))
-    write_whole(path, content + _checksum(path, content))
+    try:
+        make_parents(path)
+        write_whole(path, content + _checksum(path, content))
+    except OSError as error:
+        raise OSError(error.errno, error.strerror, shown(path)) from None
+
+
+def make_parents(path: Path) -> None:
+    for folder in reversed(list(takewhile(lambda each: not each.exists(), path.parents))):
+        folder.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(folder.parent)
+
+
+def names_in(folder: Path) -> list[str]:
+    """Unlike a glob, it does not take a folder that cannot be read for an empty one."""
+    try:
+        return os.listdir(folder)
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+    except OSError as error:
+        raise OSError(error.errno, error.strerror, shown(folder)) from None
+
+
+def shown(path: Path) -> str:
+    """As the operator knows it. A backup reaches its files through a descriptor."""
+    return os.path.join(os.path.realpath(path.parent), path.name)
 
 
 def read_checked(path: Path, cipher: Aead | None) -> bytes:
-    stored = path.read_bytes()
+    try:
+        stored = path.read_bytes()
+    except OSError as error:
+        if error.errno in _ERRORS_OF_A_FILE:
+            raise Damaged(f"{shown(path)} is damaged: {error.strerror}.") from error
+        raise OSError(error.errno, error.strerror, shown(path)) from None
     content = stored[:-CHECKSUM_BYTES]
     if stored[-CHECKSUM_BYTES:] != _checksum(path, content):
-        raise Damaged(f"{path} is damaged: it does not match its checksum.")
+        raise Damaged(f"{shown(path)} is damaged: it does not match its checksum.")
     try:
         return content if cipher is None else cipher.decrypt(content, _place(path))
     except CryptoError:
-        raise Damaged(f"{path} was not written with this recovery key.") from None
+        raise Damaged(f"{shown(path)} was not written with this recovery key.") from None
 
 
 def _place(path: Path) -> bytes:

@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager
 from humanfriendly import format_size
 from msgspec.structs import replace
 
-from cairn.backup.store import Point
+from cairn.backup.points import Point
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, log_reserve
 from cairn.cluster.deployment.health import LOW_FREE_BYTES

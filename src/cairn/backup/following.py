@@ -12,7 +12,7 @@ from cairn.backup.replicating import Diverged, Replicator
 from cairn.backup.report import SILENCE_S, Reporter
 from cairn.backup.shards import RETRY_S, Tell, patiently
 from cairn.backup.store import Store
-from cairn.backup.taking import ANOTHER_HISTORY, PIN_INTERVAL_S, backing_up
+from cairn.backup.taking import ANOTHER_HISTORY, PIN_INTERVAL_S, backing_up, drop_leftovers
 from cairn.backup.waiting import HEARTBEAT_S, next_ticket, note_heartbeat
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
@@ -35,15 +35,18 @@ DIVERGED = "The server has gone back to an earlier state. Its last backup is kep
 
 async def follow(access: Access, store: Store, bytes_per_s: int, keep: int, tell: Tell) -> NoReturn:
     reporter = Reporter(access.log, store.path)
+    await patiently(access.catch_up)
+    await patiently(reporter.require_usual_place)
     async with backing_up(access, store) as origin, _heartbeats(origin.cluster, reporter):
         await patiently(reporter.enrol)
+        await drop_leftovers(origin, store)
         branch, may_resume = store.latest_branch(access.charter.cluster_id), True
         while True:
             copier = Copier(origin, store, branch, bytes_per_s, tell)
             replicator = Replicator(origin, store, copier, keep, tell)
             try:
-                if may_resume:
-                    await replicator.resume()
+                if not (may_resume and await replicator.resume()):
+                    await patiently(reporter.begin_first_copy)
                 await _Follower(origin, replicator, reporter, tell).run()
             except NameReused:
                 tell(ANOTHER_HISTORY)

@@ -2,16 +2,9 @@
 
 from msgspec.structs import replace
 
+from cairn.backup.points import Growth, Point, ShardCopy, name_of_instant
 from cairn.backup.shards import add_segment
-from cairn.backup.store import (
-    BlobFiles,
-    Growth,
-    Point,
-    ShardCopy,
-    Store,
-    UnwrittenBlobs,
-    name_of_instant,
-)
+from cairn.backup.store import BlobFiles, Store, UnwrittenBlobs
 from cairn.cluster.commit.records import decode_record, decode_segment
 from cairn.cluster.commit.replica import extend_digest
 from cairn.cluster.directory import Head, Manifest
@@ -79,7 +72,7 @@ async def open_backup(store: Store, wanted: str | None) -> tuple[Point, Unwritte
     named for the instant at which it then ends.
     """
     point = store.choose(wanted)
-    files = store.blobs_of(point.cluster_id).with_writes_in_memory()
+    files = store.blobs_for_reading(point)
     copies = [GrowingCopy(index, copy) for index, copy in enumerate(point.shards)]
     period = wanted if wanted and wanted != point.name else ""
     for increment in store.increments(point):

@@ -3,12 +3,16 @@
 Each instant is saved as a small increment to the newest point. Now and then a new point replaces
 those, with the server's newer snapshots in place of the records before them. The server keeps no
 blob for the backup: if one goes before it is copied, a later instant is saved.
+
+An instant counts as saved only if the files that a restore of it needs are then in the directory.
+Whatever is found gone or damaged is written again first.
 """
 
 import asyncio
 import contextlib
 import secrets
 from collections.abc import Awaitable
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -16,13 +20,17 @@ from cairn.backup.copying import Copier, Overtaken
 from cairn.backup.files import Damaged
 from cairn.backup.growing import GrowingCopy, end_of, open_backup
 from cairn.backup.instants import Instant
+from cairn.backup.points import Growth, Increment, Point, ShardCopy
+from cairn.backup.presence import Presence
+from cairn.backup.retention import series_after_break
 from cairn.backup.shards import Tell
-from cairn.backup.store import Growth, Increment, Point, ShardCopy, Store
-from cairn.backup.taking import describe_server
+from cairn.backup.store import Store, increment_path
+from cairn.backup.taking import describe_server, read_settings
 from cairn.cluster.directory import Head, Manifest
-from cairn.cluster.shard.blobs import catalogue_of, may_recur, shard_of_blob
+from cairn.cluster.shard.blobs import catalogue_of, folder_of, may_recur, shard_of_blob
 from cairn.move import source
 from cairn.move.inspection import Excerpt
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import BlobMissing
 from cairn.storage.vault.placement import DISK_BLOCK_BYTES
@@ -31,6 +39,10 @@ IDLE_INCREMENT_MS = 10_000
 """One with no records is written this often, so that a restore can say how new its backup is."""
 GROWTH_SHARE, LEAST_GROWTH_BYTES, MOST_GROWTH_BYTES = 0.1, 4 << 20, 64 << 20
 """A new point is due once that share of the last one's size has been added, within these limits."""
+LOST_RETRY_S = 60.0
+UNCOMPARED = (
+    "The backup was too far behind to compare with the server. Its last instant is kept apart."
+)
 
 
 class Diverged(Exception):
@@ -54,6 +66,14 @@ class Replicator:
         """Offered manifests whose snapshots have been copied."""
         self._starting: set[int] = set()
         """Shards that have been copied afresh since the last point."""
+        self._uncompared: set[int] = set()
+        """Shards whose last saved records are not known to be the server's."""
+        self._has_broken = False
+        """One of them has been copied afresh since the last point."""
+        self._presence = Presence(store.root)
+        self._retry_lost_at = 0.0
+        self._spoilt: Point | None = None
+        """A point whose own file, or one of whose increments, is gone or damaged."""
         self._renewing: set[int] = set()
         self._damaged: set[str] = set()
         self._owed: set[str] = set()
@@ -67,19 +87,22 @@ class Replicator:
         self._is_untidy = False
         self._upkeep: asyncio.Task[None] | None = None
 
-    async def resume(self) -> None:
+    async def resume(self) -> bool:
         """Go on from the newest backup, if it is of this cluster. `scrub` checks its files."""
         with contextlib.suppress(Damaged):
             if not self._store.point_names():
-                return
+                return False
             point, files = await open_backup(self._store, None)
             if point.cluster_id == self._copier.branch:
                 for name, data in files.unwritten.items():
                     await self._copier.files.put(name, data)
-                self._copier.hold(point.blobs())
+                self._copier.hold(point.saved_blobs())
+                self._owed.update(point.lost)
                 self._copies = {i: GrowingCopy(i, copy) for i, copy in enumerate(point.shards)}
                 self._series = point.series or self._series
                 self._level = point.data_format
+                self._uncompared = set(self._copies)
+        return bool(self._copies)
 
     async def stop(self) -> None:
         if self._upkeep:
@@ -88,6 +111,7 @@ class Replicator:
 
     async def save(self, instant: Instant) -> None:
         """Raises `Unavailable` or `Overtaken` if the directory does not have it on return."""
+        await asyncio.to_thread(self._store.require_in_place)
         snapshots, copied_bytes = dict(self._snapshots), self._copier.copied_bytes
         if self._upkeep and self._upkeep.done():
             upkeep, self._upkeep = self._upkeep, None
@@ -100,6 +124,8 @@ class Replicator:
             await self._reach(instant)
         except (Unavailable, Overtaken) as error:
             failure = error
+        if self._point and not await self._can_extend(self._point):
+            self._point = None
         self._added_bytes += self._copier.copied_bytes - copied_bytes
         # Also after a failure, or memory and the directory would grow for as long as that lasted.
         is_renewing = self._has_outgrown_point() or not (failure or self._point)
@@ -108,6 +134,8 @@ class Replicator:
         if failure is None:
             await self._write(instant)
         self._is_untidy |= is_renewing
+        # Before tidying too, as a point that lacks files must not replace an earlier one.
+        await self._require_present()
         if self._is_untidy and self._upkeep is None:
             self._is_untidy = False
             self._copier.want_only(self._needed_blobs())
@@ -122,19 +150,64 @@ class Replicator:
 
     async def scrub(self) -> None:
         """Read every file. A shard with a bad one is copied again."""
+        point, count = self._point, self._increments
+        if point and not await asyncio.to_thread(self._store.is_readable, point, count):
+            self._spoilt = point
         for name in sorted(self._copier.held):
             try:
                 await self._copier.files.audit(name)
-            except (BlobMissing, Damaged):
+            except (BlobMissing, Damaged, OSError):
                 if name in self._copier.held:
                     self._tell(f"The backup's file {name} is damaged or missing. Replacing it.")
                     self._damaged.add(name)
+
+    async def _can_extend(self, point: Point) -> bool:
+        """An increment has neither settings nor lost blobs."""
+        settings = await asyncio.to_thread(read_settings, self._origin.access)
+        return point is not self._spoilt and (settings, self._lost()) == (
+            point.settings,
+            point.lost,
+        )
+
+    def _lost(self) -> list[str]:
+        copies = ((name, self._copies.get(shard_of_blob(name))) for name in self._copier.lost)
+        return sorted(name for name, copy in copies if copy and name in copy.catalogue)
+
+    async def _require_present(self) -> None:
+        if (point := self._point) is None:
+            return
+        blobs, presence = f"blobs/{self._copier.branch}/", self._presence
+        folders = [
+            "points",
+            f"increments/{point.name}",
+            *(blobs + folder_of(i) for i in self._copies),
+        ]
+        if changed := await asyncio.to_thread(presence.changed, folders):
+            held = list(self._copier.held) if changed[-1].startswith(blobs) else []
+            needed = chain(
+                [f"points/{point.name}"],
+                (increment_path(point, number) for number in range(self._increments)),
+                (blobs + name for name in held),
+            )
+            for path in await asyncio.to_thread(presence.missing, changed, needed):
+                if path.startswith(blobs):
+                    self._damaged.add(path.removeprefix(blobs))
+                else:
+                    self._spoilt = point
+        await asyncio.to_thread(self._store.require_in_place)
+        if self._damaged or point is self._spoilt:
+            self._tell("Files of the backup are damaged or missing. Replacing them.")
+            raise Unavailable("files of the backup are being replaced")
 
     async def _reach(self, instant: Instant) -> None:
         while self._damaged:
             self._copier.held.discard(name := self._damaged.pop())
             self._copies.pop(shard_of_blob(name), None)
+        self._uncompared |= self._copies.keys() - instant.heads.keys()
         await _finish_all([self._advance(index, head) for index, head in instant.heads.items()])
+        if monotonic_s() > self._retry_lost_at:
+            self._retry_lost_at = monotonic_s() + LOST_RETRY_S
+            self._owed |= self._copier.lost
         listed = [copy.catalogue.keys() & self._owed for copy in self._copies.values()]
         self._owed = set[str]().union(*listed)
         await self._copier.copy(self._owed)
@@ -143,7 +216,8 @@ class Replicator:
             raise Unavailable("a shard has no owner, or has just changed hands")
 
     async def _advance(self, index: int, head: Head) -> None:
-        copy = self._copies.get(index)
+        if copy := self._copies.get(index):
+            self._uncompared.add(index)
         while copy is None or copy.head.sequence < head.sequence:
             after = copy.head.sequence if copy else head.sequence
             excerpt = await self._read(index, after)
@@ -158,6 +232,7 @@ class Replicator:
         if (copy.head.sequence, copy.head.digest) != (head.sequence, head.digest):
             raise Diverged
         copy.head = head
+        self._uncompared.discard(index)
 
     async def _read(self, index: int, after: int) -> Excerpt:
         excerpt: Excerpt = await source.read_news.function(self._origin, index, after, "backup")
@@ -167,6 +242,7 @@ class Replicator:
     async def _copy_afresh(self, index: int, manifest: Manifest) -> None:
         """The catalogue is newer than the manifest, so the copy is exact only at later instants."""
         copier, self._point = self._copier, None
+        self._has_broken |= index in self._uncompared and index not in self._starting
         self._starting.add(index)
         if earlier := self._copies.pop(index, None):
             copier.held -= {name for name in earlier.stored().blobs() if may_recur(name)}
@@ -215,8 +291,15 @@ class Replicator:
             rotations,
             instant.view.level,
         )
-        self._point = point = replace(point, series=self._series)
+        if self._has_broken:
+            self._tell(UNCOMPARED)
+            self._series = series_after_break(self._series, secrets.token_hex(8))
+        point = replace(point, series=self._series, lost=self._lost())
         await asyncio.to_thread(self._store.add, point)
+        self._point, self._has_broken = point, False
+        self._presence = Presence(self._store.root)
+        for warning in point.warnings():
+            self._tell(warning)
         self._size = point.archived_bytes() + point.catalogued_bytes()
         self._starting.clear()
 
@@ -226,11 +309,10 @@ class Replicator:
 
     async def _tidy(self) -> None:
         """Delete what is no longer needed, and copy the snapshots that the next point can use."""
-        for path in await asyncio.to_thread(self._store.thin_out, self._keep):
-            name, is_being_written = f"{path.parent.name}/{path.name}", path.name.startswith(".")
+        for branch, name in await asyncio.to_thread(self._store.thin_out, self._keep):
             async with self._naming:
-                if not (is_being_written or name in self._copier.wanted):
-                    path.unlink()
+                if branch != self._copier.branch or name not in self._copier.wanted:
+                    self._store.delete_blob(branch, name)
             await asyncio.sleep(0)
         for index in list(self._offered):
             offered, copy = self._offered[index], self._copies.get(index)

@@ -11,8 +11,9 @@ from msgspec.structs import replace
 
 from cairn.backup.files import Damaged
 from cairn.backup.fitting import explaining_full_disks, refuse_small_disks
+from cairn.backup.points import Point, ShardCopy
 from cairn.backup.shards import Tell, add_segment, for_each, log_rows, patiently, rebuild
-from cairn.backup.store import BlobFiles, Point, ShardCopy, Store
+from cairn.backup.store import BlobFiles, Store
 from cairn.cluster import directory
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.commit.replica import extend_digest
@@ -49,7 +50,7 @@ async def check_backup(point: Point, files: BlobFiles, scratch: Path | None, tel
     """Raises `Damaged` unless every shard opens and every blob matches its checksum."""
     tell("Checking the files")
     try:
-        await for_each(point.blobs(), files.audit)
+        await for_each(point.saved_blobs(), files.audit)
     except BlobMissing as error:
         raise Damaged(f"The backup is incomplete: {error} is missing.") from error
     if await rebuild(point.shards, files, scratch, tell) != point.shards:
@@ -109,9 +110,9 @@ async def restore_backup(
     total = format_size(size.archived_bytes + size.blob_bytes)
     heads = []
     async with explaining_full_disks(access, point):
-        for index, copy in enumerate(point.shards):
+        for index in range(len(point.shards)):
             tell(f"Restoring {total}: {index * 10 // len(point.shards) * 10}%")
-            heads.append(await _restore_shard(access, index, copy, files, restore))
+            heads.append(await _restore_shard(access, point, index, files, restore))
     # The governor sets the shares aside again, if this budget holds them without a cut.
     undivide = Change(delete=[(directory.DIVIDED_KEY, directory.DIVIDED_KEY + b"\0")])
     await patiently(lambda: access.log.commit([undivide]))
@@ -138,9 +139,9 @@ def _terms(point: Point, restore: Restore, level: int) -> pairing.Terms:
 
 
 async def _restore_shard(
-    access: Access, index: int, copy: ShardCopy, files: BlobFiles, restore: Restore
+    access: Access, point: Point, index: int, files: BlobFiles, restore: Restore
 ) -> Head:
-    vault = access.vault
+    vault, copy = access.vault, point.shards[index]
 
     async def put(name: str) -> None:
         data = await files.read(name)
@@ -148,7 +149,7 @@ async def _restore_shard(
         if await patiently(lambda: vault.read(name)) != data:
             raise RuntimeError(f"Blob {name} reads back differently")
 
-    await for_each(copy.blobs(), put)
+    await for_each(copy.blobs().difference(point.lost), put)
     record = encode_record(restore_writes(restore))
     head = Head(copy.head.epoch, copy.head.sequence + 1, extend_digest(copy.head.digest, record))
     manifest = await patiently(lambda: add_segment(vault, index, copy.manifest, [record], head))

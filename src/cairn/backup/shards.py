@@ -3,13 +3,13 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import TypeVar
 
 from msgspec.structs import replace
 
 from cairn.backup.files import Damaged
-from cairn.backup.store import ShardCopy
+from cairn.backup.points import ShardCopy
+from cairn.backup.scratch import scratch_folder
 from cairn.cluster import directory
 from cairn.cluster.commit.records import encode_segment
 from cairn.cluster.commit.replica import Replica
@@ -81,9 +81,9 @@ async def rebuild(
 ) -> list[ShardCopy]:
     """Open each shard from the files as a node would, and give it the catalogue that it has."""
     rebuilt = []
-    with TemporaryDirectory(prefix=".scratch-", dir=scratch_parent) as scratch:
-        log = EmbeddedLog(Path(scratch) / "log", SCRATCH_ALLOWANCE_BYTES)
-        engine = open_engine("rocksdb", Path(scratch) / "engine", SCRATCH_ALLOWANCE_BYTES)
+    with scratch_folder(scratch_parent) as scratch:
+        log = EmbeddedLog(scratch / "log", SCRATCH_ALLOWANCE_BYTES)
+        engine = open_engine("rocksdb", scratch / "engine", SCRATCH_ALLOWANCE_BYTES)
         try:
             for index, copy in enumerate(copies):
                 tell(f"Checking the shards: {index * 10 // len(copies) * 10}%")

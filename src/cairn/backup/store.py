@@ -7,7 +7,8 @@ increments/TIME/N     what a continuous backup has added to that point, an insta
 blobs/CLUSTER/NAME    shared by all backups of a cluster, since a blob never changes
 
 A sound file is never replaced. If a cluster that was put back from a copy has other bytes under a
-name, its backups go on in `blobs/CLUSTER+1`, and so on.
+name, its backups go on in `blobs/CLUSTER+1`, and so on. In a directory of format 1, the blobs that
+increments list are also linked beside those.
 
 A point is written last, so one that is there is complete. Only `backup.json` is never encrypted.
 """
@@ -16,12 +17,12 @@ import asyncio
 import contextlib
 import fcntl
 import os
+import re
 import secrets
 import shutil
 from collections.abc import Iterator, Sequence
-from datetime import UTC, datetime
 from hashlib import blake2b
-from itertools import pairwise
+from itertools import islice
 from pathlib import Path
 
 import msgspec
@@ -33,95 +34,31 @@ from cairn.backup.files import (
     SALT_BYTES,
     Damaged,
     cipher_for,
+    make_parents,
+    names_in,
     read_checked,
+    shown,
     write_checked,
 )
+from cairn.backup.points import Increment, Point
+from cairn.backup.retention import counted_points, kept_names
 from cairn.cluster.deployment.home import SetupError, write_whole
-from cairn.cluster.directory import Head, Manifest
+from cairn.cluster.levels import NEWEST_LEVEL
 from cairn.storage.errors import UnknownFormat
-from cairn.storage.files import sync_directory
+from cairn.storage.files import LOST_AND_FOUND, sync_directory
 from cairn.storage.vault import BlobMissing, Vault
 
 FORMAT_VERSION = 2
 """Format 1 is the same, and never encrypted."""
-SERIES_SPACING_MS = 24 * 3600 * 1000
-_FOREIGN_NAMES = {"lost+found"}
-"""What a new file system starts with."""
+_LABEL, _ORDER = "backup.json", "points/.order"
+_is_increment = re.compile("[0-9]{6}").fullmatch
+
+BlobPlace = tuple[str, str]
+"""The cluster's folder under `blobs/`, and the blob's name."""
 
 
-def name_of_instant(instant_ms: int) -> str:
-    instant = datetime.fromtimestamp(instant_ms // 1000, UTC)
-    return f"{instant:%Y-%m-%dT%H%M%S}.{instant_ms % 1000:03d}Z"
-
-
-class ShardCopy(msgspec.Struct, frozen=True):
-    """All of a shard's records are in the manifest's blobs, so it needs no log."""
-
-    head: Head
-    manifest: Manifest
-    catalogue: dict[str, int] = {}
-    """The other blobs that the shard's rows name, and their sizes."""
-
-    def blobs(self) -> set[str]:
-        return self.manifest.blobs() | self.catalogue.keys()
-
-
-class Point(msgspec.Struct, frozen=True, kw_only=True):
-    """The server at one instant."""
-
-    data_format: int
-    """That of the cluster's directory."""
-    taken_ms: int
-    cluster_id: str
-    """As in the name of the directory that has its blobs."""
-    server_name: str
-    last_epoch: int
-    shards: list[ShardCopy]
-    signing_key: bytes
-    rotations: bytes | None
-    settings: bytes
-    series: str = ""
-    """The same for the points of a continuous backup that follow from one another."""
-    extended_ms: int = 0
-    """The instant of its last increment, once those have been added to it."""
-
-    @property
-    def instant_ms(self) -> int:
-        return self.extended_ms or self.taken_ms
-
-    @property
-    def name(self) -> str:
-        return name_of_instant(self.taken_ms)
-
-    def blobs(self) -> set[str]:
-        return set[str]().union(*(shard.blobs() for shard in self.shards))
-
-    def archived_bytes(self) -> int:
-        return sum(self.archived_by_shard())
-
-    def archived_by_shard(self) -> list[int]:
-        return [s.manifest.snapshot_bytes + s.manifest.segment_bytes() for s in self.shards]
-
-    def catalogued_bytes(self) -> int:
-        return sum(sum(shard.catalogue.values()) for shard in self.shards)
-
-
-class Growth(msgspec.Struct, array_like=True, frozen=True):
-    """The next records of one shard."""
-
-    index: int
-    head: Head
-    records: list[bytes]
-    catalogue: dict[str, int | None]
-    """The blobs that they list, with their sizes, and those that they drop."""
-
-
-class Increment(msgspec.Struct, frozen=True):
-    """From one instant to the next."""
-
-    taken_ms: int
-    rotations: bytes | None
-    growths: list[Growth]
+def increment_path(point: Point, number: int) -> str:
+    return f"increments/{point.name}/{number:06}"
 
 
 class _Label(msgspec.Struct, frozen=True):
@@ -140,9 +77,6 @@ class BlobFiles(Vault):
         self._path = path
         self._cipher = cipher
 
-    def with_writes_in_memory(self) -> "UnwrittenBlobs":
-        return UnwrittenBlobs(self._path, self._cipher)
-
     def parity_cost(self) -> float:
         return 1.0
 
@@ -153,7 +87,7 @@ class BlobFiles(Vault):
         try:
             data = await asyncio.to_thread(read_checked, self._path / name, self._cipher)
         except FileNotFoundError:
-            raise BlobMissing(str(self._path / name)) from None
+            raise BlobMissing(shown(self._path / name)) from None
         return data[offset : None if length is None else offset + length]
 
     async def delete(self, names: Sequence[str]) -> None:
@@ -174,8 +108,9 @@ class BlobFiles(Vault):
 class UnwrittenBlobs(BlobFiles):
     """For reading a backup, whose directory may be read-only."""
 
-    def __init__(self, path: Path, cipher: Aead | None) -> None:
+    def __init__(self, path: Path, cipher: Aead | None, shelter: Path) -> None:
         super().__init__(path, cipher)
+        self._sheltered = BlobFiles(shelter, cipher)
         self.unwritten: dict[str, bytes] = {}
 
     async def put(self, name: str, data: bytes) -> None:
@@ -184,7 +119,12 @@ class UnwrittenBlobs(BlobFiles):
     async def read(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
         if name in self.unwritten:
             return self.unwritten[name][offset:][:length]
-        return await super().read(name, offset, length)
+        try:
+            return await super().read(name, offset, length)
+        except BlobMissing:
+            with contextlib.suppress(BlobMissing):
+                return await self._sheltered.read(name, offset, length)
+            raise
 
 
 class Store:
@@ -192,11 +132,27 @@ class Store:
         self.path = path.resolve()
         self._recovery_key = recovery_key
         self._cipher: Aead | None = None
-        self._label_file = self.path / "backup.json"
-        self._points = self.path / "points"
-        self._order_file = self._points / ".order"
-        self._increments = self.path / "increments"
-        self._blobs = self.path / "blobs"
+        self.root = self.path
+        """While writing, it leads to the directory that was locked, whatever becomes of `path`."""
+        self._label = b""
+        self._is_first_format = False
+        self._in_doubt: dict[str, set[BlobPlace]] = {}
+
+    @property
+    def _label_file(self) -> Path:
+        return self.root / _LABEL
+
+    @property
+    def _points(self) -> Path:
+        return self.root / "points"
+
+    @property
+    def _increments(self) -> Path:
+        return self.root / "increments"
+
+    @property
+    def _blobs(self) -> Path:
+        return self.root / "blobs"
 
     @property
     def is_encrypted(self) -> bool:
@@ -206,6 +162,10 @@ class Store:
     def blobs_of(self, cluster_id: str) -> BlobFiles:
         return BlobFiles(self._blobs / cluster_id, self._cipher)
 
+    def blobs_for_reading(self, point: Point) -> UnwrittenBlobs:
+        path = self._blobs / point.cluster_id
+        return UnwrittenBlobs(path, self._cipher, self._increments / point.name)
+
     def latest_branch(self, cluster_id: str, *, is_new: bool = False) -> str:
         """The name under which a cluster's blobs are being kept, or the one after that."""
         taken = [path.name.rpartition("+")[2] for path in self._blobs.glob(f"{cluster_id}+*")]
@@ -214,16 +174,16 @@ class Store:
 
     def needed_blobs(self, branch: str) -> set[str]:
         points = filter(None, map(self._sound_point, self.point_names()))
-        return set[str]().union(*(self._blobs_in(p) for p in points if p.cluster_id == branch))
+        return set[str]().union(*(self._blobs_in(p)[0] for p in points if p.cluster_id == branch))
 
     @contextlib.contextmanager
     def writing(self, server_name: str, signing_key: bytes) -> Iterator[None]:
         """Hold the directory, which is made if need be, for a backup of this server."""
         key_digest = blake2b(signing_key.strip()).hexdigest()[:32]
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with self._locked(fcntl.LOCK_EX):
+        with self._locked(fcntl.LOCK_EX) as descriptor, self._rooted_at(descriptor):
             if not self._label_file.exists():
-                if {path.name for path in self.path.glob("[!.]*")} - _FOREIGN_NAMES:
+                if {path.name for path in self.root.glob("[!.]*")} - {LOST_AND_FOUND}:
                     raise SetupError(f"{self.path} holds other files. Give an empty directory.")
                 self._write_label(server_name, key_digest)
             label = self._read_label()
@@ -238,13 +198,31 @@ class Store:
                     "Give an empty directory, and delete this one once that has a backup."
                 )
             self._unlock(label)
+            self._label, self._is_first_format = self._label_file.read_bytes(), label.format == 1
             # The root of a mount may belong to another user. All that is in it is private anyway.
             with contextlib.suppress(OSError):
                 self.path.chmod(0o700)
-            for pattern in ("points/.*.*[0-9]", "blobs/*/*/.*"):
-                for unfinished in self.path.glob(pattern):
+            for pattern in ("points/.*.*[0-9]", "blobs/*/*/.*", "increments/*/.*"):
+                for unfinished in self.root.glob(pattern):
                     unfinished.unlink()
             yield
+
+    def require_in_place(self) -> None:
+        """Raises `SetupError` unless a restore from `path` would open what is being written."""
+        is_same = False
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            is_same = self.path.samefile(self.root)
+        if not is_same:
+            raise SetupError(
+                f"{self.path} was unmounted, moved or replaced while the backup ran. "
+                "Put it back, and start the backup again."
+            )
+        with contextlib.suppress(OSError):
+            if self._label_file.read_bytes() == self._label:
+                return
+        if not (self._label_file.exists() or self.point_names()):
+            raise SetupError(f"{self.path} was emptied while the backup ran. Start it again.")
+        write_whole(self._label_file, self._label)  # It has the only copy of the salt.
 
     @contextlib.contextmanager
     def reading(self) -> Iterator[None]:
@@ -256,9 +234,9 @@ class Store:
         """The oldest first. Those of earlier releases are in no order but that of their names."""
         places: dict[str, int] = {}
         with contextlib.suppress(FileNotFoundError, Damaged):
-            names = read_checked(self._order_file, self._cipher).decode().split()
+            names = read_checked(self.root / _ORDER, self._cipher).decode().split()
             places = {name: place for place, name in enumerate(names)}
-        found = (path.name for path in self._points.glob("[!.]*"))
+        found = (name for name in names_in(self._points) if not name.startswith("."))
         return sorted(found, key=lambda name: (places.get(name, -1), name))
 
     def choose(self, wanted: str | None) -> Point:
@@ -271,59 +249,115 @@ class Store:
 
     def add(self, point: Point) -> None:
         order = "\n".join([*self.point_names(), point.name])
-        write_checked(self._order_file, order.encode(), self._cipher)
-        write_checked(self._points / point.name, msgspec.msgpack.encode(point), self._cipher)
+        write_checked(self.root / _ORDER, order.encode(), self._cipher)
+        self._write_and_read(self._points / point.name, point)
 
     def extend(self, point: Point, number: int, increment: Increment) -> None:
-        path = self._increments / point.name / f"{number:06}"
-        write_checked(path, msgspec.msgpack.encode(increment), self._cipher)
+        if self._is_first_format:
+            self._shelter(point, increment)
+        self._write_and_read(self.root / increment_path(point, number), increment)
 
     def increments(self, point: Point) -> Iterator[Increment]:
-        for number, path in enumerate(sorted((self._increments / point.name).glob("[0-9]" * 6))):
+        folder = self._increments / point.name
+        for number, name in enumerate(sorted(filter(_is_increment, names_in(folder)))):
             try:
-                if int(path.name) != number:
-                    raise Damaged(f"The file before {path} is missing.")
-                yield msgspec.msgpack.decode(read_checked(path, self._cipher), type=Increment)
+                if int(name) != number:
+                    raise Damaged(f"The file before {shown(folder / name)} is missing.")
+                content = read_checked(folder / name, self._cipher)
+                yield msgspec.msgpack.decode(content, type=Increment)
             except Damaged as error:
                 remedy = (
                     "To restore the instant before, move it and the later files beside it away."
                 )
                 raise Damaged(f"{error} {remedy}") from None
 
+    def is_readable(self, point: Point, increments: int) -> bool:
+        """Whether a restore could read the point, and so many increments."""
+        with contextlib.suppress(Damaged, OSError):
+            found = sum(1 for _ in islice(self.increments(point), increments))
+            return found == increments and self._read_point(point.name) == point
+        return False
+
     def prune(self, keep: int, newest: Point) -> None:
         """Delete the oldest backups, and every file that no other one needs."""
-        for path in self.thin_out(keep, newest):
-            path.unlink()
+        for branch, name in self.thin_out(keep, newest):
+            self.delete_blob(branch, name)
 
-    def thin_out(self, keep: int, newest: Point | None = None) -> list[Path]:
-        """Delete all but `keep` backups, and return the blobs' files that those do not need."""
+    def delete_blob(self, branch: str, name: str) -> None:
+        (self._blobs / branch / name).unlink(missing_ok=True)
+
+    def thin_out(self, keep: int, newest: Point | None = None) -> set[BlobPlace]:
+        """Delete the backups that are not kept, and return the blobs that the rest do not need."""
         names = self.point_names()
-        sound = [point for point in self.sound_points() if point != newest]
-        kept = _daily([*sound, newest] if newest else sound)[-keep:]
-        # Those that are damaged stay until they are older than all the kept ones.
-        dropped = names[: names.index(kept[0].name)] if len(kept) == keep else []
-        for name in {*dropped, *(point.name for point in sound)} - {point.name for point in kept}:
-            (self._points / name).unlink()
+        sound = [point for point in map(self._sound_point, names) if point and point != newest]
+        sound += [newest] if newest else []
+        # Those that are damaged stay until they are older than all that count.
+        counted = counted_points(sound)[-keep:]
+        dropped = names[: names.index(counted[0].name)] if len(counted) == keep else []
+        for name in {*dropped, *(point.name for point in sound)} - kept_names(sound, keep):
+            (self._points / name).unlink(missing_ok=True)
         if names:
             sync_directory(self._points)
-        for folder in self._increments.glob("*"):
-            if not (self._points / folder.name).exists():
-                shutil.rmtree(folder)
-        needed = {self._blobs / p.cluster_id / name for p in kept for name in self._blobs_in(p)}
-        return [path for path in self._blobs.glob("*/*/*") if path not in needed]
+        # In this order, as a point and its first increment may be written meanwhile.
+        for name in set(names_in(self._increments)).difference(names_in(self._points)):
+            shutil.rmtree(self._increments / name)
+        return self.unneeded_blobs()
 
-    def _blobs_in(self, point: Point) -> set[str]:
+    def unneeded_blobs(self) -> set[BlobPlace]:
+        """A backup that cannot be read may need any blob that was here when that was first seen."""
+        found = {
+            (branch, f"{folder}/{name}")
+            for branch in names_in(self._blobs)
+            for folder in names_in(self._blobs / branch)
+            for name in names_in(self._blobs / branch / folder)
+            if not name.startswith(".")
+        }
+        needed, in_doubt = set[BlobPlace](), {}
+        for name in self.point_names():
+            point, blobs, is_known = self._sound_point(name), set[str](), False
+            if point:
+                blobs, is_known = self._blobs_in(point)
+                needed.update((point.cluster_id, blob) for blob in blobs)
+            if not is_known:
+                in_doubt[name] = self._in_doubt.get(name, found)
+        self._in_doubt = in_doubt
+        return found.difference(needed, *in_doubt.values())
+
+    def _blobs_in(self, point: Point) -> tuple[set[str], bool]:
+        """And whether those are surely all."""
         names = point.blobs()
-        with contextlib.suppress(Damaged):
+        with contextlib.suppress(Damaged, FileNotFoundError):
             for increment in self.increments(point):
                 names.update(*(growth.catalogue for growth in increment.growths))
-        return names
+            return names, point.data_format <= NEWEST_LEVEL
+        return names, False
+
+    def _shelter(self, point: Point, increment: Increment) -> None:
+        """0.5.0 may go on in a directory that it made, and deletes blobs that no point lists."""
+        for name in (n for g in increment.growths for n in g.catalogue if n not in point.lost):
+            source = self._blobs / point.cluster_id / name
+            target = self._increments / point.name / name
+            if source.exists() and not target.exists():
+                make_parents(target)
+                try:
+                    os.link(source, target)
+                    sync_directory(target.parent)
+                except OSError:
+                    write_whole(target, source.read_bytes())
+
+    def _write_and_read(self, path: Path, value: Point | Increment) -> None:
+        write_checked(path, msgspec.msgpack.encode(value), self._cipher)
+        try:
+            read_checked(path, self._cipher)
+        except Damaged:
+            path.unlink()  # It would hide the instant before from a restore.
+            raise
 
     def sound_points(self) -> list[Point]:
         return [point for point in map(self._sound_point, self.point_names()) if point]
 
     def _sound_point(self, name: str) -> Point | None:
-        with contextlib.suppress(Damaged):
+        with contextlib.suppress(Damaged, FileNotFoundError):
             return self._read_point(name)
         return None
 
@@ -358,13 +392,21 @@ class Store:
         except (FileNotFoundError, NotADirectoryError):
             raise SetupError(f"{self.path} is not a directory that cairn backup made.") from None
         except msgspec.DecodeError as error:
-            raise Damaged(f"{self._label_file} is damaged ({error}).") from error
+            raise Damaged(f"{self.path / _LABEL} is damaged ({error}).") from error
         if label.format > FORMAT_VERSION:
             raise UnknownFormat(self.path, label.format, FORMAT_VERSION)
         return label
 
     @contextlib.contextmanager
-    def _locked(self, kind: int) -> Iterator[None]:
+    def _rooted_at(self, descriptor: int) -> Iterator[None]:
+        self.root = Path(f"/proc/self/fd/{descriptor}")
+        try:
+            yield
+        finally:
+            self.root = self.path
+
+    @contextlib.contextmanager
+    def _locked(self, kind: int) -> Iterator[int]:
         descriptor = os.open(self.path, os.O_RDONLY)
         try:
             try:
@@ -374,17 +416,6 @@ class Store:
                     f"Another backup or restore is using {self.path}. A continuous backup holds it "
                     "until it is stopped."
                 ) from None
-            yield
+            yield descriptor
         finally:
             os.close(descriptor)
-
-
-def _daily(points: list[Point]) -> list[Point]:
-    """Of a series, only its last point and one a day. The oldest are first."""
-    kept: list[Point] = []
-    for point, following in pairwise(points):
-        is_continued = bool(point.series) and point.series == following.series
-        is_soon = bool(kept) and abs(point.taken_ms - kept[-1].taken_ms) < SERIES_SPACING_MS
-        if not (is_continued and is_soon):
-            kept.append(point)
-    return kept + points[-1:]

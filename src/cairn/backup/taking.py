@@ -15,23 +15,26 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from cairn.backup.copying import Copier, NameReused, Overtaken
+from cairn.backup.points import Point, ShardCopy
+from cairn.backup.presence import Presence
 from cairn.backup.shards import RETRY_S, Tell, add_segment, patiently, rebuild
-from cairn.backup.store import Point, ShardCopy, Store
+from cairn.backup.store import Store
 from cairn.cluster import directory
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.directory import Head, Manifest, Tenure, ensemble_key
 from cairn.cluster.levels import parse_level
-from cairn.cluster.shard.blobs import catalogue_of
+from cairn.cluster.shard.blobs import catalogue_of, folder_of
 from cairn.move import pairing, source
 from cairn.move.cutover import Phase
 from cairn.move.inspection import Excerpt
 from cairn.move.state import parse_head, read_standing
+from cairn.protocol.errors import MatrixError
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
-from cairn.storage.log import read_keys
+from cairn.storage.log import read_keys, single
 
 MAX_ROUNDS, MAX_IDLE_ROUNDS = 100, 5
 """A round is idle if it is long, and no shorter than the shortest before it."""
@@ -57,14 +60,48 @@ async def take_backup(
             copier = Copier(origin, store, branch, bytes_per_s, tell)
             return await _Backup(origin, store, copier, tell).run()
 
+        await drop_leftovers(origin, store)
         try:
             outcome = await attempt(is_new=False)
         except NameReused:
             tell(ANOTHER_HISTORY)
             outcome = await attempt(is_new=True)
+        store.require_in_place()
+        _require_present(store, outcome.point)
         store.add(outcome.point)
+        store.require_in_place()
         store.prune(keep, outcome.point)
     return outcome
+
+
+def _require_present(store: Store, point: Point) -> None:
+    needed = {f"blobs/{point.cluster_id}/{name}" for name in point.saved_blobs()}
+    folders = {path.rpartition("/")[0] for path in needed}
+    if gone := Presence(store.root).missing(list(folders), needed):
+        raise SetupError(
+            f"{store.path / min(gone)} was deleted while the backup ran. Run it again."
+        )
+
+
+async def drop_leftovers(origin: source.Source, store: Store) -> None:
+    """Delete what unfinished runs copied and the server has dropped since. It may fill the disk."""
+    access, leftovers = origin.access, dict[str, set[str]]()
+    own = store.latest_branch(access.charter.cluster_id)
+    for branch, name in await asyncio.to_thread(store.unneeded_blobs):
+        if branch == own:
+            leftovers.setdefault(name.partition("/")[0], set()).add(name)
+        else:
+            await asyncio.to_thread(store.delete_blob, branch, name)
+
+    async def sweep(index: int) -> None:
+        with contextlib.suppress(Unavailable, MatrixError):  # What it needs is then unknown.
+            if names := leftovers.get(folder_of(index)):
+                listed = await origin.cluster.call(catalogue_of, index)
+                (rows,) = await access.log.read([single(directory.manifest_key(index))])
+                for name in names.difference(listed, directory.parse_manifest(rows).blobs()):
+                    await asyncio.to_thread(store.delete_blob, own, name)
+
+    await asyncio.gather(*map(sweep, range(origin.cluster.shard_count)))
 
 
 @contextlib.asynccontextmanager
@@ -102,7 +139,6 @@ def describe_server(
     level: int,
 ) -> Point:
     """`level` must have been read no earlier than the shards' heads."""
-    settings_file = access.home.settings_file
     return Point(
         data_format=level,
         taken_ms=taken_ms,
@@ -112,8 +148,15 @@ def describe_server(
         shards=shards,
         signing_key=_read_signing_key(access),
         rotations=rotations,
-        settings=settings_file.read_bytes() if settings_file.exists() else b"",
+        settings=read_settings(access),
     )
+
+
+def read_settings(access: Access) -> bytes:
+    try:
+        return access.home.settings_file.read_bytes()
+    except FileNotFoundError:
+        return b""
 
 
 def _read_signing_key(access: Access) -> bytes:
@@ -172,7 +215,7 @@ class _Backup:
         point = replace(point, shards=await rebuild(copies, self._files, scratch, self._tell))
         # The owners' catalogues were read just after the instant. These are the exact ones.
         await self._copier.copy(point.blobs())
-        return point
+        return replace(point, lost=sorted(self._copier.lost & point.blobs()))
 
     async def _capture(self) -> tuple[Point, list[list[bytes]]]:
         """An instant, and each shard's records that were still in the log."""

@@ -72,6 +72,7 @@ def command(
                 "rounds": done.rounds,
                 "encrypted": store.is_encrypted,
                 "kept": store.point_names(),
+                "warnings": done.point.warnings(),
             }
         )
     else:
@@ -80,3 +81,5 @@ def command(
             f"{format_size(size)}, of which {format_size(min(done.copied_bytes, size))} was new. "
             f"It is {secrecy}."
         )
+    for warning in done.point.warnings():
+        click.echo(warning, err=True)

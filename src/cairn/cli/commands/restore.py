@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from cairn.backup.files import KEY_VARIABLE, recovery_key
 from cairn.backup.fitting import loss_on_restore
 from cairn.backup.growing import open_backup
+from cairn.backup.points import Point
 from cairn.backup.restoring import (
     check_backup,
     finish_if_restored,
@@ -19,7 +20,7 @@ from cairn.backup.restoring import (
     restore_backup,
 )
 from cairn.backup.shards import Tell, patiently
-from cairn.backup.store import BlobFiles, Point, Store
+from cairn.backup.store import BlobFiles, Store
 from cairn.cli import options
 from cairn.cli.backup_directory import local_directory
 from cairn.cli.confirming import confirm_side_effect, yes_option
@@ -45,7 +46,8 @@ PASSWORDS = (
 FOLLOWED = (
     "This continuous backup has every sign-out, password and key that was confirmed until {}. "
     "If the old server ran on after that, repeat the later changes of passwords, accounts and "
-    "admin rights."
+    "admin rights. Start cairn backup --follow on the new cluster first: with backup.required, "
+    "such changes and new accounts get an error until it is up to date."
 )
 ENDED = "Every session has ended. Members sign in again, and keep their encryption keys."
 KEPT = "The backup's sessions are valid, even those that were signed out since."
@@ -126,6 +128,7 @@ def command(
         kept = store.point_names()
     undone = FOLLOWED.format(instant) if point.series and point.name == kept[-1] else PASSWORDS
     warnings = [] if dry_run else [undone, KEPT if keep_sessions else ENDED, REGISTRATION]
+    warnings += point.warnings()
     if as_json:
         facts = {
             "backup": point.name,

@@ -29,14 +29,15 @@ class LiveCredentials:
     def __call__(self) -> Credentials:
         if (now := monotonic_s()) > self._reread_at:
             self._reread_at = now + REREAD_AFTER_S
-            with contextlib.suppress(SetupError, OSError):
+            with contextlib.suppress(SetupError, OSError, ValueError):  # A file is being copied.
                 self.follow(self._home.read_charter().roster)
         return self._credentials
 
     def follow(self, roster: Roster) -> None:
         self._roster = roster = max(roster, self._roster, key=lambda each: each.version)
         self._reread_at = monotonic_s() + REREAD_AFTER_S
-        if not (roster.trust or roster.revocation):
+        # A node is stopped while its secrets are replaced, but a command may run on.
+        if self._hosts and not (roster.trust or roster.revocation):
             return
         if (names := key_names(self._home, roster)) != self._names:
             self._credentials, self._contexts = issue(self._home, *self._hosts, roster=roster), {}
