@@ -25,15 +25,27 @@ class abandoned_if:
     `upstream` names the connection by which another process has passed the request on.
     """
 
-    __slots__ = ("_token", "calls", "has_left", "is_lifted", "sender", "upstream")
+    __slots__ = (
+        "_token",
+        "awaited",
+        "calls",
+        "has_left",
+        "heard",
+        "is_lifted",
+        "sender",
+        "upstream",
+    )
 
     def __init__(
         self, has_left: Callable[[], bool], sender: Callable[[], str] = str, upstream: bytes = b""
     ) -> None:
         self.has_left, self.sender, self.upstream = has_left, sender, upstream
         self.is_lifted = False
+        self.awaited = 0
+        self.heard: asyncio.Event | None = None
+        """Set when no reply is awaited, or the request has written. All its tasks share it."""
         self.calls: dict[asyncio.Future[Any], Callable[[], None]] = {}
-        """The replies that are awaited, each with the way to withdraw its call."""
+        """The awaited replies whose calls are not withdrawn yet, each with the way to do so."""
 
     def __enter__(self) -> Callable[[], None]:
         self._token = _guard.set(self)
@@ -41,13 +53,20 @@ class abandoned_if:
 
     def __exit__(self, *_: object) -> None:
         self.is_lifted = True
+        self.wake()
         _guard.reset(self._token)
         del self._token
 
     def withdraw_calls(self) -> None:
         if not self.is_lifted:
-            for withdraw in self.calls.values():
+            calls, self.calls = self.calls, {}
+            for withdraw in calls.values():
                 withdraw()
+
+    def wake(self) -> None:
+        if self.heard is not None:
+            self.heard.set()
+            self.heard = None
 
 
 _guard: ContextVar[abandoned_if | None] = ContextVar("guard", default=None)
@@ -82,25 +101,33 @@ def guarded_sender() -> str:
 async def stop_if_abandoned() -> None:
     """The request's other open calls are heard first, as one of them may have written."""
     while (guard := _guard.get()) and is_abandoned():
-        if not guard.calls:
+        if not guard.awaited:
             raise Abandoned("The client has hung up")
         guard.withdraw_calls()
-        await asyncio.wait(list(guard.calls))
+        guard.heard = guard.heard or asyncio.Event()
+        await guard.heard.wait()
 
 
 def see_through() -> None:
     """Stopping now would leave the request half done."""
     if guard := _guard.get():
         guard.is_lifted = True
+        guard.wake()
 
 
 async def await_reply(reply: asyncio.Future[T], withdraw: Callable[[], None]) -> T:
-    calls = guard.calls if (guard := _guard.get()) else {}
-    calls[reply] = withdraw
+    if guard := _guard.get():
+        guard.calls[reply] = withdraw
+        guard.awaited += 1
     try:
         return await reply
     finally:
-        del calls[reply], reply  # Its error refers to this frame, and cycles are collected late.
+        if guard:
+            guard.calls.pop(reply, None)
+            guard.awaited -= 1
+            if not guard.awaited:
+                guard.wake()
+        del reply  # Its error refers to this frame, and cycles are collected late.
 
 
 def unguarded() -> Context:
