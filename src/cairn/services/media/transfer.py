@@ -15,6 +15,7 @@ from cairn.cluster.front import Front
 from cairn.cluster.site import Site
 from cairn.protocol.errors import MatrixError, not_found, too_large
 from cairn.services.media.names import Medium
+from cairn.services.media.reads import PIECE_BYTES, Reads
 from cairn.storage.vault import BlobMissing
 
 CHUNK_BYTES = 2 << 20
@@ -111,7 +112,7 @@ async def read(front: Front, file: File, span: range | None = None) -> AsyncIter
     A file that is lost fails here, while the reply can still say so. A reply that is broken off
     looks like a fault of the network, and would be asked for again and again.
     """
-    vault = front.service(Site).access.vault
+    vault, reads = front.service(Site).access.vault, front.service(Reads)
     span = range(file.size) if span is None else span
     parts, offset = [], 0
     for blob, size in file.chunks:
@@ -120,7 +121,7 @@ async def read(front: Front, file: File, span: range | None = None) -> AsyncIter
             parts.append((blob, start, stop - start))
         offset += size
     try:
-        ready = [await vault.read(*part) for part in parts[:1]]
+        ready = [await reads.piece(part, 0) for part in parts[:1]]
         for blob, start, _ in parts[1:]:
             await vault.read(blob, start, 0)
     except BlobMissing as error:
@@ -128,6 +129,7 @@ async def read(front: Front, file: File, span: range | None = None) -> AsyncIter
 
     async def chunks() -> AsyncIterator[bytes]:
         for part in parts:
-            yield ready.pop() if ready else await vault.read(*part)
+            for at in range(0, part[2], PIECE_BYTES):
+                yield ready.pop() if ready else await reads.piece(part, at)
 
     return chunks()

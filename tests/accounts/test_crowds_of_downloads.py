@@ -1,0 +1,40 @@
+"""However many download at once, a front reads and holds only so much."""
+
+import asyncio
+import random
+from functools import cache
+from types import SimpleNamespace
+
+import pytest
+
+from cairn.cluster.site import Site
+from cairn.services.media.transfer import CHUNK_BYTES, read
+
+DATA, CROWD = random.Random(1).randbytes(CHUNK_BYTES), 100
+
+
+class Vault:
+    reads = busy = most_busy = 0
+
+    async def read(self, name, offset, length):
+        self.reads, self.busy = self.reads + 1, self.busy + 1
+        self.most_busy = max(self.most_busy, self.busy)
+        await asyncio.sleep(0)
+        self.busy -= 1
+        return DATA[offset : offset + length]
+
+
+@pytest.mark.parametrize("files", [1, CROWD])
+async def test_equal_reads_are_shared_and_others_take_turns(files):
+    site = SimpleNamespace(access=SimpleNamespace(vault=(vault := Vault())))
+    front = SimpleNamespace(service=cache(lambda kind: site if kind is Site else kind(front)))
+
+    async def download(number):
+        file, at = SimpleNamespace(chunks=[(f"blob{number % files}", len(DATA))]), 7
+        async for piece in await read(front, file, range(at, len(DATA) - 3)):
+            assert len(piece) <= 64 << 10 and DATA.startswith(piece, at)
+            at += len(piece)
+        assert at == len(DATA) - 3
+
+    await asyncio.gather(*map(download, range(CROWD)))
+    assert vault.reads == 1 if files == 1 else vault.most_busy <= 16
