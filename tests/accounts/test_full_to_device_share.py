@@ -63,6 +63,21 @@ async def test_a_server_waits_for_a_device_that_syncs_slowly_and_holds_up_no_oth
     assert await sync(local, "HERE") == ["9"]
 
 
+@pytest.mark.parametrize("case", ["plain", "synced before", "new owner"])
+async def test_a_second_server_is_refused_at_no_cost_to_a_syncing_device(local, case):
+    await sync(local, "HERE")
+    for number in range(9):
+        await send(local, "far.test", "HERE", number)
+    if case != "synced before":
+        await sync(local, "HERE")
+    if case == "new owner":
+        await local.reopen(0)
+    with pytest.raises(MatrixError, match="no more space"):
+        for number in range(9):
+            await send(local, f"near{number}.test", "HERE", f"near{number}")
+    assert (await sync(local, "HERE"))[:9] == [*"012345678"]
+
+
 async def test_a_device_that_never_acknowledges_blocks_no_server(local, monkeypatch):
     for number in range(9):
         await send(local, "far.test", "HERE", number)

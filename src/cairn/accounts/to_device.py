@@ -57,7 +57,7 @@ SERVERS_PER_MEMBERS = 1 / 3
 FETCHING_S = 2.0
 """A syncing device has fetched a message by then. A call waits so long before it drops a newer."""
 SYNCING_MS = 60_000
-"""A device is syncing for so long after it was offered messages. A server waits no longer for it,
+"""A device is syncing for so long after it asked for messages. A server waits no longer for it,
 or one that never acknowledges would block that server."""
 TELL_OF_LOSS = "tell a member of dropped to-device messages"
 FREED_AHEAD = 1 / 256
@@ -109,9 +109,19 @@ UNTOLD = Table(
 _SYNCING = MemoryClass("syncing devices", 8 * MIB)
 
 
-def _offered_ms(shard: Shard) -> Cache[tuple[str, str], int]:
-    """When each device was last offered messages."""
-    return Cache(_SYNCING, lambda device, _: 250 + sum(map(len, device)))
+class _Syncs:
+    """When each device last asked this owner of the shard for its messages."""
+
+    def __init__(self, shard: Shard) -> None:
+        self._shard, self._began_ms, self._began_at = shard, stamp_ms(shard), shard.position
+        self.last_ms: Cache[tuple[str, str], int] = Cache(
+            _SYNCING, lambda device, _: 250 + sum(map(len, device))
+        )
+
+    def may_fetch(self, device: tuple[str, str], position: int) -> bool:
+        """If an earlier owner took the message, the device may have been syncing with that one."""
+        unseen_ms = self._began_ms if position <= self._began_at else 0
+        return self.last_ms.get(device, unseen_ms) > stamp_ms(self._shard) - SYNCING_MS
 
 
 _decode_payer = msgspec.msgpack.Decoder(Payer).decode
@@ -179,9 +189,9 @@ def read_messages(
     if UNTOLD.get(shard, device := key_of(user_id, device_id)) is not None:
         UNTOLD.delete(shard, device)
         add_task(shard, Task(TELL_OF_LOSS, user_id, device_id.encode()))
+    shard.local(_Syncs).last_ms[user_id, device_id] = stamp_ms(shard)
     if INBOX_SIZES.get(shard, user_id, device_id) is None:
         return [], None
-    shard.local(_offered_ms)[user_id, device_id] = stamp_ms(shard)
     _drop_oldest(shard, user_id, device_id, through=since)
     rows = MESSAGES.under(shard, user_id, device_id, start=(since + 1,))
     most_bytes = MAX_PAGE_BYTES if limit else MAX_DRAINED_BYTES
@@ -208,6 +218,7 @@ def _deliver(
     payer: Payer,
     deadline_s: float,
 ) -> None:
+    shard.local(_Syncs)  # It must begin before this owner's first message.
     if not is_repeat(shard, transaction):
         _find_room(shard, payer, _checked_cost(shard, user_id, messages, payer), deadline_s)
     # Finding room may have let other operations run.
@@ -290,12 +301,7 @@ def _push_out(shard: Shard, sender: str, size: int, deadline_s: float) -> bool:
                 shard.wait(asyncio.sleep(FETCHING_S / 10))
         elif not (released := _free_unfetched(shard, loser, wanted)):
             # All that it holds is on its way to syncing devices.
-            if heaviest == sender or not is_server:
-                return False
-            if may_overdraw:
-                return True
-            if not (released := _drop_for_room(shard, loser, wanted, math.inf, math.inf)):
-                return False
+            return may_overdraw and heaviest != sender
         freed += released
     return True
 
@@ -320,7 +326,7 @@ def _drop_for_room(
     for device, position, message in _sent_by(shard, loser):
         if message.sent_ms >= before_ms or freed >= wanted:
             break
-        is_syncing = shard.local(_offered_ms).get(device, 0) > stamp_ms(shard) - SYNCING_MS
+        is_syncing = shard.local(_Syncs).may_fetch(device, position)
         if not is_syncing or message.sent_ms < syncing_before_ms:
             count, freed = count + 1, freed + _delete(shard, *device, position, message)
             UNTOLD.put(shard, key_of(*device), b"\1")
