@@ -9,7 +9,14 @@ import pytest
 
 from cairn.accounts.hidden_invites import list_unanswered, show_unanswered
 from cairn.accounts.joins import begin_join
-from cairn.accounts.memberships import end_pending, membership_in, record_remote, reject_remote
+from cairn.accounts.memberships import (
+    Membership,
+    end_pending,
+    membership_in,
+    record_remote,
+    reject_remote,
+)
+from cairn.cluster.shard.level import LEVEL
 from cairn.cluster.shard.tables import key_of
 from cairn.cluster.tasks.queue import (
     MAX_OPTIONAL,
@@ -26,11 +33,13 @@ from cairn.protocol.identifiers import server_of
 from cairn.rooms.actions.members import change_other_membership
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.membership import intents, rows
+from cairn.rooms.membership.expected_invites import expect
 from cairn.rooms.membership.machine import Draft, Outcome, Remedy, Row, Signed, Wish, next_move
-from cairn.services.membership.front import requests
+from cairn.services.membership.front import invites, requests
 from cairn.services.membership.front.invites import prepare_invite, settle_invite, unsettled_invite
 from cairn.services.membership.front.retries import look_for_watched, note_doubt
 from cairn.services.membership.front.silent_ends import SilentEnds, last_known_servers
+from cairn.services.membership.shard import overdue_invites
 from cairn.services.membership.shard.admission import admit, make_template
 from cairn.services.membership.shard.store import look
 from tests.federation.test_crossed_handshakes import BOB, ROOM, about_ben, invited
@@ -133,6 +142,58 @@ async def test_each_kick_cancels_an_open_invite_and_its_withdrawal_goes_first(lo
         assert settle(room, invite(room)) and not any(rows.HANDSHAKES.under(shard))
 
     await local.on_shard(0, check)
+
+
+@pytest.mark.parametrize("has_joined", [False, True])
+async def test_a_kick_is_repeated_if_another_server_adds_the_invite(local, has_joined):
+    def undo(shard):
+        LEVEL.put(shard, value=7)
+        receive(room := new_room(shard), Branch(room).member(BOB))
+        far, cancelled = Branch(room), invite(room)
+        far.parents, far.state[cancelled.key] = [cancelled.event_id], cancelled.event_id
+        far.clock = cancelled.origin_server_ts
+        kick(room)
+        receive(room, cancelled, *([far.member(DAN)] if has_joined else []))
+        return room
+
+    room = await local.on_shard(0, undo)
+    await eventually(lambda: local.on_shard(0, lambda _: room.membership(DAN) == "leave"), 10)
+    assert await local.on_shard(0, lambda _: settle(room, invite(room)))
+    assert await local.on_shard(0, lambda _: room.membership(DAN)) == "invite"
+
+
+@pytest.mark.parametrize("is_kicked", [False, True])
+async def test_an_overdue_invite_is_not_added_after_a_kick(local, monkeypatch, is_kicked):
+    monkeypatch.setattr(overdue_invites, "OVERDUE_MS", -1)
+
+    def check(shard):
+        room = new_room(shard, "11")
+        with room.writing():
+            room.send(ADA, "m.room.power_levels", {"users": {ADA: 100, BOB: 100}}, "")
+        receive(room, Branch(room).member(BOB))
+        signed = Branch(room).member(BEN, "invite", BOB)
+        expect(room, signed, Membership("invite", signed.event_id, BOB, room_version="11"))
+        if is_kicked:
+            receive(room, Branch(room).member(BEN, "leave", BOB))
+        overdue_invites.offer_overdue_invites(shard)
+        assert room.membership(BEN) == ("leave" if is_kicked else "invite")
+
+    await local.on_shard(0, check)
+
+
+async def test_a_kick_cancels_an_invite_that_waits_behind_an_earlier_one(local, monkeypatch):
+    room = await local.on_shard(0, new_room)
+    await local.on_shard(0, lambda _: invite(room))
+
+    async def send(front, invitation):
+        if await local.on_shard(0, lambda _: room.membership(DAN)) is None:
+            await local.on_shard(0, lambda _: kick(room))
+        return await local.on_shard(0, lambda _: settle(room, invitation.signed.event))
+
+    monkeypatch.setattr(invites, "_send", send)
+    with pytest.raises(MatrixError, match="no longer allows"):
+        await invites.invite_remote(SimpleNamespace(cluster=local), ADA, room.room_id, DAN, {})
+    assert await local.on_shard(0, lambda _: room.membership(DAN)) == "leave"
 
 
 async def test_a_server_in_the_room_gets_a_forbidden_invite_only_ahead_of_a_new_one(local):

@@ -1,6 +1,7 @@
 """Inviting another server's user. The room gets the invite only once that server has signed it."""
 
 import secrets
+from functools import partial
 
 import msgspec
 
@@ -17,6 +18,7 @@ from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import CREATE, MEMBER
 from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.rooms.history.state_pages import read_state_event
 from cairn.rooms.membership import machine, rows
 from cairn.rooms.membership.expected_invites import is_judged
 from cairn.rooms.membership.machine import Heard, Outcome, Signed
@@ -53,10 +55,20 @@ async def invite_remote(
 ) -> str:
     """Gives the invite's event ID. An earlier invite of that user is settled first."""
     call, content = front.cluster.call, {**content, "membership": "invite"}
+    last_end = partial(_last_end, front, room_id, sender, invitee)
+    known_ends, is_late = (None, await last_end()), False
     while True:
+        # A kick during the wait for an earlier invite cancels this one too.
+        if is_late and await last_end() not in known_ends:
+            raise _overtaken()
         invitation = await call(prepare_invite, room_id, sender, invitee, content)
         if isinstance(invitation, str):
             return invitation
+        if is_late and invitation.number and await last_end() not in known_ends:
+            await call(settle_invite, room_id, invitation.signed.event, Outcome.UNSENT)
+            await call(store.observe, room_id, invitee, machine.GaveUp(invitation.number, False))
+            raise _overtaken()
+        is_late = True
         try:
             is_stored = await _send(front, invitation)
         except MatrixError as error:
@@ -69,8 +81,20 @@ async def invite_remote(
             raise
         if invitation.number:
             if not is_stored:
-                raise forbidden("The room changed, and no longer allows the invite")
+                raise _overtaken()
             return invitation.signed.event.event_id
+
+
+async def _last_end(front: Front, room_id: str, sender: str, invitee: str) -> str | None:
+    """The ID of the invitee's member event, if that is a leave or a ban."""
+    shown = await front.cluster.call(read_state_event, room_id, sender, (MEMBER, invitee), True)
+    event = msgspec.json.decode(shown) if shown else None
+    is_end = event and event["content"].get("membership") in ("leave", "ban")
+    return str(event["event_id"]) if event and is_end else None
+
+
+def _overtaken() -> MatrixError:
+    return forbidden("The room changed, and no longer allows the invite")
 
 
 async def finish_invite(front: Front, room_id: str, invitee: str) -> None:

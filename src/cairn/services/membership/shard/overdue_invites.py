@@ -1,6 +1,7 @@
 """Giving a room an invite that we signed, if its sender never sends it again.
 
 A server sends an invite to the room's other servers as it knew them then, which may not include us.
+One that a kick has overtaken is held back: its sender has cancelled it, and it would undo the kick.
 """
 
 from contextlib import suppress
@@ -15,6 +16,7 @@ from cairn.protocol.versions import reads_alike, room_version
 from cairn.rooms.membership.expected_invites import EXPECTED, all_expected, forget, is_judged
 from cairn.rooms.registry import require_room
 from cairn.runtime.clock import now_ms
+from cairn.services.membership.shard.admission import is_overtaken
 
 OVERDUE_MS = 30_000
 LIFETIME_MS = 7 * DAY_MS
@@ -29,7 +31,7 @@ def offer_overdue_invites(shard: Shard) -> None:
         is_sound = reads_alike(room.version, room_version(expected.membership.room_version))
         if age_ms > LIFETIME_MS or not is_sound or is_judged(room, event):
             forget(shard, event)
-        elif age_ms > OVERDUE_MS and not expected.is_offered:
+        elif age_ms > OVERDUE_MS and not (expected.is_offered or is_overtaken(room, event)):
             with suppress(MatrixError):  # The inbox is full, and it is offered again next time.
                 receive_events(shard, shard.index, server_of(event.sender), [event])
                 if EXPECTED.get(shard, event.room_id, event.event_id) is not None:

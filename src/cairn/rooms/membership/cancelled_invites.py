@@ -1,0 +1,74 @@
+"""Repeating a kick, if another server adds the invite that it cancelled.
+
+Such a kick cannot cite the invite, which the room lacks until the invitee's server has signed it.
+That server may add its own copy, and resolution then applies the kick first.
+"""
+
+from http import HTTPStatus
+
+from cairn.cluster.outbox import post
+from cairn.cluster.shard.import_phase import is_importing
+from cairn.cluster.shard.level import level_of
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
+from cairn.protocol.names import MEMBER
+from cairn.rooms.model import Entry, Found, StateChange
+from cairn.rooms.registry import require_room
+from cairn.rooms.room import Room
+
+MAX_JOINS_MEANWHILE = 100
+
+
+def watch_kicks(room: Room, changes: list[StateChange]) -> None:
+    shard = room.shard
+    for change in changes:
+        is_back = change.old_membership == "leave" and change.new_membership in ("invite", "join")
+        if not is_back or server_of(change.key[1]) == shard.server_name:
+            continue
+        is_live = level_of(shard) >= 7 and not (is_importing(shard) or room.head.join)
+        if is_live and _is_undone(room, change.old, change.new):
+            post(shard, repeat_kick, room.room_id, change.old)
+
+
+@operation("membership.repeat_kick", is_postable=True)
+def repeat_kick(shard: Shard, room_id: str, number: int) -> None:
+    room = require_room(shard, room_id)
+    with room.writing():
+        kick = room.event(number)
+        if _is_undone(room, number, room.state_number(kick.key)):
+            try:
+                room.send(kick.sender, MEMBER, dict(kick.content), kick.key[1])
+            except MatrixError as refusal:
+                if refusal.status != HTTPStatus.FORBIDDEN:  # Its sender has lost the power.
+                    raise
+
+
+def _is_undone(room: Room, leave: int, now: int) -> bool:
+    """Whether our kick gave way to an invite that we made before it, and that arrived after it."""
+    kick, ours = room.event(leave), room.shard.server_name
+    if server_of(kick.sender) != ours or (entry := _invite_behind(room, now)) is None:
+        return False
+    invite = entry.event
+    return (
+        server_of(invite.sender) == ours
+        and entry.number > leave
+        and kick.event_id not in invite.auth_events
+        and invite.depth <= kick.depth
+    )
+
+
+def _invite_behind(room: Room, number: int) -> Entry | None:
+    entry = room.entry(number) if number else None
+    for _ in range(MAX_JOINS_MEANWHILE):
+        if entry is None or entry.event.membership != "join":
+            break
+        entry = _replaced(room, entry.event)
+    return entry if entry and entry.event.membership == "invite" else None
+
+
+def _replaced(room: Room, event: Event) -> Entry | None:
+    cited = (each.entry for each in map(room.lookup, event.auth_events) if isinstance(each, Found))
+    return next((each for each in cited if each.event.key == event.key), None)
