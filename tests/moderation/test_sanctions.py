@@ -61,6 +61,20 @@ def test_a_request_whose_body_comes_after_the_suspension_is_refused(cairn):
     slow.close()
 
 
+def test_a_redaction_whose_body_comes_after_the_suspension_reaches_no_one_else(cairn):
+    moderator, other = newcomer(cairn), newcomer(cairn)
+    other.join(room := moderator.room())
+    slow = http.client.HTTPConnection("127.0.0.1", cairn.port)
+    path = f"/_matrix/client/v3/rooms/{q(room)}/redact/{q(other.say(room))}/slow"
+    body = b" " * 100_000 + b"{}"  # A small body is awaited before its request is looked at.
+    slow.request("PUT", path, body[:-1], moderator.headers | {"Content-Length": str(len(body))})
+    moderator.say(room)
+    Operator(cairn).ok("PUT", f"{ADMIN}/v1/suspend/{moderator.id}", {"suspend": True})
+    slow.send(body[-1:])
+    assert json.load(slow.getresponse()).get("errcode") == "M_USER_SUSPENDED"
+    slow.close()
+
+
 def test_a_lock_ends_waiting_syncs_and_keeps_the_tokens(cairn):
     admin, member = new_admin(cairn), newcomer(cairn, refresh_token=True)
     spare, renewal = member.another_device(), {"refresh_token": member.login["refresh_token"]}

@@ -25,8 +25,10 @@ USER_BYTES, SESSION_BYTES = 1000, 780
 SEEN_INTERVAL_S = 3600.0
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Requester:
+    """`Authenticator.confirm` brings its standing up to date, so read that after the body."""
+
     user_id: str
     device_id: str
     is_admin: bool = False
@@ -53,11 +55,9 @@ class _User:
     sanctions: Sanctions = field(default_factory=Sanctions)
     token_hashes: set[bytes] = field(default_factory=set)
 
-    def requester(self, user_id: str, device_id: str, incarnation: str) -> Requester:
-        held = self.sanctions
-        return Requester(
-            user_id, device_id, self.is_admin, held.is_suspended, held.is_locked, incarnation
-        )
+    def update(self, who: Requester) -> None:
+        who.is_admin = self.is_admin
+        who.is_suspended, who.is_locked = self.sanctions.is_suspended, self.sanctions.is_locked
 
 
 def unknown_token() -> MatrixError:
@@ -150,6 +150,8 @@ class Authenticator:
             renewal = devices[who.device_id].renewal if who.device_id in devices else None
             # A second refresh forgets this token, but the client must keep its encryption keys.
             raise expired_token() if renewal and renewal.replaced_hashes else unknown_token()
+        if user:
+            user.update(who)
         if user and user.sanctions.is_locked:
             raise account_locked()
         if reaches_others and user and user.sanctions.is_suspended:
@@ -179,11 +181,11 @@ class Authenticator:
         if user.is_admin != update.is_admin or update.sanctions:
             user.is_admin, user.sanctions = update.is_admin, update.sanctions or user.sanctions
             for session in map(self._sessions.__getitem__, user.token_hashes):
-                old = session.requester
-                session.requester = user.requester(user_id, old.device_id, old.incarnation)
+                user.update(session.requester)
         for token_hash, device_id, seen_ms, expires_ms in update.started:
             user.token_hashes.add(token_hash)
-            requester = user.requester(user_id, device_id, update.incarnations.get(device_id, ""))
+            incarnation = update.incarnations.get(device_id, "")
+            user.update(requester := Requester(user_id, device_id, incarnation=incarnation))
             expires_s = expires_ms / 1000 or math.inf
             self._sessions[token_hash] = Session(requester, seen_ms / 1000, expires_s, token_hash)
 
