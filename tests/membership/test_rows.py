@@ -16,7 +16,6 @@ from cairn.accounts.memberships import (
     record_remote,
     reject_remote,
 )
-from cairn.cluster.shard.level import LEVEL
 from cairn.cluster.shard.tables import key_of
 from cairn.cluster.tasks.queue import (
     MAX_OPTIONAL,
@@ -147,7 +146,6 @@ async def test_each_kick_cancels_an_open_invite_and_its_withdrawal_goes_first(lo
 @pytest.mark.parametrize("has_joined", [False, True])
 async def test_a_kick_is_repeated_if_another_server_adds_the_invite(local, has_joined):
     def undo(shard):
-        LEVEL.put(shard, value=7)
         receive(room := new_room(shard), Branch(room).member(BOB))
         far, cancelled = Branch(room), invite(room)
         far.parents, far.state[cancelled.key] = [cancelled.event_id], cancelled.event_id

@@ -2,9 +2,12 @@
 
 import msgspec
 
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.cluster.subscriptions.topics import key_on_shard
+from cairn.cluster.tasks.queue import Task, schedule_task
 from cairn.protocol.errors import invalid_param, not_found
 from cairn.runtime.clock import now_ms
 
@@ -25,6 +28,13 @@ class RegistrationToken(msgspec.Struct):
 TOKENS = Records(
     115, "registration tokens", RegistrationToken, Retention(Keep.FLOOR, "Until deleted.")
 )
+PENDING = Records(
+    1203, "pending registrations", tuple[int, int], Retention(Keep.QUEUE, "Minutes.", (WORKING,))
+)
+"""By token and user, for a use that is counted: its open requests, and the newest's number."""
+SETTLE_USE = "settle the use of a registration token"
+SETTLE_AFTER_S = 600.0
+"""Far longer than a request can last."""
 
 
 @operation("accounts.list_tokens")
@@ -35,6 +45,8 @@ def list_tokens(shard: Shard, index: int) -> list[RegistrationToken]:
 @operation("accounts.has_valid_token")
 def has_valid_token(shard: Shard, index: int, text: str | None) -> bool:
     """Whether this token, or with None any token, would admit someone."""
+    if text is None and next(PENDING.under(shard), None):
+        return True
     tokens = list_tokens(shard, index) if text is None else [TOKENS.get(shard, text)]
     return any(token and token.is_valid() for token in tokens)
 
@@ -74,6 +86,39 @@ def count_use(shard: Shard, index: int, text: str, uses: int) -> bool:
     token = TOKENS.get(shard, text)
     if token is None or (uses > 0 and not token.is_valid()):
         return False
-    token.completed += uses
+    token.completed = max(0, token.completed + uses)
     TOKENS.put(shard, text, value=token)
     return True
+
+
+@command("accounts.reserve_use")
+def reserve_use(shard: Shard, index: int, text: str, user_id: str) -> bool:
+    """All requests for one name share a use, since only one of them can make the account."""
+    requests, _ = PENDING.get(shard, text, user_id) or (0, 0)
+    if (token := TOKENS.get(shard, text)) is None:
+        return False
+    token.completed -= bool(requests)
+    if not token.is_valid():
+        return False
+    if not requests:
+        count_use(shard, index, text, 1)
+    PENDING.put(shard, text, user_id, value=(requests + 1, number := shard.next_position()))
+    here, use = key_on_shard(index, shard.host.shard_count), (text, user_id, number)
+    schedule_task(shard, Task(SETTLE_USE, here, msgspec.msgpack.encode(use)), SETTLE_AFTER_S)
+    return True
+
+
+@command("accounts.settle_use")
+def settle_use(
+    shard: Shard, index: int, text: str, user_id: str, has_account: bool, last: int = 0
+) -> None:
+    """End one request, or all of them if the newest has the number `last`."""
+    requests, number = PENDING.get(shard, text, user_id) or (0, 0)
+    if not requests or last not in (0, number):
+        return
+    if has_account or last or requests == 1:
+        PENDING.delete(shard, text, user_id)
+        if not has_account:
+            count_use(shard, index, text, -1)
+    else:
+        PENDING.put(shard, text, user_id, value=(requests - 1, number))

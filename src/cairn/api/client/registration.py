@@ -57,7 +57,7 @@ async def post_register(request: Request) -> Reply:
     if application.password is None:
         raise missing_param("password")
     try:
-        async with spending_token(front, auth.token or ""):
+        async with spending_token(front, auth.token or "", user_id):
             return await _admit(request, user_id, application)
     except TokenRefused:
         raise challenge(stage, _session(front, application), "Invalid registration token") from None

@@ -2,12 +2,14 @@
 
 from msgspec import Struct
 
+from cairn.accounts.memberships import membership_in
 from cairn.api.client.auth import (
     Requester,
     authenticate_writer,
     for_writers,
 )
 from cairn.api.http import Reply, Request, route
+from cairn.cluster.front import Front
 from cairn.protocol import names
 from cairn.protocol.canonical import decode_object, encode_checked
 from cairn.protocol.errors import MatrixError, forbidden
@@ -15,7 +17,7 @@ from cairn.protocol.parsing import MAX_EVENT_BYTES
 from cairn.protocol.versions import room_version
 from cairn.rooms.actions.founding import CANONICAL_ALIAS
 from cairn.rooms.actions.sending import send_message, send_state
-from cairn.services.accounts.limits import CREATE_ROOM, SEND
+from cairn.services.accounts.limits import CREATE_ROOM, INVITE, JOIN, SEND, limit_rate
 from cairn.services.rooms.aliases import check_canonical_aliases
 from cairn.services.rooms.creation import NewRoom, create_room
 from cairn.services.rooms.membership import change_membership
@@ -95,6 +97,8 @@ async def put_state(
     if type == names.MEMBER:
         content = decode_object(body)
         membership = content.get("membership")
+        if membership in ("invite", "join", "knock"):
+            await _limit_entry(front, room_id, sender, membership)
         event_id = await change_membership(front, sender, room_id, state_key, membership, content)
         if not event_id:
             raise forbidden("You are not in this room. Your request to enter it is cancelled")
@@ -104,6 +108,15 @@ async def put_state(
     return {
         "event_id": await front.cluster.call(send_state, room_id, sender, type, state_key, body)
     }
+
+
+async def _limit_entry(front: Front, room_id: str, sender: str, membership: str) -> None:
+    """As the routes for these do. A member's new name for one room is no join."""
+    held = (
+        await front.cluster.call(membership_in, sender, room_id) if membership == "join" else None
+    )
+    if not (held and held.membership == "join"):
+        limit_rate(front, INVITE if membership == "invite" else JOIN, sender)
 
 
 def _refuse_delay(request: Request) -> None:

@@ -3,19 +3,24 @@
 import hmac
 import secrets
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import ClassVar
+
+import msgspec
 
 from cairn.accounts.lifecycle import check_name, create_account
 from cairn.accounts.nonces import spend_nonce
-from cairn.accounts.registration_tokens import HOME, count_use
-from cairn.accounts.users import Account
+from cairn.accounts.registration_tokens import HOME, SETTLE_USE, count_use, reserve_use, settle_use
+from cairn.accounts.users import Account, read_account
 from cairn.cluster.front import Front
 from cairn.cluster.settings import Section
+from cairn.cluster.tasks.queue import Task
+from cairn.cluster.tasks.runner import runs
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.protocol.identifiers import fits_identifier, is_new_localpart, localpart_of
 from cairn.rooms.actions.notices import notices_user
 from cairn.runtime.clock import now_ms
+from cairn.runtime.errors import Unavailable
 from cairn.services.accounts.login import Login
 from cairn.services.accounts.lost_names import refuse_lost_name
 from cairn.services.accounts.passwords import hash_password
@@ -73,15 +78,31 @@ async def register(
 
 
 @asynccontextmanager
-async def spending_token(front: Front, token: str) -> AsyncIterator[None]:
-    """The use is spent first, so that a crash can waste one but never admit too many."""
-    if not await front.cluster.call(count_use, HOME, token, 1):
+async def spending_token(front: Front, token: str, user_id: str) -> AsyncIterator[None]:
+    """The use is counted first, so that no fault admits too many. An unused one is returned."""
+    call, is_reserved = front.cluster.call, front.cluster.view.level >= 7
+    if not await (
+        call(reserve_use, HOME, token, user_id) if is_reserved else call(count_use, HOME, token, 1)
+    ):
         raise TokenRefused
     try:
         yield
     except MatrixError:
-        await front.cluster.call(count_use, HOME, token, -1)
+        if is_reserved:
+            await call(settle_use, HOME, token, user_id, False)
+        else:
+            await call(count_use, HOME, token, -1)
         raise
+    if is_reserved:
+        with suppress(Unavailable):  # The member must get their access token.
+            await call(settle_use, HOME, token, user_id, True)
+
+
+@runs(SETTLE_USE, in_order=False)
+async def settle_interrupted(front: Front, task: Task) -> None:
+    token, user_id, number = msgspec.msgpack.decode(task.details, type=tuple[str, str, int])
+    has_account = await front.cluster.call(read_account, user_id) is not None
+    await front.cluster.call(settle_use, HOME, token, user_id, has_account, number)
 
 
 def new_nonce(front: Front) -> str:

@@ -1,7 +1,6 @@
 """Creating a room."""
 
 import asyncio
-import logging
 import secrets
 from collections.abc import Sequence
 from typing import Literal
@@ -16,7 +15,7 @@ from cairn.protocol.building import build_event
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.protocol.errors import MatrixError, bad_json, forbidden, invalid_param, not_found
 from cairn.protocol.events import Event
-from cairn.protocol.identifiers import is_user_id, server_of
+from cairn.protocol.identifiers import is_user_id
 from cairn.protocol.local_checks import check_local_event
 from cairn.protocol.names import StateKey
 from cairn.protocol.versions import RoomVersion, room_version
@@ -28,6 +27,7 @@ from cairn.rooms.actions.aliases import (
     swap_alias,
     yield_alias,
 )
+from cairn.rooms.actions.first_invites import Inviter, Opening, furnish_and_open
 from cairn.rooms.actions.founding import (
     CANONICAL_ALIAS,
     TOMBSTONE,
@@ -39,10 +39,9 @@ from cairn.runtime.clock import now_ms
 from cairn.services.accounts.allowance import EVENT_BYTES, Allowances
 from cairn.services.accounts.profiles import member_profile
 from cairn.services.rooms.aliases import check_first_aliases, checked_alias
-from cairn.services.rooms.membership import change_membership, note_join
+from cairn.services.rooms.first_invites import invite_all
+from cairn.services.rooms.membership import note_join
 from cairn.services.rooms.settings import RoomSettings
-
-logger = logging.getLogger(__name__)
 
 MAX_INITIAL_STATE = 500
 MAX_INITIAL_INVITES = 500
@@ -94,10 +93,12 @@ async def create_room(front: Front, creator: str, wish: NewRoom) -> str:
     check_first_aliases(state.get((CANONICAL_ALIAS, ""), {}), alias)
     invitees = list(dict.fromkeys(wish.invite))
     await asyncio.gather(*[_check_invitee(front, creator, invitee) for invitee in invitees])
-    room_id = await start_room(front, creator, version, content, state, alias, invitees)
-    if wish.visibility == "public":
+    inviter, is_published = Inviter(creator, wish.is_direct), wish.visibility == "public"
+    opening = Opening(inviter, invitees, is_published) if front.cluster.view.level >= 7 else None
+    room_id = await start_room(front, creator, version, content, state, alias, invitees, opening)
+    if is_published and opening is None:
         await front.cluster.call(set_published, room_id, True)
-    await _invite_all(front, creator, room_id, invitees, wish.is_direct)
+    await invite_all(front, room_id, inviter, invitees, are_stored=opening is not None)
     return room_id
 
 
@@ -108,22 +109,6 @@ async def _check_invitee(front: Front, creator: str, invitee: str) -> None:
         raise not_found(f"There is no user {invitee}")
 
 
-async def _invite_all(
-    front: Front, creator: str, room_id: str, invitees: list[str], is_direct: bool
-) -> None:
-    """The room exists by now, so its creator must get its ID whichever invites fail."""
-    direct = {"is_direct": True} if is_direct else {}
-
-    async def invite_users_of(server: str) -> None:
-        for invitee in (each for each in invitees if server_of(each) == server):
-            try:
-                await change_membership(front, creator, room_id, invitee, "invite", direct)
-            except MatrixError as error:
-                logger.info("%s was made without an invite of %r: %r", room_id, invitee, error)
-
-    await asyncio.gather(*map(invite_users_of, dict.fromkeys(map(server_of, invitees))))
-
-
 async def start_room(
     front: Front,
     creator: str,
@@ -132,6 +117,7 @@ async def start_room(
     state: InitialState,
     alias: str | None = None,
     invitees: Sequence[str] = (),
+    opening: Opening | None = None,
 ) -> str:
     """Make a room with the creator joined and this state, in order; or refuse and make none."""
     join = await member_profile(front, creator) | {"membership": "join"}
@@ -147,7 +133,10 @@ async def start_room(
     if alias is not None:
         await _take_alias(front, alias, Alias(create.room_id, creator))
     settings = [Setting(*key, encode_canonical(content)) for key, content in state.items()]
-    await front.cluster.call(furnish_room, create.room_id, creator, settings, alias)
+    if opening is None:
+        await front.cluster.call(furnish_room, create.room_id, creator, settings, alias)
+    else:
+        await front.cluster.call(furnish_and_open, create.room_id, settings, alias, opening)
     return create.room_id
 
 

@@ -1,0 +1,98 @@
+"""Sending a new room's invites, at their sender's rate, and only while the sender may invite."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from http import HTTPStatus
+
+from cairn.accounts.users import Sanctions, read_account
+from cairn.cluster.client import CALL_PATIENCE_S
+from cairn.cluster.front import Front
+from cairn.cluster.tasks.queue import Task
+from cairn.cluster.tasks.runner import runs
+from cairn.protocol.errors import MatrixError, retry_later
+from cairn.protocol.identifiers import server_of
+from cairn.rooms.actions.first_invites import (
+    FINISH_INVITES,
+    HEAD_START_S,
+    Inviter,
+    begin_invite,
+    end_invites,
+    owed_invites,
+)
+from cairn.runtime.backoff import Backoff
+from cairn.runtime.errors import Unavailable
+from cairn.services.accounts.limits import INVITE, limit_rate
+from cairn.services.rooms.membership import change_membership
+
+logger = logging.getLogger(__name__)
+
+POLL_S = 0.5
+MAX_ROUNDS = 60_000
+"""About a week."""
+
+
+async def invite_all(
+    front: Front, room_id: str, inviter: Inviter, invitees: list[str], *, are_stored: bool
+) -> None:
+    """The room exists, so its creator must get its ID. A task sends what is stored and left."""
+    try:
+        await _send(front, room_id, inviter, invitees, are_stored=are_stored)
+    except Unavailable:
+        if not are_stored:
+            raise
+        with suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(CALL_PATIENCE_S):
+                while await front.cluster.call(owed_invites, room_id):
+                    await asyncio.sleep(POLL_S)
+
+
+async def _send(
+    front: Front, room_id: str, inviter: Inviter, invitees: list[str], *, are_stored: bool
+) -> None:
+    call, sender = front.cluster.call, inviter.user_id
+    direct = {"is_direct": True} if inviter.is_direct else {}
+
+    async def may_invite() -> bool:
+        account = await call(read_account, sender)
+        return bool(account and not account.is_deactivated and account.sanctions == Sanctions())
+
+    async def invite(invitee: str) -> None:
+        try:
+            await change_membership(front, sender, room_id, invitee, "invite", direct)
+        except MatrixError as error:
+            if are_stored and error.status == HTTPStatus.TOO_MANY_REQUESTS:
+                raise
+            logger.info("%s was made without an invite of %r: %r", room_id, invitee, error)
+
+    async def invite_users_of(server: str) -> None:
+        theirs = [each for each in invitees if server_of(each) == server]
+        if not are_stored:
+            for invitee in theirs:
+                if await may_invite():
+                    await invite(invitee)
+            return
+        with suppress(MatrixError):  # A 429.
+            for invitee in theirs:
+                if not await may_invite():
+                    await call(end_invites, room_id, theirs)
+                    return
+                limit_rate(front, INVITE, sender)
+                if await call(begin_invite, room_id, invitee):
+                    await invite(invitee)
+                    await call(end_invites, room_id, [invitee])
+
+    await asyncio.gather(*map(invite_users_of, dict.fromkeys(map(server_of, invitees))))
+
+
+@runs(FINISH_INVITES, in_order=False, is_slow=True, retries=Backoff(1.0, HEAD_START_S))
+async def finish_invites(front: Front, task: Task) -> None:
+    call, room_id = front.cluster.call, task.subject
+    if not (owed := await call(owed_invites, room_id)):
+        return
+    if task.failures > MAX_ROUNDS:
+        await call(end_invites, room_id, list(owed))
+        return
+    await _send(front, room_id, next(iter(owed.values())), list(owed), are_stored=True)
+    if left := await call(owed_invites, room_id):
+        raise retry_later(f"{len(left)} invites await their turn", int(HEAD_START_S * 1000))

@@ -1,0 +1,102 @@
+"""A room's creation or a registration stops half way, and still ends whole."""
+
+import pytest
+
+from cairn.accounts import registration_tokens as tokens
+from cairn.accounts.lifecycle import create_account
+from cairn.accounts.registration_tokens import HOME
+from cairn.accounts.users import ACCOUNTS, Account
+from cairn.cluster.tasks.queue import unfinished_tasks
+from cairn.cluster.tasks.runner import _RUNNERS
+from cairn.protocol.errors import MatrixError, forbidden
+from cairn.rooms.actions.aliases import read_alias
+from cairn.rooms.actions.members import change_other_membership
+from cairn.rooms.registry import require_room
+from cairn.runtime.errors import Unavailable
+from cairn.services.accounts import limits
+from cairn.services.accounts.registration import TokenRefused, spending_token
+from cairn.services.rooms.creation import NewRoom, create_room
+from cairn.services.rooms.membership import change_membership
+from tests.accounts.test_joins_that_overlap_changes import ADA, Front
+from tests.actions.test_repeats_and_refusals import HALL, die
+from tests.rigs.local import LocalCluster
+
+GUESTS, NEW, OTHER = ["@a:cairn.test", "@b:cairn.test"], "@new:cairn.test", "@other:cairn.test"
+WISH = NewRoom(room_alias_name="hall", invite=GUESTS)
+
+
+@pytest.fixture
+async def front(tmp_path):
+    async with LocalCluster(tmp_path, shards=1) as local:
+        for user_id in ADA, *GUESTS:
+            await local.call(create_account, user_id, Account(0), "Name", None)
+        await local.call(tokens.add_token, HOME, tokens.RegistrationToken("once", 1, None))
+        (front := Front(local)).cluster.view = local.cluster.view
+        yield front
+
+
+async def run_scheduled(front):
+    for task in await front.call(unfinished_tasks, 0):
+        await _RUNNERS[task.kind](Front(front.local), task)
+
+
+async def memberships(front):
+    room_id = (await front.call(read_alias, HALL)).room_id
+    return await front.local.on_shard(
+        0, lambda shard: list(map(require_room(shard, room_id).membership, GUESTS))
+    )
+
+
+async def test_invites_outlive_their_front_and_undo_no_kick(front):
+    front.before[change_other_membership] = die
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("cairn.services.rooms.first_invites.CALL_PATIENCE_S", 0)
+        patch.setattr("cairn.rooms.actions.first_invites.monotonic_s", lambda: -60)
+        room_id = await create_room(front, ADA, WISH)
+    for membership in "invite", "leave":
+        await change_membership(front, ADA, room_id, GUESTS[1], membership, {})
+    await run_scheduled(front)
+    assert await memberships(front) == ["invite", "leave"]
+
+
+async def test_a_suspension_ends_the_invites(front):
+    def suspend(shard):
+        ACCOUNTS.put(shard, ADA, value=Account(0, is_suspended=True))
+
+    front.before[change_other_membership] = lambda: front.local.on_shard(0, suspend)
+    await create_room(front, ADA, WISH)
+    await run_scheduled(front)
+    assert await memberships(front) == ["invite", None]
+
+
+async def test_invites_past_the_rate_limit_follow_later(front, monkeypatch):
+    monkeypatch.setattr(limits, "monotonic_s", lambda: 0.0)
+    for _ in range(limits.INVITE.burst - 1):
+        limits.limit_rate(front, limits.INVITE, ADA)
+    await create_room(front, ADA, WISH)
+    assert await memberships(front) == ["invite", None]
+    await run_scheduled(front)
+    assert await memberships(front) == ["invite", "invite"]
+
+
+@pytest.mark.parametrize("is_repeated", [True, False])
+async def test_an_interrupted_registration_wastes_no_use(front, is_repeated):
+    with pytest.raises(Unavailable):
+        async with spending_token(front, "once", NEW):
+            await die()
+    with pytest.raises(TokenRefused):
+        await spending_token(front, "once", OTHER).__aenter__()
+    assert await front.call(tokens.has_valid_token, HOME, None)
+    if is_repeated:
+        async with spending_token(front, "once", NEW):
+            await front.call(create_account, NEW, Account(0), "Name", None)
+    await run_scheduled(front)
+    assert (await front.call(tokens.read_token, HOME, "once")).completed == is_repeated
+
+
+async def test_a_refused_twin_frees_no_use_of_a_registration_under_way(front):
+    async with spending_token(front, "once", NEW):
+        with pytest.raises(MatrixError):
+            async with spending_token(front, "once", NEW):
+                raise forbidden("A bad password")
+    assert not await front.call(tokens.has_valid_token, HOME, None)
