@@ -7,6 +7,7 @@ from cairn.accounts.stream import announce
 from cairn.accounts.users import refuse_if_deactivated
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import Subject
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.errors import too_large
@@ -34,7 +35,7 @@ def read_account_data(shard: Shard, user_id: str, room_id: str, kind: str) -> by
     return None if entry is None else entry[2]
 
 
-@command("accounts.write_account_data")
+@command("accounts.write_account_data", subject=Subject("account data", ("room_id", "kind")))
 def write_account_data(shard: Shard, user_id: str, room_id: str, kind: str, content: bytes) -> None:
     refuse_if_deactivated(shard, user_id)
     if len(content) > MAX_CONTENT_BYTES:

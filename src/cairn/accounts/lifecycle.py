@@ -25,6 +25,7 @@ from cairn.cluster.restores import Restore, last_restore
 from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import Subject
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.tasks.queue import LEAVE_ROOMS, SPREAD_PROFILE, Task, add_task
 from cairn.protocol.canonical import decode_object
@@ -72,7 +73,7 @@ def create_account(
         sign_in(shard, user_id, device, None)
 
 
-@command("accounts.set_password")
+@command("accounts.set_password", subject=Subject("password"))
 def set_password(
     shard: Shard,
     user_id: str,
@@ -98,7 +99,7 @@ def set_password(
         remove_other_devices(shard, user_id, keep_device)
 
 
-@command("accounts.set_admin")
+@command("accounts.set_admin", subject=Subject("admin"))
 def set_admin(shard: Shard, user_id: str, is_admin: bool) -> None:
     account = require_account(shard, user_id)
     account.is_admin = is_admin
@@ -106,7 +107,7 @@ def set_admin(shard: Shard, user_id: str, is_admin: bool) -> None:
     SESSIONS.publish(shard, user_id, Sessions(is_admin), urgent=True)
 
 
-@command("accounts.deactivate")
+@command("accounts.deactivate", subject=Subject("activity"))
 def deactivate(shard: Shard, user_id: str, erase: bool) -> None:
     """Close an account and drop its private data. `erase` also hides its profile and events."""
     account = require_account(shard, user_id)
@@ -128,7 +129,7 @@ def deactivate(shard: Shard, user_id: str, erase: bool) -> None:
     _empty(shard, user_id)
 
 
-@command("accounts.reactivate")
+@command("accounts.reactivate", subject=Subject("activity"))
 def reactivate(shard: Shard, user_id: str) -> None:
     _empty(shard, user_id)
     account = require_account(shard, user_id)

@@ -91,7 +91,7 @@ def add_keys(shard: Shard, user_id: str, device_id: str, one_time: Keys, fallbac
     return stock
 
 
-@command("accounts.claim_keys")
+@command("accounts.claim_keys", subject=None)
 def claim_keys(shard: Shard, user_id: str, algorithms: dict[str, str]) -> dict[str, Keys]:
     """A key of the given algorithm for each device that has one.
 

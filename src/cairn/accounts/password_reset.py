@@ -5,6 +5,7 @@ from cairn.accounts.lifecycle import set_password
 from cairn.accounts.tickets import Purpose, TicketKey, spend_ticket
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import Subject
 from cairn.protocol.errors import forbidden
 
 
@@ -16,7 +17,7 @@ def check_resettable(shard: Shard, user_id: str) -> None:
         raise forbidden("This account has no password. Use single sign-on, or ask an admin")
 
 
-@command("accounts.reset_password")
+@command("accounts.reset_password", subject=Subject("password"))
 def reset_password(
     shard: Shard, user_id: str, key: TicketKey, password_hash: str, sign_out: bool
 ) -> bool:

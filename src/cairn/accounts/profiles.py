@@ -7,6 +7,7 @@ from cairn.accounts.users import is_deactivated, refuse_if_deactivated
 from cairn.accounts.words import searchable, words_in
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import Subject
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
 from cairn.cluster.tasks.queue import SPREAD_PROFILE, Task, add_task
 from cairn.protocol.canonical import JsonObject, decode_json, decode_object, encode_canonical
@@ -31,7 +32,7 @@ def read_profile(shard: Shard, user_id: str) -> bytes | None:
     return PROFILES.get(shard, user_id)
 
 
-@command("accounts.set_profile_field")
+@command("accounts.set_profile_field", subject=Subject("profile", ("field",)))
 def set_profile_field(
     shard: Shard, user_id: str, field: str, value: bytes | None, by_admin: bool = False
 ) -> None:

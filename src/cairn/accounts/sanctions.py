@@ -5,17 +5,18 @@ from cairn.accounts.sessions import SESSIONS, Sessions
 from cairn.accounts.users import ACCOUNTS, Account, require_account
 from cairn.cluster.shard.operations import command
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import Subject
 from cairn.protocol.errors import invalid_param
 
 
-@command("accounts.set_suspended")
+@command("accounts.set_suspended", subject=Subject("suspension"))
 def set_suspended(shard: Shard, user_id: str, is_suspended: bool) -> None:
     account = require_account(shard, user_id)
     account.is_suspended = is_suspended
     _save(shard, user_id, account)
 
 
-@command("accounts.set_locked")
+@command("accounts.set_locked", subject=Subject("lock"))
 def set_locked(shard: Shard, user_id: str, is_locked: bool) -> None:
     """An account that a restore has locked stays as it is: tools send back what they have read."""
     account = require_account(shard, user_id)

@@ -5,6 +5,7 @@ import logging
 import math
 import os
 from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
 from typing import Concatenate, ParamSpec, TypeVar
 
 from msgspec import Raw, Struct, msgpack
@@ -13,6 +14,7 @@ from xxhash import xxh3_64_digest
 from cairn.cluster.admission_queue import HELD, READS, Ticket
 from cairn.cluster.directory import View
 from cairn.cluster.heard_tags import HeardTags
+from cairn.cluster.shard.late_calls import MOMENT, read_clock
 from cairn.cluster.shard.operations import (
     OPERATIONS,
     RANDOM_ID_BYTES,
@@ -25,10 +27,13 @@ from cairn.net.rpc.connection import LONGEST_CALL_S, Connection, pack
 from cairn.net.rpc.peers import Dialer
 from cairn.runtime.abandonment import (
     Abandoned,
+    abandoned_if,
+    begun_request,
     guarded_sender,
     see_through,
     stop_if_abandoned,
     upstream,
+    withdrawable_step,
 )
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import elapsed_s, monotonic_s
@@ -67,13 +72,15 @@ decode_call = msgpack.Decoder(Envelope).decode
 
 def _new_call_id() -> bytes:
     call_id, sender = os.urandom(RANDOM_ID_BYTES), guarded_sender()
-    return call_id + xxh3_64_digest(sender.encode()) + upstream() if sender else call_id
+    if sender is None:
+        return call_id
+    return call_id + xxh3_64_digest(sender.encode() or call_id) + upstream()
 
 
 def as_relayed(body: Raw) -> Raw:
     """Another cluster's call, naming the connection by which it came here."""
     call = decode_call(body)
-    if len(call.call_id) <= RANDOM_ID_BYTES:
+    if len(call.call_id) in (0, RANDOM_ID_BYTES, RANDOM_ID_BYTES + MOMENT.size):
         return body
     call.call_id = call.call_id[: RANDOM_ID_BYTES + SENDER_BYTES] + upstream()
     return pack(call)
@@ -184,14 +191,29 @@ class Cluster:
     async def call(self, operation: Operation[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
         """Run an operation, waiting out any failover. The result is committed and up to date."""
         index = shard_of(args[0], self.shard_count)  # type: ignore[arg-type]
-        call_id = _new_call_id() if operation.is_ordered else b""
-        call = Envelope(index, call_id, operation.encode_arguments(args, kwargs))
+        call = Envelope(index, b"", operation.encode_arguments(args, kwargs))
         if policy := HELD.get(operation.name):
             call.ticket = policy.ticket_of(*args, **kwargs)
-        reply = await self.send(index, operation.name, pack(call))
+        replaces = operation.subject and operation.subject.value and self.view.level >= 7
+        if replaces and (request := begun_request()):
+            reply = await self._send_later_step(request, operation.name, call)
+        else:
+            call.call_id = _new_call_id() if operation.is_ordered else b""
+            reply = await self.send(index, operation.name, pack(call))
         if operation.binds_request:
             see_through()
         return operation.decode_result(reply)
+
+    async def _send_later_step(self, request: abandoned_if, name: str, call: Envelope) -> Raw:
+        """If the client leaves, it runs only if nothing newer has replaced the same value."""
+        with suppress(Abandoned), withdrawable_step(request):
+            call.call_id = _new_call_id()
+            return await self.send(call.shard, name, pack(call))
+        tenure, then_s = await self.call(read_clock, call.shard)
+        # Any delay of that reply makes the request seem older, which is the safe side.
+        arrival = MOMENT.pack(tenure, then_s - (elapsed_s() - request.began_s))
+        call.call_id = os.urandom(RANDOM_ID_BYTES) + arrival
+        return await self.send(call.shard, name, pack(call))
 
     async def send(self, index: int, name: str, body: Raw) -> Raw:
         """The body holds the call's ID, so a command happens once wherever it is sent."""

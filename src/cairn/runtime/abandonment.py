@@ -6,10 +6,12 @@ ones are sent as withdrawn. The far end then answers `Abandoned`, unless it has 
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from contextvars import Context, ContextVar, copy_context
 from typing import Any, TypeVar
 
+from cairn.runtime.clock import elapsed_s
 from cairn.runtime.errors import Unavailable
 
 T = TypeVar("T")
@@ -28,11 +30,13 @@ class abandoned_if:
     __slots__ = (
         "_token",
         "awaited",
+        "began_s",
         "calls",
         "has_left",
         "heard",
         "is_lifted",
         "sender",
+        "steps",
         "upstream",
     )
 
@@ -41,6 +45,9 @@ class abandoned_if:
     ) -> None:
         self.has_left, self.sender, self.upstream = has_left, sender, upstream
         self.is_lifted = False
+        self.began_s = elapsed_s()
+        self.steps: set[Callable[[], None]] = set()
+        """Each withdraws a step that can be withdrawn though the request has written."""
         self.awaited = 0
         self.heard: asyncio.Event | None = None
         """Set when no reply is awaited, or the request has written. All its tasks share it."""
@@ -58,6 +65,8 @@ class abandoned_if:
         del self._token
 
     def withdraw_calls(self) -> None:
+        for withdraw in self.steps:
+            withdraw()
         if not self.is_lifted:
             calls, self.calls = self.calls, {}
             for withdraw in calls.values():
@@ -92,10 +101,27 @@ def upstream() -> bytes:
     return guard.upstream if (guard := _guard.get()) else b""
 
 
-def guarded_sender() -> str:
-    """Whom the request is from, if that is known and it has not written yet."""
+def guarded_sender() -> str | None:
+    """Whom the request is from, if that is known. None once it has written."""
     guard = _guard.get()
-    return "" if guard is None or guard.is_lifted else guard.sender()
+    return None if guard is None or guard.is_lifted else guard.sender()
+
+
+def begun_request() -> abandoned_if | None:
+    """The guard of this request, if it has written."""
+    guard = _guard.get()
+    return guard if guard and guard.is_lifted else None
+
+
+@contextmanager
+def withdrawable_step(request: abandoned_if) -> Iterator[None]:
+    """Inside, it is as if the request had not written yet."""
+    with abandoned_if(request.has_left, request.sender, request.upstream) as withdraw:
+        request.steps.add(withdraw)
+        try:
+            yield
+        finally:
+            request.steps.remove(withdraw)
 
 
 async def stop_if_abandoned() -> None:

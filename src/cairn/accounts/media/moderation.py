@@ -14,11 +14,12 @@ from cairn.accounts.media.files import (
 )
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import Subject
 from cairn.cluster.shard.tables import parts_of
 from cairn.protocol.errors import not_found
 
 
-@command("media.quarantine")
+@command("media.quarantine", subject=Subject("quarantine", ("medium",)))
 def quarantine(shard: Shard, index: int, medium: str, is_on: bool) -> File | None:
     """Refuse a medium to everyone. An upload's bytes stay, so that this can be undone."""
     if is_on:
@@ -28,7 +29,7 @@ def quarantine(shard: Shard, index: int, medium: str, is_on: bool) -> File | Non
     return FILES.get(shard, medium, ORIGINAL)
 
 
-@command("media.quarantine_content")
+@command("media.quarantine_content", subject=Subject("quarantined content", ("digests",)))
 def quarantine_content(shard: Shard, index: int, digests: list[bytes], is_on: bool) -> None:
     for digest in digests:
         if is_on:

@@ -66,7 +66,7 @@ RESERVATIONS = Records(
 )
 
 
-@command("media.write_chunk")
+@command("media.write_chunk", subject=None)
 def write_chunk(
     shard: Shard, index: int, draft: Draft, number: int, data: bytes, is_last: bool
 ) -> File | None:

@@ -1,34 +1,116 @@
-"""Keeps a command that a slow link has delayed from undoing what its sender has written since.
+"""Keeps a write whose client has hung up from undoing a newer one, whoever sent either.
 
-Its withdrawal may be far behind it. But the sender has then written through another front. So when
-a sender's commands change connection, that front is first made to answer, which it does behind any
-withdrawal. The sender's later commands wait meanwhile, and nobody else's do.
+Its withdrawal may be far behind it in a slow link. But the newer write then came by another
+connection. So when the writes of a subject change connection, that front is first made to answer,
+which it does behind any withdrawal. Only writes that may conflict with it wait meanwhile.
 A front that has the request from the other cluster of a move first asks there in turn.
+
+A request that has begun to write goes on. If a step that replaces a value is withdrawn, it is sent
+again with the `MOMENT` at which the request arrived, and runs unless that value was written since.
 """
 
+import os
+import struct
+from collections import OrderedDict
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
+from math import inf
+from operator import attrgetter
+from typing import Any
 from weakref import ref
 
+from cairn.cluster.shard.operations import SENDER_BYTES, Operation, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.net.rpc.connection import Connection, pack
 from cairn.net.rpc.peers import ROLL_CALL
-from cairn.runtime.cache import Cache
-from cairn.runtime.memory import MIB, MemoryClass
+from cairn.protocol.errors import MatrixError
+from cairn.runtime.abandonment import Abandoned
+from cairn.runtime.clock import elapsed_s
 
-ROUTES = MemoryClass("connections of recent writers", 8 * MIB)
+MOMENT = struct.Struct(">4sd")
+"""A tenure of a shard, and a time on its owner's clock. Its size tells it from a sender."""
+MAX_REMEMBERED = 25_000
+"""By a process, in about 8 MiB."""
+
+Route = tuple[ref[Connection], bytes] | None
 
 
-class _Routes:
+class _Writes:
+    """When each subject was last written, even to no effect, and by which way the call came."""
+
+    def __init__(self) -> None:
+        self._last: OrderedDict[int, tuple[float, Route]] = OrderedDict()
+        self._forgotten_s = -inf
+
+    def last(self, subject: int) -> tuple[float, Route]:
+        return self._last.get(subject) or (self._forgotten_s, None)
+
+    def note(self, subject: int, route: Route) -> None:
+        self._last[subject] = elapsed_s(), route
+        self._last.move_to_end(subject)
+        if len(self._last) > MAX_REMEMBERED:
+            _, (self._forgotten_s, _) = self._last.popitem(last=False)
+
+
+_writes = _Writes()
+
+
+class _Tenure:
     def __init__(self, shard: Shard) -> None:
-        self.last: Cache[bytes, tuple[ref[Connection], bytes]] = Cache(ROUTES, lambda *_: 300)
+        self.name, self.began_s = os.urandom(4), elapsed_s()
 
 
-def hear_withdrawals(shard: Shard, sender: bytes, upstream: bytes) -> None:
-    """Call it before any write. It raises `Abandoned` if this call turns out to be withdrawn."""
-    if (caller := shard.call.caller) is None:
+@job(3600.0)
+def begin_tenure(shard: Shard) -> float:
+    shard.local(_Tenure)
+    return inf
+
+
+@operation("cluster.read_clock")
+def read_clock(shard: Shard, index: int) -> tuple[bytes, float]:
+    return shard.local(_Tenure).name, elapsed_s()
+
+
+@contextmanager
+def in_order(
+    shard: Shard, called: Operation[Any, Any], args: tuple[Any, ...], origin: bytes
+) -> Iterator[None]:
+    """Enter it before any write. It raises if the call turns out to be withdrawn or overtaken.
+
+    `origin` is a `MOMENT`, or a sender and any upstream connection if the call can be withdrawn.
+    """
+    if (subject := called.subject) is None:
+        yield
         return
-    routes = shard.local(_Routes).last
-    with shard.lock((ROLL_CALL, sender)):
-        route = ref(caller), upstream
-        if routes.get(sender, route) != route:
-            shard.wait(caller.call(ROLL_CALL, pack(upstream)))
-        routes[sender] = route
+    tenure, caller = shard.local(_Tenure), shard.call.caller
+    which = (str(attrgetter(name)(args)) for name in subject.of)
+    value = hash((tenure.name, args[0], subject.value, *which))
+    scope = value if subject.is_apart else hash((tenure.name, args[0], ""))
+    route: Route = None
+    with shard.lock((ROLL_CALL, scope)) if origin else nullcontext():
+        if len(origin) == MOMENT.size:
+            name, arrived_s = MOMENT.unpack(origin)
+            if name != tenure.name or max(tenure.began_s, _writes.last(value)[0]) >= arrived_s:
+                raise MatrixError(409, "M_UNKNOWN", "A newer request has overtaken this one")
+        elif origin and caller is not None:
+            route = ref(caller), origin[SENDER_BYTES:]
+            _hear_withdrawals(shard, caller, route[1], *_writes.last(scope))
+        has_run = True
+        try:
+            yield
+        except Abandoned:
+            has_run = False
+            raise
+        finally:
+            for each in {scope, value} if has_run else ():
+                _writes.note(each, route)
+
+
+def _hear_withdrawals(
+    shard: Shard, caller: Connection, upstream: bytes, written_s: float, written_by: Route
+) -> None:
+    heard_s = -inf if upstream else caller.notes.get(ROLL_CALL, -inf)
+    if written_by != (ref(caller), upstream) and written_s > heard_s:
+        asked_s = elapsed_s()
+        shard.wait(caller.call(ROLL_CALL, pack(upstream)))
+        caller.notes[ROLL_CALL] = max(asked_s, caller.notes.get(ROLL_CALL, -inf))

@@ -18,6 +18,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 from xxhash import xxh3_64_intdigest
 
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import Subject
 from cairn.cluster.shard.tables import Table
 from cairn.cluster.shard.timetable import QUIET_REST_S, Timetable
 from cairn.net.rpc.connection import UNHURRIED
@@ -29,8 +30,9 @@ JobStep = Callable[[Shard], float | None]
 J = TypeVar("J", bound=JobStep)
 
 RANDOM_ID_BYTES, SENDER_BYTES = 12, 8
-"""Of a command's call ID. If it may be a request's first write, a hash of the sender follows the
-random part, and then the name of any upstream connection."""
+"""Of a command's call ID. If its client's leaving withdraws it, a hash of the sender follows the
+random part, and then the name of any upstream connection. Only 0.6.0 reads the sender."""
+_WHOLE = Subject()
 
 
 class Operation(Signature[R], Generic[P, R]):
@@ -43,12 +45,14 @@ class Operation(Signature[R], Generic[P, R]):
         is_postable: bool,
         binds_request: bool,
         is_ordered: bool,
+        subject: Subject | None,
     ) -> None:
         super().__init__(name, function)
         self.is_once = is_once
         self.is_postable = is_postable
         self.binds_request = binds_request
         self.is_ordered = is_ordered
+        self.subject = subject
         OPERATIONS[name] = self
 
     def __call__(self, shard: Shard, /, *args: P.args, **kwargs: P.kwargs) -> R:
@@ -81,7 +85,12 @@ JOBS: list[Job] = []
 
 
 def operation(
-    name: str, *, is_postable: bool = False, binds_request: bool = False, is_ordered: bool = False
+    name: str,
+    *,
+    is_postable: bool = False,
+    binds_request: bool = False,
+    is_ordered: bool = False,
+    subject: Subject = _WHOLE,
 ) -> Callable[[Callable[Concatenate[Shard, P], R]], Operation[P, R]]:
     """A read, or a write that is harmless to repeat. After a fault it may run twice.
 
@@ -89,7 +98,7 @@ def operation(
     `binds_request`: once it has run, the request is finished even if its client hangs up. For a
     write that more writes of the same request may follow. Not for bookkeeping ahead of the write
     that was asked for, such as charging an allowance: that write could then run late.
-    `is_ordered`: a slow link cannot make it land after its sender's newer ones (`late_calls`). For
+    `is_ordered`: it cannot land late, after a newer write of its `subject` (`late_calls`). For
     a write that replaces a value, but is too frequent to store a reply for each, as a command does.
     """
     return lambda function: Operation(
@@ -99,18 +108,26 @@ def operation(
         is_postable=is_postable,
         binds_request=binds_request,
         is_ordered=is_ordered,
+        subject=subject if is_ordered else None,
     )
 
 
 def command(
-    name: str, *, is_postable: bool = False
+    name: str, *, is_postable: bool = False, subject: Subject | None = _WHOLE
 ) -> Callable[[Callable[Concatenate[Shard, P], R]], Operation[P, R]]:
     """A write that happens once per call: its reply is stored with it, and a retry gets that.
 
     What it wrote before a pause may be committed without the reply, and then it runs again.
+    One that can undo no other, as it only adds, has None for its `subject`.
     """
     return lambda function: Operation(
-        name, function, is_once=True, is_postable=is_postable, binds_request=True, is_ordered=True
+        name,
+        function,
+        is_once=True,
+        is_postable=is_postable,
+        binds_request=True,
+        is_ordered=True,
+        subject=subject,
     )
 
 

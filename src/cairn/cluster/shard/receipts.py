@@ -5,8 +5,8 @@ from typing import Any
 from msgspec import Raw
 
 from cairn.cluster.shard.budget_classes import WORKING
-from cairn.cluster.shard.late_calls import hear_withdrawals
-from cairn.cluster.shard.operations import RANDOM_ID_BYTES, SENDER_BYTES, Operation, job
+from cairn.cluster.shard.late_calls import in_order
+from cairn.cluster.shard.operations import RANDOM_ID_BYTES, Operation, job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.net.rpc.connection import pack
@@ -36,11 +36,10 @@ def run_once(
         if operation.is_once and (stored := _stored_reply(shard, call_id)) is not None:
             shard.await_effects()
             return Raw(stored)
-        if origin:
-            hear_withdrawals(shard, origin[:SENDER_BYTES], origin[SENDER_BYTES:])
-        shard.call.check_caller()
-        writes_before = shard.store.write_count
-        reply = pack(operation.function(shard, *args))
+        with in_order(shard, operation, args, origin):
+            shard.call.check_caller()
+            writes_before = shard.store.write_count
+            reply = pack(operation.function(shard, *args))
         if operation.is_once and shard.store.write_count != writes_before:
             REPLIES.put(shard, shard.local(_Generations).current + call_id, bytes(reply))
         return reply

@@ -7,6 +7,7 @@ from msgspec import Struct
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import Subject
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol import names
 from cairn.protocol.canonical import decode_object, encode_canonical
@@ -41,7 +42,7 @@ def read_alias(shard: Shard, alias: str) -> Alias | None:
     return ALIASES.get(shard, alias)
 
 
-@command("rooms.swap_alias")
+@command("rooms.swap_alias", subject=Subject("alias"))
 def swap_alias(shard: Shard, alias: str, expected_room: str | None, new: Alias | None) -> bool:
     """Create, move or delete an alias, if it leads where the caller thinks it does."""
     old = ALIASES.get(shard, alias)

@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import Subject
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import not_found
 from cairn.rooms.actions.summaries import Summary, federates, summarise
@@ -105,7 +106,7 @@ def doubt_redacted_listing(room: Room, target: Entry, redaction: Entry) -> None:
         doubt_listing(room, [])
 
 
-@command("rooms.set_published")
+@command("rooms.set_published", subject=Subject("listing"))
 def set_published(shard: Shard, room_id: str, is_published: bool) -> None:
     if is_published:
         PUBLISHED.put(shard, room_id, value=True)

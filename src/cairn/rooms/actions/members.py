@@ -9,6 +9,7 @@ from cairn.accounts.profiles import MEMBER_FIELDS
 from cairn.cluster.shard.migrating import finish_migration
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import membership_of
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, decode_object, is_same_json
 from cairn.protocol.errors import MatrixError, forbidden
@@ -42,7 +43,7 @@ class NeedsRooms(Struct, tag=True):
     """The room is restricted, so ask again with the rooms that the user is in."""
 
 
-@command("rooms.change_own_membership")
+@command("rooms.change_own_membership", subject=membership_of("user_id"))
 def change_own_membership(
     shard: Shard,
     room_id: str,
@@ -132,7 +133,7 @@ def _change_here(
     return set_state(room, user_id, names.MEMBER, user_id, fields)
 
 
-@command("rooms.change_other_membership")
+@command("rooms.change_other_membership", subject=membership_of("target"))
 def change_other_membership(
     shard: Shard, room_id: str, sender: str, target: str, content: bytes, only_from: list[str]
 ) -> str:
@@ -180,7 +181,7 @@ def _repeats(
     return replaced is not None and decode_object(replaced.content).get("membership") in only_from
 
 
-@command("rooms.show_profile")
+@command("rooms.show_profile", subject=None)
 def show_profile(
     shard: Shard, room_id: str, user_id: str, profile: JsonObject, kept: list[str], replaces: str
 ) -> tuple[str, bool] | None:

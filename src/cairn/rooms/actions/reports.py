@@ -57,7 +57,7 @@ EVIDENCE = Records(
 _LAST = Records(201, "report count", int, Retention(Keep.FLOOR, "One row."))
 
 
-@command("rooms.file_report")
+@command("rooms.file_report", subject=None)
 def file_report(shard: Shard, index: int, report: Report, event: bytes = b"") -> None:
     number = (_LAST.get(shard) or 0) + 1
     _LAST.put(shard, value=number)

@@ -8,6 +8,7 @@ from operator import attrgetter
 from cairn.cluster.shard.budget_classes import FLOOR, WORKING
 from cairn.cluster.shard.operations import job, operation, unhurried, wake
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import Subject
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, key_of_texts, parts_of
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import server_of
@@ -129,7 +130,12 @@ def receipt_content(receipts: list[Receipt]) -> JsonObject:
 
 
 @unhurried
-@operation("rooms.add_receipt", binds_request=True, is_ordered=True)
+@operation(
+    "rooms.add_receipt",
+    binds_request=True,
+    is_ordered=True,
+    subject=Subject("receipt", ("user_id", "kind", "thread_id"), is_apart=True),
+)
 def add_receipt(
     shard: Shard, room_id: str, user_id: str, kind: str, event_id: str, thread_id: str
 ) -> None:
@@ -176,7 +182,7 @@ def _position_of(room: Room, event_id: str) -> int | None:
 
 
 def receive_receipts(shard: Shard, by_room: ByRoom) -> None:
-    """A remote server has put its users' receipts in order, so the last to arrive is the newest."""
+    """The last to arrive stands, unless it is from a late copy of an older transaction."""
     for room_id, receipts in by_room.items():
         for start in range(0, len(receipts), MAX_IN_STEP):
             some = receipts[start : start + MAX_IN_STEP]
@@ -214,6 +220,8 @@ def apply_early_receipts(room: Room, changes: list[StateChange]) -> None:
 
 def _take(room: Room, receipts: list[Receipt]) -> None:
     shard, growth = room.shard, room.shard.local(_Growth)
+    if not (receipts := [each for each in receipts if not _is_stale(room, growth, each)]):
+        return
     count = growth.added.get(room.room_id, 0)
     if count + len(receipts) >= TRIM_AFTER:
         wake(shard, trim_receipts)
@@ -227,6 +235,17 @@ def _take(room: Room, receipts: list[Receipt]) -> None:
         ROOM.add(shard, room.room_id, receipt)
     FLOODS.put(shard, room.room_id, receipts[-1].position, value=receipts)
     growth.flood_in(room.room_id).note(receipts)
+
+
+def _is_stale(room: Room, growth: _Growth, receipt: Receipt) -> bool:
+    """It is older by its date, unless the room's order shows that a clock was set back."""
+    flood = growth.floods.get(room.room_id)
+    held = flood.newest.get((receipt.user_id, receipt.thread_id)) if flood else None
+    held = held or RECEIPTS.get(room, _subject(receipt))
+    if held is None or held.ts <= receipt.ts:
+        return False
+    position = _position_of(room, receipt.event_id)
+    return position is not None and position <= (_position_of(room, held.event_id) or inf)
 
 
 @job(10.0)

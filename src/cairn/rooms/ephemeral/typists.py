@@ -5,6 +5,7 @@ from math import inf
 
 from cairn.cluster.shard.operations import job, operation, unhurried, wake
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import Subject
 from cairn.cluster.subscriptions.hints import Hint
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import MEMBER
@@ -95,7 +96,9 @@ class Typists:
 
 
 @unhurried
-@operation("rooms.set_typing", is_ordered=True)
+@operation(
+    "rooms.set_typing", is_ordered=True, subject=Subject("typing", ("user_id",), is_apart=True)
+)
 def set_typing(shard: Shard, room_id: str, user_id: str, timeout_ms: int) -> None:
     """For a local user. A timeout of 0 stops it."""
     require_speaker(shard, room_id, user_id)

@@ -9,6 +9,7 @@ from cairn.accounts.sessions import is_signed_in, require_device
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import Subject
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import PagedTopic, key_on_shard
 from cairn.protocol.errors import MatrixError, too_large
@@ -60,7 +61,7 @@ def read_pushers(shard: Shard, user_id: str) -> list[Pusher]:
     return PUSHERS.get(shard, user_id) or []
 
 
-@command("push.add_pusher")
+@command("push.add_pusher", subject=Subject("pusher", ("pusher.app_id", "pusher.pushkey")))
 def add_pusher(shard: Shard, user_id: str, pusher: Pusher, progress: str) -> None:
     pushers = read_pushers(shard, user_id)
     others = [p for p in pushers if p.id != pusher.id]
@@ -83,7 +84,11 @@ def _admit(shard: Shard, user_id: str, pusher: Pusher, count: int) -> None:
         raise
 
 
-@command("services.push.pushers.remove_pusher", is_postable=True)
+@command(
+    "services.push.pushers.remove_pusher",
+    is_postable=True,
+    subject=Subject("pusher", ("app_id", "pushkey")),
+)
 def remove_pusher(shard: Shard, user_id: str, app_id: str, pushkey: str) -> None:
     pushers = read_pushers(shard, user_id)
     _store(shard, user_id, [p for p in pushers if p.id != (app_id, pushkey)])

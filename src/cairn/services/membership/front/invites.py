@@ -8,6 +8,7 @@ import msgspec
 from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import membership_of
 from cairn.federation.client import endpoint
 from cairn.federation.fetch.shard.releasing import release_children
 from cairn.federation.signer import Signer
@@ -127,7 +128,12 @@ async def _send(front: Front, invitation: Invitation) -> bool:
     return await front.cluster.call(settle_invite, event.room_id, event, Outcome.TAKEN)
 
 
-@operation("membership.prepare_invite", binds_request=True)
+@operation(
+    "membership.prepare_invite",
+    binds_request=True,
+    is_ordered=True,
+    subject=membership_of("invitee"),
+)
 def prepare_invite(
     shard: Shard, room_id: str, sender: str, invitee: str, content: JsonObject
 ) -> Invitation | str:

@@ -9,6 +9,7 @@ from cairn.cluster.outbox import post
 from cairn.cluster.shard.migrating import finish_migration
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import membership_of
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, forbidden, retry_later
 from cairn.protocol.events import Event
@@ -37,7 +38,7 @@ def holding(shard: Shard, room_id: str) -> Iterator[Room | None]:
         yield room if room and room.head.tips and room.is_joined else None
 
 
-@command("membership.make_wish")
+@command("membership.make_wish", subject=membership_of("user_id"))
 def make_wish(shard: Shard, room_id: str, user_id: str, wish: Wish, servers: list[str]) -> int:
     """Gives the wish's number, or 0 if there is nothing to leave."""
     with holding(shard, room_id):
@@ -50,7 +51,7 @@ def make_wish(shard: Shard, room_id: str, user_id: str, wish: Wish, servers: lis
         return rows.read(shard, room_id, user_id).number
 
 
-@command("membership.end_request")
+@command("membership.end_request", subject=None)
 def end_request(shard: Shard, room_id: str, user_id: str, number: int) -> bool:
     """Once after each `make_wish`. Whether the member has since asked for another membership."""
     with holding(shard, room_id):

@@ -1,0 +1,125 @@
+"""A write whose client has left undoes no newer one, at any step of anyone's request."""
+
+import inspect
+
+import pytest
+
+from cairn.accounts.account_data import read_account_data, write_account_data
+from cairn.accounts.lifecycle import create_account, deactivate, reactivate, set_admin, set_password
+from cairn.accounts.profiles import read_profile, set_profile_field
+from cairn.accounts.sanctions import set_locked, set_suspended
+from cairn.accounts.users import Account, read_account
+from cairn.api.gate import Gate
+from cairn.api.router import Router
+from cairn.cluster.shard.operations import OPERATIONS
+from cairn.move.usher import Stage
+from cairn.rooms.actions.aliases import Alias, read_alias, swap_alias
+from cairn.rooms.actions.listings import is_published, set_published
+from cairn.rooms.actions.members import change_other_membership, change_own_membership
+from cairn.rooms.ephemeral.receipts import own_receipts, receive_receipts
+from cairn.rooms.registry import require_room
+from cairn.rooms.views.updates import Receipt
+from tests.cluster import ledger
+from tests.cluster.held_up import CutLink
+from tests.cluster.test_hung_up_clients import link_of, request_to, serving, usher_at
+from tests.rigs.http import bare_front
+from tests.rigs.local import LocalCluster
+from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import ADA, BEN, Branch, new_room, receive, say
+
+ROOM, HALL = "!a:cairn.test", "#hall:cairn.test"
+JOIN, LEAVE, BAN = (b'{"membership":"%b"}' % each for each in (b"join", b"leave", b"ban"))
+
+
+def pair(write, *arguments, old, new, rest=()):
+    return (write, *arguments, old, *rest), (write, *arguments, new, *rest)
+
+
+PAIRS = {
+    "suspension": pair(set_suspended, BEN, old=True, new=False),
+    "lock": pair(set_locked, BEN, old=True, new=False),
+    "admin": pair(set_admin, BEN, old=True, new=False),
+    "password": pair(set_password, BEN, old="old", new="new", rest=(False, None)),
+    "activity": ((deactivate, BEN, False), (reactivate, BEN)),
+    "name": pair(set_profile_field, BEN, "displayname", old=b'"old"', new=b'"new"'),
+    "marker": pair(write_account_data, BEN, ROOM, "m.fully_read", old=b'{"n":1}', new=b'{"n":2}'),
+    "listing": pair(set_published, ROOM, old=True, new=False),
+    "alias": ((swap_alias, HALL, None, Alias(ROOM, ADA)), (swap_alias, HALL, ROOM, None)),
+    "join": pair(change_own_membership, ROOM, BEN, old=JOIN, new=LEAVE, rest=[None]),
+    "ban": pair(change_other_membership, ROOM, ADA, BEN, old=BAN, new=LEAVE, rest=[[]]),
+}
+
+
+@pytest.fixture
+async def local(tmp_path):
+    async with LocalCluster(tmp_path, shards=1) as made:
+        await made.call(create_account, BEN, Account(0), "Ben", None)
+        await made.on_shard(0, lambda shard: new_room(shard, "11"))
+        yield made
+
+
+def everything(shard):
+    marker = read_account_data(shard, BEN, ROOM, "m.fully_read")
+    room = is_published(shard, ROOM), require_room(shard, ROOM).membership(BEN)
+    return read_account(shard, BEN), read_profile(shard, BEN), marker, read_alias(shard, HALL), room
+
+
+async def deliver_late(local, old, meanwhile, is_later_step):
+    """An unnamed client's call is held, and then arrives ahead of its withdrawal."""
+    connection, other, links = link_of(local), local.add_front()[0], []
+    await other.call(ledger.balance, "a")
+
+    async def endpoint(request):
+        if is_later_step:
+            await local.call(ledger.add, "a", 1)
+        links.append(CutLink(connection))
+        await local.call(*old)
+        return {}
+
+    gate = Gate(bare_front(), Router([("PUT", "/note", endpoint)]), usher_at(Stage.SERVING))
+    async with request_to(gate) as hang_up:
+        await eventually(lambda: links and old[0].name.encode() in b"".join(links[0].held))
+        ahead = len((link := links[0]).held)
+        await hang_up()
+        for write in meanwhile:
+            async with serving(lambda write=write: other.call(*write)):
+                pass
+        acknowledged = await local.on_shard(0, everything)
+        link._real.write(b"".join(link.held[:ahead]))
+        for _ in range(2):  # By the second answer, the worker has read that call.
+            await other.call(ledger.balance, "a")
+        connection._transport = link._real
+        link._real.write(b"".join(link.held[ahead:]))
+    return acknowledged
+
+
+@pytest.mark.parametrize("is_later_step", [False, True])
+@pytest.mark.parametrize("name", PAIRS)
+async def test_the_acknowledged_value_stands(local, name, is_later_step):
+    acknowledged = await deliver_late(local, PAIRS[name][0], PAIRS[name], is_later_step)
+    assert await local.on_shard(0, everything) == acknowledged
+
+
+@pytest.mark.parametrize("name", PAIRS)
+async def test_a_later_step_is_still_made_if_only_other_values_were_written(local, name):
+    unrelated = set_profile_field, BEN, "avatar_url", b'"mxc://a/b"'
+    before = await deliver_late(local, PAIRS[name][0], [unrelated], is_later_step=True)
+    assert await local.on_shard(0, everything) != before
+
+
+def test_every_subject_names_parameters_of_its_operation():
+    for each in OPERATIONS.values():
+        named = {name.partition(".")[0] for name in each.subject.of} if each.subject else set()
+        assert named <= inspect.signature(each.function).parameters.keys(), each.name
+
+
+async def test_another_servers_older_receipt_stays_out_unless_its_clock_was_set_back(local):
+    def check(shard):
+        room, bob = require_room(shard, ROOM), "@bob:far.test"
+        receive(room, Branch(room).member(bob))
+        first, second, third = (say(room).event.event_id for _ in range(3))
+        for event_id, ts, expected in (second, 20, second), (first, 10, second), (third, 5, third):
+            receive_receipts(shard, {ROOM: [Receipt(0, bob, "m.read", "", event_id, ts)]})
+            assert [each.event_id for each in own_receipts(room, bob)] == [expected]
+
+    await local.on_shard(0, check)
