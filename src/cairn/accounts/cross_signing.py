@@ -5,6 +5,7 @@ to the signer, so it is kept on the signer's shard.
 """
 
 from cairn.accounts.device_keys import (
+    KEY_QUOTA,
     MAX_SIGNED_KEY_BYTES,
     device_keys_of,
     keep_signatures,
@@ -84,6 +85,7 @@ def set_signing_keys(shard: Shard, user_id: str, upload: dict[str, bytes], prove
 @operation("accounts.sign_own_key", binds_request=True)
 def sign_own_key(shard: Shard, user_id: str, name: str, upload: bytes) -> None:
     """Add the self-signing key's signature to a device, or devices' to the master key."""
+    KEY_QUOTA.admit(shard, user_id, len(upload), overdraft=True)
     signed, held = decode_object(upload), signing_keys_of(shard, user_id)
     if MASTER in held and name == public_key_of(held[MASTER]):
         key = _countersign(held[MASTER], signed, user_id, _device_signers(shard, user_id, signed))

@@ -3,7 +3,8 @@
 from typing import ClassVar
 
 from cairn.accounts.device_lists import device_changed
-from cairn.accounts.one_time_keys import STOCKS, Keys, add_keys
+from cairn.accounts.one_time_keys import CLAIMED, KEYS, STOCKS, Keys, add_keys
+from cairn.accounts.quotas import ROW_BYTES, MeasuredQuota, Quota
 from cairn.accounts.sessions import DEVICES, require_device
 from cairn.cluster.restores import last_restore
 from cairn.cluster.settings import Section
@@ -32,13 +33,25 @@ HIDDEN_KEYS = Records(
 )
 """A client uploads its keys only once, so those of a suspended device must be kept."""
 TELL_KEYLESS = "tell a member of a device without keys"
+KEY_QUOTA = MeasuredQuota(
+    Quota("keys of signed-in devices", 16 << 20, share=0.02),
+    tuple(each.table for each in (DEVICE_KEYS, HIDDEN_KEYS, STOCKS, KEYS, CLAIMED)),
+)
 
 
 @command("accounts.upload_keys")
 def upload_keys(
     shard: Shard, user_id: str, device_id: str, identity: bytes | None, once: Keys, fallback: Keys
 ) -> dict[str, int]:
-    """Store what a device uploaded, and return its one-time key counts."""
+    """Store what a device uploaded, and return its one-time key counts.
+
+    A new device may overdraw, so that the member can use it to sign the others out.
+    """
+    sizes = [2 * len(name.encode()) + len(key) for name, key in (*once.items(), *fallback.items())]
+    sizes += [len(identity)] if identity else []
+    size = sum(sizes) + len(sizes) * (2 * ROW_BYTES + len((user_id + device_id).encode()))
+    is_new = DEVICE_KEYS.get(shard, user_id, device_id) is None and identity is not None
+    KEY_QUOTA.admit(shard, user_id, size, overdraft=is_new)
     require_device(shard, user_id, device_id)
     is_keyless = identity is None and _has_lost_its_keys(shard, user_id, device_id)
     stock = add_keys(shard, user_id, device_id, once, fallback)

@@ -6,10 +6,13 @@ from dataclasses import dataclass
 from cairn.cluster.shard.budget_classes import ROW_COST
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.tables import Keep, Records, Retention, Table, key_of, parts_of
 from cairn.protocol.errors import MatrixError
 
 LEAST_LIMIT_BYTES = 1 << 20
+ROW_BYTES = 64
+"""What a measured row counts for beside its key and value."""
+MAX_REMEMBERED = 2000
 
 USED = Records(92, "quotas", int, Retention(Keep.FLOOR, "A few rows a user."))
 
@@ -46,12 +49,59 @@ class Quota:
     def check(self, shard: Shard, user_id: str, size: int) -> int:
         """What the user would have with `size` more bytes, unless that is refused."""
         used = self.used(shard, user_id) + size
-        if size > 0 and used > (limit := self.limit(shard)) and not is_importing(shard):
-            message = f"This account is at its limit of {limit} bytes of {self.name}"
-            raise MatrixError(403, "M_FORBIDDEN", message)
+        if size > 0 and used > self.limit(shard) and not is_importing(shard):
+            raise self.refusal(shard)
         return used
+
+    def refusal(self, shard: Shard) -> MatrixError:
+        message = f"This account is at its limit of {self.limit(shard)} bytes of {self.name}"
+        return MatrixError(403, "M_FORBIDDEN", message)
 
     def charge(self, shard: Shard, user_id: str, size: int) -> None:
         """Count `size` more bytes or refuse them, so call it before writing. Negative refunds."""
         if size:
             USED.put(shard, user_id, self.name, value=max(0, self.check(shard, user_id, size)))
+
+
+class _UpperBounds(dict[tuple[str, str], int]):
+    """By quota and user: the last measurement, and all that has been let in since."""
+
+    def __init__(self, shard: Shard) -> None:
+        super().__init__()
+
+
+@dataclass(frozen=True, slots=True)
+class MeasuredQuota:
+    """For tables whose keys begin with the user. No count is stored, so a deletion needs no refund.
+
+    Asking may pause. Ask before reading what the write depends on, and do not pause in between.
+    """
+
+    quota: Quota
+    tables: tuple[Table, ...]
+
+    def has_room(self, shard: Shard, user_id: str, size: int, overdraft: bool = False) -> bool:
+        """`size` is the most that the write adds. An overdraft allows as much again."""
+        limit = self.quota.limit(shard)
+        most = limit * (2 if overdraft else 1) - size
+        bounds, key = shard.local(_UpperBounds), (self.quota.name, user_id)
+        with shard.lock(key):
+            if (used := bounds.get(key)) is None or used > most:
+                used = self._measure(shard, user_id, 2 * limit)
+            if len(bounds) >= MAX_REMEMBERED:
+                bounds.clear()
+            bounds[key] = used + size
+        return used <= most
+
+    def admit(self, shard: Shard, user_id: str, size: int, overdraft: bool = False) -> None:
+        if size and not (is_importing(shard) or self.has_room(shard, user_id, size, overdraft)):
+            raise self.quota.refusal(shard)
+
+    def _measure(self, shard: Shard, user_id: str, enough: int) -> int:
+        used = 0
+        for table in self.tables:
+            for key, value in table.under(shard, key_of(user_id), page_rows=4):
+                if (used := used + ROW_BYTES + len(key) + len(value)) > enough:
+                    return used
+                shard.pause()
+        return used

@@ -6,12 +6,14 @@ connection, since a reply may be lost, and a request that was given up may still
 
 import msgspec
 
+from cairn.accounts.quotas import MeasuredQuota, Quota
 from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.budget_classes import FLOOR
 from cairn.cluster.shard.eras import era_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, key_of
+from cairn.protocol.errors import too_large
 from cairn.rooms.sync.missed_redactions import Owed
 from cairn.rooms.views.news import View
 
@@ -39,11 +41,12 @@ WINDOWS = Records(
     _Row,
     Retention(
         Keep.EXPIRES,
-        f"Seven days, for a user's last {MAX_PER_USER} connections.",
+        f"Seven days, for a user's last {MAX_PER_USER} connections, up to 32 MiB.",
         (FLOOR,),
         Lifetime(LIFETIME_MS, lambda row: row.stored_ms),
     ),
 )
+QUOTA = MeasuredQuota(Quota("sliding sync windows", 32 << 20, share=0.02), (WINDOWS.table,))
 _decode = msgspec.msgpack.Decoder(Window).decode
 
 
@@ -58,15 +61,26 @@ def store_window(
     shard: Shard, user_id: str, connection: str, base: int, window: Window
 ) -> tuple[int, int]:
     """Returns the window's number and its era. `base` is that of the one it follows."""
+    encoded, limit = msgspec.msgpack.encode(window), QUOTA.quota.limit(shard)
+    if len(encoded) > limit // 2:
+        raise too_large("This connection asks for too much state, or too many rooms")
+    has_room = QUOTA.has_room(shard, user_id, len(encoded))
     row = WINDOWS.get(shard, user_id, connection)
     windows = row.windows if row else {}
     kept = {base, *sorted(windows)[-SPARE_WINDOWS:]}
     windows = {number: stored for number, stored in windows.items() if number in kept}
     number = shard.next_position()
-    windows[number] = msgspec.Raw(msgspec.msgpack.encode(window))
+    windows[number] = msgspec.Raw(encoded)
     WINDOWS.put(shard, user_id, connection, value=_Row(stamp_ms(shard), windows))
-    if row is None:
-        ages = [(other.stored_ms, key) for key, other in WINDOWS.under(shard, user_id)]
-        if len(ages) > MAX_PER_USER:
-            WINDOWS.table.delete(shard, key_of(user_id) + min(ages)[1])
+    if row is None or not has_room:
+        _forget_oldest(shard, user_id, key_of(user_id, connection), limit)
     return number, era_of(shard)
+
+
+def _forget_oldest(shard: Shard, user_id: str, spared: bytes, room_bytes: int) -> None:
+    rows = WINDOWS.table.under(shard, key_of(user_id))
+    ages = [(key == spared, WINDOWS.decode(row).stored_ms, key, len(row)) for key, row in rows]
+    for count, (is_spared, _, key, size) in enumerate(sorted(ages, reverse=True), 1):
+        room_bytes -= size
+        if not is_spared and (count > MAX_PER_USER or room_bytes < 0):
+            WINDOWS.table.delete(shard, key)

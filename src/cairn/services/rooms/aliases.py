@@ -5,6 +5,7 @@ from typing import Any
 from msgspec import Struct
 
 from cairn.cluster.front import Front
+from cairn.cluster.shard.budget_classes import ROW_COST
 from cairn.federation.client import endpoint
 from cairn.federation.errors import RemoteError
 from cairn.federation.outside import remote
@@ -15,7 +16,9 @@ from cairn.rooms.actions import aliases
 from cairn.rooms.actions.aliases import Alias
 from cairn.rooms.actions.founding import CANONICAL_ALIAS
 from cairn.rooms.actions.sending import state_content
+from cairn.services.accounts.allowance import Allowances
 from cairn.services.accounts.authenticator import Requester
+from cairn.services.accounts.state_allowance import charge_state
 
 MAX_NEW_CANONICAL_ALIASES = 100
 
@@ -40,10 +43,15 @@ async def create_alias(front: Front, requester: Requester, alias: str, room_id: 
     standing = await front.cluster.call(aliases.standing_in, room_id, requester.user_id)
     if standing is None or not (standing.is_member or requester.is_admin):
         raise forbidden("You must be in a room to give it an alias")
+    allowances = front.service(Allowances)
+    size = ROW_COST * (2 * len((alias + room_id).encode()) + len(requester.user_id))
+    await allowances.spend(requester.user_id, size, 0, is_state=True)
     if not await front.cluster.call(
         aliases.swap_alias, alias, None, Alias(room_id, requester.user_id)
     ):
         raise MatrixError(409, "M_UNKNOWN", f"The alias {alias} is taken")
+    if allowances.is_on:
+        await front.cluster.call(charge_state, requester.user_id, size)
 
 
 async def delete_alias(front: Front, requester: Requester, alias: str) -> None:
