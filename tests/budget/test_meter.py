@@ -1,6 +1,7 @@
 """The governor, over scripted nodes and shards."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -8,11 +9,13 @@ import pytest
 from cairn.cluster.budget.pacing import Lane
 from cairn.cluster.deployment.allowances import log_reserve
 from cairn.cluster.directory import DIVIDED_KEY, View
+from cairn.cluster.roster import Roster
 from cairn.cluster.settings import Settings
 from cairn.protocol.errors import MatrixError
 from cairn.services.budget import freeing, governor, meter
 from cairn.services.budget.declaring import own_shares
 from cairn.services.budget.owned import Rows, Survey
+from tests.budget.scripted_cluster import node_named
 
 GB = 10**9
 DEFAULTS = own_shares(Settings({}))
@@ -52,10 +55,9 @@ def cluster(monkeypatch):
     monkeypatch.setattr(meter, "allowances", lambda charter: SimpleNamespace(process_logs=0))
     monkeypatch.setattr(meter, "log_reserve", lambda charter, size: size)
     monkeypatch.setattr(View, "is_settled", lambda view: True)
-    nodes = [SimpleNamespace(name=name) for name in reports]
+    roster = Roster(1, [node_named(name) for name in reports])
     access = SimpleNamespace(
-        charter=Charter(100 * GB, SimpleNamespace(being_evicted=list, storage=lambda: nodes)),
-        vault=SimpleNamespace(parity_cost=lambda: 1.5),
+        charter=Charter(100 * GB, roster),
         log=Log(),
     )
     front = SimpleNamespace(
@@ -168,6 +170,7 @@ async def test_an_outage_that_uses_up_its_space_holds_sends_and_never_costs_hist
         cuts.extend(filter(None, [disk.gauge().excess()]))
 
     monkeypatch.setattr(governor.Governor, "_share_out", share_out)
+    monkeypatch.setattr(governor.Governor, "_record_room", AsyncMock(return_value=True))
     monkeypatch.setattr(governor.Governor, "_is_survey_due", lambda _: True)
     cuts, disk = [], meter.Meter.of(cluster.front)
     deciding, third = governor_of(cluster, disk), cluster.reports["n3"]

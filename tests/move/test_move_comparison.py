@@ -1,9 +1,15 @@
 """A cutover is refused if the new cluster's certificate or settings would do harm."""
 
+import math
+
 import pytest
 
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home
 from cairn.cluster.deployment.profiles import Certificate, NodeProfile
-from cairn.move.comparison import compare
+from cairn.cluster.directory import declaration_key, encode
+from cairn.move.comparison import compare, merged
+from cairn.storage.log import Change
 from tests.move.moving_rig import in_thread, move, refusal, start_pair
 
 NOW_MS = 1000
@@ -41,6 +47,26 @@ def test_what_is_a_hazard(old, new, hazard):
         [True] if hazard else []
     )
     assert "z is down, and was not compared." in found.differences
+
+
+def test_a_setting_that_any_old_node_has_is_needed():
+    old = merged([profile(), profile(federation=DELEGATING)])
+    assert "delegate_to is not set" in compare("a.test", old, {"x": profile()}, NOW_MS).hazards[0]
+
+
+async def test_the_old_cluster_is_judged_by_the_ages_in_force(start_cairn):
+    """They are those of a node that is down."""
+    hasty = {"media.max_age": "1d"}
+    old, new = await start_pair(
+        start_cairn, {"nodes": 3, "shards": 2, "settings": hasty}, {"settings": hasty}
+    )
+    old.kill(careful := old.nodes()[-1])
+    await in_thread(old.wait_ready)
+    access, row = Access(Home(old.data)), encode({"media.max_age": math.inf})
+    await access.log.commit([Change(put=[(declaration_key(careful.name), row)])])
+    await access.close()
+    await move(old, "start", "--to", new.data)
+    assert "uploads will be deleted" in await refusal(old, "cutover")
 
 
 async def test_a_rehearsal_and_a_cutover_are_refused_until_forced(start_cairn):

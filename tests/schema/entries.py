@@ -27,6 +27,7 @@ VALUES = {
     "ledger entry": "storage.ledger:Entry",
     "log absences": "cluster.deployment.reports:Absences",
     "log ensemble": "cluster.commit.ensembles:Ensemble",
+    "log entitlement": "cluster.budget.terms:Entitlement",
     "log generation": "node.etcd.copy_files:Generation",
     "log head": "cluster.directory:Head",
     "log import": "importing.progress:ImportProgress",

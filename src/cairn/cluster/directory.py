@@ -23,8 +23,12 @@ DIVIDED_KEY = b"c/divided"
 """Exists once shares of the budget are set aside. That waits if it would cut history."""
 SHARES_KEY = b"c/shares"
 """The shares in force. The governor raises one when that cuts no history."""
+ROOM_KEY = b"c/room"
+"""The room that history is entitled to. See `cluster.budget.terms`."""
 DECLARATION_PREFIX = b"c/k/"
 """Each node's settings for what is deleted. See `cluster.budget.agreed`."""
+PROXIES_KEY = b"c/proxies"
+"""The same, for the nodes that have no row of their own."""
 PACE_KEY = b"c/pace"
 ROTATIONS_KEY = b"c/rotations"
 """What makes each signing key after the first."""
@@ -188,6 +192,8 @@ class View(msgspec.Struct, frozen=True):
     drained: dict[str, str] = {}
     """By node, a mark that is new for each drain."""
     level: int = FIRST_LEVEL
+    entitlement: bytes | None = None
+    proxies: bytes | None = None
 
     @property
     def pressure(self) -> Pressure:
@@ -271,6 +277,8 @@ def parse_view(rows: list[Row]) -> View:
         rotations=values.get(ROTATIONS_KEY),
         copying=values.get(COPYING_KEY),
         backup=values.get(BACKUP_KEY),
+        entitlement=values.get(ROOM_KEY),
+        proxies=values.get(PROXIES_KEY),
         drained=parse_drained(values.get(DRAINED_KEY)),
         granted_shares=decode(values.get(SHARES_KEY) or encode({}), type=dict[str, float]),
         declarations={

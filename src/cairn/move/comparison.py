@@ -3,16 +3,16 @@
 A move carries data. Settings and certificates belong to each machine, and are easily forgotten.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from cairn.accounts.media.settings import MediaSettings
+from cairn.cluster.budget.agreed import Declaration, in_force
 from cairn.cluster.deployment.profiles import Certificate, NodeProfile
 from cairn.cluster.settings import Settings
 from cairn.federation.settings import FederationSettings
 from cairn.protocol.identifiers import split_server_name
-from cairn.rooms.compaction.settings import HistorySettings
+from cairn.services.budget.declaring import declaration_of
 
 _OF_THE_MACHINE = ("http.", "processes.", "tls.", "up.")
 _NEEDED = {
@@ -37,10 +37,29 @@ class Comparison:
     differences: list[str]
 
 
+def merged(profiles: Sequence[NodeProfile]) -> NodeProfile:
+    """The first, with whatever it lacks and another has."""
+    tables: dict[str, dict[str, Any]] = {}
+    for profile in profiles:
+        for name, values in profile.settings.items():
+            table = tables.setdefault(name, {})
+            table |= {key: table.get(key) or value for key, value in values.items()}
+    certificates = [each.certificate for each in profiles if each.certificate]
+    return NodeProfile(tables, min(certificates, key=lambda c: c.is_self_signed, default=None))
+
+
 def compare(
-    server_name: str, old: NodeProfile, new: dict[str, NodeProfile | None], now_ms: int
+    server_name: str,
+    old: NodeProfile,
+    new: dict[str, NodeProfile | None],
+    now_ms: int,
+    declared: Iterable[Declaration] = (),
 ) -> Comparison:
-    """`new` has None for a node that is down, and left no record of its settings."""
+    """`new` has None for a node that is down, and left no record of its settings.
+
+    `declared` is what the old nodes have said, including those that are down.
+    """
+    kept = in_force([declaration_of(Settings(old.settings)), *declared])
     hazards: dict[str, list[str]] = {}
     changed: set[str] = set()
     for node, profile in new.items():
@@ -48,7 +67,7 @@ def compare(
             continue
         found = [
             *_certificate_hazards(server_name, old, profile, now_ms),
-            *_setting_hazards(old, profile),
+            *_setting_hazards(old, profile, kept),
         ]
         for hazard in found:
             hazards.setdefault(hazard, []).append(node)
@@ -91,17 +110,16 @@ def _names_in_use(server_name: str, old: Certificate, new: NodeProfile) -> list[
     return [host] if delegate or old.covers(host) else old.names
 
 
-def _setting_hazards(old: NodeProfile, new: NodeProfile) -> Iterator[str]:
+def _setting_hazards(old: NodeProfile, new: NodeProfile, kept: Declaration) -> Iterator[str]:
     before, after = _flat(old), _flat(new)
     for name, harm in _NEEDED.items():
         if before.get(name) and not after.get(name):
             yield f"{name} is not set, so {harm}. Copy it from the old cairn.toml, and restart."
-    was, becomes = Settings(old.settings), Settings(new.settings)
-    for key in HistorySettings.__struct_fields__:
-        if getattr(becomes.of(HistorySettings), key) < getattr(was.of(HistorySettings), key):
-            yield f"history.{key} is lower, so history may be compacted. Copy it, and restart."
-    old_age, new_age = was.of(MediaSettings).max_age, becomes.of(MediaSettings).max_age
-    if new_age and not 0 < old_age <= new_age:
+    becomes = declaration_of(Settings(new.settings))
+    for name in "history.min_age", "history.anchor_min_age":
+        if becomes[name] < kept[name]:
+            yield f"{name} is lower, so history may be compacted. Copy it, and restart."
+    if becomes["media.max_age"] < kept["media.max_age"]:
         yield "media.max_age is shorter, so uploads will be deleted. Copy it, and restart."
 
 

@@ -10,6 +10,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from cairn.cluster import directory
+from cairn.cluster.budget.agreed import declarations
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.certificates import replacement_mark
@@ -19,7 +20,7 @@ from cairn.cluster.directory import Tenure
 from cairn.cluster.levels import parse_level
 from cairn.move import custody, cutover, pairing, source, space, target
 from cairn.move.channel import Peer
-from cairn.move.comparison import Comparison, compare
+from cairn.move.comparison import Comparison, compare, merged
 from cairn.move.cutover import Departure, Handover, Phase, Refused, Swap
 from cairn.move.pairing import Invitation, Size
 from cairn.move.partner import exchange_keys, introduce
@@ -195,10 +196,12 @@ class Operator:
         ours, theirs = await asyncio.gather(
             ask_every_node(self.access, node_profile), peer.call(target.node_profiles)
         )
-        old = next(filter(None, ours.values()), None)
-        if old is None or not any(theirs.values()):
+        if not (any(ours.values()) and any(theirs.values())):
             raise Unavailable("No node gave its settings")
-        found = compare(self.access.charter.server_name, old, theirs, clock.now_ms())
+        old = merged(list(filter(None, ours.values())))
+        (rows,) = await self._log.read([directory.VIEW_SPAN])
+        declared = declarations(directory.parse_view(rows)).values()
+        found = compare(self.access.charter.server_name, old, theirs, clock.now_ms(), declared)
         unknown = [
             f"The settings of the new {node} are not known. Start that node, or remove it."
             for node, profile in theirs.items()

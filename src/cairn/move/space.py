@@ -4,21 +4,22 @@ from humanfriendly import format_size
 from msgspec import Struct
 from msgspec.structs import replace
 
+from cairn.cluster.budget.terms import Entitlement
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.total import present_budget
 from cairn.cluster.directory import SHARES_KEY, decode, encode
 from cairn.cluster.front import Front
 from cairn.cluster.shard.blobs import folder_of
+from cairn.cluster.site import Site
 from cairn.move.source import Source
 from cairn.net.rpc.peers import remote
 from cairn.services.budget.loss import least_budget, measured
 from cairn.services.budget.meter import Meter
 from cairn.services.budget.owned import Survey
+from cairn.services.budget.policy import TOLERANCE
 from cairn.storage.log import Change, read_key
 
-TOLERANCE = 1.1
-"""Two clusters store the same data in slightly different sizes."""
-ADVICE = "Raise it with: cairn budget set SIZE --dir NEW"
+ADVICE = "Raise the new budget with: cairn budget set SIZE --dir NEW"
 
 
 class Holdings(Struct, frozen=True):
@@ -39,8 +40,8 @@ async def holdings_of(access: Access) -> Holdings:
     async with measured(access) as meter:
         if meter is None:
             return Holdings()
-        gauge = meter.gauge()
-        return Holdings(meter.surveys, min(1.0, gauge.room() / max(1, gauge.lasting())))
+        lasting = meter.at_rest(meter.terms()).lasting()
+        return Holdings(meter.surveys, min(1.0, meter.gauge().room() / max(1, lasting)))
 
 
 async def granted_shares(access: Access) -> tuple[dict[str, float], int]:
@@ -50,32 +51,39 @@ async def granted_shares(access: Access) -> tuple[dict[str, float], int]:
     return shares, await present_budget(access)
 
 
-async def adopt_shares(access: Access, shares: dict[str, float], old_budget_bytes: int) -> None:
+async def adopt_shares(front: Front, shares: dict[str, float], old_budget_bytes: int) -> None:
     """So that a raise which waits on the old cluster goes on waiting. In a smaller budget the
-    settings may give a class as many bytes as it had, as it may be holding them."""
+    settings may give a class as many bytes as it had, as it may be holding them.
+
+    Nothing that was agreed on this cluster while it was empty is a consent to a cut.
+    """
+    access, configured = front.service(Site).access, Meter.of(front).configured_shares()
     scale = max(1.0, old_budget_bytes / await present_budget(access))
-    scaled = {name: share * scale for name, share in shares.items()}
-    if scaled:
-        await access.log.commit([Change(put=[(SHARES_KEY, encode(scaled))])])
+    scaled = {name: min(most, shares.get(name, most) * scale) for name, most in configured.items()}
+    rows = [(SHARES_KEY, encode(scaled))] if shares else []
+    await access.log.commit([Change(put=[*rows, Entitlement().row()])])
 
 
 async def shortage(front: Front, holdings: Holdings) -> str | None:
-    """In words, if the new cluster would cut history that the old one has room for."""
+    """In words, if the new cluster would cut history that the old one has room for.
+
+    Within the tolerance it cuts none: see `presumed_room`.
+    """
     meter = Meter.of(front)
-    # The shares that an earlier attempt brought may have been raised since.
-    meter = meter.with_shares(meter.configured_shares())
     meter.surveys = holdings.surveys
-    gauge = await meter.read()
+    # The shares that an earlier attempt brought may have been raised since.
+    terms = replace(meter.terms(), shares=meter.configured_shares(), is_divided=True)
+    gauge = meter.at_rest(terms)
     kept = int(gauge.lasting() * holdings.kept_share)
     if kept <= TOLERANCE * gauge.room():
         return None
 
     def is_enough(budget_bytes: int) -> bool:
-        charter = replace(meter.charter(), budget_bytes=budget_bytes)
-        return meter.supposing(charter).gauge().room() >= kept
+        return meter.at_rest(replace(terms, budget_bytes=budget_bytes)).room() >= kept
 
     return (
         f"The new cluster's budget has room for {format_size(gauge.room())} of history and "
-        f"accounts, and they take {format_size(kept)} there, so it would drop messages. "
+        f"accounts, and they take {format_size(kept)} there, so it would drop messages: about "
+        f"{format_size(kept - gauge.room())}. To give those up, lower the old cluster's budget. "
         f"Keeping them takes {least_budget(is_enough)}. {ADVICE}"
     )

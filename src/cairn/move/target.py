@@ -88,8 +88,10 @@ async def space_shortage(target: Target, holdings: space.Holdings) -> str | None
 
 @remote("move.adopt_shares")
 async def adopt_shares(target: Target, shares: dict[str, float], old_budget_bytes: int) -> None:
+    if target.front is None:
+        raise Unavailable(_NO_WORKERS)
     if (await read_standing(target.access.log)).is_arriving:
-        await space.adopt_shares(target.access, shares, old_budget_bytes)
+        await space.adopt_shares(target.front, shares, old_budget_bytes)
 
 
 @remote("move.copy_progress")

@@ -26,6 +26,7 @@ from cairn.move.cutover import Phase
 from cairn.move.pairing import stored_terms
 from cairn.move.removals import announce_removal
 from cairn.move.state import Standing
+from cairn.node.consent import NO_CONSENT, Consent
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.standing import ask_each, declare_lost
 from cairn.node.founding import create_access_secrets
@@ -51,7 +52,11 @@ Progress = Callable[[str], None]
 
 
 async def add_node(
-    access: Access, node: NodeEntry, zone: str = "", accepts_zone_risk: bool = True
+    access: Access,
+    node: NodeEntry,
+    zone: str = "",
+    accepts_zone_risk: bool = True,
+    consent: Consent = NO_CONSENT,
 ) -> None:
     """An evicted node that returns keeps its zone, whatever the layout is by then."""
     if node.is_storage and not access.charter.has_etcd:
@@ -77,7 +82,7 @@ async def add_node(
             require_survivable(new, old)
         return _revoking(access.home, new, revoked)
 
-    await edit_roster(access, edit)
+    await edit_roster(access, edit, consent.judge)
 
 
 async def set_zones(access: Access, zones: Mapping[str, str] | None, accepts_risk: bool) -> None:
@@ -93,26 +98,37 @@ async def set_zones(access: Access, zones: Mapping[str, str] | None, accepts_ris
 
 
 async def remove_nodes(
-    access: Access, names: list[str], progress: Progress, accepts_zone_risk: bool = False
+    access: Access,
+    names: list[str],
+    progress: Progress,
+    accepts_zone_risk: bool = False,
+    consent: Consent = NO_CONSENT,
 ) -> None:
     """Nodes leave the roster only when the others can do without their fragments."""
     await _catch_up(access)
     roster = access.charter.roster
     gone = {name: node for name in names if (node := roster.find_evicted(name))}
     nodes = [find_node(access, name) for name in names if name not in gone]
-    if not accepts_zone_risk:
-        require_survivable(
-            replace(roster, nodes=[n for n in roster.nodes if n not in nodes]), roster
-        )
-    if any(node.name in names for node in roster.evicted):
-        forget = partial(_without_evicted, frozenset(names))
-        await edit_roster(access, lambda old: _revoking(access.home, forget(old), list(gone)))
+    named, names = frozenset(names), [node.name for node in nodes]
+    has_storage = any(node.is_storage for node in nodes)
+
+    def begin(old: Roster) -> Roster:
+        if not accepts_zone_risk:
+            require_survivable(
+                replace(old, nodes=[n for n in old.nodes if n.name not in named]), old
+            )
+        marked = [replace(n, is_leaving=True) if n.name in named else n for n in old.nodes]
+        evicted = [node for node in old.evicted if node.name not in named]
+        new = replace(old, nodes=marked if has_storage else old.nodes, evicted=evicted)
+        return _revoking(access.home, new, list(gone))
+
+    if has_storage:
+        await _require_majority_without(access, names)
+    if has_storage or any(node.name in named for node in roster.evicted):
+        await edit_roster(access, begin, consent.judge)
     for node in gone.values():
         await _erase(access, node)
-    names = [node.name for node in nodes]
-    if any(node.is_storage for node in nodes):
-        await _require_majority_without(access, names)
-        await _edit_nodes(access, names, is_leaving=True)
+    if has_storage:
         await await_departure(access, names, progress)
     left = list(dict.fromkeys(names))
     while left:
@@ -126,7 +142,9 @@ async def remove_nodes(
         left.remove(name)
 
 
-async def replace_node(access: Access, name: str, host: str | None) -> None:
+async def replace_node(
+    access: Access, name: str, host: str | None, consent: Consent = NO_CONSENT
+) -> None:
     """Give a dead node's place to a new one, which inherits any fragments and ledger left there."""
     if access.charter.has_etcd or not find_node(access, name).is_storage:
         # That a majority lives also shows that this disk does not have the last copy of the log.
@@ -135,7 +153,7 @@ async def replace_node(access: Access, name: str, host: str | None) -> None:
         await set_aside_if_lost(access, evicted)
         NodeDirectory(access.home, name).clear_data()
         heir = replace(evicted, host=host or evicted.host, generation=evicted.generation + 1)
-        await add_node(access, heir)
+        await add_node(access, heir, consent=consent)
         return
     node, directory = find_node(access, name), NodeDirectory(access.home, name)
     revoked = [] if host in (None, node.host) and _is_here(access.home, name) else [name]
@@ -155,7 +173,13 @@ async def replace_node(access: Access, name: str, host: str | None) -> None:
         directory.clear_for_successor(access.charter.cluster_id)
     is_leaving = node.is_leaving and name not in access.charter.roster.being_evicted()
     changes = {"host": host or node.host, "generation": node.generation + 1}
-    await _edit_nodes(access, [name], revoked, is_leaving=is_leaving, **changes)
+
+    def edit(nodes: list[NodeEntry]) -> list[NodeEntry]:
+        return [
+            replace(n, is_leaving=is_leaving, **changes) if n.name == name else n for n in nodes
+        ]
+
+    await _edit(access, edit, revoked, consent)
 
 
 async def give_up_on(access: Access, names: list[str], progress: Progress) -> None:
@@ -405,20 +429,16 @@ async def _require_majority_without(access: Access, names: list[str]) -> None:
         raise SetupError("That would leave no majority of storage nodes running.")
 
 
-async def _edit_nodes(
-    access: Access, names: list[str], revoked: Sequence[str] = (), /, **changes: object
-) -> None:
-    def edit(nodes: list[NodeEntry]) -> list[NodeEntry]:
-        return [replace(node, **changes) if node.name in names else node for node in nodes]
-
-    await _edit(access, edit, revoked)
-
-
 async def _edit(
-    access: Access, edit: Callable[[list[NodeEntry]], list[NodeEntry]], revoked: Sequence[str]
+    access: Access,
+    edit: Callable[[list[NodeEntry]], list[NodeEntry]],
+    revoked: Sequence[str],
+    consent: Consent = NO_CONSENT,
 ) -> None:
     await edit_roster(
-        access, lambda old: _revoking(access.home, replace(old, nodes=edit(old.nodes)), revoked)
+        access,
+        lambda old: _revoking(access.home, replace(old, nodes=edit(old.nodes)), revoked),
+        consent.judge,
     )
 
 
@@ -438,10 +458,6 @@ def _revoking(home: Home, roster: Roster, names: Sequence[str]) -> Roster:
 
 def _is_here(home: Home, name: str) -> bool:
     return home.read_charter().is_local or (home.nodes / name).is_dir()
-
-
-def _without_evicted(names: frozenset[str], roster: Roster) -> Roster:
-    return replace(roster, evicted=[node for node in roster.evicted if node.name not in names])
 
 
 async def _catch_up(access: Access) -> None:

@@ -20,11 +20,11 @@ from cairn.cluster.front import Front, standing
 from cairn.cluster.roster import Roster
 from cairn.cluster.site import Site
 from cairn.node.changes import await_departure
+from cairn.node.consent import NO_CONSENT, CostsHistory
 from cairn.node.settings import EvictionSettings
 from cairn.runtime.clock import monotonic_s
 from cairn.services.budget.freeing import history_of
 from cairn.services.budget.governor import Throttle
-from cairn.services.budget.loss import loss_at
 from cairn.services.budget.outage import (
     counted_on,
     is_room_spent,
@@ -162,11 +162,14 @@ class Evictor:
         health = await examine(access)
         if [node.name for node in health.absent()] != names:
             return ""
-        without = replace(roster, nodes=[node for node in roster.nodes if node.name not in names])
-        if obstacle := obstacle_to(names, health) or await loss_at(access, roster=without):
+        if obstacle := obstacle_to(names, health):
             return obstacle
+        try:
+            leaving = with_evictions(roster, names, is_leaving=True)
+            await swap_roster(access, roster, leaving, NO_CONSENT.judge)
+        except CostsHistory as loss:
+            return str(loss)
         logger.warning("Evicting %s, whose data is rebuilt on the other nodes", ", ".join(names))
-        await self._replace(roster, with_evictions(roster, names, is_leaving=True))
         return ""
 
     async def _finish(self, roster: Roster) -> None:

@@ -4,18 +4,16 @@ import asyncio
 import logging
 from functools import partial
 
-from msgspec.structs import replace
-
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.roster_edits import POLL_S
 from cairn.cluster.deployment.total import present_budget
 from cairn.node.changes import add_node, set_aside_if_lost
+from cairn.node.consent import CostsHistory
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd.standing import survey
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.retrying import persist
-from cairn.services.budget.loss import loss_at
 
 logger = logging.getLogger(__name__)
 
@@ -55,11 +53,10 @@ async def _try_readmitting(access: Access, name: str) -> str:
         return ""
     await set_aside_if_lost(access, node)
     directory.clear_data()
-    # Each storage node takes part of the budget for its log, and history may have grown into that.
-    if loss := await loss_at(access, roster=replace(roster, nodes=[*roster.nodes, node])):
-        return f"{loss} Raise the budget with cairn budget set."
     try:
         await add_node(access, node)
+    except CostsHistory as loss:  # History has grown into what the node's log and parity took.
+        return f"{loss} Raise the budget with cairn budget set."
     except SetupError as refusal:
         return str(refusal)
     logger.warning("%s was evicted while it was down. It has been emptied and added again.", name)

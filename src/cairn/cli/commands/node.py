@@ -7,9 +7,10 @@ their large modules themselves.
 import itertools
 import os
 import socket
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 
@@ -20,7 +21,7 @@ from cairn.cli.progress import show_progress
 from cairn.cli.zone_options import ZONE_LIST, accept_option, parse_zones, zone_name
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
-from cairn.cluster.roster import NodeEntry, Roster
+from cairn.cluster.roster import NodeEntry
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.launcher import borrow
@@ -28,7 +29,9 @@ from cairn.node.ports import local_node
 from cairn.node.set_aside import kept_copies
 from cairn.node.settings_file import apply_overrides, load_settings_apart
 from cairn.node.start import run_node
-from cairn.runtime.errors import Unavailable
+
+if TYPE_CHECKING:
+    from cairn.node.consent import Consent
 
 NEW_SECRETS = (
     "That changes the admin secret, Prometheus's token and the signing key. Afterwards, copy "
@@ -157,9 +160,11 @@ def add(
     if export and held and _is_same(held, entry, charter.is_local):
         click.echo(f"{name} was added earlier, so it is only exported.", err=True)
     else:
-        if charter.has_etcd:
-            _confirm_nodes(directory, yes, lambda nodes: [*nodes, entry])
-        with_access(directory, lambda access: changes.add_node(access, entry, named, accepts_risk))
+        _with_consent(
+            directory,
+            yes,
+            lambda consent, access: changes.add_node(access, entry, named, accepts_risk, consent),
+        )
     _welcome(directory, name, export, wait)
 
 
@@ -172,12 +177,11 @@ def remove(names: tuple[str, ...], directory: Path, accepts_risk: bool, yes: boo
     """Move nodes' data to the others, then drop them. They may be dead."""
     from cairn.node import changes
 
-    _confirm_nodes(directory, yes, lambda nodes: [n for n in nodes if n.name not in names])
-    with show_progress() as progress:
-        with_access(
-            directory,
-            lambda access: changes.remove_nodes(access, list(names), progress, accepts_risk),
-        )
+    async def change(consent: "Consent", access: Access) -> None:
+        with show_progress() as progress:
+            await changes.remove_nodes(access, list(names), progress, accepts_risk, consent)
+
+    _with_consent(directory, yes, change)
     click.echo(f"Removed {', '.join(names)}. The cluster no longer needs the data there.")
     for left in (NodeDirectory(Home.around(directory), name) for name in names):
         if os.path.exists(left.log) or kept_copies(left):
@@ -194,8 +198,9 @@ def remove(names: tuple[str, ...], directory: Path, accepts_risk: bool, yes: boo
 @options.directory_option
 @export_option
 @wait_option
+@yes_option
 def replace(
-    name: str, host: str | None, directory: Path, export: Path | None, wait: bool | None
+    name: str, host: str | None, directory: Path, export: Path | None, wait: bool | None, yes: bool
 ) -> None:
     """Put an empty node in the place of a dead one."""
     from cairn.node import changes
@@ -203,7 +208,9 @@ def replace(
     _check_export(export)
     if host and Home.around(directory).read_charter().is_local:
         raise click.UsageError("Under cairn up, every node is on this machine: leave --host out.")
-    with_access(directory, lambda access: changes.replace_node(access, name, host))
+    _with_consent(
+        directory, yes, lambda consent, access: changes.replace_node(access, name, host, consent)
+    )
     is_revoking = Home.around(directory).read_charter().roster.revocation is not None
     _welcome(directory, name, export, wait)
     if is_revoking and wait:
@@ -224,27 +231,24 @@ def lost(names: tuple[str, ...], directory: Path) -> None:
     click.echo(f"The cluster is serving. Now replace or remove: {', '.join(names)}")
 
 
-def _confirm_nodes(
-    directory: Path, yes: bool, edit: Callable[[list[NodeEntry]], list[NodeEntry]]
+def _with_consent(
+    directory: Path, yes: bool, change: Callable[["Consent", Access], Awaitable[None]]
 ) -> None:
-    """Each storage node takes part of the budget for its log, and their number sets the parity."""
-    from cairn.services.budget.loss import loss_at
+    """A change that would cost history is not made. It is tried again if the operator agrees."""
+    from cairn.node.consent import Consent, CostsHistory, CostUnknown
 
-    async def describe(access: Access) -> str | None:
-        present = access.charter.roster
-        roster = Roster(present.version, edit(present.nodes))
-        if len(roster.storage()) in (0, len(present.storage())):
-            return None
+    consent = Consent(is_blanket=yes)
+    while True:
         try:
-            return await loss_at(access, roster=roster)
-        except Unavailable as error:
+            return with_access(directory, partial(change, consent))
+        except CostsHistory as loss:
+            confirm_side_effect(yes, partial(str, loss), "Raise it first with cairn budget set")
+            consent = Consent(loss.terms)
+        except CostUnknown as error:
             raise SetupError(
                 f"The cluster did not answer ({error}), so it is unknown whether this costs "
                 "history. See cairn status, or go on regardless with --yes."
             ) from error
-
-    remedy = "Raise it first with cairn budget set"
-    confirm_side_effect(yes, lambda: with_access(directory, describe), remedy)
 
 
 def _is_same(held: NodeEntry, wanted: NodeEntry, is_local: bool) -> bool:

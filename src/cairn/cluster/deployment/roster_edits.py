@@ -1,6 +1,6 @@
 """Changing the roster in the log, one guarded commit at a time."""
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
@@ -17,9 +17,14 @@ from cairn.storage.log import Change, read_key
 LOG_PATIENCE_S = 20.0
 POLL_S = 0.3
 
+Judge = Callable[[Access, Roster, Roster], Awaitable[Change]]
+"""Raises if the old roster must not become the new. Otherwise gives more for the same commit."""
 
-async def edit_roster(access: Access, edit: Callable[[Roster], Roster]) -> None:
-    """The edit is made again if only a revocation has moved on meanwhile."""
+
+async def edit_roster(
+    access: Access, edit: Callable[[Roster], Roster], judge: Judge | None = None
+) -> None:
+    """The edit is made and judged again if anything but the nodes has changed meanwhile."""
     stored = await _stored_roster(access)
     first = decode(stored, type=Roster)
     while True:
@@ -30,7 +35,9 @@ async def edit_roster(access: Access, edit: Callable[[Roster], Roster]) -> None:
         known = {node.name for node in new.startable()}
         new = replace(new, zones={name: zone for name, zone in new.zones.items() if name in known})
         check_roster(new, old)
-        change = Change([(ROSTER_KEY, stored)], [(ROSTER_KEY, encode(new))])
+        also = await judge(access, old, new) if judge else Change()
+        rows = [(ROSTER_KEY, encode(new)), *also.put]
+        change = Change([(ROSTER_KEY, stored), *also.expect], rows)
         if await commit_for_certain(access.log, change):
             break
         stored = await _stored_roster(access)
@@ -38,7 +45,7 @@ async def edit_roster(access: Access, edit: Callable[[Roster], Roster]) -> None:
         await access.remember(new, access.charter.budget_bytes)
 
 
-async def swap_roster(access: Access, old: Roster, new: Roster) -> None:
+async def swap_roster(access: Access, old: Roster, new: Roster, judge: Judge | None = None) -> None:
     """For work in the background, which tries again after `Unavailable`."""
 
     def edit(present: Roster) -> Roster:
@@ -47,7 +54,7 @@ async def swap_roster(access: Access, old: Roster, new: Roster) -> None:
         return new
 
     try:
-        await edit_roster(access, edit)
+        await edit_roster(access, edit, judge)
     except SetupError as conflict:
         raise Unavailable(str(conflict)) from conflict
 

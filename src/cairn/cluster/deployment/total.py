@@ -1,5 +1,6 @@
 """Changing the size of the whole budget."""
 
+from cairn.cluster.budget.terms import Entitlement, Terms, read_terms
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.directory import BUDGET_KEY, DIVIDED_KEY, SHARES_KEY, encode
@@ -13,15 +14,19 @@ async def present_budget(access: Access) -> int:
 async def set_budget(
     access: Access, budget_bytes: int, set_aside: dict[str, float] | None = None
 ) -> None:
-    """A raise never costs history, so it leaves the governor to set the shares aside. So does the
-    same size, which may be a repeat of that raise, unless `set_aside` gives shares: those are then
-    set aside, whatever it costs."""
-    check_budget(budget_bytes, len(access.charter.roster.storage()), access.charter.has_etcd)
-    rows = [(BUDGET_KEY, b"%d" % budget_bytes)]
-    present = await present_budget(access)
-    accepts_cut = set_aside is not None and budget_bytes == present
-    if budget_bytes < present or accepts_cut:
-        rows.append((DIVIDED_KEY, b"1"))
-    if accepts_cut:
-        rows.append((SHARES_KEY, encode(set_aside)))
-    await access.log.commit([Change(put=rows)])
+    """A smaller size is a consent to whatever it costs in history. So is the same size, if
+    `set_aside` gives the shares to put in force. Without those it may be a repeat of a raise, which
+    never costs history, and so leaves the governor to set the shares aside."""
+    while True:
+        terms, guards = await read_terms(access.log)
+        check_budget(budget_bytes, len(access.charter.roster.storage()), access.charter.has_etcd)
+        rows = [(BUDGET_KEY, b"%d" % budget_bytes)]
+        accepts_cut, shares = budget_bytes < terms.budget_bytes, terms.shares
+        if set_aside is not None and budget_bytes == terms.budget_bytes:
+            accepts_cut, shares = True, set_aside
+            rows.append((SHARES_KEY, encode(shares)))
+        if accepts_cut:
+            accepted = Terms(budget_bytes, terms.nodes, is_divided=True, shares=shares)
+            rows += [(DIVIDED_KEY, b"1"), Entitlement(accepted).row()]
+        if (await access.log.commit([Change(guards, rows)]))[0]:
+            return

@@ -3,17 +3,30 @@
 import math
 
 from humanfriendly import format_timespan
+from msgspec.structs import replace
 
 from cairn.accounts.media.files import MEDIA_CACHE
 from cairn.accounts.media.settings import MediaSettings
-from cairn.cluster.budget.agreed import Declaration, declarations
-from cairn.cluster.directory import View, declaration_key, encode
+from cairn.cluster.budget.agreed import UNKNOWN, Declaration, declarations, in_force, proxies
+from cairn.cluster.budget.terms import Entitlement
+from cairn.cluster.directory import (
+    PROXIES_KEY,
+    ROOM_KEY,
+    VIEW_SPAN,
+    View,
+    declaration_key,
+    decode,
+    encode,
+    parse_view,
+)
 from cairn.cluster.front import Front, standing
+from cairn.cluster.roster import ROSTER_KEY, Roster
 from cairn.cluster.settings import Settings
 from cairn.cluster.shard.budget_classes import SCRATCH, shared_classes
 from cairn.cluster.site import Site
 from cairn.rooms.compaction.settings import HistorySettings
-from cairn.storage.log import Change
+from cairn.runtime.errors import Unavailable
+from cairn.storage.log import Change, Log, single
 
 INTERVAL_S = 1.0
 
@@ -31,7 +44,7 @@ def share_setting(class_name: str) -> str:
     return f"shares.{class_name.replace('-', '_')}"
 
 
-def _declaration(settings: Settings) -> Declaration:
+def declaration_of(settings: Settings) -> Declaration:
     history = settings.of(HistorySettings)
     return {
         "history.min_age": float(history.min_age),
@@ -45,22 +58,65 @@ def _declaration(settings: Settings) -> Declaration:
 class Declarer:
     def __init__(self, front: Front) -> None:
         self._front = front
-        self._own = encode(_declaration(front.settings))
+        self._own = encode(declaration_of(front.settings))
         front.tasks.repeat(self._declare, INTERVAL_S)
 
     async def _declare(self) -> None:
         cluster, access = self._front.cluster, self._front.service(Site).access
-        stored, roster = cluster.view.declarations, access.charter.roster
-        if stored.get(cluster.node) != self._own and roster.find(cluster.node):
+        view, roster = cluster.view, access.charter.roster
+        if (view.proxies is None or self._front.is_in_charge()) and _tidying(view, roster):
+            await _tidy(access.log)
+        if view.declarations.get(cluster.node) != self._own and roster.find(cluster.node):
             await access.log.commit([Change(put=[(declaration_key(cluster.node), self._own)])])
-        removed = [declaration_key(node) for node in stored if not roster.find(node)]
-        if removed and self._front.is_in_charge():
-            await access.log.commit([Change(delete=[(key, key + b"\0") for key in removed])])
+
+
+async def _tidy(log: Log) -> None:
+    while True:
+        rows, rosters = await log.read([VIEW_SPAN, single(ROSTER_KEY)])
+        if not rosters:
+            raise Unavailable("The cluster is still starting")
+        view = parse_view(rows)
+        if not (view.declarations or view.entitlement):  # A new log, or one from before 0.6.0.
+            await log.commit([Change([(ROOM_KEY, None)], [Entitlement().row()])])
+        if not (change := _tidying(view, decode(rosters[0][1], type=Roster))):
+            return
+        if (await log.commit([replace(change, expect=[*change.expect, *rosters])]))[0]:
+            return
+
+
+def _tidying(view: View, roster: Roster) -> Change | None:
+    """What gives a say to each node that may start, and to no other.
+
+    An evicted node's row becomes a proxy, as the rows also tell which nodes serve. A node that is
+    added stands for the values in force until it starts, so that none is lowered without it.
+    """
+    said = declarations(view)
+    known = [each for each in said.values() if each != UNKNOWN]
+    newcomer = in_force(known) if known else UNKNOWN
+    gone = {declaration_key(n): row for n, row in view.declarations.items() if not roster.find(n)}
+    wanted = {
+        node.name: said.get(node.name, newcomer)
+        for node in roster.startable()
+        if not (node.name in view.declarations and roster.find(node.name))
+    }
+    if view.proxies and wanted == proxies(view) and not gone:
+        return None
+    return Change(
+        expect=[(PROXIES_KEY, view.proxies), *gone.items()],
+        put=[(PROXIES_KEY, encode(wanted))],
+        delete=[(key, key + b"\0") for key in gone],
+    )
 
 
 def disagreements(view: View) -> list[str]:
     """In words."""
-    by_node, warnings = declarations(view), []
+    said, warnings = declarations(view), []
+    by_node = {node: each for node, each in said.items() if each != UNKNOWN}
+    if unknown := ", ".join(sorted(said.keys() - by_node.keys())):
+        warnings.append(
+            f"The settings of {unknown} are not known yet, so nothing is deleted for space or for "
+            "its age, and sends stop once the budget is spent. Start or remove each such node."
+        )
     for name in sorted({name for each in by_node.values() for name in each}):
         values = {node: each[name] for node, each in by_node.items() if name in each}
         most = max(values.values())

@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+import math
 
 from cairn.cluster import directory
+from cairn.cluster.budget.terms import Guards, Terms, read_terms
 from cairn.cluster.front import Front, standing
 from cairn.cluster.site import Site
 from cairn.runtime import clock
@@ -57,7 +59,8 @@ class Throttle:
         if not front.is_in_charge():
             self.budget_bytes = 0
             return
-        view, roster, began = front.cluster.view, meter.charter().roster, clock.elapsed_s()
+        view, began = front.cluster.view, clock.elapsed_s()
+        roster = front.service(Site).access.charter.roster
         circumstances = view.budget_bytes, roster.version, list(view.workers)
         if not self.budget_bytes:
             meter.forget_disks()
@@ -102,6 +105,8 @@ class Governor:
         if not (self._is_in_charge() and self._is_survey_due()):
             return
         gauge = await self._survey()
+        if not await self._record_room():
+            return
         if not self._front.cluster.view.is_divided:
             await self._divide_if_harmless()
         await self._grant_shares()
@@ -115,13 +120,40 @@ class Governor:
     async def _share_out(self) -> None:
         front, meter = self._front, self._meter
         rooms, sharing = await weigh_rooms(front, meter)
-        self._weighed_at, self._weighed = clock.monotonic_s(), meter.gauge()
+        weighed = meter.gauge()
+        if not await self._confirm(meter.terms(), front.cluster.view.entitlement):
+            return
+        self._weighed_at, self._weighed = clock.monotonic_s(), weighed
         await freeze_only(front, rooms, sharing.frozen())
         if self._weighed.excess(sharing.excused()):
             if not await cut_history(front, sharing.cut()):
                 await free_anchors(front, rooms)
             await self._survey()
         await save_nearly_frozen(front, sharing.nearly_frozen())
+
+    async def _record_room(self) -> bool:
+        """Whether the record is fit to go on from. The gauge is right even while it lags."""
+        meter, view = self._meter, self._front.cluster.view
+        if view.proxies is None:  # No `Declarer` has run yet.
+            return False
+        # A shard that has just opened may count too little.
+        wanted = meter.entitlement() if view.is_settled() else meter.recorded()
+        if view.entitlement and wanted == meter.recorded():
+            return True
+        if not (guards := await self._confirm(meter.terms(), view.entitlement)):
+            return False
+        log = self._front.service(Site).access.log
+        return (await log.commit([Change(guards, [wanted.row()])]))[0]
+
+    async def _confirm(self, terms: Terms, entitlement: bytes | None) -> Guards | None:
+        """None unless the log has these. The view and the roster each reach a front late."""
+        access = self._front.service(Site).access
+        logged, guards = await read_terms(access.log)
+        if logged == terms and (directory.ROOM_KEY, entitlement) in guards:
+            return guards
+        await access.catch_up()  # A node whose disk is full cannot store a new roster.
+        self._surveyed_at = -math.inf
+        return None
 
     def _is_weighing_due(self, now: Gauge) -> bool:
         """With space to spare too, as a floor that has run away can never be freed."""
@@ -177,7 +209,9 @@ class Governor:
         now, before = self._meter.gauge(), self._surveyed
         rests = (clock.monotonic_s() - self._surveyed_at) / self._meter.settling_s()
         change = abs(now.data - before.data) + abs(now.space - before.space)
-        is_short = now.excess() or now.is_crowded()
+        recorded = self._front.cluster.view.entitlement and self._meter.recorded().terms
+        is_unrecorded = recorded != self._meter.terms()
+        is_short = now.excess() or now.is_crowded() or is_unrecorded
         return rests > (
             1 / 3 if is_short or change > NOTICEABLE_SHARE * now.space else LONGEST_REST
         )

@@ -8,6 +8,7 @@ from humanfriendly import format_size
 from msgspec.structs import asdict, replace
 
 from cairn.cluster import directory
+from cairn.cluster.budget.terms import staying_nodes
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import least_node_budget
@@ -19,7 +20,7 @@ from cairn.runtime.retrying import persist
 from cairn.runtime.tasks import Tasks
 from cairn.services.budget.holdings import share_settings
 from cairn.services.budget.meter import Meter
-from cairn.services.budget.policy import CLOSES_ABOVE, Gauge
+from cairn.services.budget.policy import CLOSES_ABOVE
 
 LOG_PATIENCE_S = 20.0
 STEP_BYTES = 10**6
@@ -41,6 +42,7 @@ async def measured(access: Access) -> AsyncIterator[Meter | None]:
     async def look() -> None:
         cluster.adopt(directory.parse_view((await access.log.read([directory.VIEW_SPAN]))[0]))
 
+    await persist(access.catch_up, POLL_INTERVAL_S, LOG_PATIENCE_S)
     await persist(look, POLL_INTERVAL_S, LOG_PATIENCE_S)
     if cluster.view.seal is not None:
         yield None
@@ -63,23 +65,22 @@ async def loss_at(
     async with measured(access) as meter:
         if meter is None:
             return None
-        message_bytes, present = (await meter.layers())["messages"], meter.charter()
-
-    def gauge_at(size: int) -> Gauge:
-        then = meter.supposing(replace(present, roster=roster or present.roster, budget_bytes=size))
-        return then.divided_gauge() if budget_bytes else then.gauge()
-
-    now, size = meter.supposing(present).gauge(), budget_bytes or present.budget_bytes
+        message_bytes, terms = (await meter.layers())["messages"], meter.terms()
+    now = meter.at_rest(terms)
+    if roster:
+        terms = replace(terms, nodes=staying_nodes(roster))
+    if budget_bytes:
+        terms = replace(terms, budget_bytes=budget_bytes, is_divided=True)
 
     def is_enough(size: int) -> bool:
-        then = gauge_at(size)
+        then = meter.at_rest(replace(terms, budget_bytes=size))
         return then.lasting() - then.room() <= max(0, now.lasting() - now.room())
 
-    after, warnings = gauge_at(size), []
-    if message_bytes and not is_enough(size):
-        least = least_node_budget(present.has_etcd) * len((roster or present.roster).storage())
+    after, warnings = meter.at_rest(terms), []
+    if message_bytes and not is_enough(terms.budget_bytes):
+        least = least_node_budget(access.charter.has_etcd) * terms.storage_count()
         warnings.append(
-            f"A budget of {format_size(size)} then drops the oldest messages: about "
+            f"A budget of {format_size(terms.budget_bytes)} then drops the oldest messages: about "
             f"{format_size(min(message_bytes, after.excess()))} of the "
             f"{format_size(message_bytes)} that are stored. "
             f"Keeping them takes {least_budget(lambda each: each >= least and is_enough(each))}."

@@ -8,6 +8,7 @@ has its narrow stripes charged (`outage`).
 
 import asyncio
 import copy
+import dataclasses
 from bisect import bisect_left
 from collections import Counter
 from contextlib import suppress
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 from cairn.accounts.media.files import MEDIA_CACHE
 from cairn.cluster import directory
 from cairn.cluster.budget.agreed import agreed
+from cairn.cluster.budget.terms import RECKONING, Entitlement, Terms, staying_nodes
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, least_log_reserve, log_reserve
@@ -32,6 +34,7 @@ from cairn.cluster.deployment.reports import (
     recorded_disks,
 )
 from cairn.cluster.front import Front
+from cairn.cluster.roster import NodeEntry
 from cairn.cluster.sealed.policy import Limits
 from cairn.cluster.settings import Settings
 from cairn.cluster.shard.budget_classes import CLASSES, ROW_COST, UPLOADS
@@ -41,7 +44,13 @@ from cairn.rooms.compaction.surveying import Ages, Stored, message_ages, stored_
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.declaring import own_shares, share_setting
 from cairn.services.budget.owned import Survey, survey
-from cairn.services.budget.policy import OUTAGE_WRITES, Gauge
+from cairn.services.budget.policy import (
+    OUTAGE_WRITES,
+    Gauge,
+    presumed_room,
+    repriced_room,
+    room_to_keep,
+)
 from cairn.storage.log import Change
 from cairn.storage.vault.placement import DISK_BLOCK_BYTES, spares
 
@@ -115,9 +124,47 @@ class Meter:
         return lowered(bisect_left(range(100), True, key=fits))
 
     def charter(self) -> Charter:
+        """Without the nodes that are leaving, so that log and parity go by the same roster."""
         # The node's copy of the budget lags, and an old budget's overhead can dwarf a new one.
         budget_bytes = self._cluster.view.budget_bytes or self._access.charter.budget_bytes
-        return self._supposed or replace(self._access.charter, budget_bytes=budget_bytes)
+        nodes = staying_nodes(self._access.charter.roster)
+        return self._supposed or self._charter_with(budget_bytes, nodes)
+
+    def _charter_with(self, budget_bytes: int, nodes: list[NodeEntry]) -> Charter:
+        roster = replace(self._access.charter.roster, nodes=nodes)
+        return replace(self._access.charter, budget_bytes=budget_bytes, roster=roster)
+
+    def terms(self) -> Terms:
+        """As this process has last heard them."""
+        charter, view = self.charter(), self._cluster.view
+        nodes = charter.roster.nodes
+        return Terms(charter.budget_bytes, nodes, view.is_divided, view.granted_shares)
+
+    def at_rest(self, terms: Terms) -> Gauge:
+        """What those terms alone give, once all history is sealed."""
+        charter = self._charter_with(terms.budget_bytes, terms.nodes)
+        gauge = self.supposing(charter).with_shares(terms.shares).divided_gauge()
+        return gauge if terms.is_divided else gauge.undivided()
+
+    def recorded(self) -> Entitlement:
+        """Release 0.6.0 kept no record. A log that is older gets one from the `Declarer`."""
+        if stored := self._cluster.view.entitlement:
+            return directory.decode(stored, type=Entitlement)
+        return Entitlement(replace(self.terms(), reckoning=1))
+
+    def entitlement(self) -> Entitlement:
+        """The one on record, carried over to the present terms."""
+        recorded, terms = self.recorded(), self.terms()
+        if recorded == Entitlement(terms):
+            return recorded
+        now = self.at_rest(terms)
+        if recorded.terms and recorded.terms.reckoning == RECKONING:
+            before = dataclasses.replace(self.at_rest(recorded.terms), kept_room=recorded.kept_room)
+            earlier_room = repriced_room(before, now)
+        else:
+            presumed = presumed_room(self.at_rest(replace(terms, is_divided=True)))
+            earlier_room = max(presumed, recorded.kept_room)
+        return Entitlement(terms, room_to_keep(now, earlier_room))
 
     async def read(self) -> Gauge:
         """Asks only the nodes. What the shards hold is as of the last `survey`."""
@@ -157,7 +204,8 @@ class Meter:
 
     def gauge(self) -> Gauge:
         gauge = self.divided_gauge()
-        return gauge if self._cluster.view.is_divided else gauge.undivided()
+        gauge = gauge if self._cluster.view.is_divided else gauge.undivided()
+        return dataclasses.replace(gauge, kept_room=self.entitlement().kept_room)
 
     def divided_gauge(self) -> Gauge:
         (space, swelling), parity, nodes = self._space(), self.parity_cost(), self._nodes()
@@ -241,12 +289,11 @@ class Meter:
         return [room for share in await self._cluster.call_all(message_ages) for room in share]
 
     def _space(self) -> tuple[int, int]:
-        """The space for data, and how much of it swollen logs have taken for now."""
+        """The space for data, and how much of it swollen logs and leaving nodes' take for now."""
         charter, sizes = self.charter(), self._log_sizes()
         lasting = self._nodes() * log_reserve(charter, 0)
         present = sum(log_reserve(charter, size) for size in sizes)
-        machines = len(self._disks) + self._nodes() - len(sizes)
-        overhead = lasting + machines * allowances(charter).process_logs
+        overhead = lasting + len(charter.roster.nodes) * allowances(charter).process_logs
         return max(0, charter.budget_bytes - overhead), max(0, present - lasting)
 
     def _log_sizes(self) -> list[int]:
@@ -286,13 +333,11 @@ class Meter:
         return min(self._nodes(), 2)
 
     def _nodes(self) -> int:
-        return len((self._supposed or self._access.charter).roster.storage())
+        return len(self.charter().roster.storage())
 
     def parity_cost(self) -> float:
-        if self._supposed is None:
-            cost = self._access.vault.parity_cost()
-        else:
-            cost = self._nodes() / (self._nodes() - spares(self._nodes()))
+        nodes = self._nodes()
+        cost = nodes / (nodes - spares(nodes))
         is_degraded = any(self.charter().roster.find(name) for name in self._written_off())
         return max(cost, self._absences.parity_cost) if is_degraded else cost
 

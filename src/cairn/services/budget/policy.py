@@ -19,6 +19,10 @@ CUT_DOWN_TO = 0.97
 """Of the room for lasting data."""
 UPLOADS_UP_TO = 0.93
 """Of the same, while uploads would shrink it. No cut goes so deep, so none makes room for them."""
+EXCUSED_UP_TO = 0.75
+"""Of what the classes leave unused. Floods lie there, so that no other room pays for them."""
+TOLERANCE = 1.1
+"""Two clusters, or two releases, reckon the same data at slightly different sizes."""
 MARGIN_FOR_ONE_SNAPSHOT = 0.02
 LEAD_S = 2.5
 """How long it takes for a write to be measured, and for the fronts to hear of it."""
@@ -60,6 +64,8 @@ class Gauge:
     """The largest as it is now, with queues and hot rows."""
     is_borrowing: bool = False
     """History lies in space that the shares would have, so whatever they gain it must lose."""
+    kept_room: int = 0
+    """What history keeps of an earlier, larger room, as nobody has agreed to its loss."""
 
     def lasting(self) -> int:
         """History and the floor. Nothing else can cause a cut."""
@@ -69,7 +75,7 @@ class Gauge:
         """For lasting data. Uploads get no other class's share, or its use would cause a cut."""
         classes = max(self.shares + self.overdraft, self.reserved - self.cached)
         taken = classes + self.working + self.outage + self._overhang(self.largest_snapshot)
-        return max(0, int(ALL_FULL * self.space) - taken)
+        return max(self.kept_room, int(ALL_FULL * self.space) - taken)
 
     def undivided(self) -> "Gauge":
         """With nothing set aside: the classes count for what they hold."""
@@ -135,6 +141,27 @@ class Gauge:
 
     def _overhang(self, snapshot: int) -> int:
         return max(0, snapshot - int(MARGIN_FOR_ONE_SNAPSHOT * self.space))
+
+
+def repriced_room(before: Gauge, now: Gauge) -> int:
+    """The room that holds as much history under the terms of `now` as there was room for before.
+
+    Both measure the same data. What lay excused in idle shares that have since shrunk counts too.
+    """
+    excused = min(max(0, before.lasting() - before.room()), EXCUSED_UP_TO * before.idle())
+    price = now.lasting() / max(1, before.lasting())
+    return int(price * before.room() + max(0, price * excused - EXCUSED_UP_TO * now.idle()))
+
+
+def presumed_room(divided: Gauge) -> int:
+    """For history that was stored under unknown terms. With much more, sends would stop."""
+    return max(divided.undivided().room(), int(TOLERANCE * divided.room()))
+
+
+def room_to_keep(now: Gauge, earlier_room: int) -> int:
+    """As much of the earlier room as history needs, or 0 if the present one does as well."""
+    kept = min(earlier_room, int(now.lasting() / CUT_DOWN_TO))
+    return kept if now.excess() and kept > now.room() else 0
 
 
 Cut = dict[str, int]

@@ -127,6 +127,8 @@ async def budget_report(front: Front) -> BudgetReport:
         )
     report.warnings += disagreements(view)
     report.warnings += _waiting_shares(meter)
+    if gauge.kept_room:
+        report.warnings.append(_withheld_cut(meter))
     if left < 0:
         kept = format_size(floor)
         report.warnings.append(f"What must be kept, {kept}, leaves no room for messages.")
@@ -159,6 +161,20 @@ def _waiting_shares(meter: Meter) -> list[str]:
         f"{waiting} It would cut history. Run cairn budget set with {least_budget(is_enough)}, "
         "or accept the cut by giving it the present budget with --yes."
     ]
+
+
+def _withheld_cut(meter: Meter) -> str:
+    terms = meter.terms()
+
+    def is_enough(size: int) -> bool:
+        return not meter.at_rest(replace(terms, budget_bytes=size)).excess()
+
+    return (
+        "A change of nodes, a move or an upgrade has left history too little room, by about "
+        f"{format_size(meter.at_rest(terms).excess())}. Nothing was dropped for that, so uploads "
+        f"and sends may be refused sooner. Run cairn budget set with {least_budget(is_enough)}, "
+        "or accept the cut by giving it the present budget with --yes."
+    )
 
 
 def _advice(silent_nodes: list[str]) -> str:

@@ -14,7 +14,7 @@ from itertools import pairwise
 from math import inf, isclose
 
 from cairn.rooms.compaction.surveying import Ages
-from cairn.services.budget.policy import Cut, Gauge
+from cairn.services.budget.policy import EXCUSED_UP_TO, Cut, Gauge
 
 MIN_CUT_BYTES = 16_000
 """Below this much JSON, a cut's checkpoint and pinned events cost more than it frees."""
@@ -27,7 +27,7 @@ RUNAWAY = 1.5
 """Of its share. Rooms that have grown by less have only outgrown the budget together."""
 TOLERATED, TOLERATED_FLOOR = 0.25, 0.5
 """Of the other rooms' shares: all overdrafts once space has run out, and new floor at any time."""
-FREEZE_AT, EXCUSED_UP_TO = 0.25, 0.75
+FREEZE_AT = 0.25
 """Of what the classes leave unused, in which overdrafts lie so that no other room pays for them."""
 THAW_AT = 0.5
 """Of what would freeze a room."""

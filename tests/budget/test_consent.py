@@ -1,0 +1,208 @@
+"""History's room shrinks only by a consent that is stored with the change."""
+
+import asyncio
+import random
+from contextlib import suppress
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from cairn.cluster.budget.terms import RECKONING
+from cairn.cluster.deployment.home import SetupError
+from cairn.cluster.deployment.roster_edits import edit_roster
+from cairn.cluster.deployment.total import set_budget
+from cairn.cluster.directory import SHARES_KEY, declaration_key, encode
+from cairn.cluster.settings import Settings
+from cairn.move.space import adopt_shares
+from cairn.node.changes import add_node, remove_nodes, replace_node
+from cairn.node.consent import NO_CONSENT, Consent, CostsHistory
+from cairn.node.eviction import with_evictions
+from cairn.services.budget.declaring import own_shares
+from cairn.services.budget.owned import Rows, Survey
+from tests.budget.scripted_cluster import MB, Process, node_named, scripted_cluster
+
+SHARES = own_shares(Settings({}))
+
+
+@pytest.fixture
+def scripted(tmp_path, monkeypatch):
+    return partial(scripted_cluster, tmp_path, monkeypatch)
+
+
+async def begin_eviction(cluster, names):
+    edit = partial(with_evictions, names=list(names), is_leaving=True)
+    await edit_roster(Process(cluster), edit, NO_CONSENT.judge)
+
+
+async def end_evictions(cluster):
+    def edit(old):
+        return replace(old, nodes=[n for n in old.nodes if n.name not in old.being_evicted()])
+
+    await edit_roster(Process(cluster), edit)
+
+
+async def call_off_evictions(cluster):
+    def edit(old):
+        return with_evictions(old, old.being_evicted(), is_leaving=False)
+
+    await edit_roster(Process(cluster), edit)
+
+
+async def test_a_leaving_node_counts_neither_in_the_logs_nor_in_the_parity(scripted):
+    async with scripted("abcd", 1600 * MB) as cluster:
+        stored = await cluster.fill(0.97)
+        await begin_eviction(cluster, "d")
+        await cluster.front.settle()
+        room = cluster.front.meter.gauge().room()
+        await end_evictions(cluster)
+        await cluster.front.settle()
+        assert (cluster.message_bytes, cluster.front.meter.gauge().room()) == (stored, room)
+
+
+async def test_of_two_nodes_that_return_together_only_the_one_that_fits_is_added(scripted):
+    async with scripted("abcde") as cluster:
+        await begin_eviction(cluster, "de")
+        await end_evictions(cluster)
+        stored = await cluster.fill(0.6)
+        both_judged = asyncio.Barrier(2)
+
+        class Slow(Consent):
+            async def judge(self, *rosters):
+                verdict = await NO_CONSENT.judge(*rosters)
+                await both_judged.wait()
+                return verdict
+
+        returns = [add_node(Process(cluster), node_named(n), consent=Slow()) for n in "de"]
+        outcomes = await asyncio.gather(*returns, return_exceptions=True)
+        (late,) = [name for name, error in zip("de", outcomes, strict=True) if error]
+        with pytest.raises(CostsHistory):
+            await add_node(Process(cluster), node_named(late))
+        await cluster.front.settle()
+        assert cluster.message_bytes == stored
+
+
+async def test_replacing_an_evicted_node_takes_a_consent_to_those_very_terms(scripted):
+    async with scripted("abcd", 1700 * MB) as cluster:
+        await begin_eviction(cluster, "d")
+        await end_evictions(cluster)
+        stored = await cluster.fill(0.8)
+        with pytest.raises(CostsHistory, match="Keeping them takes") as asked:
+            await replace_node(Process(cluster), "d", None)
+        await set_budget(cluster.front, 1650 * MB)
+        with pytest.raises(CostsHistory) as asked_again:
+            await replace_node(Process(cluster), "d", None, Consent(asked.value.terms))
+        await cluster.front.settle()
+        assert cluster.message_bytes == stored
+        await replace_node(Process(cluster), "d", None, Consent(asked_again.value.terms))
+        await cluster.front.settle()
+        assert cluster.message_bytes < 0.9 * stored
+
+
+async def test_a_withheld_cut_waits_for_consent_while_cuts_for_growth_go_on(scripted):
+    async with scripted("abcd", 1600 * MB) as cluster:
+        await begin_eviction(cluster, "d")
+        stored = await cluster.fill(0.99)
+        await call_off_evictions(cluster)
+        await cluster.front.settle()
+        assert cluster.message_bytes == stored
+        for _ in range(5):
+            cluster.message_bytes += stored // 10
+            await Process(cluster).settle()
+            assert 0.97 * stored < cluster.message_bytes < stored
+        await set_budget(cluster.front, 1600 * MB, SHARES)
+        await cluster.front.settle()
+        assert cluster.message_bytes < 0.8 * stored
+        assert cluster.front.meter.gauge().kept_room == 0
+
+
+async def test_a_governor_that_has_not_heard_of_a_raise_cuts_nothing(scripted):
+    async with scripted() as cluster:
+        await cluster.fill(0.99)
+        await set_budget(Process(cluster), 4000 * MB)
+        stored = cluster.message_bytes = 2 * cluster.message_bytes
+        await cluster.front.tick()
+        assert cluster.message_bytes == stored
+
+
+@pytest.mark.parametrize(("declared", "is_cut"), [("", False), ("abcd", True)])
+async def test_an_upgrade_from_a_release_that_reckoned_more_room_cuts_nothing(
+    scripted, declared, is_cut
+):
+    """The nodes of 0.5.0 declared no settings. What 0.6.0 has left over its room is growth."""
+    async with scripted() as cluster:
+        await cluster.put({SHARES_KEY: encode(SHARES)})
+        for name in declared:
+            await cluster.put({declaration_key(name): encode({})})
+        await cluster.front.look()
+        await (meter := cluster.front.meter).survey()
+        stored = cluster.message_bytes = int(meter.gauge().room() / meter.parity_cost())
+        await cluster.front.settle()
+        assert (cluster.message_bytes < stored) is is_cut
+
+
+async def test_a_release_that_reckons_otherwise_says_so(scripted):
+    """If these figures fall for the room, or rise for history, raise `RECKONING`."""
+    async with scripted() as cluster:
+        await cluster.front.settle()
+        meter = cluster.front.meter
+        meter.surveys = [Survey(100 * MB, 50, MB, Rows(60 * MB, 20 * MB), 0, {"uploads": 200 * MB})]
+        gauge = meter.at_rest(meter.terms())
+        assert (RECKONING, gauge.room() // MB, gauge.lasting() // MB) == (1, 260, 295)
+
+
+@pytest.mark.parametrize("part", [0.3, 1.05])
+async def test_a_move_to_a_smaller_budget_cuts_nothing(scripted, part):
+    async with scripted() as cluster:
+        await cluster.front.look()
+        await (meter := cluster.front.meter).survey()
+        stored = cluster.message_bytes = int(part * meter.gauge().room() / meter.parity_cost())
+        await adopt_shares(cluster.front, SHARES, 7000 * MB)
+        await cluster.front.look()
+        assert cluster.front.view.granted_shares == SHARES
+        await cluster.front.settle()
+        assert cluster.message_bytes == stored
+
+
+@pytest.mark.parametrize("seed", range(8))
+async def test_nothing_is_cut_without_growth_or_consent(scripted, seed):
+    """Two changes at once on a nearly full server, whose governor hears of each in any order."""
+    rng, names = random.Random(seed), (f"n{number}" for number in range(1000))
+
+    async def change():
+        desk = Process(cluster)
+        await desk.look()
+        await desk.catch_up()
+        roster, budget_bytes = desk.charter.roster, desk.view.budget_bytes
+        spare = [n.name for n in roster.nodes if n.name not in "abc" and not n.is_leaving]
+        evicted = [node for node in roster.evicted if roster.find_evicted(node.name)]
+        steps = [
+            lambda: add_node(desk, node_named(next(names), rng.random() < 0.7)),
+            lambda: set_budget(desk, budget_bytes + rng.choice([0, 1, 100, 700]) * MB),
+            lambda: end_evictions(cluster),
+            lambda: call_off_evictions(cluster),
+            Process(cluster, "b", {"shares": {"uploads": rng.choice([0.2, 0.21, 0.5])}}).declare,
+        ]
+        if spare:
+            steps.append(lambda: remove_nodes(desk, [rng.choice(spare)], print))
+            steps += [lambda: begin_eviction(cluster, [rng.choice(spare)])] * 2
+        if evicted:
+            steps.append(lambda: add_node(desk, rng.choice(evicted)))
+            steps.append(lambda: replace_node(desk, rng.choice(evicted).name, None))
+        with suppress(CostsHistory, SetupError):
+            await rng.choice(steps)()
+
+    async def govern():
+        front = cluster.front
+        for step in rng.choices([front.look, front.catch_up, front.tick], k=4):
+            await step()
+
+    async with scripted("abcde", 2400 * MB) as cluster:
+        for _ in range(25):
+            stored = await cluster.fill(rng.uniform(0.97, 0.999))
+            for _ in range(3):
+                await asyncio.gather(change(), change(), govern())
+            if rng.random() < 0.3:
+                cluster.front = Process(cluster)
+            await cluster.front.settle()
+            assert cluster.message_bytes == stored
