@@ -125,6 +125,16 @@ async def test_a_governor_that_has_not_heard_of_a_raise_cuts_nothing(scripted):
         assert cluster.message_bytes == stored
 
 
+async def test_cuts_for_growth_go_on_while_the_view_comes_from_an_older_worker(scripted):
+    async with scripted() as cluster:
+        stored = await cluster.fill(1.1)
+        await (front := Process(cluster)).look()
+        front.view = replace(front.view, entitlement=None, proxies=None)
+        for _ in range(2):
+            await front.tick()
+        assert cluster.message_bytes < 0.9 * stored
+
+
 @pytest.mark.parametrize(("declared", "is_cut"), [("", False), ("abcd", True)])
 async def test_an_upgrade_from_a_release_that_reckoned_more_room_cuts_nothing(
     scripted, declared, is_cut

@@ -5,7 +5,7 @@ import logging
 import math
 
 from cairn.cluster import directory
-from cairn.cluster.budget.terms import Guards, Terms, read_terms
+from cairn.cluster.budget.terms import Guards, read_terms
 from cairn.cluster.front import Front, standing
 from cairn.cluster.site import Site
 from cairn.runtime import clock
@@ -121,7 +121,7 @@ class Governor:
         front, meter = self._front, self._meter
         rooms, sharing = await weigh_rooms(front, meter)
         weighed = meter.gauge()
-        if not await self._confirm(meter.terms(), front.cluster.view.entitlement):
+        if not await self._confirm():
             return
         self._weighed_at, self._weighed = clock.monotonic_s(), weighed
         await freeze_only(front, rooms, sharing.frozen())
@@ -134,22 +134,24 @@ class Governor:
     async def _record_room(self) -> bool:
         """Whether the record is fit to go on from. The gauge is right even while it lags."""
         meter, view = self._meter, self._front.cluster.view
-        if view.proxies is None:  # No `Declarer` has run yet.
+        if not view.declarations:  # No `Declarer` has run yet.
             return False
         # A shard that has just opened may count too little.
         wanted = meter.entitlement() if view.is_settled() else meter.recorded()
-        if view.entitlement and wanted == meter.recorded():
+        if meter.record() and wanted == meter.recorded():
             return True
-        if not (guards := await self._confirm(meter.terms(), view.entitlement)):
+        if not (guards := await self._confirm()):
             return False
         log = self._front.service(Site).access.log
         return (await log.commit([Change(guards, [wanted.row()])]))[0]
 
-    async def _confirm(self, terms: Terms, entitlement: bytes | None) -> Guards | None:
-        """None unless the log has these. The view and the roster each reach a front late."""
+    async def _confirm(self) -> Guards | None:
+        """None unless the meter goes by what the log has. View and roster each come late."""
         access = self._front.service(Site).access
+        terms, record = self._meter.terms(), self._meter.record()
         logged, guards = await read_terms(access.log)
-        if logged == terms and (directory.ROOM_KEY, entitlement) in guards:
+        self._meter.logged_record = dict(guards)[directory.ROOM_KEY]
+        if (logged, self._meter.logged_record) == (terms, record):
             return guards
         await access.catch_up()  # A node whose disk is full cannot store a new roster.
         self._surveyed_at = -math.inf
@@ -209,7 +211,7 @@ class Governor:
         now, before = self._meter.gauge(), self._surveyed
         rests = (clock.monotonic_s() - self._surveyed_at) / self._meter.settling_s()
         change = abs(now.data - before.data) + abs(now.space - before.space)
-        recorded = self._front.cluster.view.entitlement and self._meter.recorded().terms
+        recorded = self._meter.record() and self._meter.recorded().terms
         is_unrecorded = recorded != self._meter.terms()
         is_short = now.excess() or now.is_crowded() or is_unrecorded
         return rests > (

@@ -74,6 +74,8 @@ class Meter:
         self._up: set[str] = set()
         self._absences = Absences()
         self.surveys: list[Survey] = []
+        self.logged_record: bytes | None = None
+        """As last read from the log. A worker of 0.6.0 gives views without it."""
         self._supposed: Charter | None = None
         self._supposed_shares: dict[str, float] | None = None
 
@@ -146,9 +148,12 @@ class Meter:
         gauge = self.supposing(charter).with_shares(terms.shares).divided_gauge()
         return gauge if terms.is_divided else gauge.undivided()
 
+    def record(self) -> bytes | None:
+        return self._cluster.view.entitlement or self.logged_record
+
     def recorded(self) -> Entitlement:
         """Release 0.6.0 kept no record. A log that is older gets one from the `Declarer`."""
-        if stored := self._cluster.view.entitlement:
+        if stored := self.record():
             return directory.decode(stored, type=Entitlement)
         return Entitlement(replace(self.terms(), reckoning=1))
 
