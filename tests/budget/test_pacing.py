@@ -4,6 +4,7 @@ import asyncio
 import selectors
 from collections import Counter, defaultdict
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -15,6 +16,8 @@ from cairn.cluster.directory import View
 from cairn.protocol.errors import MatrixError
 from cairn.runtime import clock
 from cairn.runtime.tasks import Tasks
+from cairn.services.accounts.allowance import Allowances
+from cairn.services.rooms.upgrade import _pay_for_copies
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
 
@@ -183,3 +186,11 @@ async def test_demand_counts_requests_and_fades(monkeypatch):
         now += 1
         cluster.demand()
     assert cluster.demand() == [0, 0, 0]
+
+
+async def test_an_upgrade_waits_in_the_lane_for_the_state_that_it_copies():
+    lane = AsyncMock()
+    services = {Allowances: AsyncMock(is_on=False), Pacing: Mock(lanes={Lane.WRITES: lane})}
+    front = Mock(service=services.get, cluster=Mock(call=AsyncMock(return_value=[])))
+    await _pay_for_copies(front, "@a:b", Mock(settings=[Mock(content=bytes(60_000))] * 6))
+    assert sum(call.args[2] for call in lane.take.await_args_list) > 360_000

@@ -12,6 +12,8 @@ from tests.simulation.world import rng
 
 
 class Rows:
+    COMPRESSES = False
+
     def __init__(self, values=()):
         self.values = dict(values)
         self.keys = sorted(self.values)
@@ -35,6 +37,9 @@ class Rows:
 
     def watch_files(self):
         return None
+
+    def padding(self, row_bytes):
+        return 0
 
     async def reclaim(self):
         pass

@@ -26,6 +26,11 @@ class Engine(Protocol):
     It need not sync. After any crash it must hold a prefix of its calls, each one whole.
     """
 
+    COMPRESSES: bool
+
+    def padding(self, row_bytes: int) -> int:
+        """The disk that a row of this size takes and does not use."""
+
     def get(self, key: bytes) -> bytes | None: ...
 
     def scan(self, start: bytes, end: bytes, limit: int, reverse: bool = False) -> list[Row]:

@@ -29,6 +29,24 @@ class Baseline(Struct, array_like=True):
     members: int
 
 
+class Measurement(Struct, frozen=True):
+    """A room's state in sealed bytes: at its baseline, and when it was last measured."""
+
+    old: Baseline
+    old_size: int
+    at: Baseline
+    size: int
+    row_bytes: int
+    """The part of `size` that is not sealed."""
+
+
+class Measurements(dict[str, Measurement]):
+    """By room. `measuring` fills it."""
+
+    def __init__(self, shard: Shard) -> None:
+        super().__init__()
+
+
 BASELINES = Records(170, "old floors of rooms", Baseline, Retention(Keep.FLOOR, "A row a room."))
 NEARLY_FROZEN = Records(
     555, "nearly frozen rooms", bool, Retention(Keep.FLOOR, "Until the room is out of danger.")
@@ -45,12 +63,22 @@ def member_rows(head: Head) -> int:
     return sum(head.member_counts.values())
 
 
+def rows_in_members(room: Room) -> int:
+    """How many usual members would take as much as the room's unsealed rows."""
+    if last := room.shard.local(Measurements).get(room.room_id):
+        return last.row_bytes // MEMBER_BYTES + max(0, member_rows(room.head) - last.at.members)
+    return member_rows(room.head)
+
+
 def floor_size(room: Room) -> int:
-    """Of the events before the baseline, it may not be known how many were state."""
+    """As last measured, with a guess at what has come since."""
     head = room.head
-    old = BASELINES.get(room.shard, room.room_id) or _baseline_of(head)
-    state = packed_size(old.state_bytes, old.events) + MEMBER_BYTES * old.members
-    return state + _state_since(head, old) + ANCHOR_BYTES * (head.last - head.horizon)
+    if last := room.shard.local(Measurements).get(room.room_id):
+        state = last.size + _state_since(head, last.at)
+    else:
+        old = BASELINES.get(room.shard, room.room_id) or baseline_of(head)
+        state = guessed_size(old) + _state_since(head, old)
+    return state + ANCHOR_BYTES * (head.last - head.horizon)
 
 
 def floor_growth(room: Room) -> int:
@@ -64,7 +92,11 @@ def floor_growth(room: Room) -> int:
         if not is_arriving and floor_size(room) >= SMALL_FLOOR_BYTES:
             _accept_floor(room)
         return 0
-    return _state_since(head, old) + ANCHOR_BYTES * (head.last - max(old.events, head.horizon))
+    if (last := room.shard.local(Measurements).get(room.room_id)) and last.old == old:
+        state = max(0, last.size - last.old_size) + _state_since(head, last.at)
+    else:
+        state = _state_since(head, old)
+    return state + ANCHOR_BYTES * (head.last - max(old.events, head.horizon))
 
 
 def begin_counting(room: Room) -> None:
@@ -80,16 +112,25 @@ def state_growth(room: Room) -> int:
 
 
 def _state_since(head: Head, old: Baseline) -> int:
-    state = packed_size(head.state_bytes - old.state_bytes, head.state_events - old.state_events)
-    return state + MEMBER_BYTES * max(0, member_rows(head) - old.members)
+    return guessed_growth(old, baseline_of(head))
 
 
-def _baseline_of(head: Head) -> Baseline:
+def guessed_size(old: Baseline) -> int:
+    """Of the events before a baseline, it may not be known how many were state."""
+    return packed_size(old.state_bytes, old.events) + MEMBER_BYTES * old.members
+
+
+def guessed_growth(old: Baseline, new: Baseline) -> int:
+    state = packed_size(new.state_bytes - old.state_bytes, new.state_events - old.state_events)
+    return state + MEMBER_BYTES * max(0, new.members - old.members)
+
+
+def baseline_of(head: Head) -> Baseline:
     return Baseline(head.state_bytes, head.last, head.state_events, member_rows(head))
 
 
 def _accept_floor(room: Room) -> None:
-    BASELINES.put(room.shard, room.room_id, value=_baseline_of(room.head))
+    BASELINES.put(room.shard, room.room_id, value=baseline_of(room.head))
 
 
 @operation("compaction.floor_bytes")

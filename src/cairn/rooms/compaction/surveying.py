@@ -9,7 +9,7 @@ from cairn.cluster.sealed.upkeep import live_bytes
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.rooms.compaction.causes import SINGLED_OUT
-from cairn.rooms.compaction.growth import floor_growth, floor_size, member_rows, packed_size
+from cairn.rooms.compaction.growth import floor_growth, floor_size, packed_size, rows_in_members
 from cairn.rooms.compaction.retention import retention_of
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.room import Room
@@ -58,6 +58,7 @@ class Ages(Struct, array_like=True):
     floor_growth: int = 0
     is_frozen: bool = False
     members: int = 0
+    """Its unsealed rows, in units of `MEMBER_BYTES`."""
 
 
 @operation("compaction.stored_layers")
@@ -111,7 +112,7 @@ def _ages(room: Room) -> Ages:
         oldest_anchor_ms=_arrival_ms(room, head.horizon + 1) if cut > head.horizon else None,
         packed_bytes=packed_size(size, count),
         floor_bytes=floor_size(room),
-        members=member_rows(head),
+        members=rows_in_members(room),
         is_frozen=is_frozen(room.shard, room.room_id),
         floor_growth=floor_growth(room),
     )

@@ -43,7 +43,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.surveying import Ages, Stored, message_ages, stored_layers
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.declaring import own_shares, share_setting
-from cairn.services.budget.owned import Survey, survey
+from cairn.services.budget.owned import Rows, Survey, survey
 from cairn.services.budget.policy import (
     OUTAGE_WRITES,
     Gauge,
@@ -54,10 +54,6 @@ from cairn.services.budget.policy import (
 from cairn.storage.log import Change
 from cairn.storage.vault.placement import DISK_BLOCK_BYTES, spares
 
-ARCHIVE_PER_SNAPSHOT = 1.5
-"""Segments grow from nothing to about their snapshot's size."""
-ROCKSDB_PER_SNAPSHOT = 2
-"""Its compression is lighter. SQLite has none."""
 OVERHEAD_PARTS = ("log", "process-logs")
 MIN_SETTLING_S, MAX_SETTLING_S = 3.0, 120.0
 SETTLING_BYTES_PER_S = 2_000_000_000
@@ -315,11 +311,9 @@ class Meter:
 
     def _row_sizes(self) -> tuple[int, int]:
         """Of the tables that are never sealed: in one engine, and in snapshots and segments."""
-        engine = sum(each.rows.plain for each in self.surveys)
-        snapshots = sum(each.rows.compressed for each in self.surveys)
-        if self._access.charter.engine == "rocksdb":
-            engine = min(engine, ROCKSDB_PER_SNAPSHOT * snapshots)
-        return engine, int(ARCHIVE_PER_SNAPSHOT * snapshots)
+        plain = sum(each.rows.plain for each in self.surveys)
+        compressed = sum(each.rows.compressed for each in self.surveys)
+        return Rows(plain, compressed).stored(self._access.charter.engine == "rocksdb")
 
     def row_cost(self) -> int:
         engine, archive = self._row_sizes()

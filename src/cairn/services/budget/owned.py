@@ -1,30 +1,51 @@
 """What a shard owns: its live bytes, which no fault, burst or garbage changes."""
 
+from collections import Counter, defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 
 from msgspec import Struct
 
 from cairn.cluster.commit.archiver import Archived
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.sealed import SealedTable, usage
+from cairn.cluster.sealed.columns import CorruptBlock
 from cairn.cluster.sealed.rewriting import limits_of
 from cairn.cluster.sealed.upkeep import free_dropped, live_bytes, seal_due_tables
 from cairn.cluster.shard.budget_classes import CLASSES, FLOOR, HISTORY
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.overlay import Writes
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import TABLES, Table
+from cairn.cluster.shard.tables import TABLES, Keep, Records, Retention, Table
+from cairn.rooms.compaction.measuring import ROOM_TABLES, FloorSurvey
+from cairn.rooms.store.schema import PREFIX_BYTES
+from cairn.runtime.errors import Unavailable
 from cairn.services.budget.holdings import held_by_class
 from cairn.services.budget.recounting import recounted
+from cairn.storage.vault import BlobMissing
 
 BATCH_BYTES = 64 << 10
+ARCHIVE_PER_SNAPSHOT = 1.5
+"""Segments grow from nothing to about their snapshot's size."""
+ROCKSDB_PER_SNAPSHOT = 2
+"""Its compression is lighter. SQLite has none."""
+
+OLD_PADDING = Records(1051, "old padding", int, Retention(Keep.FLOOR, "One row a shard."))
+"""The least that the shard's rows have had, since they came to an engine that has any."""
 
 
 class Rows(Struct, array_like=True, frozen=True):
     """The bytes of history and the floor in tables that are never sealed."""
 
     plain: int = 0
+    """With the engine's padding."""
     compressed: int = 0
+
+    def stored(self, is_engine_compressed: bool) -> tuple[int, int]:
+        """Their bytes in one engine, and in snapshots and segments."""
+        most = ROCKSDB_PER_SNAPSHOT * self.compressed if is_engine_compressed else self.plain
+        return min(self.plain, most), int(ARCHIVE_PER_SNAPSHOT * self.compressed)
 
 
 class Survey(Struct, array_like=True):
@@ -42,24 +63,57 @@ class Survey(Struct, array_like=True):
 
 @recounted
 def count_rows(shard: Shard) -> Rows:
-    """Keeping a count at each write would cost a read of the row that the write replaces."""
-    sizes = [(size, len(encode_record(rows))) for size, rows in _batches(shard)]
-    return Rows(*map(sum, zip(*sizes, strict=True)))
+    """Keeping a count at each write would cost a read of the row that the write replaces.
+
+    The same pass measures the rooms' floors.
+    """
+    floors, engine, parity = FloorSurvey(shard), shard.store.engine, shard.host.vault.parity_cost()
+    copies, by_room = min(shard.host.storage_nodes, 2), defaultdict[bytes, float](float)
+    plain = compressed = padding = 0
+    for size, rows, of_rooms in _batches(shard):
+        padded = sum(engine.padding(len(key) + len(value or b"")) for key, value in rows.items())
+        batch = Rows(size + padded, len(encode_record(rows)))
+        plain, compressed, padding = plain + size, compressed + batch.compressed, padding + padded
+        in_engine, in_archive = batch.stored(engine.COMPRESSES)
+        for prefix, part in of_rooms.items():
+            by_room[prefix] += (in_engine * copies / parity + in_archive) * part / size
+    # One unreadable part must not blind the governor. The last measurements stand meanwhile.
+    with suppress(Unavailable, BlobMissing, CorruptBlock):
+        floors.finish(by_room)
+    return Rows(plain + _new_padding(shard, padding), compressed)
 
 
-def _batches(shard: Shard) -> Iterator[tuple[int, Writes]]:
+def _new_padding(shard: Shard, padding: int) -> int:
+    """What an upgrade or a move to this engine has brought is no growth, and must cause no cut."""
+    if level_of(shard) < 7:
+        return 0
+    stored = OLD_PADDING.get(shard)
+    old = padding if stored is None else min(padding, stored)
+    if shard.store.engine.COMPRESSES:
+        if stored is not None:
+            OLD_PADDING.delete(shard)
+    elif stored != old:
+        OLD_PADDING.put(shard, value=old)
+    return padding - old
+
+
+def _batches(shard: Shard) -> Iterator[tuple[int, Writes, Counter[bytes]]]:
+    """Each with its bytes: in all, and by room."""
     rows: Writes = {}
-    size = 0
+    size, of_rooms = 0, Counter[bytes]()
     for table in list(filter(_is_counted, TABLES.values())):
+        is_by_room = table in ROOM_TABLES
         for key, value in table.under(shard):
             rows[table.prefix + key] = value
-            size += len(table.prefix) + len(key) + len(value)
+            size += (length := len(table.prefix) + len(key) + len(value))
+            if is_by_room:
+                of_rooms[key[:PREFIX_BYTES]] += length
             if size > BATCH_BYTES:
-                yield size, rows
-                rows, size = {}, 0
+                yield size, rows, of_rooms
+                rows, size, of_rooms = {}, 0, Counter()
                 shard.pause()
         shard.pause()
-    yield size, rows
+    yield size, rows, of_rooms
 
 
 def _is_counted(table: Table) -> bool:

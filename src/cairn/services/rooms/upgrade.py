@@ -1,5 +1,6 @@
 """Replacing a room with one of another version."""
 
+from cairn.cluster.budget.pacing import Lane, Pacing
 from cairn.cluster.front import Front
 from cairn.protocol import names
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject, decode_object, encode_canonical
@@ -12,6 +13,7 @@ from cairn.rooms.actions import founding
 from cairn.rooms.actions.aliases import Alias, aliases_of, read_alias, swap_alias
 from cairn.rooms.actions.founding import Legacy, Setting
 from cairn.rooms.actions.listings import is_published, set_published
+from cairn.rooms.compaction.growth import ENVELOPE_BYTES
 from cairn.services.accounts.allowance import Allowances
 from cairn.services.rooms.creation import start_room
 from cairn.services.rooms.membership import change_membership
@@ -86,14 +88,14 @@ async def _make_replacement(
 
 async def _pay_for_copies(front: Front, user_id: str, legacy: Legacy) -> None:
     """All at once and first, so that a refusal leaves no half-made room."""
-    if not (allowances := front.service(Allowances)).is_on:
-        return
     events, size = len(legacy.settings), sum(len(each.content) for each in legacy.settings)
     after = None
     while bans := await front.cluster.call(founding.bans_of, legacy.create.room_id, after):
         after, events = bans[-1].state_key, events + len(bans)
         size += sum(len(ban.content) for ban in bans)
-    await allowances.spend(user_id, size, events, is_state=True)
+    await front.service(Allowances).spend(user_id, size, events, is_state=True)
+    size += events * ENVELOPE_BYTES
+    await front.service(Pacing).lanes[Lane.WRITES].take(user_id, size, size)
 
 
 def _create_content(legacy: Legacy, version: RoomVersion, co_creators: list[str]) -> JsonObject:

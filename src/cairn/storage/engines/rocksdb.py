@@ -76,6 +76,7 @@ def _aside(read: Callable[..., Any], *arguments: object) -> Any:
 
 class RocksEngine:
     FORMAT = b"rocksdb 2\n"
+    COMPRESSES = True
 
     def __init__(self, home: EngineDirectory, disk_allowance_bytes: int) -> None:
         self._home = home
@@ -163,6 +164,9 @@ class RocksEngine:
             return RocksFiles(str(self._home.data))
 
         return poll
+
+    def padding(self, row_bytes: int) -> int:
+        return 0
 
     async def reclaim(self) -> None:
         now = monotonic_s()

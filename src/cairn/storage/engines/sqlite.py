@@ -30,12 +30,17 @@ VACUUM_STEP_PAGES = 64
 ROWS_PER_COMMIT = 1024
 """Bounds the pages that one commit writes, and so the stall."""
 
+_USABLE_BYTES, _ROW_HEADER_BYTES = PAGE_BYTES - PAGE_CHECKSUM_BYTES, 12
+_LEAST_IN_PLACE, _MOST_IN_PLACE = ((_USABLE_BYTES - 12) * part // 255 - 23 for part in (32, 64))
+_OVERFLOW_BYTES = _USABLE_BYTES - 4
+
 _SCAN = "SELECT key, value, crc FROM rows WHERE key >= ? AND key < ? ORDER BY key {} LIMIT ?"
 _FORWARD, _BACKWARD = _SCAN.format("ASC"), _SCAN.format("DESC")
 
 
 class SqliteEngine:
     FORMAT = b"sqlite 2\n"
+    COMPRESSES = False
 
     def __init__(self, home: EngineDirectory, disk_allowance_bytes: int) -> None:
         self._home = home
@@ -67,6 +72,13 @@ class SqliteEngine:
         if self._is_open:
             size = min(self._cache_bytes, int(MAX_CACHE_BYTES * share))
             self._query(f"PRAGMA cache_size = -{size >> 10}")
+
+    def padding(self, row_bytes: int) -> int:
+        """The rest of its last overflow page: https://sqlite.org/fileformat2.html#b_tree_pages"""
+        if (payload := row_bytes + _ROW_HEADER_BYTES) <= _MOST_IN_PLACE:
+            return 0
+        rest = (payload - _LEAST_IN_PLACE) % _OVERFLOW_BYTES
+        return 0 if _LEAST_IN_PLACE + rest <= _MOST_IN_PLACE else _OVERFLOW_BYTES - rest
 
     def get(self, key: bytes) -> bytes | None:
         found = self._query("SELECT value, crc FROM rows WHERE key = ?", key)

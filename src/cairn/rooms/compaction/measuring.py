@@ -1,0 +1,91 @@
+"""Measuring each room's floor, since a sender can make any guess at it wrong."""
+
+from collections import Counter
+from collections.abc import Mapping
+
+from cairn.cluster.sealed.groups import sealed_by_group
+from cairn.cluster.shard.level import level_of
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.rooms.compaction.growth import (
+    BASELINES,
+    ENVELOPE_BYTES,
+    Baseline,
+    Measurement,
+    Measurements,
+    baseline_of,
+    guessed_growth,
+    guessed_size,
+    packed_size,
+)
+from cairn.rooms.ephemeral.companions import DEVICE_CHANGES
+from cairn.rooms.store import schema
+from cairn.rooms.store.head import load_head
+from cairn.rooms.views.gists import GISTS
+
+ROOM_TABLES = frozenset(
+    {
+        *(schema.CURRENT, schema.MEMBERS, schema.SERVERS, schema.CITATIONS, schema.CITED_ACROSS),
+        *(schema.PINNED, schema.WANTED, schema.PARKED, GISTS, DEVICE_CHANGES.table),
+    }
+)
+"""Unsealed, keyed by a room's prefix, and not freed by a cut."""
+_BODIES = schema.AUTH_EVENTS, schema.OTHER_STATE, schema.LAPSED
+_INDEXES = schema.NODES, schema.SUPERSEDED, schema.CHANGES, schema.LINES
+
+OLD_SIZES = Records(
+    1050, "measured old floors", tuple[Baseline, int], Retention(Keep.FLOOR, "A row a room.")
+)
+"""What the room's state took at that baseline. Below level 7 it is only in memory."""
+
+
+class FloorSurvey:
+    """Make it before counting the rows of `ROOM_TABLES`. Both steps pause."""
+
+    def __init__(self, shard: Shard) -> None:
+        self._shard = shard
+        self._rooms: dict[bytes, tuple[str, Baseline, Baseline]] = {}
+        for key, old in BASELINES.under(shard):
+            (room_id,) = parts_of(key, str)
+            if prefix := schema.ROOM_PREFIXES.get(shard, room_id.encode()):
+                head = load_head(shard, prefix)
+                if head.importing is None and head.target is None:
+                    self._rooms[prefix] = room_id, old, baseline_of(head)
+            shard.pause()
+
+    def finish(self, row_bytes: Mapping[bytes, float]) -> None:
+        """`row_bytes` has, by prefix, the sealed bytes that would take as much disk as the rows."""
+        shard, sealed = self._shard, self._sealed_bytes()
+        measurements = shard.local(Measurements)
+        for prefix, (room_id, old, now) in self._rooms.items():
+            rows = int(row_bytes.get(prefix, 0))
+            size, stored = sealed[prefix] + rows, OLD_SIZES.get(shard, room_id)
+            if stored and stored[0] == old:
+                old_size = stored[1]
+            elif (last := measurements.get(room_id)) and last.old == old:
+                old_size = last.old_size
+            else:
+                guess = guessed_size(old)
+                old_size = size * guess // max(1, guess + guessed_growth(old, now))
+            measurements[room_id] = Measurement(old, old_size, now, size, rows)
+            if stored != (old, old_size) and level_of(shard) >= 7:
+                OLD_SIZES.put(shard, room_id, value=(old, old_size))
+            shard.pause()
+
+    def _sealed_bytes(self) -> Counter[bytes]:
+        shard, sizes, width = self._shard, Counter[bytes](), schema.PREFIX_BYTES
+        for table in _INDEXES:
+            sizes.update(sealed_by_group(table.tree(shard), width, lambda _: 1))
+        for table in _BODIES:
+            # Hot rows are few, and first, so that none is missed for being sealed meanwhile.
+            for page in table.tree(shard).hot_pages(b"", None):
+                for key, body in page:
+                    sizes[key[:width]] += packed_size(len(body or b""), 1)
+                shard.pause()
+            sizes.update(sealed_by_group(table.tree(shard), width, self._body_size))
+        return sizes
+
+    def _body_size(self, prefix: bytes) -> int:
+        now = self._rooms[prefix][2] if prefix in self._rooms else Baseline(0, 0, 0, 0)
+        usual = now.state_bytes // max(1, now.state_events, now.members)
+        return packed_size(max(usual, ENVELOPE_BYTES), 1)
