@@ -7,29 +7,37 @@ from functools import partial
 
 from cairn.importing.progress import ImportProgress
 from cairn.importing.readers import copy_history
-from cairn.importing.shard.phase import begin_import, count_left_out
-from cairn.importing.synapse.accounts import ACCOUNT_PARTS, CLOSING_PART, MEMBERSHIP_PART
+from cairn.importing.shard.phase import count_left_out
+from cairn.importing.synapse.accounts import (
+    ACCOUNT_PARTS,
+    CLOSING_PART,
+    MEMBERSHIP_PART,
+    RENAMING_PART,
+)
+from cairn.importing.synapse.comparing import Comparison
+from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier, CopyPart
 from cairn.importing.synapse.following import copy_changes, follow_rooms
 from cairn.importing.synapse.history import WHOLE_STREAM, plan_history
-from cairn.importing.synapse.losses import DAMAGED_ROOMS, damaged_rooms
+from cairn.importing.synapse.losses import MEASURED, damaged_rooms
 from cairn.importing.synapse.media import MEDIA_PARTS
 from cairn.importing.synapse.peers import DELIVERY_PART, QUEUE_PARTS, SERVER_KEY_PART
 from cairn.importing.synapse.push import PUSHER_PART, start_pushers
 from cairn.importing.synapse.reserved_names import RESERVED_PARTS
 from cairn.importing.synapse.rooms import DIRECTORY_PARTS, room_part
-from cairn.importing.writer import several_at_once
 
 
-async def open_shards(copier: Copier) -> None:
-    """To this run, and to no earlier one."""
-    last_message = await copier.database.value("SELECT last_value FROM device_inbox_sequence")
-    await copier.writer.cluster.call_all(begin_import, copier.writer.run, last_message)
+def follow_settings(config: SynapseConfig, progress: ImportProgress) -> None:
+    """If Synapse's settings have changed, the parts that they shape are to be copied again."""
+    if progress.settings != config.digest:
+        progress.settings, progress.is_copied = config.digest, False
+        for part in (*ACCOUNT_PARTS, *RESERVED_PARTS, PUSHER_PART, *MEDIA_PARTS):
+            progress.cursors.pop(part.name, None)
 
 
 async def copy_everything(
     copier: Copier, progress: ImportProgress, save: Callable[[], Awaitable[None]]
-) -> None:
+) -> Comparison:
     """From wherever `progress` stands. Accounts go first, so that erasures precede all joins."""
     database, live = copier.database, progress.live
 
@@ -41,7 +49,7 @@ async def copy_everything(
                     if live and names_events:
                         await stack.enter_async_context(database.snapshot())
                         await follow_rooms(copier)
-                    await several_at_once(keys, partial(part.copy, copier))
+                    await copier.copy_each(keys, part.copy)
                 progress.cursors[part.name] = keys[-1]
                 await save()
 
@@ -61,33 +69,38 @@ async def copy_everything(
         await copy_parts(MEMBERSHIP_PART, names_events=True)
         await copy_parts(*RESERVED_PARTS)
         await copy_parts(*DIRECTORY_PARTS, PUSHER_PART, SERVER_KEY_PART, *MEDIA_PARTS)
-        await copy_parts(*QUEUE_PARTS, CLOSING_PART)
+        await copy_parts(*QUEUE_PARTS, CLOSING_PART, RENAMING_PART)
     if live:
         progress.stage = "the latest changes"
-        await catch_up(copier)
-    await note_damage(copier, progress)
+        await catch_up(partial(copy_changes, copier))
+    progress.stage, comparison = "whatever differs", Comparison(copier, bool(live))
+    await comparison.compare_all()
+    await note_differences(copier, comparison, progress)
     progress.copied_events, progress.is_copied = progress.events, True
     await save()
+    return comparison
 
 
-async def catch_up(copier: Copier) -> None:
+async def catch_up(copy_round: Callable[[], Awaitable[int]]) -> None:
     """Until a round of changes is no smaller than the one before."""
     before = math.inf
-    while 0 < (count := await copy_changes(copier)) < before:
+    while 0 < (count := await copy_round()) < before:
         before = count
 
 
-async def note_damage(copier: Copier, progress: ImportProgress) -> None:
+async def note_differences(
+    copier: Copier, comparison: Comparison, progress: ImportProgress
+) -> None:
     shards = await copier.writer.cluster.call_all(count_left_out)
     left_out = {room_id: count for rooms in shards for room_id, count in rooms.items()}
-    progress.note_losses([DAMAGED_ROOMS], damaged_rooms(left_out))
+    progress.note_losses(MEASURED, damaged_rooms(left_out) + comparison.losses())
 
 
 async def copy_last_moments(copier: Copier) -> None:
     """What depends on where Synapse stops. Doing this again replaces it."""
     async for origins in _subjects(copier, DELIVERY_PART, ""):
-        await several_at_once(origins, partial(DELIVERY_PART.copy, copier))
-    await open_shards(copier)
+        await copier.copy_each(origins, DELIVERY_PART.copy)
+    await copier.open_shards()
     await copier.writer.await_posts()
     await start_pushers(copier)
 

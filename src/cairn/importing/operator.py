@@ -6,7 +6,7 @@ abort     lift the seal, unless that was decided
 """
 
 import math
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager
 from functools import partial
 
@@ -14,11 +14,12 @@ from msgspec import Struct
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
-from cairn.importing.copying import copy_everything, note_damage, open_shards
+from cairn.importing.copying import copy_everything, follow_settings, note_differences
 from cairn.importing.cutover import cut_over, settle
 from cairn.importing.progress import ImportProgress, LiveStart, read_import, save_import
 from cairn.importing.route import release_writes, set_synapse_url
-from cairn.importing.synapse.check import Findings, changing_blockers, check_source, missing_files
+from cairn.importing.synapse.check import Findings, changing_blockers, check_source
+from cairn.importing.synapse.comparing import Comparison
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.database import Database, connect_database
@@ -37,9 +38,8 @@ from cairn.importing.synapse.fence import (
 )
 from cairn.importing.synapse.following import count_changes, queue_expiries, watch_changes
 from cairn.importing.synapse.losses import (
-    DAMAGED_ROOMS,
     LOSS_NAMES,
-    MISSING_FILES,
+    MEASURED,
     UNKNOWN_TABLES,
     Loss,
     count_losses,
@@ -55,7 +55,9 @@ from cairn.runtime.tasks import Tasks
 TELL_INTERVAL_S = 2.0
 STOPPED_FENCE_S = 86_400
 """No write waits behind that fence."""
+COMPARING_LEVEL = 7
 _START_AFRESH = "Erase this standby and create a new one, to move in again."
+_ABORT_OLD = f"If a move has begun, run cairn move abort. {_START_AFRESH}"
 
 
 class ImportStatus(Struct):
@@ -77,6 +79,8 @@ class ImportOperator:
         self.access = access
         self._config = config
         self._database = database
+        self._accepted: Collection[str] = ()
+        """By this very command, whatever it finds."""
 
     async def check(self, shares: dict[str, float]) -> Findings:
         return await check_source(self._database, self._config, self.access.charter, shares)
@@ -105,6 +109,7 @@ class ImportOperator:
     ) -> None:
         """Seal Synapse and bind the standby to it, unless that is done. With a URL it may run."""
         await exclude_other_commands(self._database)
+        await self._require_level()
         if synapse_url:
             await require_synapse_at(synapse_url, self._config)
         if (progress := await self._progress()) is None:
@@ -117,9 +122,11 @@ class ImportOperator:
             progress = await self._seal(found, is_live=bool(synapse_url))
         if (await self._own_seal(progress)).is_handed_over:
             raise SetupError("Synapse has handed over. Finish with: cairn move cutover")
+        _refuse_old_copy(progress)
         if synapse_url and not progress.live:
             raise SetupError("This move began with Synapse stopped, so it takes no --synapse-url.")
-        progress.accepted.update(accepted)
+        self._accepted = accepted
+        follow_settings(self._config, progress)
         if synapse_url:
             await patiently(lambda: set_synapse_url(self.access.log, synapse_url))
         await self._save(progress)
@@ -150,16 +157,15 @@ class ImportOperator:
         seal = await self._own_seal(progress := await self._started())
         if not progress.is_copied:
             raise SetupError("The copy is not finished. Run cairn move start again.")
+        if not seal.is_handed_over:
+            _refuse_old_copy(progress)
         if not seal.is_handed_over and progress.live:
             await queue_expiries(database, progress.live.began_ms, now_ms())
-            progress.note_losses([MISSING_FILES], await missing_files(database, self._config))
         elif not seal.is_handed_over:
             fence_s = STOPPED_FENCE_S
             await refuse_if_running(database, self._config)
-        progress.accepted.update(accepted)
-        async with self._takeover(progress, is_forced, fence_s) as (steps, review):
-            if not seal.is_handed_over:
-                await review()
+        self._accepted = accepted
+        async with self._takeover(progress, is_forced, fence_s, not seal.is_handed_over) as steps:
             has_moved = await cut_over(steps, is_rehearsal)
         pause_s = monotonic_s() - steps.fenced_at
         if not (has_moved or (is_rehearsal and pause_s < fence_s)):
@@ -176,7 +182,7 @@ class ImportOperator:
         if seal is None or seal.attempt != progress.attempt:
             await patiently(lambda: release_writes(self.access.log))
             return
-        async with self._takeover(progress, False, FENCE_S) as (steps, _):
+        async with self._takeover(progress, False, FENCE_S, may_decide=False) as steps:
             await settle(steps)
 
     async def _seal(self, found: Findings, is_live: bool) -> ImportProgress:
@@ -192,7 +198,9 @@ class ImportOperator:
         else:
             seal = await seal_stopped_synapse(database, config)
         key, owed_from = config.key.public_key, await first_owed(database)
-        return ImportProgress(seal.attempt, key, found.events, found.losses, owed_from, live)
+        return ImportProgress(
+            seal.attempt, key, found.events, found.losses, owed_from, live, settings=config.digest
+        )
 
     @asynccontextmanager
     async def _copier(self, bytes_per_s: float) -> AsyncIterator[Copier]:
@@ -203,39 +211,50 @@ class ImportOperator:
             Writer(self.access, bytes_per_s, run) as writer,
         ):
             copier = Copier(self._config, self._database, writer)
-            await patiently(lambda: open_shards(copier))
+            await patiently(copier.open_shards)
             yield copier
 
     @asynccontextmanager
     async def _takeover(
-        self, progress: ImportProgress, is_forced: bool, fence_s: int
-    ) -> AsyncIterator[tuple[Takeover, Callable[[], Awaitable[None]]]]:
-        async with (
-            self._copier(math.inf) as copier,
-            connect_database(self._config, self._database.url) as second,
-        ):
-            fence, review = (
-                Fence(second, progress.attempt, fence_s),
-                partial(self._review, copier, progress),
-            )
-            yield Takeover(self.access, copier, progress, fence, review, is_forced), review
+        self, progress: ImportProgress, is_forced: bool, fence_s: int, may_decide: bool
+    ) -> AsyncIterator[Takeover]:
+        async with self._copier(math.inf) as copier:
+            comparison = Comparison(copier, bool(progress.live))
+            if may_decide:
+                await self._refuse_blockers(progress)
+                follow_settings(self._config, progress)
+                comparison = await copy_everything(copier, progress, lambda: self._save(progress))
+                await self._review(copier, comparison, progress)
+            async with connect_database(self._config, self._database.url) as second:
+                fence = Fence(second, progress.attempt, fence_s)
+                review = partial(self._review, copier, comparison, progress)
+                yield Takeover(self.access, copier, comparison, progress, fence, review, is_forced)
 
-    async def _review(self, copier: Copier, progress: ImportProgress) -> None:
-        """A running Synapse may have gained a blocker or a loss since it was checked."""
-        database, config = self._database, self._config
+    async def _review(
+        self, copier: Copier, comparison: Comparison, progress: ImportProgress
+    ) -> None:
+        """Synapse or its settings may have gained a blocker or a loss since they were checked."""
+        await self._refuse_blockers(progress)
+        counted = await count_losses(self._database, self._config)
+        progress.note_losses(set(LOSS_NAMES) - MEASURED, counted)
+        await note_differences(copier, comparison, progress)
+        await self._save(progress)
+        _refuse(progress.unaccepted(), ())
+
+    async def _require_level(self) -> None:
+        await patiently(self.access.catch_up)
+        if self.access.level < COMPARING_LEVEL:
+            raise SetupError(f"An earlier release created this standby. {_ABORT_OLD}")
+
+    async def _refuse_blockers(self, progress: ImportProgress) -> None:
         if progress.live:
-            if blockers := await changing_blockers(database):
+            if blockers := await changing_blockers(self._database):
                 raise SetupError("\n".join(blockers))
-            if await checksum_triggers(database) != progress.live.triggers:
+            if await checksum_triggers(self._database) != progress.live.triggers:
                 raise SetupError(
                     "Some of the move's triggers were dropped or disabled, so the copy may be "
                     f"stale. Run cairn move abort. {_START_AFRESH}"
                 )
-            counted = set(LOSS_NAMES) - {MISSING_FILES, DAMAGED_ROOMS}
-            progress.note_losses(counted, await count_losses(database, config))
-            await note_damage(copier, progress)
-        await self._save(progress)
-        _refuse(progress.unaccepted(), ())
 
     async def _progress(self) -> ImportProgress | None:
         return await patiently(lambda: read_import(self.access.log))
@@ -246,6 +265,7 @@ class ImportOperator:
         return progress
 
     async def _save(self, progress: ImportProgress) -> None:
+        progress.accepted.update(self._accepted)
         await patiently(lambda: save_import(self.access.log, progress))
 
     async def _own_seal(self, progress: ImportProgress) -> Seal:
@@ -270,6 +290,14 @@ class ImportOperator:
         )
         await patiently(lambda: pairing.accept(access, terms, pairing.Size(0, 0), is_import=True))
         await patiently(lambda: pairing.adopt_terms(access))
+
+
+def _refuse_old_copy(progress: ImportProgress) -> None:
+    """It has no triggers for some changes, and its rooms cannot be copied again."""
+    if not progress.settings:
+        raise SetupError(
+            f"An earlier release began this copy, and may have missed data. {_ABORT_OLD}"
+        )
 
 
 def _refuse(losses: list[Loss], accepted: Collection[str]) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Collection
 from msgspec import Struct
 
 from cairn.cluster import directory
-from cairn.importing.synapse.losses import Loss
+from cairn.importing.synapse.losses import MEASURED, Loss
 from cairn.storage.log import Change, Log, read_key
 
 IMPORT_KEY = b"v/import"
@@ -37,8 +37,15 @@ class ImportProgress(Struct):
     """For each other part of the copy, the last subject that is done."""
     stage: str = "accounts"
     is_copied: bool = False
+    settings: str = ""
+    """The digest of those that the copy follows. Empty if 0.6.0 began it."""
 
     def note_losses(self, counted: Collection[str], found: list[Loss]) -> None:
+        """Accepting one missing file or damaged room does not accept the next."""
+        before = {loss.name: loss.count for loss in self.losses}
+        for loss in set(found) - set(self.losses):
+            if loss.name in MEASURED and loss.count >= before.get(loss.name, 0):
+                self.accepted.discard(loss.name)
         self.losses = [loss for loss in self.losses if loss.name not in counted] + found
 
     def unaccepted(self) -> list[Loss]:

@@ -12,10 +12,11 @@ from cairn.federation.own_keys import new_rotation
 from cairn.importing import copying, route
 from cairn.importing.progress import ImportProgress
 from cairn.importing.shard.ending import end_import
+from cairn.importing.synapse.comparing import Comparison
 from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.debts import DebtCopy
 from cairn.importing.synapse.fence import Fence, is_decided
-from cairn.importing.synapse.following import copy_changes, follow_rooms
+from cairn.importing.synapse.following import follow_rooms
 from cairn.importing.writer import patiently
 from cairn.move import custody
 from cairn.move.cutover import Handover, Swap
@@ -30,6 +31,7 @@ class Takeover:
         self,
         access: Access,
         copier: Copier,
+        comparison: Comparison,
         progress: ImportProgress,
         fence: Fence,
         review: Callable[[], Awaitable[None]],
@@ -38,6 +40,7 @@ class Takeover:
         self.fenced_at = math.inf
         self._access = access
         self._copier = copier
+        self._comparison = comparison
         self._progress = progress
         self._fence = fence
         self._review = review
@@ -52,7 +55,7 @@ class Takeover:
             async with self._copier.database.snapshot():
                 await follow_rooms(self._copier)
                 await self._debts.copy()
-            await copying.catch_up(self._copier)
+            await copying.catch_up(self._comparison.compare_changes)
 
     async def hold_writes(self) -> None:
         if not await patiently(lambda: route.hold_writes(self._access.log)) and not self._is_forced:
@@ -70,7 +73,7 @@ class Takeover:
 
     async def copy_last_changes(self) -> None:
         if self._progress.live:
-            await copy_changes(self._copier)
+            await self._comparison.compare_changes()
         await self._debts.copy()
         await copying.copy_last_moments(self._copier)
         await self._review()

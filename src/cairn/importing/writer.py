@@ -24,6 +24,8 @@ R = TypeVar("R")
 T = TypeVar("T")
 
 BATCH_BYTES = 256 << 10
+MAX_ITEM_BYTES = 3 << 20
+"""With the rest of its batch, it must fit in one step of a shard."""
 AT_ONCE = 32
 PATIENCE_S = 120.0
 FULL_PATIENCE_S = 600.0
@@ -115,6 +117,15 @@ class Writer:
 
 async def patiently(step: Callable[[], Awaitable[T]]) -> T:
     return await persist(step, RETRY_S, PATIENCE_S)
+
+
+def fits(item: object, beside: int = 0) -> bool:
+    """In one step of a shard, beside so many like it. The comparison names one that does not."""
+    return len(msgspec.msgpack.encode(item)) <= MAX_ITEM_BYTES // (beside + 1)
+
+
+def in_fitting_batches(items: Iterable[T]) -> Iterator[list[T]]:
+    return in_batches(filter(fits, items))
 
 
 def in_batches(items: Iterable[T]) -> Iterator[list[T]]:

@@ -23,7 +23,7 @@ from cairn.cluster.outbox import post
 from cairn.cluster.shard.budget_classes import TO_DEVICE
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.tasks.queue import LEAVE_ROOMS, Task, add_task
+from cairn.cluster.tasks.queue import LEAVE_ROOMS, SPREAD_PROFILE, Task, add_task
 from cairn.protocol.canonical import decode_object
 from cairn.rooms.outbox.outbound import queue_edu
 from cairn.runtime.clock import now_ms
@@ -115,7 +115,7 @@ def drop_account_data(shard: Shard, user_id: str, room_ids: list[str] | None) ->
 
 @operation("importing.empty_account")
 def empty_account(shard: Shard, user_id: str) -> None:
-    """For one that was closed after it was copied."""
+    """For one that was closed after it was copied, or is to be copied afresh."""
     drop_devices(shard, user_id, list(list_devices(shard, user_id)))
     drop_account_data(shard, user_id, None)
     FILTERS.delete_under(shard, user_id)
@@ -126,6 +126,11 @@ def empty_account(shard: Shard, user_id: str) -> None:
 @operation("importing.leave_rooms")
 def leave_rooms(shard: Shard, user_id: str) -> None:
     add_task(shard, Task(LEAVE_ROOMS, user_id))
+
+
+@operation("importing.spread_profile")
+def spread_profile(shard: Shard, user_id: str) -> None:
+    add_task(shard, Task(SPREAD_PROFILE, user_id))
 
 
 @operation("importing.claim_identities")

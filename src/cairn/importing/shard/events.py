@@ -17,18 +17,20 @@ from cairn.importing.shard.states import (
     require_events,
     trace_group,
 )
+from cairn.protocol.events import redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.inbox import arrivals
 from cairn.rooms.intake.ingest import take_place
 from cairn.rooms.model import ACCEPTED, REJECTED, SOFT_FAILED, StateVersion
 from cairn.rooms.room import Room
 from cairn.rooms.store.imported_places import note_late_place, note_place
-from cairn.rooms.store.record import REDACTED
+from cairn.rooms.store.indexing import INDEXERS
+from cairn.rooms.store.record import REDACTED, Record
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.write import provisional, redactions
 from cairn.rooms.write.arrival import WHOLE, Arrival, check_auth_events, find_parents, identify
 from cairn.rooms.write.placing import admit_outlier
-from cairn.rooms.write.storing import Outcome, commit
+from cairn.rooms.write.storing import Outcome, commit, commit_outlier
 
 MOST_TIPS = 10
 """The source keeps no past extremities. Until its present ones are copied, these stand in."""
@@ -37,7 +39,17 @@ EXTREMITY_PIN_S = 30 * 86_400
 
 def store_outlier(room: Room, copy: EventCopy) -> None:
     if (arrival := _arrival_of(room, copy)) and arrival.record is None:
-        admit_outlier(room, arrival)
+        room.shard.atomically(_commit_outlier, room, copy, arrival)
+
+
+def _commit_outlier(room: Room, copy: EventCopy, arrival: Arrival) -> None:
+    _keep_original(room, commit_outlier(room, arrival), copy)
+
+
+def _keep_original(room: Room, record: Record, copy: EventCopy) -> None:
+    if copy.original:
+        redactions.keep_original(room, record, *copy.original)
+        room.save_head()
 
 
 def place_event(
@@ -78,6 +90,8 @@ def _arrival_of(room: Room, copy: EventCopy) -> Arrival | None:
         return None
     missing = check_auth_events(room, arrival)
     arrival.verdict = copy.verdict
+    if copy.original and not redactions.is_plain_member_event(copy.original[0]):
+        arrival.is_plain = False
     if missing and copy.verdict is not REJECTED:
         require_events(room, missing)
         if copy.event.redacts is not None:
@@ -128,11 +142,12 @@ def _commit(
     if outcome.is_own and outcome.is_tip and event.membership == "join":
         _note_entry(room, arrival)
     record = commit(room, arrival, outcome)
+    _keep_original(room, record, copy)
     _keep_word(room, event.event_id)
     if copy.redacted_by:
-        _link_redaction(room, event.event_id, copy.redacted_by)
+        link_redaction(room, event.event_id, copy.redacted_by)
     if copy.has_effect and event.redacts:
-        _link_redaction(room, event.redacts, event.event_id)
+        link_redaction(room, event.redacts, event.event_id)
     if (card := head.card) is not None:
         arrived_ms = max(copy.received_ms, head.received_s * 1000)
         card.active_ms = min(card.active_ms, arrived_ms)
@@ -169,7 +184,7 @@ def _keep_word(room: Room, parent_id: str) -> None:
             provisional.save(room, child, given)
 
 
-def _link_redaction(room: Room, target_id: str, redaction_id: str) -> None:
+def link_redaction(room: Room, target_id: str, redaction_id: str) -> None:
     """The source applies some redactions that our own rule would not."""
     target, redaction = room.events.find(target_id), room.events.find(redaction_id)
     if target is None or redaction is None or target.flags & REDACTED:
@@ -177,3 +192,15 @@ def _link_redaction(room: Room, target_id: str, redaction_id: str) -> None:
     if (entry := room.entry(target.number)) is not None:
         redactions.redact(room, target, entry.event, redaction.number)
         room.events.save(target)
+        INDEXERS.redacted.run(room, entry, room.entry(redaction.number) or entry)
+
+
+def hide_event(room: Room, event_id: str) -> None:
+    """Keep only its redacted form, with no redaction to show for it."""
+    record = room.events.find(event_id)
+    if record and (entry := room.entry(record.number)):
+        redactions.keep_original(room, record, entry.event)
+        room.events.replace_body(record, redact_event(entry.event, room.version))
+        room.events.save(record)
+        room.ground.forget()
+        INDEXERS.redacted.run(room, entry, entry)

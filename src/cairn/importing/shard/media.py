@@ -1,6 +1,6 @@
 """Storing imported uploads under their old IDs."""
 
-from cairn.accounts.media.files import FILES, ORIGINAL, RESERVED, remove_medium
+from cairn.accounts.media.files import FILES, ORIGINAL, QUARANTINED, RESERVED, remove_medium
 from cairn.accounts.media.writing import Draft, abandon_draft, write_chunk
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
@@ -9,10 +9,20 @@ from cairn.importing.shard.phase import require_importing
 
 @operation("importing.begin_file", is_ordered=True)
 def begin_file(shard: Shard, index: int, draft: Draft) -> bool:
-    """False if the file is stored already. Any part that an earlier attempt left is dropped."""
+    """False if the file is stored already. Any part that an earlier attempt left is dropped.
+
+    The caller copies its quarantine afterwards, since that would refuse the bytes.
+    """
     require_importing(shard)
     abandon_draft(shard, index, draft.draft_id)
-    return FILES.get(shard, draft.medium, ORIGINAL) is None
+    QUARANTINED.delete(shard, draft.medium)
+    file = FILES.get(shard, draft.medium, ORIGINAL)
+    if file is None or file.size < draft.size:  # The operator may have been fetching it still.
+        remove_medium(shard, draft.medium)
+        return True
+    file.is_public = draft.file.is_public
+    FILES.put(shard, draft.medium, ORIGINAL, value=file)
+    return False
 
 
 @command("importing.copy_chunk")

@@ -32,6 +32,8 @@ class EventCopy(Struct, array_like=True, gc=False):
     has_effect: bool = False
     """Of a redaction: the source applies it."""
     is_extremity: bool = False
+    original: tuple[Event, int] | None = None
+    """Of a state event that was redacted lately: its whole form, and how many ms ago that was."""
 
 
 class Placement(Struct, array_like=True, tag=1, gc=False):

@@ -11,7 +11,7 @@ from itertools import islice
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
-from cairn.importing.shard.events import place_event, store_outlier
+from cairn.importing.shard.events import hide_event, link_redaction, place_event, store_outlier
 from cairn.importing.shard.model import (
     CurrentChange,
     Debt,
@@ -32,7 +32,6 @@ from cairn.importing.shard.states import (
     remember_group,
     require_events,
 )
-from cairn.protocol.events import redact_event
 from cairn.protocol.names import StateKey
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.actions import transactions
@@ -45,7 +44,8 @@ from cairn.rooms.outbox.debts import DEBTS, REPLAYS, VERSIONS, owe
 from cairn.rooms.registry import open_room, room_for_import
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import Tip
-from cairn.rooms.store.record import PLACED
+from cairn.rooms.store.record import PLACED, REDACTED
+from cairn.rooms.views import own_events
 from cairn.rooms.views.updates import Receipt
 from cairn.rooms.write import extremities, parking
 
@@ -214,8 +214,14 @@ def copy_receipts(shard: Shard, room_id: str, version: str, receipts: list[Recei
 def copy_transactions(shard: Shard, room_id: str, made: dict[str, list[str]]) -> None:
     """By event ID: the user, device, endpoint and transaction ID of the request that made it."""
     require_importing(shard)
+    room = open_room(shard, room_id)
     for event_id, scope in made.items():
         transactions.remember(shard, transactions.fingerprint(room_id, *scope), event_id)
+        record = room.events.find(event_id) if room else None
+        entry = room.entry(record.number) if room and record else None
+        if room and entry and not own_events.is_device_forgotten(room, entry):
+            own_events.note_transaction(room, entry, (scope[1], scope[3]))
+        shard.pause()
 
 
 @operation("importing.copy_staged_events")
@@ -232,12 +238,32 @@ def hide_events(shard: Shard, room_id: str, version: str, event_ids: list[str]) 
     """Keep only their redacted form, as for the events of a user whose ban redacts them."""
     with _copying(shard, room_id, version) as room:
         for event_id in event_ids:
-            if (record := room.events.find(event_id)) and (entry := room.entry(record.number)):
-                room.events.replace_body(record, redact_event(entry.event, room.version))
-                room.events.save(record)
-                room.ground.forget()
-                room.save_head()
+            hide_event(room, event_id)
+            room.save_head()
             shard.pause()
+
+
+@operation("importing.copy_redactions")
+def copy_redactions(shard: Shard, room_id: str, version: str, by: dict[str, str]) -> list[str]:
+    """`by` has each target's redaction. Gives those that the room must be supplied with first."""
+    wanted: set[str] = set()
+    with _copying(shard, room_id, version) as room:
+        for target_id, redaction_id in by.items():
+            shard.pause()
+            target = room.events.find(target_id)
+            if target is None or target.flags & REDACTED or room.entry(target.number) is None:
+                continue
+            try:
+                require_events(room, [redaction_id])
+            except Lacking:
+                wanted.add(redaction_id)
+                continue
+            if room.events.find(redaction_id):
+                link_redaction(room, target_id, redaction_id)
+            else:
+                hide_event(room, target_id)
+            room.save_head()
+    return sorted(wanted)
 
 
 @operation("importing.clear_reports")

@@ -7,6 +7,7 @@ import msgspec
 from cairn.accounts.account_data import GLOBAL, TAGS
 from cairn.accounts.backups import Backup
 from cairn.accounts.memberships import PENDING, remote_membership
+from cairn.accounts.profiles import MAX_PROFILE_BYTES
 from cairn.accounts.registration_tokens import HOME, RegistrationToken
 from cairn.accounts.spellings import add_spelling
 from cairn.accounts.users import Account
@@ -22,6 +23,7 @@ from cairn.importing.shard.accounts import (
     empty_account,
     hold_rows,
     leave_rooms,
+    spread_profile,
 )
 from cairn.importing.shard.phase import leave_out
 from cairn.importing.synapse.copier import Copier, CopyPart
@@ -29,17 +31,22 @@ from cairn.importing.synapse.database import among
 from cairn.importing.synapse.events import SourceEvent, read_events
 from cairn.importing.synapse.identities import copy_links
 from cairn.importing.synapse.keys import KeyCopy
-from cairn.importing.synapse.push import read_push_rules
-from cairn.importing.synapse.stored_json import clean_json
+from cairn.importing.synapse.push import PUSHER_PART, read_push_rules
+from cairn.importing.synapse.stored_json import clean_json, read_json, shorten_numbers
 from cairn.importing.synapse.tables import HELD_TABLES, IS_BARRED
-from cairn.importing.writer import in_batches
-from cairn.protocol.canonical import JsonObject
+from cairn.importing.writer import fits, in_fitting_batches
+from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.protocol.identifiers import localpart_of
 from cairn.rooms.views.default_rules import PUSH_RULES
 from cairn.services.accounts.imported_passwords import imported_hash, is_imported
 
-MAX_ENTRY_BYTES = 3 << 20
-"""Of account data. It must fit in one step of a shard."""
+PROFILE = """(coalesce(fields, '{}') || jsonb_strip_nulls(
+    jsonb_build_object('displayname', displayname, 'avatar_url', avatar_url)))"""
+
+IS_RENAMING = "action = 'update_join_states'"
+"""Of a row of `scheduled_tasks`: it takes a member's new name or avatar to their rooms."""
+_RENAMING = f"""SELECT resource_id FROM scheduled_tasks
+WHERE {IS_RENAMING} AND status IN ('scheduled', 'active')"""
 
 _ACCOUNT = f"""
 SELECT coalesce(creation_ts, 0), coalesce(password_hash, ''), admin <> 0, deactivated <> 0,
@@ -60,7 +67,7 @@ SELECT * FROM (
     UNION ALL SELECT room_id, '{TAGS}', '{{"tags":{{}}}}' FROM room_tags_revisions r
     WHERE user_id = %(user)s
     AND NOT EXISTS (SELECT FROM room_tags WHERE (user_id, room_id) = (r.user_id, r.room_id))
-) entries WHERE octet_length(content) <= {MAX_ENTRY_BYTES} AND {among("room_id")}"""
+) entries WHERE {among("room_id")}"""
 
 _CLOSING = """SELECT user_id FROM local_current_membership WHERE membership NOT IN ('leave', 'ban')
 AND user_id IN (SELECT name FROM users WHERE is_guest <> 0
@@ -116,6 +123,14 @@ async def copy_user(copier: Copier, user_id: str) -> None:
     await keys.copy_inbox(None)
     await keys.copy_backups(None)
     await _copy_settings(copier, user_id, None)
+
+
+async def copy_afresh(copier: Copier, user_id: str) -> None:
+    """For an account that differs. If this is cut short, it differs still."""
+    await copier.open_shards()
+    await copier.writer.call(empty_account, user_id)
+    await copy_user(copier, user_id)
+    await PUSHER_PART.copy(copier, user_id)
 
 
 async def copy_identity(copier: Copier, name: str) -> None:
@@ -180,32 +195,35 @@ async def _copy_identity(copier: Copier, user_id: str, user: _User, keys: KeyCop
         localpart=localpart,
         is_unusual=not account.password_hash and not is_closed,
     )
-    for batch in in_batches((table, number, text.encode()) for table, number, text in held):
+    for batch in in_fitting_batches((table, number, text.encode()) for table, number, text in held):
         await writer.write(hold_rows, user_id, batch)
 
 
 async def read_profile(copier: Copier, user_id: str) -> bytes:
-    text = await copier.database.value(
-        """SELECT (coalesce(fields, '{}') || jsonb_strip_nulls(
-            jsonb_build_object('displayname', displayname, 'avatar_url', avatar_url)))::text
-        FROM profiles WHERE full_user_id = %(user)s""",
-        user=user_id,
-    )
-    return clean_json(text or "{}")
+    """Without its largest fields, if it is over the limit that the specification sets."""
+    query = f"SELECT {PROFILE}::text FROM profiles WHERE full_user_id = %(user)s"
+    profile = read_json(shorten_numbers(await copier.database.value(query, user=user_id) or "{}"))
+    while len(encoded := encode_canonical(profile)) > MAX_PROFILE_BYTES:
+        del profile[max(profile, key=lambda field: len(encode_canonical({field: profile[field]})))]
+    return encoded
 
 
 async def _copy_settings(copier: Copier, user_id: str, room_ids: list[str] | None) -> None:
     database, writer = copier.database, copier.writer
     async for rows in database.pages(_ACCOUNT_DATA, user=user_id, only=room_ids):
-        for entries in in_batches((room, kind, clean_json(text)) for room, kind, text in rows):
+        for entries in in_fitting_batches(
+            (room, kind, clean_json(text)) for room, kind, text in rows
+        ):
             await writer.write(copy_account_data, user_id, entries)
     if room_ids is not None and GLOBAL not in room_ids:
         return
-    if rules := await read_push_rules(database, user_id):
+    if (rules := await read_push_rules(database, user_id)) and fits(rules):
         await writer.write(copy_account_data, user_id, [(GLOBAL, PUSH_RULES, rules)])
     query = "SELECT filter_id::text, filter_json FROM user_filters WHERE full_user_id = %(user)s"
     async for rows in database.pages(query, user=user_id):
-        for filters in in_batches((filter_id, clean_json(text)) for filter_id, text in rows):
+        for filters in in_fitting_batches(
+            (filter_id, clean_json(text)) for filter_id, text in rows
+        ):
             await writer.write(copy_filters, user_id, filters)
 
 
@@ -245,6 +263,12 @@ async def copy_closing(copier: Copier, user_id: str) -> None:
     await copier.writer.defer(leave_rooms.name, user_id, {"": call})
 
 
+async def copy_renaming(copier: Copier, user_id: str) -> None:
+    is_due = await copier.database.rows(f"{_RENAMING} AND resource_id = %(user)s", user=user_id)
+    call = copier.writer.deferred(spread_profile, user_id) if is_due else b""
+    await copier.writer.defer(spread_profile.name, user_id, {"": call})
+
+
 async def copy_token(copier: Copier, name: str) -> None:
     rows = await copier.database.rows(
         """SELECT token, uses_allowed, expiry_time, completed FROM registration_tokens
@@ -266,4 +290,5 @@ MEMBERSHIP_PART = CopyPart(
     "SELECT room_id FROM local_current_membership WHERE membership <> 'join'",
     lambda copier, room_id: copy_memberships_in(copier, room_id, None),
 )
+RENAMING_PART = CopyPart("unfinished changes of name", _RENAMING, copy_renaming)
 CLOSING_PART = CopyPart("closed accounts that are still in rooms", _CLOSING, copy_closing)

@@ -12,8 +12,7 @@ from cairn.importing.synapse.fence import (
     is_synapse_running,
     read_seal,
 )
-from cairn.importing.synapse.losses import MISSING_FILES, Loss, count_losses
-from cairn.importing.synapse.media import UPLOADED_FILES, find_upload
+from cairn.importing.synapse.losses import Loss, count_losses, missing_files
 from cairn.importing.synapse.settings import matching_settings, settings_left_behind
 from cairn.importing.synapse.sizes import fit_in_budget, measure_source
 from cairn.importing.synapse.states import PARTIAL_JOINS
@@ -73,7 +72,7 @@ async def check_source(
             "or delete old media in Synapse."
         )
     found.losses = await count_losses(database, config)
-    found.losses += _files_lost(size.missing_files)
+    found.losses += missing_files(size.missing_files, [])
     found.is_running = await is_synapse_running(database, config)
     found.events, found.accounts = size.events, size.accounts
     found.files, found.file_bytes = size.files, size.file_bytes
@@ -143,15 +142,3 @@ async def _wrong_key(database: Database, config: SynapseConfig) -> str | None:
                 "If the key has just been changed, send a message on Synapse first."
             )
     return None
-
-
-async def missing_files(database: Database, config: SynapseConfig) -> list[Loss]:
-    count, query = 0, f"SELECT media_id FROM {UPLOADED_FILES} AND media_length IS NOT NULL"
-    async for rows in database.pages(query):
-        count += sum(find_upload(config, media_id) is None for (media_id,) in rows)
-    return _files_lost(count)
-
-
-def _files_lost(count: int) -> list[Loss]:
-    text = "uploads whose files are not in the media folder. Fetch any that are in S3 first"
-    return [Loss(MISSING_FILES, count, text)] if count else []

@@ -1,9 +1,11 @@
 """What a move needs from Synapse's `homeserver.yaml`."""
 
+import hmac
 import os
 import re
 from dataclasses import dataclass
 from pathlib import Path
+from pprint import pformat
 from typing import Any
 
 import msgspec
@@ -90,6 +92,17 @@ class SynapseConfig:
         for name in path:
             value = value.get(name) if isinstance(value, dict) else None
         return value
+
+    @property
+    def digest(self) -> str:
+        """Of all that may shape the copy. It is keyed, as settings hold secrets."""
+        shape = self.settings, self.media_folders, self.reserved_users, self.reserved_patterns
+        return hmac.new(self.key.to_text().encode(), pformat(shape).encode(), "sha256").hexdigest()
+
+    @property
+    def serves_all_media(self) -> bool:
+        """Even without a token."""
+        return not self.settings.get("enable_authenticated_media", True)
 
     @property
     def accounts_expire(self) -> bool:

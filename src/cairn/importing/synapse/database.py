@@ -40,6 +40,7 @@ class Database:
         self.url = url
         self._connection = connection
         self._cursors = itertools.count()
+        self.is_in_snapshot = False
 
     async def rows(self, query: str, /, **values: object) -> list[SqlRow]:
         cursor = await self._connection.execute(query, values or None)
@@ -88,12 +89,19 @@ class Database:
     @asynccontextmanager
     async def snapshot(self) -> AsyncIterator[None]:
         """All reads see one moment. A crash may undo the writes, even after the end."""
+        if self.is_in_snapshot:
+            yield
+            return
         async with self._connection.transaction():
             await self.rows(
                 """SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ WRITE;
                 SET LOCAL synchronous_commit = off"""
             )
-            yield
+            self.is_in_snapshot = True
+            try:
+                yield
+            finally:
+                self.is_in_snapshot = False
 
 
 @asynccontextmanager

@@ -11,6 +11,7 @@ from cairn.protocol.hashes import derive_event_id, reference_bytes, without_unco
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
 from cairn.rooms.model import ACCEPTED, REJECTED, SOFT_FAILED
+from cairn.rooms.store.schema import ORIGINALS_KEPT_MS
 from cairn.runtime.clock import now_ms
 
 
@@ -20,6 +21,10 @@ def _applies(redaction: str, target: str) -> str:
         {redaction}.room_id = {target}.room_id AND {redaction}.rejection_reason IS NULL
         AND {server_in(f"{redaction}.sender")} = {server_in(f"{target}.sender")}))"""
 
+
+REDACTED_EVENTS = f"""SELECT e.room_id, e.event_id, r.event_id FROM redactions r
+JOIN events x USING (event_id) JOIN events e ON e.event_id = r.redacts WHERE {_applies("x", "e")}"""
+"""Each with its room and its redaction."""
 
 _EVENTS = f"""
 SELECT e.event_id, e.room_id, coalesce(rooms.room_version, '1'), e.stream_ordering,
@@ -37,7 +42,13 @@ SELECT e.event_id, e.room_id, coalesce(rooms.room_version, '1'), e.stream_orderi
     e.type <> 'm.room.create' AND (SELECT true FROM room_ban_redactions b
         WHERE b.room_id = e.room_id AND b.user_id = e.sender
         AND coalesce(e.stream_ordering < b.redact_end_ordering, true) LIMIT 1),
-    (SELECT true FROM event_forward_extremities f WHERE f.event_id = e.event_id LIMIT 1)
+    (SELECT true FROM event_forward_extremities f WHERE f.event_id = e.event_id LIMIT 1),
+    CASE WHEN e.state_key IS NOT NULL THEN least(
+        (SELECT min(x.received_ts) FROM redactions r JOIN events x USING (event_id)
+            WHERE r.redacts = e.event_id AND {_applies("x", "e")}),
+        (SELECT min(x.received_ts) FROM room_ban_redactions b
+            JOIN events x ON x.event_id = redacting_event_id
+            WHERE b.room_id = e.room_id AND b.user_id = e.sender)) END
 FROM events e JOIN rooms USING (room_id) LEFT JOIN event_json j USING (event_id)
 WHERE """
 
@@ -80,11 +91,13 @@ async def read_versions(
 
 def _source_event(row: SqlRow, server_name: str, latest_ms: int) -> SourceEvent:
     event_id, room_id, version, stream, depth, received_ms, json, metadata, group, *marks = row
-    is_rejected, is_current, redacted_by, has_effect, is_hidden, is_extremity = marks
+    is_rejected, is_current, redacted_by, has_effect, is_hidden, is_extremity, redacted_ms = marks
     found = SourceEvent(event_id, room_id, version, stream, depth, None, {})
     try:
         event, found.unsigned = _parse(json or "", ROOM_VERSIONS[version], server_name)
+        original, age_ms = None, max(0, latest_ms - (redacted_ms or 0))
         if redacted_by or is_hidden:
+            original = (event, age_ms) if age_ms < ORIGINALS_KEPT_MS else None
             event = redact_event(event, ROOM_VERSIONS[version])
         verdict = SOFT_FAILED if _decode_metadata(metadata).soft_failed else ACCEPTED
     except (MatrixError, ValueError, TypeError, LookupError, AttributeError):
@@ -103,6 +116,7 @@ def _source_event(row: SqlRow, server_name: str, latest_ms: int) -> SourceEvent:
             redacted_by,
             bool(has_effect),
             bool(is_extremity),
+            original,
         )
     return found
 

@@ -16,7 +16,6 @@ from cairn.importing.synapse.history import WHOLE_STREAM, HistoryCopy, HistoryPl
 from cairn.importing.synapse.reserved_names import reserve_name
 from cairn.importing.synapse.states import PARTIAL_JOINS
 from cairn.importing.synapse.tables import HELD_TABLES
-from cairn.importing.writer import several_at_once
 
 CHANGES_PER_STEP = 5000
 
@@ -73,6 +72,11 @@ _OF_ROOMS = [
     ),
     Followed(
         "extremities", _whole(rooms.copy_extremities), _each("event_forward_extremities", "room_id")
+    ),
+    Followed(
+        "redactions",
+        rooms.copy_changed_redactions,
+        [Watch("redactions", "'all'", "redacts", "INSERT OR UPDATE OF recheck")],
     ),
     Followed("hidden", rooms.hide_senders, _each("room_ban_redactions", "room_id", "user_id")),
     Followed(
@@ -186,6 +190,11 @@ _OTHERS = [
         [Watch("users", "name"), *_each("users_pending_deactivation local_current_membership")],
     ),
     Followed(
+        "renamings",
+        _whole(accounts.copy_renaming),
+        [Watch("scheduled_tasks", "resource_id", condition=accounts.IS_RENAMING)],
+    ),
+    Followed(
         "outboxes", peers.copy_outbox, _each("device_federation_outbox", "destination", "stream_id")
     ),
     Followed(
@@ -282,7 +291,8 @@ async def copy_changes(copier: Copier) -> int:
         while count == CHANGES_PER_STEP:
             async with copier.database.snapshot():
                 total += (count := await _copy_some(copier, part))
-    if total > CHANGES_PER_STEP:  # Or the next round would pass over all the deleted rows.
+    if total > CHANGES_PER_STEP and not copier.database.is_in_snapshot:
+        # Or the next round would pass over all the deleted rows.
         await copier.database.rows(f"VACUUM (TRUNCATE false, SKIP_LOCKED) {CHANGES_TABLE}")
     return total
 
@@ -333,5 +343,8 @@ async def _copy_rows(copier: Copier, part: Followed, rows: list[SqlRow]) -> int:
     changed = defaultdict[str, set[str]](set)
     for key, item in rows:
         changed[key].add(item)
-    await several_at_once(changed, lambda key: part.copy(copier, key, sorted(changed[key])))
+    if changed:
+        await copier.open_shards()
+        copier.changed[part.name].update(changed)
+        await copier.copy_each(changed, lambda _, key: part.copy(copier, key, sorted(changed[key])))
     return len(rows)

@@ -18,7 +18,7 @@ from cairn.importing.shard.accounts import (
 from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.database import SqlRow, among
 from cairn.importing.synapse.stored_json import clean_json, read_json
-from cairn.importing.writer import in_batches
+from cairn.importing.writer import fits, in_batches, in_fitting_batches
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.signing import signed_bytes, with_signature
 from cairn.runtime.clock import now_ms
@@ -82,7 +82,8 @@ class KeyCopy:
             self._signatures.setdefault(target, {})[key_id] = signature
         rows = await self._database.rows(_NEWEST_KEYS, user=self._user_id)
         keys = {usage: read_json(text) for usage, text in rows}
-        return {usage: self._signed(key, _public_half(key)) for usage, key in keys.items()}
+        signed = {usage: self._signed(key, _public_half(key)) for usage, key in keys.items()}
+        return {usage: key for usage, key in signed.items() if fits(key, beside=2)}
 
     async def copy_devices(self, is_barred: bool, only: list[str] | None) -> None:
         gone = set(only or ())
@@ -100,14 +101,16 @@ class KeyCopy:
         positions = [position for _, position in gone]
         async for rows in self._database.pages(query, user=self._user_id, positions=positions):
             gone -= {(name, at) for name, at, _ in rows}
-            for messages in in_batches((name, at, clean_json(text)) for name, at, text in rows):
+            for messages in in_fitting_batches(
+                (name, at, clean_json(text)) for name, at, text in rows
+            ):
                 await self._writer.write(copy_inbox, self._user_id, messages)
         for delivered in in_batches(gone):
             await self._writer.call(drop_messages, self._user_id, delivered)
 
     async def copy_trusted_keys(self) -> None:
         async for rows in self._database.pages(_TRUSTED, user=self._user_id):
-            for keys in in_batches(filter(None, map(self._trusted_key, rows))):
+            for keys in in_fitting_batches(filter(None, map(self._trusted_key, rows))):
                 await self._writer.write(copy_trusted_keys, self._user_id, keys)
 
     async def copy_backups(self, only: list[str] | None) -> None:
@@ -120,22 +123,26 @@ class KeyCopy:
         )
         for version, algorithm, auth, etag, is_deleted in versions:
             backup = Backup(version, algorithm, clean_json(auth), etag=etag)
+            if not fits(backup):
+                backup, is_deleted = Backup(version, "", b""), True
             await write(copy_backup, user_id, backup, is_deleted)
         query = _ROOM_KEYS + (_OWN_ROOM_KEYS if only is None else _CHANGED_ROOM_KEYS)
         if versions:
             async for rows in self._database.pages(query, user=user_id, only=only):
-                for keys in in_batches((row[0], _room_key(row[1:])) for row in rows):
+                for keys in in_fitting_batches((row[0], _room_key(row[1:])) for row in rows):
                     await write(copy_room_keys, user_id, keys)
 
     def _device(self, row: SqlRow, is_barred: bool) -> DeviceCopy:
         device_id, name, seen_ms, address, keys, one_time, fallbacks, tokens = row
         token_hash, renewal = _session(tokens, is_barred)
+        signed = self._signed(read_json(keys), device_id) if keys else None
+        spare = [Fallback(key_id, clean_json(text), is_used) for key_id, text, is_used in fallbacks]
         return DeviceCopy(
             device_id,
             Device(token_hash, name, seen_ms, address, renewal),
-            self._signed(read_json(keys), device_id) if keys else None,
-            [(key_id, clean_json(text)) for key_id, text in one_time],
-            [Fallback(key_id, clean_json(text), is_used) for key_id, text, is_used in fallbacks],
+            signed if fits(signed, beside=2) else None,
+            [key for key_id, text in one_time if fits(key := (key_id, clean_json(text)), beside=2)],
+            spare if fits(spare, beside=2) else [],
         )
 
     def _signed(self, key: JsonObject, name: str) -> bytes:

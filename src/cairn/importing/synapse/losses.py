@@ -130,7 +130,11 @@ _IN_SETTINGS: dict[str, tuple[Callable[[SynapseConfig], int], str]] = {
 }
 
 MISSING_FILES, UNKNOWN_TABLES, DAMAGED_ROOMS = "missing-files", "unknown-tables", "damaged-rooms"
-LOSS_NAMES = sorted((*_IN_DATABASE, *_IN_SETTINGS, MISSING_FILES, UNKNOWN_TABLES, DAMAGED_ROOMS))
+UNCOPIED_DATA = "uncopied-data"
+MEASURED = frozenset((MISSING_FILES, DAMAGED_ROOMS, UNCOPIED_DATA))
+"""These are found in the copy. The others are counted in Synapse."""
+LOSS_NAMES = sorted((*_IN_DATABASE, *_IN_SETTINGS, UNKNOWN_TABLES, *MEASURED))
+MOST_NAMED = 20
 
 
 async def count_losses(database: Database, config: SynapseConfig) -> list[Loss]:
@@ -147,6 +151,23 @@ async def count_losses(database: Database, config: SynapseConfig) -> list[Loss]:
     text = f"tables that Cairn does not know, whose rows are dropped: {', '.join(unknown)}"
     losses.append(Loss(UNKNOWN_TABLES, len(unknown), text))
     return [loss for loss in losses if loss.count]
+
+
+def missing_files(count: int, media_ids: list[str]) -> list[Loss]:
+    text = "uploads whose files are missing from the media folder, or are not whole"
+    text += f"{_naming(media_ids)}. Fetch any that are in S3 first"
+    return [Loss(MISSING_FILES, count, text)] if count else []
+
+
+def uncopied_data(differences: list[str]) -> list[Loss]:
+    text = "differences that a second copy did not mend, as when an entry is too large for Cairn"
+    text += _naming(differences)
+    return [Loss(UNCOPIED_DATA, len(differences), text)] if differences else []
+
+
+def _naming(subjects: list[str]) -> str:
+    more = ", and others" * (len(subjects) > MOST_NAMED)
+    return f": {', '.join(sorted(subjects)[:MOST_NAMED])}{more}" if subjects else ""
 
 
 def damaged_rooms(left_out: dict[str, int]) -> list[Loss]:

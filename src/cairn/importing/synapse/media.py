@@ -25,6 +25,7 @@ from cairn.runtime.clock import now_ms
 from cairn.services.media.transfer import CHUNK_BYTES, described
 
 UPLOADED_FILES = "local_media_repository WHERE url_cache IS NULL"
+IS_PUBLIC = "(%(is_all_public)s OR NOT authenticated)"
 QUARANTINE_KEYS = {
     "local_media_repository": "concat(sha256, ' /', media_id)",
     "remote_media_cache": "concat(sha256, ' ', media_origin, '/', media_id)",
@@ -46,19 +47,25 @@ def find_upload(config: SynapseConfig, media_id: str) -> Path | None:
     return None
 
 
+def shard_of_upload(copier: Copier, media_id: str) -> int:
+    name = copier.config.server_name
+    return shard_of_medium(f"{name}/{media_id}", name, copier.writer.cluster.shard_count)
+
+
 async def copy_upload(copier: Copier, media_id: str) -> None:
     config, writer = copier.config, copier.writer
     rows = await copier.database.rows(
         f"""SELECT media_type, upload_name, user_id, media_length, coalesce(created_ts, 0),
-            NOT authenticated FROM {UPLOADED_FILES} AND media_id = %(id)s""",
+            {IS_PUBLIC}, quarantined_by IS NOT NULL, coalesce(sha256, '')
+        FROM {UPLOADED_FILES} AND media_id = %(id)s""",
         id=media_id,
+        is_all_public=config.serves_all_media,
     )
-    medium = f"{config.server_name}/{media_id}"
-    index = shard_of_medium(medium, config.server_name, writer.cluster.shard_count)
+    medium, index = f"{config.server_name}/{media_id}", shard_of_upload(copier, media_id)
     if not rows:
         await writer.call(drop_upload, index, medium, media_id)
         return
-    [(kind, name, user_id, length, created_ms, is_public)] = rows
+    [(kind, name, user_id, length, created_ms, is_public, is_quarantined, digest)] = rows
     # A file with no uploader would count as cached, and be evicted.
     file = described(kind, name, user_id or f"@:{config.server_name}")
     file.used_ms, file.is_public = created_ms, is_public
@@ -70,6 +77,8 @@ async def copy_upload(copier: Copier, media_id: str) -> None:
             draft = Draft(media_id, medium, ORIGINAL, file, path.stat().st_size)
             if await writer.call(begin_file, index, draft):
                 await _copy_bytes(copier, index, draft, path)
+        if is_quarantined:
+            await copy_quarantine(copier, f"{digest} /{media_id}")
 
 
 async def _copy_bytes(copier: Copier, index: int, draft: Draft, path: Path) -> None:

@@ -5,7 +5,7 @@ from cairn.importing.synapse.copier import Copier, CopyPart
 from cairn.importing.synapse.database import Database
 from cairn.importing.synapse.stored_json import read_json
 from cairn.importing.synapse.tables import IS_BARRED
-from cairn.importing.writer import several_at_once
+from cairn.importing.writer import fits, several_at_once
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.rooms.sync.catch_up import current_position
 from cairn.rooms.views.default_rules import MASTER, default_rules
@@ -74,7 +74,10 @@ async def _copy_pushers(copier: Copier, user_id: str) -> None:
     for app_id, pushkey, device_id, created_s, text, fields in rows:
         data = read_json(text or "{}")
         shown = encode_canonical(fields | {"data": data})
-        pushers.append(Pusher(app_id, pushkey, device_id, created_s, data.get("url", ""), shown))
+        pusher = Pusher(app_id, pushkey, device_id, created_s, data.get("url", ""), shown)
+        if not fits(pusher, beside=len(rows) - 1):
+            continue
+        pushers.append(pusher)
         await copier.writer.write(claim_pushkey, pushkey, app_id, user_id, True)
     await copier.writer.write(copy_pushers, user_id, pushers)
 

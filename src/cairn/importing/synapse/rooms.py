@@ -1,11 +1,13 @@
 """Copying what rooms have now: current state, extremities, receipts, aliases and reports."""
 
+from collections import defaultdict
 from functools import partial
 
 from cairn.importing.shard.model import Placement, StateChanges, Step
 from cairn.importing.shard.rooms import (
     clear_reports,
     copy_receipts,
+    copy_redactions,
     copy_transactions,
     current_state_page,
     hide_events,
@@ -15,7 +17,7 @@ from cairn.importing.shard.rooms import (
 )
 from cairn.importing.synapse.copier import Copier, CopyPart
 from cairn.importing.synapse.database import ROWS_PER_PAGE, among, server_in
-from cairn.importing.synapse.events import read_events, read_versions
+from cairn.importing.synapse.events import REDACTED_EVENTS, read_events, read_versions
 from cairn.importing.synapse.room_feed import RoomFeed, groups_of
 from cairn.importing.synapse.states import PARTIAL_JOINS, read_deltas
 from cairn.importing.writer import in_batches
@@ -31,6 +33,9 @@ from cairn.rooms.actions.listings import set_published
 from cairn.rooms.actions.reports import MAX_REPORTS, REPORTS_SHARD, Report, adopt_reports
 from cairn.rooms.ephemeral.receipts import MAX_KEPT, PUBLIC_RECEIPT
 from cairn.rooms.views.updates import Receipt
+
+LONGEST_REASON = 500_000
+"""Of a report, in characters. Synapse sets no limit, and it must fit in one step of a shard."""
 
 _RECEIPTS = f"""
 SELECT user_id, receipt_type, coalesce(thread_id, ''), event_id, data FROM (
@@ -74,6 +79,7 @@ async def _finish_room(first_stream: int, copier: Copier, room_id: str) -> None:
     if room_id not in await database.column(PARTIAL_JOINS):
         await _match_current_state(copier, feed)
         await copy_extremities(copier, room_id)
+    await _copy_redactions(copier, "e.room_id = %(it)s", room_id)
     await copy_receipts_of(copier, room_id, None)
     await copy_transactions_of(copier, room_id, None)
 
@@ -115,6 +121,11 @@ async def copy_state_keys(copier: Copier, room_id: str, keys: list[str]) -> None
         await _set_state(copier, feed, [((kind, key), event_id) for kind, key, event_id in rows])
 
 
+async def copy_current_state(copier: Copier, room_id: str) -> None:
+    if feed := await _feed_of(copier, room_id):
+        await _match_current_state(copier, feed)
+
+
 async def copy_extremities(copier: Copier, room_id: str) -> None:
     if feed := await _feed_of(copier, room_id):
         tips = await copier.database.rows(
@@ -123,6 +134,28 @@ async def copy_extremities(copier: Copier, room_id: str) -> None:
             room=room_id,
         )
         await copier.writer.write(set_extremities, *feed.room, {row[0]: row[1] for row in tips})
+
+
+async def copy_changed_redactions(copier: Copier, _: str, target_ids: list[str]) -> None:
+    await _copy_redactions(copier, "r.redacts = ANY(%(it)s)", target_ids)
+
+
+async def _copy_redactions(copier: Copier, condition: str, value: object) -> None:
+    """A redaction may have no place, or no longer name its target. Synapse's table has them all."""
+    by_room = defaultdict[str, dict[str, str]](dict)
+
+    async def copy_room(_: Copier, room_id: str) -> None:
+        if feed := await _feed_of(copier, room_id):
+            while lacking := await copier.writer.call(
+                copy_redactions, *feed.room, by_room[room_id]
+            ):
+                await feed.supply(lacking)
+
+    async for rows in copier.database.pages(f"{REDACTED_EVENTS} AND {condition}", it=value):
+        by_room.clear()
+        for room_id, target_id, redaction_id in rows:
+            by_room[room_id][target_id] = redaction_id
+        await copier.copy_each(by_room, copy_room)
 
 
 async def hide_senders(copier: Copier, room_id: str, user_ids: list[str]) -> None:
@@ -218,7 +251,7 @@ async def copy_block(copier: Copier, room_id: str) -> None:
 async def copy_reports(copier: Copier, _: str) -> None:
     reports = [Report(*row) for row in await copier.database.rows(_REPORTS, most=MAX_REPORTS)]
     for number, report in enumerate(reports, 1):
-        report.id = number
+        report.id, report.reason = number, report.reason and report.reason[:LONGEST_REASON]
     await copier.writer.write(clear_reports, REPORTS_SHARD)
     for batch in in_batches(reports):
         await copier.writer.write(adopt_reports, REPORTS_SHARD, batch)

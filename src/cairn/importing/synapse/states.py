@@ -37,10 +37,14 @@ HAVING max(event_id) FILTER (WHERE root = %(new)s)
     IS DISTINCT FROM max(event_id) FILTER (WHERE root = %(old)s)"""
 
 # A transaction's changes are all filed under its first event. Each is moved to its own.
+# Deleting a room leaves its changes behind, so those before its first event are passed over.
 _CURRENT_CHANGES = """
 WITH changes AS (
-    SELECT * FROM current_state_delta_stream
+    SELECT * FROM current_state_delta_stream d
     WHERE stream_id > %(after)s::bigint - %(batch)s AND stream_id <= %(through)s AND {rooms}
+    AND stream_id >= (SELECT stream_ordering FROM events
+        WHERE (room_id, stream_ordering) > (d.room_id, 0) AND room_id <= d.room_id
+        ORDER BY room_id, stream_ordering LIMIT 1)
 ), leavings AS (
     SELECT room_id, stream_id FROM changes WHERE type = 'm.room.create' AND event_id IS NULL
 ), moved AS (

@@ -60,14 +60,17 @@ def claim_transaction(room: Room, entry: Entry) -> Transaction | None:
     """Store the transaction, if any, behind the event that is being added."""
     transaction = room.shard.local(_Sending).by_room.get(room.room_id)
     if transaction is not None:
-        SENT.put(
-            room.shard, entry.position, value=(stamp_ms(room.shard), entry.number, transaction)
-        )
-        key = room.room_id, entry.event.sender
-        known = (LAST_SENT.get(room.shard, *key) or {}) | {transaction[0]: entry.position}
-        newest = sorted(known.items(), key=itemgetter(1))[-MAX_DEVICES:]
-        LAST_SENT.put(room.shard, *key, value=dict(newest))
+        note_transaction(room, entry, transaction)
     return transaction
+
+
+def note_transaction(room: Room, entry: Entry, transaction: Transaction) -> None:
+    SENT.put(room.shard, entry.position, value=(stamp_ms(room.shard), entry.number, transaction))
+    key = room.room_id, entry.event.sender
+    known = LAST_SENT.get(room.shard, *key) or {}
+    known[transaction[0]] = max(entry.position, known.get(transaction[0], 0))
+    newest = sorted(known.items(), key=itemgetter(1))[-MAX_DEVICES:]
+    LAST_SENT.put(room.shard, *key, value=dict(newest))
 
 
 def last_sent(room: Room, user_id: str, device_id: str) -> int:

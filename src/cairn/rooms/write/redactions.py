@@ -97,10 +97,15 @@ def redact(room: StoredRoom, record: Record, event: Event, by: int) -> None:
     room.ground.forget()
     record.flags |= REDACTED
     REDACTED_BY.put(room.shard, room.events.key(record.number), by.to_bytes(NUMBER_BYTES))
-    if record.flags & KIND == AUTH and not is_plain_member_event(event):
-        # As in Synapse. Otherwise resolution would depend on when the redaction arrived.
-        row = stamp_ms(room.shard).to_bytes(8) + event.json
-        ORIGINALS.put(room.shard, room.events.key(record.number), row)
+    keep_original(room, record, event)
+
+
+def keep_original(room: StoredRoom, record: Record, event: Event, age_ms: int = 0) -> None:
+    """As in Synapse. Otherwise resolution would depend on when the redaction arrived."""
+    if record.flags & KIND != AUTH or is_plain_member_event(event):
+        return
+    if ORIGINALS.get(room.shard, key := room.events.key(record.number)) is None:
+        ORIGINALS.put(room.shard, key, (stamp_ms(room.shard) - age_ms).to_bytes(8) + event.json)
         room.head.originals += 1
 
 
