@@ -125,7 +125,8 @@ def _claim_of(room: StoredRoom, redaction: Entry) -> Claim:
     if not all(levels.may(sender, "redact") for levels in claimed):
         return Claim(number, server_of(sender))
     record = room.events.record(number)
-    if _is_moderator(room, sender, record.current if record else room.current):
+    # One that came in the state of our join found no current state here.
+    if _is_moderator(room, sender, (record and record.current) or room.current):
         return Claim(number, None)
     return Claim(number, server_of(sender), sender if record and record.flags & DISPLACED else None)
 

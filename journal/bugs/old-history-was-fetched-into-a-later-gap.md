@@ -1,0 +1,15 @@
+# A room's old history was placed after its newest messages
+
+**Found by** an independent tester of federation, a model: `old_history_buries_new_messages`, `cut_drops_newest_and_keeps_oldest`, `first_walk_skips_old_messages` and `history_before_join_lands_after_cut`.
+
+**How it showed.** A message that crossed our join opened a second gap. Paging back put all older history there. It was judged by the wrong state, so a kicked member's messages were left out. A cut by count then kept it and dropped the newest messages.
+
+**Cause.** Whichever gap fetched an event gave it its place, as the link to the gap before our join had not been fetched.
+
+**Fix.** Before a page is stored, `find_overlap` says whether it goes on below an earlier gap that does not lead to it yet. That gap is then filled first, by up to ten pages. Events from before our join that it still has not come down to, or never will because a cut has passed it, stay behind the later gap's mark.
+
+Always fetching a page of the oldest gap first lost: it costs a request for every gap, and is not enough when the parent is 200 events back. Placing by depth lost, since a sender chooses it. Only events from before our join are ever held back, so that an endless false gap cannot keep out newer ones.
+
+**Cost.** It needs level 7. Such a page can take eleven requests. If nobody will fill the earlier gap, the page is placed as before. Events that are already misplaced move when the older gap is filled, unless a cut has passed it.
+
+**Test.** The first three in `tests/federation/test_history_behind_two_gaps.py`, which failed without the fix.
