@@ -21,6 +21,9 @@ A table is never removed: its declaration moves to the migration that empties it
 """
 
 WAITS_FOR_LEVEL = {
+    "call importing.copy_steps": "Nothing is copied from Synapse before level 7.",
+    "call importing.copy_outliers": "The same.",
+    "value log import": "The same.",
     "call cluster.current_view": "0.6.0 skips two fields, and its own views do without them",
     "call cluster.node_report": "disk_failure is only shown, and level 6 skips it in a reply",
     "table 00910 bulk redactions": "0.6.0 ignores the last three fields, and may drop them.",

@@ -109,6 +109,7 @@ FEATURES = {
     "moving in from Synapse": (
         "importing.shard.accounts",
         "importing.shard.ending",
+        "importing.shard.inventory",
         "importing.shard.media",
         "importing.shard.pushers",
         "importing.shard.rooms",

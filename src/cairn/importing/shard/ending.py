@@ -10,7 +10,6 @@ from cairn.cluster.shard.operations import OPERATIONS, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Records
 from cairn.federation.send.shard.absences import write_off
-from cairn.importing.shard import inventory  # noqa: F401
 from cairn.importing.shard.phase import (
     GROUPS,
     LATEST_RUN,
