@@ -27,5 +27,4 @@ A request whose client has left may end half way after a failover, as after its 
 
 - A request whose hang-up has not reached any front looks new. No server can tell it from one that was sent just now.
 - A later step with no named value is always made. These are steps that must follow, such as settling a token, but also the linking of email addresses. A new step is unguarded until its value is named.
-- Backed-up room keys and signatures are only added, with no order, so a late one can follow a deletion.
 - The test goes through eleven values, not through every route.

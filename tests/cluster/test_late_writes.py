@@ -4,6 +4,7 @@ import inspect
 
 import pytest
 
+from cairn.accounts import backups
 from cairn.accounts.account_data import read_account_data, write_account_data
 from cairn.accounts.lifecycle import create_account, deactivate, reactivate, set_admin, set_password
 from cairn.accounts.profiles import read_profile, set_profile_field
@@ -105,6 +106,14 @@ async def test_a_later_step_is_still_made_if_only_other_values_were_written(loca
     unrelated = set_profile_field, BEN, "avatar_url", b'"mxc://a/b"'
     before = await deliver_late(local, PAIRS[name][0], [unrelated], is_later_step=True)
     assert await local.on_shard(0, everything) != before
+
+
+async def test_a_deleted_room_key_stays_deleted(local):
+    version = await local.call(backups.create_backup, BEN, "a", b"{}")
+    add = backups.add_room_keys, BEN, version, [backups.RoomKey(ROOM, "s", (False, 0, 0), b"{}")]
+    delete = backups.delete_room_keys, BEN, version, []
+    await deliver_late(local, add, [add, delete], is_later_step=False)
+    assert (await local.call(backups.read_backup, BEN, version)).count == 0
 
 
 def test_every_subject_names_parameters_of_its_operation():

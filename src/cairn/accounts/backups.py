@@ -98,7 +98,7 @@ def delete_backup(shard: Shard, user_id: str, version: int) -> None:
         raise not_found("There is no such backup")
 
 
-@operation("accounts.add_room_keys", binds_request=True)
+@operation("accounts.add_room_keys", binds_request=True, is_ordered=True)
 def add_room_keys(shard: Shard, user_id: str, version: int, keys: list[RoomKey]) -> Backup:
     # Deleting a backup refunds its quota at once, so refilling must wait until it is gone.
     for discarded, _ in DISCARDED.under(shard, user_id):

@@ -399,7 +399,7 @@ def as_declined(user_id: str, pending: Membership, ts: int) -> Membership:
     return Membership("leave", event_id, user_id, 0, preview_of([leave]), place=pending.place)
 
 
-@operation("accounts.forget")
+@operation("accounts.forget", is_ordered=True)
 def forget(shard: Shard, user_id: str, room_id: str) -> None:
     """Hide a room from its former member, until their membership changes again."""
     known = MEMBERSHIPS.get(shard, user_id, room_id)

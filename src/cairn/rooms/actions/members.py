@@ -137,7 +137,7 @@ def _change_here(
 def change_other_membership(
     shard: Shard, room_id: str, sender: str, target: str, content: bytes, only_from: list[str]
 ) -> str:
-    """`only_from` lists the memberships that the target may have now, if it matters."""
+    """`only_from` lists the memberships that the target may have now. Empty text is for none."""
     room, fields = room_of_member(shard, room_id), decode_object(content)
     if fields["membership"] == "invite":
         refuse_if_blocked(shard, room_id)
@@ -152,7 +152,7 @@ def change_other_membership(
         if (
             is_member
             and only_from
-            and room.membership(target) not in only_from
+            and (room.membership(target) or "") not in only_from
             and not _repeats(room, sender, target, fields, only_from)
         ):
             expected = "banned" if only_from == ["ban"] else "in the room"

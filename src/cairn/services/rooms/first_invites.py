@@ -52,6 +52,7 @@ async def _send(
 ) -> None:
     call, sender = front.cluster.call, inviter.user_id
     direct = {"is_direct": True} if inviter.is_direct else {}
+    only_from = [""] if are_stored else []
 
     async def may_invite() -> bool:
         account = await call(read_account, sender)
@@ -59,7 +60,9 @@ async def _send(
 
     async def invite(invitee: str) -> None:
         try:
-            await change_membership(front, sender, room_id, invitee, "invite", direct)
+            await change_membership(
+                front, sender, room_id, invitee, "invite", direct, (), only_from
+            )
         except MatrixError as error:
             if are_stored and error.status == HTTPStatus.TOO_MANY_REQUESTS:
                 raise
