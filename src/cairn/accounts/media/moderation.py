@@ -15,8 +15,13 @@ from cairn.accounts.media.files import (
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.subjects import Subject
-from cairn.cluster.shard.tables import parts_of
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import not_found
+
+_UNTIL_LIFTED = Retention(Keep.FLOOR, "Until lifted, on every shard.")
+DIGESTS = Records(1204, "digests of quarantined media", bytes, _UNTIL_LIFTED)
+"""By medium, as its file may be gone when the quarantine is lifted."""
+SOURCES = Records(1205, "quarantined media by digest", bool, _UNTIL_LIFTED)
 
 
 @command("media.quarantine", subject=Subject("quarantine", ("medium",)))
@@ -36,6 +41,21 @@ def quarantine_content(shard: Shard, index: int, digests: list[bytes], is_on: bo
             QUARANTINED_CONTENT.put(shard, digest.hex(), value=True)
         else:
             QUARANTINED_CONTENT.delete(shard, digest.hex())
+
+
+@command("media.quarantine_copies", subject=Subject("quarantined copies", ("digests",)))
+def quarantine_copies(shard: Shard, index: int, digests: dict[str, bytes], is_on: bool) -> None:
+    """By medium. Bytes stay hidden while any medium that has them is in quarantine by name."""
+    for medium, given in digests.items():
+        if not (digest := given or DIGESTS.get(shard, medium)):
+            continue
+        if is_on:
+            DIGESTS.put(shard, medium, value=digest)
+            SOURCES.put(shard, digest.hex(), medium, value=True)
+        else:
+            DIGESTS.delete(shard, medium)
+            SOURCES.delete(shard, digest.hex(), medium)
+        quarantine_content(shard, index, [digest], any(SOURCES.under(shard, digest.hex())))
 
 
 @command("media.quarantine_uploads")

@@ -78,7 +78,9 @@ class Library:
     async def _fetch(self, medium: Medium, deadline: float) -> File:
         async with self._fetches:
             wait_ms = max(0, min(int((deadline - monotonic_s()) * 1000), SHARED_WAIT_MS))
-            return await fetch(self._front, medium, wait_ms)
+            file = await fetch(self._front, medium, wait_ms)
+        await self._stored(medium, ORIGINAL, 0)  # Its bytes may be in quarantine.
+        return file
 
     async def _make(self, medium: Medium, shape: Shape, original: File) -> File:
         max_pixels = self._front.settings.of(MediaSettings).max_pixels

@@ -13,15 +13,15 @@ PAGE_FILES = 500
 
 
 async def quarantine_medium(front: Front, medium: Medium, is_on: bool) -> None:
-    if file := await front.cluster.call(moderation.quarantine, medium.shard, medium.key, is_on):
-        await _quarantine_copies(front, [file], is_on)
+    file = await front.cluster.call(moderation.quarantine, medium.shard, medium.key, is_on)
+    await _quarantine_copies(front, {medium.key: file}, is_on)
 
 
 async def quarantine_uploads(front: Front, user_id: str) -> int:
     """Returns how many were not in quarantine before."""
     count, start = sum(await front.cluster.call_all(moderation.quarantine_uploads, user_id)), 0
     while page := (await uploads_of(front, user_id, start, PAGE_FILES))[0]:
-        await _quarantine_copies(front, [file for _, file, _ in page], is_on=True)
+        await _quarantine_copies(front, {key: file for key, file, _ in page}, is_on=True)
         start += PAGE_FILES
     return count
 
@@ -38,10 +38,16 @@ async def uploads_of(
     return page, total
 
 
-async def _quarantine_copies(front: Front, files: list[File], is_on: bool) -> None:
+async def _quarantine_copies(front: Front, files: dict[str, File | None], is_on: bool) -> None:
     """Every shard is told, so that a download asks only its own."""
-    digests = [file.digest or await _digest_of(front, file) for file in files if file.size]
-    await front.cluster.call_all(moderation.quarantine_content, list(filter(None, digests)), is_on)
+    digests = {
+        medium: (file.digest or await _digest_of(front, file)) if file and file.size else b""
+        for medium, file in files.items()
+    }
+    if front.cluster.view.level >= 7:
+        await front.cluster.call_all(moderation.quarantine_copies, digests, is_on)
+    elif known := list(filter(None, digests.values())):
+        await front.cluster.call_all(moderation.quarantine_content, known, is_on)
 
 
 async def _digest_of(front: Front, file: File) -> bytes:
