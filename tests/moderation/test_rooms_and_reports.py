@@ -18,7 +18,8 @@ def test_a_banned_admin_takes_a_private_room_over(cairn, version):
     for _ in range(2):
         admin.ok("POST", path, {})
     admin.join(room)
-    assert admin.state_content(room, "m.room.power_levels")["users"][admin.id] == 100
+    level = admin.state_content(room, "m.room.power_levels")["users"][admin.id]
+    assert level == (150 if version == "12" else 100)
     for member in owner, admin:
         member.do(room, "leave")
     assert admin.ask("POST", path, {})[0] == 400
@@ -52,3 +53,12 @@ def test_a_report_keeps_what_its_sender_then_redacts(cairn):
     [report] = operator.ok("GET", f"{ADMIN}/v1/event_reports")["event_reports"]
     shown = operator.ok("GET", f"{ADMIN}/v1/event_reports/{report['id']}")
     assert shown["event_json"]["content"]["body"] == "buy"
+
+
+def test_taking_over_from_a_creator_gives_every_power(cairn):
+    admin = new_admin(cairn)
+    admin.join(
+        room := newcomer(cairn).room(version="12", power_level_content_override={"ban": 200})
+    )
+    admin.ok("POST", f"{ADMIN}/v1/rooms/{q(room)}/make_room_admin", {})
+    assert admin.state_content(room, "m.room.power_levels")["users"] == {admin.id: 200}

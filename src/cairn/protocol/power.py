@@ -201,3 +201,10 @@ def _level(value: Any) -> int:
         return int(value)
     except (TypeError, ValueError):
         raise MalformedLevelsError from None
+
+
+def highest_level(content: JsonObject) -> int:
+    """At least 100, and all that anyone has or needs in power levels that are integers."""
+    named = [content[key] for key in _DEFAULTS if content.get(key) is not None]
+    listed = [level for table in _TABLES for level in content.get(table, {}).values()]
+    return int(min(max([100, *named, *listed]), MAX_INTEGER - 1))

@@ -4,14 +4,13 @@ from cairn.cluster.shard.operations import command
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.names import MEMBER
-from cairn.protocol.power import with_integer_levels
+from cairn.protocol.power import highest_level, with_integer_levels
 from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.actions.sending import set_state
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 
 LEVELS = "m.room.power_levels"
-ADMIN_LEVEL = 100
 
 
 @command("rooms.empower")
@@ -34,7 +33,7 @@ def empower(shard: Shard, room_id: str, user_id: str) -> tuple[str, str | None]:
         content = with_integer_levels(event.content)
         users = content.get("users", {})
         # From room version 12 a creator's level is above any that can be given.
-        level = min(levels.user(grantor), max([ADMIN_LEVEL, *users.values()]))
+        level = min(levels.user(grantor), highest_level(content))
         if levels.user(user_id) < level:
             set_state(room, grantor, LEVELS, "", content | {"users": users | {user_id: level}})
         return grantor, membership

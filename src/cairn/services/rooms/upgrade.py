@@ -3,11 +3,11 @@
 from cairn.cluster.budget.pacing import Lane, Pacing
 from cairn.cluster.front import Front
 from cairn.protocol import names
-from cairn.protocol.canonical import MAX_INTEGER, JsonObject, decode_object, encode_canonical
+from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_user_id
-from cairn.protocol.power import with_integer_levels
+from cairn.protocol.power import highest_level, with_integer_levels
 from cairn.protocol.versions import RoomVersion
 from cairn.rooms.actions import founding
 from cairn.rooms.actions.aliases import Alias, aliases_of, read_alias, swap_alias
@@ -17,9 +17,6 @@ from cairn.rooms.compaction.growth import ENVELOPE_BYTES
 from cairn.services.accounts.allowance import Allowances
 from cairn.services.rooms.creation import start_room
 from cairn.services.rooms.membership import change_membership
-
-_TABLES = ("events", "notifications", "users")
-_LEVELS = ("ban", "events_default", "invite", "kick", "redact", "state_default", "users_default")
 
 
 async def upgrade_room(
@@ -72,7 +69,7 @@ async def _make_replacement(
             levels["users"].pop(creator, None)
     else:
         # The upgrader needs every power until the state and the bans have been copied.
-        working = levels | {"users": levels["users"] | {user_id: _highest(levels) + 1}}
+        working = levels | {"users": levels["users"] | {user_id: highest_level(levels) + 1}}
     content = _create_content(legacy, version, co_creators)
     state = {names.POWER_LEVELS_KEY: working} | state
     new_id = await start_room(front, user_id, version, content, state)
@@ -119,14 +116,8 @@ def _inherited_levels(old: JsonObject, legacy: Legacy, version: RoomVersion) -> 
     creators = legacy.creators or ([] if old else [legacy.create.sender])
     if legacy.creators and version.privileged_creators:
         creators = []
-    levels["users"] = users | dict.fromkeys(creators, _highest(levels))
+    levels["users"] = users | dict.fromkeys(creators, highest_level(levels))
     return levels
-
-
-def _highest(levels: JsonObject) -> int:
-    named = [levels[key] for key in _LEVELS if levels.get(key) is not None]
-    listed = [level for table in _TABLES for level in levels.get(table, {}).values()]
-    return int(min(max(100, 0, *named, *listed), MAX_INTEGER - 1))
 
 
 async def _move_listings(front: Front, old_id: str, new_id: str) -> None:
