@@ -52,6 +52,10 @@ def is_needed_whole(room: Room, entry: Entry) -> bool:
     event = entry.event
     if event.state_key is None:
         return False
-    is_plain = event.type == MEMBER and is_plain_member_event(event)
-    is_rule = event.type in (*AUTH_TYPES, HISTORY_VISIBILITY, SERVER_ACL) and not is_plain
+    is_rule = event.type in (*AUTH_TYPES, HISTORY_VISIBILITY, SERVER_ACL)
+    if (
+        event.type == MEMBER
+    ):  # Only in old room versions does a redaction take a membership's proof.
+        bare = redact_event(event, room.version)
+        is_rule = is_plain_member_event(event) != is_plain_member_event(bare)
     return is_rule or room.state_number(event.key) == entry.number

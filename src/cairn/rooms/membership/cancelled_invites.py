@@ -12,14 +12,12 @@ from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import MatrixError
-from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import MEMBER
-from cairn.rooms.model import Entry, Found, StateChange
+from cairn.rooms.model import Entry, StateChange
+from cairn.rooms.past.member_events import member_events_from
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
-
-MAX_JOINS_MEANWHILE = 100
 
 
 def watch_kicks(room: Room, changes: list[StateChange]) -> None:
@@ -61,14 +59,6 @@ def _is_undone(room: Room, leave: int, now: int) -> bool:
 
 
 def _invite_behind(room: Room, number: int) -> Entry | None:
-    entry = room.entry(number) if number else None
-    for _ in range(MAX_JOINS_MEANWHILE):
-        if entry is None or entry.event.membership != "join":
-            break
-        entry = _replaced(room, entry.event)
+    earlier = member_events_from(room, number)
+    entry = next((each for each in earlier if each.event.membership != "join"), None)
     return entry if entry and entry.event.membership == "invite" else None
-
-
-def _replaced(room: Room, event: Event) -> Entry | None:
-    cited = (each.entry for each in map(room.lookup, event.auth_events) if isinstance(each, Found))
-    return next((each for each in cited if each.event.key == event.key), None)

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from functools import cached_property
+from itertools import pairwise
 
 from msgspec.structs import replace
 
@@ -17,6 +18,7 @@ from cairn.protocol.visibility import user_may_see, visible
 from cairn.rooms.erased import erasure_over
 from cairn.rooms.hooks import Hook
 from cairn.rooms.model import Checkpoint, Compacted, Entry, StateVersion, Unknown, Verdict
+from cairn.rooms.past.member_events import member_events_from
 from cairn.rooms.past.past_states import PastState
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
@@ -106,10 +108,25 @@ class Sight:
             return False
         if self.is_joined and self.standing.position <= erasure.position:
             return False
+        if any(
+            began <= erasure.position and entry.position <= ended for began, ended in self._stays
+        ):
+            return False
         if entry.state_before is None:
             return True
         before = PastState.at_event(self.room, entry.state_before, entry.number)
         return self._at(before)[1] != "join"
+
+    @cached_property
+    def _stays(self) -> list[tuple[int, int]]:
+        """The positions between which the viewer was joined, before their present membership."""
+        if not self.standing.left_position:
+            return []
+        number = self.room.state_number((names.MEMBER, self.viewer.user_id))
+        changes = pairwise(member_events_from(self.room, number))
+        return [
+            (old.position, new.position) for new, old in changes if old.event.membership == "join"
+        ]
 
     def sees_state(self, state: PastState) -> bool:
         """For a state from before the viewer left, if they have."""
