@@ -162,3 +162,13 @@ def test_sanctions_outlive_the_node_that_owned_the_account(world):
     operator.ok("PUT", f"{SPEC}/lock/{member.id}", {"locked": False}, at=others[0])
     for address in others:
         assert refusal(member.answered("POST", "/createRoom", {}, at=address)) == SUSPENDED
+
+
+@pytest.mark.parametrize("change", [{"locked": True}, {"password": "another long one"}])
+def test_an_openid_token_ends_with_its_session(cairn, change):
+    member = newcomer(cairn)
+    token = member.ok("POST", f"/user/{member.id}/openid/request_token", {})["access_token"]
+    path = f"/_matrix/federation/v1/openid/userinfo?access_token={q(token)}"
+    assert member.ok("GET", path) == {"sub": member.id}
+    Operator(cairn).ok("PUT", f"{ADMIN}/v2/users/{member.id}", change)
+    assert member.ask("GET", path)[0] == 401

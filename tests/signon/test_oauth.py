@@ -266,3 +266,28 @@ def test_a_code_goes_to_the_very_address_that_was_registered(server, mode, joint
     visitor.open(app.link(response_mode=mode))
     page = visitor.press("Sign in", username=register(server).user_id, password=PASSWORD)
     assert page.headers["location"].startswith(f"{uri}{joint}code=")
+
+
+def test_a_session_of_the_api_is_not_renewed_once_that_is_off(start_cairn, provider):
+    server = start_cairn(shards=2, settings=provider.settings)
+    tokens = (app := App(server.client_url)).post(code=app.code_for(register(server)))
+    server.stop()
+    server.settings["oidc.oauth_api"] = "false"
+    server.start()
+    assert Device(server.client_url).refusal("POST", "/refresh", tokens)[0] == 401
+
+
+def test_a_double_click_submits_a_form_once(server, tmp_path):
+    script = """
+        let count = 0;
+        addEventListener("submit", (event) => {
+            count += !event.defaultPrevented;
+            event.preventDefault();
+        });
+        const form = document.querySelector("form[action$=provider]");
+        form.requestSubmit();
+        form.requestSubmit();
+        return count;"""
+    with chromium(tmp_path / "profile") as browser:
+        browser.get(App(server.client_url).link().replace(BASE_URL, server.client_url, 1))
+        assert browser.execute_script(script) == 1

@@ -8,11 +8,12 @@ from urllib.parse import quote
 import pytest
 from joserfc import jwt
 from joserfc.jwk import ECKey
+from joserfc.jws import JWSRegistry
 
 from cairn.cluster.settings import Settings
 from cairn.protocol.errors import MatrixError
 from cairn.services.signon import provider as upstream
-from tests.accounts.members import V3, Device, fresh_name, operator, register
+from tests.accounts.members import V3, Device, Key, fresh_name, operator, register
 from tests.accounts.test_accounts_on_a_cluster import urls
 from tests.move.moving_rig import move, tracebacks
 from tests.rigs.cairn import running_cairn
@@ -138,6 +139,41 @@ def test_a_wrong_id_token_is_refused(wrong):
             verify(right | wrong, ECKey.generate_key() if "key" in wrong else key)
 
     asyncio.run(check())
+
+
+@pytest.mark.parametrize("odd", ["field", "long header", "key"])
+async def test_what_a_provider_may_add_is_ignored(odd):
+    front, key, now = bare_front(), ECKey.generate_key(), int(time.time())
+    front.settings = Settings({"oidc": {"issuer": "https://id.test", "client_id": "cairn"}})
+    claims = {"iss": "i", "aud": "cairn", "sub": "ada", "nonce": "n", "iat": now, "exp": now + 600}
+    header = {"field": {"client_id": "cairn"}, "long header": {"x5c": ["A" * 2000]}}.get(odd, {})
+    keys = [key.as_dict(), *([key.as_dict() | {"crv": "BP-256"}] if odd == "key" else [])]
+    lenient = JWSRegistry(strict_check_header=False)
+    token = jwt.encode({"alg": "ES256"} | header, claims, key, registry=lenient)
+    given = SimpleNamespace(issuer="i", keys=keys, id_token=token, access_token="a")
+    assert upstream.Provider(front)._verified(given, given, given, "n").sub == "ada"
+
+
+def test_a_second_tab_leaves_the_first_its_sign_in(server):
+    first = (visitor := Visitor(server.client_url)).open(START + APP)
+    (second := Visitor(server.client_url)).session = visitor.session
+    second.open(START + APP)
+    assert first.ok and pass_provider(visitor, fresh_name()).status_code == 200
+
+
+def test_an_approval_of_one_signing_key_passes_no_other(server):
+    ada, path = sign_on(server.client_url, name := fresh_name()), "/keys/device_signing/upload"
+    first, asked, other = ({"master_key": Key(ada.user_id).published("master")} for _ in range(3))
+    ada.ok("POST", path, first)
+    session, visitor = (
+        ada.request("POST", path, asked).json()["session"],
+        Visitor(server.client_url),
+    )
+    visitor.open(f"{BASE_URL}{V3}/auth/m.login.sso/fallback/web?session={session}")
+    pass_provider(visitor, name)
+    visitor.press()
+    auth = {"auth": {"session": session}}
+    assert [ada.refusal("POST", path, each | auth)[0] for each in (other, asked)] == [401, 200]
 
 
 def test_a_provider_that_is_down_gets_a_page_and_passwords_go_on(start_cairn):

@@ -83,9 +83,9 @@ async def post_deactivate(request: Request, who: Requester) -> Reply:
 
 
 @route("POST", "/_matrix/client/v3/user/{user_id}/openid/request_token", for_owner())
-async def post_openid_token(request: Request, user_id: str) -> Reply:
+async def post_openid_token(request: Request, who: Requester, user_id: str) -> Reply:
     return {
-        "access_token": openid.issue(request.front, user_id),
+        "access_token": openid.issue(request.front, who),
         "token_type": "Bearer",
         "matrix_server_name": request.front.server_name,
         "expires_in": openid.LIFETIME_S,

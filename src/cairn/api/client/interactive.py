@@ -101,10 +101,14 @@ async def stages_for(front: Front, user_id: str) -> list[str]:
 
 
 async def confirm_member(
-    front: Front, who: Requester, auth: Credentials | None, action: str
+    front: Front, who: Requester, auth: Credentials | None, action: str, *details: str | bytes
 ) -> None:
-    """Like `confirm_password`, but the member may instead approve `action` at their provider."""
-    seals, digest = front.service(Seals), digest_of(repr((who.user_id, who.device_id, action)))
+    """Like `confirm_password`, but the member may instead approve `action` at their provider.
+
+    `details` tell this request from others with the same words.
+    """
+    asked = who.user_id, who.device_id, action, *(details if front.cluster.view.level >= 7 else ())
+    seals, digest = front.service(Seals), digest_of(repr(asked))
     session, failure = (auth.session or "") if auth else "", ""
     approval = seals.unpack(b"approval", session, Approval, FLOW_LIFETIME_S)
     if approval is None or approval.request_digest != digest:
@@ -126,12 +130,12 @@ async def confirm_member(
 
 
 async def confirm_cross_signing_reset(
-    front: Front, who: Requester, auth: Credentials | None
+    front: Front, who: Requester, auth: Credentials | None, keys: bytes
 ) -> None:
     """OAuth 2.0 clients send their member to the account page for this."""
     has_page = front.settings.of(OidcSettings).serves_oauth()
     try:
-        await confirm_member(front, who, auth, "reset your encryption identity")
+        await confirm_member(front, who, auth, "reset your encryption identity", keys)
     except MatrixError as refusal:
         if not (has_page and "flows" in refusal.extra):
             raise

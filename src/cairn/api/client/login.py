@@ -10,8 +10,10 @@ from cairn.api.client.auth import (
 from cairn.api.client.interactive import PASSWORD, SSO, Credentials
 from cairn.api.http import Reply, Request, for_anyone, route
 from cairn.protocol.errors import MatrixError
+from cairn.services.accounts.authenticator import expired_token
 from cairn.services.accounts.limits import LOGIN, LOOKUP, limit_everywhere, limit_rate
 from cairn.services.accounts.login import DeviceId, DeviceName, Login, log_in, refresh
+from cairn.services.accounts.tokens import client_mark_in
 from cairn.services.signon.login_tickets import log_in_by_token, user_of_login_token
 from cairn.services.signon.settings import PROVIDER_ID, OidcSettings
 
@@ -61,7 +63,10 @@ async def post_login(request: Request) -> Reply:
 @route("POST", "/_matrix/client/v3/refresh", for_anyone)
 async def post_refresh(request: Request) -> Reply:
     limit_rate(request.front, LOOKUP, request.peer_address())
-    return await refresh(request.front, (await request.json(Refresh, MAX_BODY_BYTES)).refresh_token)
+    token = (await request.json(Refresh, MAX_BODY_BYTES)).refresh_token
+    if client_mark_in(token) and not request.front.settings.of(OidcSettings).serves_oauth():
+        raise expired_token()
+    return await refresh(request.front, token)
 
 
 @route("POST", "/_matrix/client/v3/logout", for_members(even_expired=True, even_locked=True))

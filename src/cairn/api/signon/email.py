@@ -60,7 +60,7 @@ async def post_reset_mail(request: Request) -> Reply:
 @route("POST", ACCOUNT + "/3pid/add", for_members(KEY_CHANGE))
 async def post_add_address(request: Request, who: Requester) -> Reply:
     body = await request.json(Addition, MAX_FORM_BYTES)
-    await confirm_member(request.front, who, body.auth, "add an email address")
+    await confirm_member(request.front, who, body.auth, "add an email address", body.sid)
     await validation.add_address(request.front, who.user_id, body.sid, body.client_secret)
     return {}
 

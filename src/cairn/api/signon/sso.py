@@ -17,6 +17,7 @@ from cairn.api.signon.finishing import describe, finish
 from cairn.api.signon.pages import page, page_route, read_form, redirect
 from cairn.protocol.errors import MatrixError, forbidden, invalid_param, not_found
 from cairn.protocol.identifiers import is_server_name, split_server_name
+from cairn.protocol.signing import decode_base64
 from cairn.services.accounts.registration import new_user_id, require_available
 from cairn.services.accounts.seals import Seals
 from cairn.services.signon.goals import FLOW_LIFETIME_S, Approval, ClientLogin, Goal
@@ -27,6 +28,7 @@ from cairn.services.signon.settings import PAGES, PROVIDER_ID, OidcSettings, pub
 
 CONSENT_LIFETIME_S = MEMORY_MS // 2000
 """Half the time for which a spent nonce is remembered."""
+MAX_TABS = 3
 MAX_URL_LENGTH = 2000
 """It must fit in the cookie."""
 
@@ -103,7 +105,10 @@ async def send_to_provider(request: Request, goal: Goal) -> Reply:
     url = await request.front.service(Provider).sign_in_url(
         flow.state, flow.nonce, flow.verifier, is_fresh=isinstance(goal, Approval)
     )
-    name, sealed = _cookie_name(request), request.front.service(Seals).pack(b"flow", flow)
+    held = _cookies(request)
+    # A seal begins with its date, so this is an unused cookie, or else the oldest.
+    name = min(held, key=lambda each: decode_base64(held[each][:12]) or b"")
+    sealed = request.front.service(Seals).pack(b"flow", flow)
     cookie = f"{name}={sealed}; Path=/; Max-Age={FLOW_LIFETIME_S}; HttpOnly; SameSite=Lax"
     return redirect(url, [("set-cookie", f"{cookie}; Secure" if _is_secure(request) else cookie)])
 
@@ -135,18 +140,21 @@ def _is_secure(request: Request) -> bool:
     return public_url(request.front.settings, "").startswith("https:")
 
 
-def _cookie_name(request: Request) -> str:
-    """The prefix keeps a neighbouring subdomain from planting a flow."""
-    return "__Host-cairn_sso" if _is_secure(request) else "cairn_sso"
+def _cookies(request: Request) -> dict[str, str]:
+    """One for each tab, by name. The prefix keeps a neighbouring subdomain from planting a flow."""
+    first = "__Host-cairn_sso" if _is_secure(request) else "cairn_sso"
+    sent = dict(
+        each.strip().partition("=")[::2] for each in (request.header("cookie") or "").split(";")
+    )
+    names = (f"{first}{tab or ''}" for tab in range(MAX_TABS))
+    return {name: sent.get(name, "") for name in names}
 
 
 def _flow(request: Request, state: str) -> _Flow:
-    for cookie in (request.header("cookie") or "").split(";"):
-        name, _, sealed = cookie.strip().partition("=")
-        if name == _cookie_name(request):
-            flow = request.front.service(Seals).unpack(b"flow", sealed, _Flow, FLOW_LIFETIME_S)
-            if flow and secrets.compare_digest(flow.state.encode(), state.encode()):
-                return flow
+    for sealed in _cookies(request).values():
+        flow = request.front.service(Seals).unpack(b"flow", sealed, _Flow, FLOW_LIFETIME_S)
+        if flow and secrets.compare_digest(flow.state.encode(), state.encode()):
+            return flow
     raise stale_sign_in()
 
 

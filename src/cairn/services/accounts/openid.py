@@ -1,20 +1,26 @@
 """Tokens with which a user proves who they are to a third party, and which grant nothing else."""
 
+from cairn.accounts.sessions import ENDED, list_devices
 from cairn.accounts.users import read_account
 from cairn.cluster.front import Front
-from cairn.services.accounts.authenticator import unknown_token
+from cairn.services.accounts.authenticator import Requester, unknown_token
 from cairn.services.accounts.seals import Seals
 
 LIFETIME_S = 3600
 
 
-def issue(front: Front, user_id: str) -> str:
-    return front.service(Seals).seal(b"openid", user_id.encode())
+def issue(front: Front, who: Requester) -> str:
+    device = f"\0{who.device_id}" if front.cluster.view.level >= 7 else ""
+    return front.service(Seals).seal(b"openid", (who.user_id + device).encode())
 
 
 async def holder_of(front: Front, token: str) -> str:
+    """A token ends with the session that asked for it."""
     if note := front.service(Seals).open(b"openid", token, LIFETIME_S):
-        account = await front.cluster.call(read_account, note.decode())
-        if account is not None and not account.is_deactivated:
-            return note.decode()
+        user_id, _, device_id = note.decode().partition("\0")
+        account = await front.cluster.call(read_account, user_id)
+        device = (await front.cluster.call(list_devices, user_id)).get(device_id)
+        has_session = not device_id or (device is not None and device.generation != ENDED)
+        if account and has_session and not (account.is_deactivated or account.is_locked_by_admin):
+            return user_id
     raise unknown_token()

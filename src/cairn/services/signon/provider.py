@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Annotated, Any, TypeVar
 
 import msgspec
@@ -13,6 +14,7 @@ from authlib.oidc.core import CodeIDToken
 from joserfc import jwt
 from joserfc.errors import JoseError
 from joserfc.jwk import KeySet
+from joserfc.jws import JWSRegistry
 
 from cairn.cluster.front import Front
 from cairn.federation.errors import Unreachable
@@ -29,6 +31,10 @@ CALLBACK_PATH = PAGES + "/oidc/callback"
 ALGORITHMS = [family + bits for family in ("RS", "PS", "ES") for bits in ("256", "384", "512")]
 ALGORITHMS += ["EdDSA", "Ed25519"]
 METADATA_LIFETIME_S, TIMEOUT_S, CLOCK_LEEWAY_S = 300, 10.0, 120
+
+# RFC 7515, section 4: unknown header fields are ignored. A header may hold certificates.
+_REGISTRY = JWSRegistry(algorithms=ALGORITHMS, strict_check_header=False)
+_REGISTRY.max_header_length = 64 << 10
 
 _Url = Annotated[str, msgspec.Meta(pattern=r"^https?://[!-~]+\Z")]
 
@@ -123,8 +129,7 @@ class Provider:
     def _verified(self, metadata: _Metadata, keys: _Keys, tokens: _Tokens, nonce: str) -> Person:
         client_id = self._settings.client_id
         try:
-            key_set = KeySet.import_key_set({"keys": keys.keys})
-            token = jwt.decode(tokens.id_token, key_set, ALGORITHMS)
+            token = jwt.decode(tokens.id_token, _usable(keys), registry=_REGISTRY)
             CodeIDToken(
                 token.claims,
                 token.header,
@@ -148,6 +153,15 @@ class Provider:
         if answer.status == 400 and b'"invalid_grant"' in answer.body:
             raise stale_sign_in()
         raise _failure(f"{url} answered {answer.status}: {answer.body[:200]!r}")
+
+
+def _usable(published: _Keys) -> KeySet:
+    """RFC 7517, section 5: a key of a kind that is not supported is ignored."""
+    keys = []
+    for key in published.keys:
+        with suppress(JoseError, KeyError, ValueError):
+            keys += KeySet.import_key_set({"keys": [key]}).keys
+    return KeySet(keys)
 
 
 def stale_sign_in() -> MatrixError:
