@@ -83,3 +83,16 @@ A second reader, a model, found that this holds, and added its consequence to th
 That reader also removed and replaced storage nodes of both clusters during a move, under traffic. No event was lost or repeated. With a directory for each machine, a replaced machine's disk opened neither port 7 and 13 s after its successor started.
 
 **Cost.** One more round trip for each connection between the clusters. Each front of a cluster that was a standby, or has begun a move, reads one key of the log a second. `cairn node remove` takes a second longer there, or a few if the other cluster is gone.
+
+## Going on without a node that is down
+
+The wait for every node had no bound, and [a tester showed](bugs/a-down-node-kept-a-removed-machine-in.md) a replaced machine reading new signing keys throughout. The premise above, that such a node has only what the removed machine has, could be changed.
+
+| Option | Verdict (reasoned) |
+|---|---|
+| Go on, and have the operator copy `secrets/` to the node | A node that restarts would not come back by itself |
+| Every node always uses a key from its `nodes/NAME` | An empty disk would always need the operator, and commands would have no key |
+| **A reserve key in `nodes/NAME`, whose public half is in the log, listed only if the node is down** | Built, from level 7 |
+
+A node is gone on without only if its reserve key is what gets listed. One that has drawn a key and then falls silent is awaited: if it were only paused, its etcd would wake as a member that still trusts the old keys.
+A returning node replaces its admin secret with a random one before it takes up the key, and then fetches the others'. It believes the list that most nodes give it, since the removed machine still looks like a node to it.

@@ -39,6 +39,7 @@ VALUES = {
     "log move partner": "move.partner:Known",
     "log move terms": "move.pairing:Terms",
     "log removal": "node.etcd.warden:Removal",
+    "log reserve key": "cluster.deployment.reserve_keys:Reserve",
     "log roster": "cluster.roster:Roster",
     "log tenure": "cluster.directory:Tenure",
     "redaction claim": "rooms.write.redactions:Claim",

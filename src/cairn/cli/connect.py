@@ -19,6 +19,7 @@ from cairn.cluster.deployment.release_check import (
 )
 from cairn.move.state import read_standing
 from cairn.node.directories import NodeDirectory
+from cairn.node.etcd.standing import learn_roster
 from cairn.node.ports import is_loopback
 from cairn.node.revocation import follow_revocation
 from cairn.runtime.clock import monotonic_s
@@ -41,6 +42,8 @@ def with_access(directory: Path, work: Callable[[Access], Awaitable[T]]) -> T:
             await require_no_node_before_levels(access)
             if not _has_running_node(access):
                 await require_fitting_release(access)
+                if not (access.charter.is_local or access.home.nodes.exists()):
+                    await learn_roster(access)
             await _follow_own_removal(access)
             result = await work(access)
             await _follow_own_removal(access)
@@ -58,7 +61,8 @@ def _has_running_node(access: Access) -> bool:
 
 
 async def _follow_own_removal(access: Access) -> None:
-    if not access.home.nodes.exists() and access.home.read_charter().roster.revocation:
+    roster = access.home.read_charter().roster
+    if not access.home.nodes.exists() and (roster.revocation or roster.trust):
         await follow_revocation(access)
 
 

@@ -11,7 +11,7 @@ from typing import Any, ParamSpec, TypeVar
 from cairn.cluster.deployment.certificates import MEMBER_NAME
 from cairn.move.partner import Partner, exchange_keys
 from cairn.net.rpc.connection import Connection
-from cairn.net.rpc.peers import Dialer, Remote, Server, split_address
+from cairn.net.rpc.peers import Dialer, Remote, Server, listening_at
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.randomness import chance
@@ -43,7 +43,7 @@ class Gateway(Server):
         self.provide(partner, exchange_keys)
         partner.on_removal.append(self.hang_up_on_network)
         listener = await asyncio.get_running_loop().create_server(
-            self._accept_from_network, *split_address(address), ssl=tls, reuse_port=True
+            self._accept_from_network, *listening_at(address), ssl=tls, reuse_port=True
         )
         self._listeners.append(listener)
 

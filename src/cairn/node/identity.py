@@ -5,8 +5,10 @@ roster's newest entry for its name, and take the log's seat and the shards from 
 """
 
 import asyncio
+import os
 import socket
 from contextlib import suppress
+from pathlib import Path
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError, write_whole
@@ -17,6 +19,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
 
 ANSWER_TIMEOUT_S = 2.0
+_STARTED, _JOINED = "generation", "joined"
 
 
 class Run:
@@ -37,18 +40,46 @@ async def run_id_at(access: Access, node: NodeEntry) -> str | None:
     return None
 
 
-async def require_no_twin(access: Access, node: NodeEntry, run: Run) -> None:
-    """Silence proves nothing, as a translated address may not be reachable from behind it."""
-    if await run_id_at(access, node) not in (None, run.id):
+async def require_no_twin(access: Access, node: NodeEntry, run: Run) -> bool:
+    """Returns whether this process answers at the node's address.
+
+    Silence proves nothing, as a translated address may not be reachable from behind it.
+    """
+    if (found := await run_id_at(access, node)) not in (None, run.id):
         raise SetupError(
             f"{node.name} is already running at {node.host}. If this machine was replaced or "
             "removed, erase it. Otherwise give it its own --name."
         )
+    return found is not None
+
+
+def note_joined(directory: NodeDirectory, node: NodeEntry) -> None:
+    with suppress(OSError):  # The disk may be full.
+        if not _has_mark(directory.path / _JOINED, node):
+            write_whole(directory.path / _JOINED, _mark_of(node))
+
+
+def has_joined_here(directory: NodeDirectory, node: NodeEntry) -> bool:
+    """Whether this is the node's machine. A start under the wrong name makes a directory too."""
+    if _has_mark(directory.path / _JOINED, node):
+        return True
+    # 0.6.0 left no such mark, but only the node itself is given the log.
+    return _has_mark(directory.path / _STARTED, node) and os.path.exists(directory.etcd / "member")
+
+
+def _has_mark(path: Path, node: NodeEntry) -> bool:
+    with suppress(OSError):
+        return path.read_bytes() == _mark_of(node)
+    return False
+
+
+def _mark_of(node: NodeEntry) -> bytes:
+    return f"{node.generation} at {node.host}\n".encode()
 
 
 def require_not_replaced(directory: NodeDirectory, node: NodeEntry) -> None:
     """A directory passes to a later holder of its name only on the roster's machine."""
-    mark, own = directory.path / "generation", f"{node.generation} at {node.host}\n".encode()
+    mark, own = directory.path / _STARTED, _mark_of(node)
     found = mark.read_bytes() if mark.exists() else b""
     if found == own:
         return

@@ -14,6 +14,7 @@ from cairn.move.cutover import Phase
 from cairn.move.state import Standing
 from cairn.protocol.signing import SigningKey
 from cairn.runtime.clock import now_ms
+from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.storage.log import Change, read_key, read_keys
 
@@ -46,10 +47,13 @@ async def rotate_key(access: Access, *, is_limited: bool = True) -> list[OwnKey]
 
 
 async def rotate_to_unseen_key(access: Access) -> None:
-    """Sign with a key whose salt nobody could read before this call."""
-    if (await read_own_keys(access))[-1].began_ms is None:
-        await rotate_key(access)
-    await rotate_key(access, is_limited=False)
+    """Sign with a key whose salt nobody could read before this call. For work in the background."""
+    try:
+        if (await read_own_keys(access))[-1].began_ms is None:
+            await rotate_key(access)
+        await rotate_key(access, is_limited=False)
+    except SetupError as conflict:
+        raise Unavailable(str(conflict)) from conflict
 
 
 async def _rotations(access: Access) -> list[Rotation]:

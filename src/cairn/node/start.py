@@ -3,7 +3,9 @@
 import contextlib
 import os
 import resource
+import shutil
 import sys
+from functools import partial
 from pathlib import Path
 
 import uvloop
@@ -15,10 +17,12 @@ from cairn.cluster.deployment.release_check import (
     require_fitting_release,
     require_no_node_before_levels,
 )
+from cairn.cluster.deployment.reserve_keys import come_back, take_up_reserve
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory
 from cairn.node.launcher import Loan, borrow
-from cairn.node.supervisor import Supervisor
+from cairn.node.supervisor import FITNESS_INTERVAL_S, Supervisor
+from cairn.runtime.tasks import Tasks
 from cairn.storage.errors import UnknownFormat
 
 _FIRST_DIRECTORY = os.open(".", os.O_PATH)
@@ -26,8 +30,19 @@ _FIRST_DIRECTORY = os.open(".", os.O_PATH)
 
 
 def run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> None:
-    with explaining_a_full_disk(NodeDirectory(home, name).path):
-        _run_node(home, name, settings, loan)
+    directory = NodeDirectory(home, name)
+    made = [path for path in (directory.path, home.nodes) if not os.path.lexists(path)]
+    try:
+        with explaining_a_full_disk(directory.path):
+            _run_node(home, name, settings, loan)
+    except SetupError:
+        # A refused first start must not make this look like the machine of a node.
+        is_own = made and directory.run.holder() == os.getpid()
+        if is_own and not (directory.log.exists() or directory.has_fragments()):
+            shutil.rmtree(directory.path, ignore_errors=True)
+            with contextlib.suppress(OSError):
+                made[-1].rmdir()
+        raise
 
 
 def _run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> None:
@@ -39,6 +54,8 @@ def _run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> N
     directory = NodeDirectory(home, name)
     directory.run.claim()
     cluster_id = home.read_charter().cluster_id
+    with contextlib.suppress(FileNotFoundError, ValueError):  # The next step explains those.
+        take_up_reserve(home, name, home.read_charter().roster)
     check_authority(home, cluster_id)
     uvloop.run(_check_release(home))
     directory.check_belonging(cluster_id)
@@ -50,7 +67,9 @@ def _run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> N
             # It measures the budget, for which a supervisor has no other need of the modules.
             from cairn.node.readmission import readmit
 
+            (tasks := Tasks()).repeat(partial(come_back, home, name), FITNESS_INTERVAL_S)
             await readmit(home, name)
+            tasks.cancel()
             return True
         supervisor = Supervisor(home, name, directory, settings, loan)
         await supervisor.run()

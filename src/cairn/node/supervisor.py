@@ -10,14 +10,16 @@ import signal
 from functools import partial
 from importlib.metadata import version
 
+from cairn.cluster.deployment import reserve_keys
 from cairn.cluster.deployment.access import Access, roster_version
 from cairn.cluster.deployment.allowances import allowances
+from cairn.cluster.deployment.certificates import has_key
 from cairn.cluster.deployment.fragments import serve_fragments
-from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.home import Charter, Home, SetupError
 from cairn.cluster.deployment.profiles import Configuration, node_profile
 from cairn.cluster.deployment.release_check import directory_level
 from cairn.cluster.deployment.reports import NodeReport, node_report
-from cairn.cluster.deployment.strangers import is_shut_out_by
+from cairn.cluster.deployment.strangers import other_trust_of
 from cairn.cluster.directory import (
     BUDGET_KEY,
     DIVIDED_KEY,
@@ -36,7 +38,15 @@ from cairn.node import revocation
 from cairn.node.directories import NodeDirectory
 from cairn.node.disk import DiskMeter
 from cairn.node.drain import drainer
-from cairn.node.identity import Run, require_no_twin, require_not_replaced, run_id_of
+from cairn.node.identity import (
+    Run,
+    has_joined_here,
+    note_joined,
+    require_no_twin,
+    require_not_replaced,
+    run_id_of,
+)
+from cairn.node.inherited_removals import InheritedRemovals
 from cairn.node.launcher import STOP_AT_ONCE, Loan
 from cairn.node.life_signs import seen_alive
 from cairn.node.log_parts import log_part
@@ -47,6 +57,7 @@ from cairn.node.set_aside import kept_copies
 from cairn.node.settings import HttpSettings, ProcessSettings, StartSettings, TlsSettings
 from cairn.node.sizing import worker_counts
 from cairn.node.workers import Workers
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.randomness import chance
 from cairn.runtime.tasks import Tasks
 from cairn.storage.errors import UnknownFormat
@@ -58,9 +69,14 @@ logger = logging.getLogger("cairn.node.supervisor")
 FOLLOW_INTERVAL_S = 0.5
 FITNESS_INTERVAL_S = 2.0
 SCRUB_INTERVAL_S = 60.0
+COMING_BACK_S = 10.0
 LOCAL_CONNECT_TIMEOUT_S = 20.0
 """Nodes on one machine lose no packets, but all shake hands at once on the same cores. If they gave
 up as soon as usual, each round of handshakes could be too late, for ever."""
+_SHUT_OUT = (
+    "This machine's secrets/ are from before a node was removed or replaced. Unless it "
+    "was this one, copy secrets/ and cluster.json from another node, and start again."
+)
 
 
 class Supervisor:
@@ -106,8 +122,9 @@ class Supervisor:
         self._stop: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         """Its result says whether to drain first."""
         self.must_start_again = False
-        """It has stopped because it was evicted, or because its eviction was called off."""
+        """It has stopped because it was evicted, that was called off, or it has a new key."""
         self._has_retired = self._has_heard_log = False
+        self._reserved_under: Charter | None = None
         self._refusal: UnknownFormat | SetupError | None = None
 
     async def run(self) -> None:
@@ -115,6 +132,7 @@ class Supervisor:
         await require_no_twin(self._access, self._entry, self._run)
         self._server.provide(self._run, run_id_of)
         self._server.provide(home := self._access.home, roster_version, holds_key, directory_level)
+        self._server.provide(home, reserve_keys.read_roster)
         self._server.provide(self, node_report)
         self._server.provide(self._access, seen_alive)
         self._server.provide(Board(), add_activity, read_activity)
@@ -135,8 +153,11 @@ class Supervisor:
         await self._open_ports()
         self._tasks.repeat(self._drainer.tend, drainer.TEND_INTERVAL_S)
         self._tasks.repeat(revoker.step, revocation.STEP_INTERVAL_S)
+        if self._access.charter.is_standby:
+            self._tasks.repeat(InheritedRemovals(self._access).settle, FOLLOW_INTERVAL_S)
         if not self._access.charter.is_local:
             self._tasks.repeat(self._check_access, FITNESS_INTERVAL_S)
+            self._tasks.repeat(self._keep_reserve, FOLLOW_INTERVAL_S)
         self._tasks.repeat(self._follow_log, FOLLOW_INTERVAL_S)
         if self._loan is None or self._loan.terms.has_workers:
             self._workers.start()
@@ -267,7 +288,9 @@ class Supervisor:
             self._log_part.require_own_log()
             await asyncio.to_thread(self._directory.require_usable)
             if self._access.charter.roster.find(self._entry.name) == self._entry:
-                await require_no_twin(self._access, self._entry, self._run)
+                is_reached = await require_no_twin(self._access, self._entry, self._run)
+                if is_reached or self._log_part.is_voting:
+                    await asyncio.to_thread(note_joined, self._directory, self._entry)
         except SetupError as error:
             self._refusal = error
             self._request_stop(False)
@@ -276,12 +299,29 @@ class Supervisor:
         """A machine that is shut out cannot read the roster that says so."""
         has_heard_log, self._has_heard_log = self._has_heard_log, False
         other = chance.choice(self._access.charter.roster.nodes)
-        if not has_heard_log and await is_shut_out_by(self._access, other):
-            logger.warning(
-                "This machine's secrets/ are from before a node was removed or replaced. Unless it "
-                "was this one, copy secrets/ and cluster.json from another node, and start again."
-            )
-            self._request_stop(False)
+        if has_heard_log or not (trust := await other_trust_of(self._access, other)):
+            return
+        home, name, deadline = self._access.home, self._entry.name, monotonic_s() + COMING_BACK_S
+        while not await reserve_keys.come_back(home, name):
+            if has_key(home, trust):
+                return
+            if monotonic_s() > deadline or not reserve_keys.has_reserve(home, name):
+                if await other_trust_of(self._access, other):  # Or else it has just gone down.
+                    logger.warning(_SHUT_OUT)
+                    self._request_stop(False)
+                return
+            await asyncio.sleep(FOLLOW_INTERVAL_S)
+        self._start_again()
+
+    async def _keep_reserve(self) -> None:
+        access, charter, name = self._access, self._access.charter, self._entry.name
+        if charter == self._reserved_under or charter.roster.find(name) != self._entry:
+            return
+        if await asyncio.to_thread(reserve_keys.take_up_reserve, access.home, name, charter.roster):
+            self._start_again()
+        elif await asyncio.to_thread(has_joined_here, self._directory, self._entry):
+            await reserve_keys.register_reserve(access, self._entry)
+            self._reserved_under = charter
 
     async def _follow_log(self) -> None:
         """Give a new log its roster, budget and level, and keep this machine's copy fresh."""

@@ -68,8 +68,13 @@ class Releases:
 
 
 async def survey_releases(access: Access) -> Releases:
-    await access.catch_up()
-    view = directory.parse_view((await access.log.read([directory.VIEW_SPAN]))[0])
+    async def read() -> View:
+        await access.catch_up()
+        return directory.parse_view((await access.log.read([directory.VIEW_SPAN]))[0])
+
+    view = await persist(
+        read, POLL_S, LOG_PATIENCE_S
+    )  # The first member that is tried may be down.
     return Releases(max(view.level, access.level), await gather_reports(access), view)
 
 

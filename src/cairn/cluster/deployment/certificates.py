@@ -34,7 +34,7 @@ _AUTHORITY_FILE = "authority.pem"
 _REPLACES = b"This authority replaces an earlier one.\n"
 """A first line of that file, so that no machine can have the one without the other."""
 _FIRST_DAY, _LAST_DAY = datetime(2000, 1, 1, tzinfo=UTC), datetime(2200, 1, 1, tzinfo=UTC)
-_PEM = serialization.Encoding.PEM
+_PEM, _DER = serialization.Encoding.PEM, serialization.Encoding.DER
 _BEFORE_ANY_REMOVAL = Roster(0, [])
 
 
@@ -117,14 +117,36 @@ def draw_key(home: Home, roster: Roster, coming: Trust) -> bytes:
     """This machine's certificate for that list. `BlockingIOError` means "try again"."""
     with home.lock():
         if not has_key(home, coming.name):
-            (last, *_), signer = _read_key(home, key_names(home, roster).trusted)
-            key = ec.generate_private_key(ec.SECP256R1())
-            name = _name(_part(last.subject, NameOID.COMMON_NAME), secrets.token_hex(8))
-            own = _signer_builder(name, last.subject, key).sign(signer, hashes.SHA256())
-            chain = _chain_bytes([own, last])
-            write_whole(_key_file(home, coming.name), chain + _key_bytes(key))
+            install_key(home, coming, next_key(home, roster))
     (own, *_), key = _read_key(home, coming.name)
-    return _root(own.subject, key).public_bytes(serialization.Encoding.DER)
+    return _root(own.subject, key).public_bytes(_DER)
+
+
+def next_key(home: Home, roster: Roster) -> bytes:
+    """The contents of a new key's file."""
+    (last, *_), signer = _read_key(home, key_names(home, roster).trusted)
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = _name(_part(last.subject, NameOID.COMMON_NAME), secrets.token_hex(8))
+    own = _signer_builder(name, last.subject, key).sign(signer, hashes.SHA256())
+    return _chain_bytes([own, last]) + _key_bytes(key)
+
+
+def install_key(home: Home, trust: Trust, pem: bytes) -> None:
+    write_whole(_key_file(home, trust.name), pem)
+
+
+def public_half(pem: bytes) -> bytes:
+    """As a `Trust` lists it. Raises `ValueError` if the key is damaged."""
+    return _root(x509.load_pem_x509_certificate(pem).subject, _parse_key(pem)).public_bytes(_DER)
+
+
+def lists_key(trust: Trust, pem: bytes) -> bool:
+    own = x509.load_pem_x509_certificate(pem).public_key()
+    return any(x509.load_der_x509_certificate(c).public_key() == own for c in trust.certificates)
+
+
+def lists_machine(home: Home, trust: Trust) -> bool:
+    return has_key(home, trust.name) and lists_key(trust, _key_file(home, trust.name).read_bytes())
 
 
 def lineage(home: Home) -> bytes:
@@ -142,10 +164,14 @@ def derive_secret(home: Home, trust: Trust) -> str:
 
 
 def issue(
-    home: Home, *hosts: str, roster: Roster = _BEFORE_ANY_REMOVAL, own_key: bytes = b""
+    home: Home,
+    *hosts: str,
+    roster: Roster = _BEFORE_ANY_REMOVAL,
+    own_key: bytes = b"",
+    machine_key: bytes = b"",
 ) -> Credentials:
     names = key_names(home, roster)
-    chain, signer = _read_key(home, names.newest)
+    chain, signer = _parse_key_file(machine_key) if machine_key else _read_key(home, names.newest)
     key = _parse_key(own_key) if own_key else ec.generate_private_key(ec.SECP256R1())
     uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     builder = _builder(_name(MEMBER_NAME, names.trusted), chain[0].subject, key)
@@ -198,9 +224,13 @@ def _key_file(home: Home, name: str) -> Path:
 def _read_key(home: Home, name: str) -> tuple[list[x509.Certificate], ec.EllipticCurvePrivateKey]:
     path = _key_file(home, name)
     try:
-        return x509.load_pem_x509_certificates(pem := path.read_bytes()), _parse_key(pem)
+        return _parse_key_file(path.read_bytes())
     except ValueError as error:
         raise SetupError(f"{path} is damaged. Copy it from another node.") from error
+
+
+def _parse_key_file(pem: bytes) -> tuple[list[x509.Certificate], ec.EllipticCurvePrivateKey]:
+    return x509.load_pem_x509_certificates(pem), _parse_key(pem)
 
 
 def _parse_key(pem: bytes) -> ec.EllipticCurvePrivateKey:

@@ -19,6 +19,7 @@ from cairn.cluster.deployment.reports import (
     read_absences,
     recorded_disks,
 )
+from cairn.cluster.deployment.reserve_keys import usable_reserves
 from cairn.cluster.deployment.zones import storage_by_zone
 from cairn.cluster.directory import VIEW_SPAN, View, parse_view
 from cairn.cluster.ownership.placement import is_resizing
@@ -60,6 +61,8 @@ class Health:
     absences: Absences = field(default_factory=Absences)
     outdated: list[str] = field(default_factory=list)
     """Like `estranged`, for nodes that run a release before 0.6.0."""
+    reserved: Collection[str] | None = ()
+    """Nodes that a revocation can go on without. None if the log has paused, as it may for one."""
 
     def disk_of(self, node: str) -> dict[str, int]:
         """By part. A node that is down counts as it last reported, unless it is written off."""
@@ -207,8 +210,10 @@ class Health:
     def revocation_awaits(self) -> list[str]:
         """The nodes without which removed machines cannot be shut out."""
         roster = self.roster
-        away = [node.name for node in roster.nodes if node.is_leaving]
-        return sorted({*self.down(), *away, *(node.name for node in roster.evicted)})
+        if self.reserved is None:
+            return []
+        away = {*self.down(), *(node.name for node in roster.evicted)}.difference(self.reserved)
+        return sorted(away.union(node.name for node in roster.nodes if node.is_leaving))
 
     def describe_revocation(self) -> list[str]:
         if (revocation := self.roster.revocation) is None:
@@ -218,7 +223,7 @@ class Health:
             return [
                 f"{machine} knows the signing key. The key is rotated "
                 "as soon as this cluster serves with no move under way. If the server moves away "
-                "first, run cairn key rotate on the new cluster."
+                "first, the new cluster rotates it. On 0.6.0, run cairn key rotate there."
             ]
         if awaited := ", ".join(self.revocation_awaits()):
             return [f"{machine} keeps its access until these are running, or removed: {awaited}."]
@@ -248,11 +253,9 @@ class Health:
 
     def spare_zones(self) -> list[str]:
         """Those that have a storage node up, and any one of which can fail now."""
-        return [
-            zone
-            for zone, names in storage_by_zone(self.roster).items()
-            if 0 < sum(self.reports[name] is not None for name in names) <= self.spare_nodes()
-        ]
+        # A node that is leaving still votes.
+        up = [self.roster.zones.get(n.name) for n in self.roster.storage() if self.reports[n.name]]
+        return [z for z in storage_by_zone(self.roster) if 0 < up.count(z) <= self.spare_nodes()]
 
     def repair_obstacles(self) -> list[str]:
         """Empty only if the shards were counted, and none lacks a fragment that it could have."""
@@ -317,12 +320,14 @@ async def examine(access: Access) -> Health:
     has_voter = any(report and report.is_voting for report in reports.values())
     view = ledgers = None
     disks: Disks = {}
-    absences = Absences()
+    absences, stores = Absences(), [reports[node.name] for node in roster.storage()]
+    reserved: Collection[str] | None = () if stores.count(None) > spares(len(stores)) else None
     if has_voter:
         with contextlib.suppress(TimeoutError, Unavailable):
             view = await asyncio.wait_for(_read_view(access.log), VIEW_PATIENCE_S)
             if view:
                 await access.catch_up()
+                reserved = await usable_reserves(access, roster)
             view = view and await after_handovers(access.log, view)
             found = await read_ensembles(access.log)
             ledgers = {index: set(ensemble.members) for index, ensemble in found.items()}
@@ -340,6 +345,7 @@ async def examine(access: Access) -> Health:
         ledgers=ledgers,
         recorded_disks=disks,
         absences=absences,
+        reserved=reserved,
     )
     if view is None:
         return health

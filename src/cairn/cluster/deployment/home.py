@@ -259,6 +259,11 @@ class Home:
             raise SetupError(f"{self.admin_secret_file} must be one line of UTF-8 text.")
         return secret
 
+    def replace_admin_secret(self, secret: str) -> None:
+        """A file that the operator has emptied or deleted lets nobody in, and is left so."""
+        if self.admin_secret_file.exists() and self.admin_secret() not in ("", secret):
+            write_whole(self.admin_secret_file, f"{secret}\n".encode())
+
     def watcher_secret(self) -> str:
         """A token that can read the dashboard and the metrics, and nothing else.
 
@@ -286,9 +291,27 @@ def _checksum(fields: dict[str, Any]) -> str:
 def write_whole(path: Path, content: bytes) -> None:
     """Replace a file that only its owner may read, durably and in one step."""
     scratch = path.with_name(f".{path.name}.{os.getpid()}")
-    with open(os.open(scratch, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+    with open(
+        os.open(scratch, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW, 0o600), "wb"
+    ) as file:
+        if os.geteuid() == 0:
+            _leave_to_owner(file.fileno(), path)
         file.write(content)
         file.flush()
         os.fsync(file.fileno())
     scratch.replace(path)
     sync_directory(path.parent)
+
+
+def _leave_to_owner(descriptor: int, path: Path) -> None:
+    """After a command under sudo, the user whose private directory it is must still read it."""
+    folder = path.parent.stat()
+    if path.exists():
+        model = path.stat()
+    elif not folder.st_mode & 0o077:
+        model = folder
+    else:
+        return
+    if model.st_uid and model.st_uid == folder.st_uid:
+        with contextlib.suppress(PermissionError):  # On a network disk, root may be nobody.
+            os.fchown(descriptor, model.st_uid, model.st_gid)

@@ -8,7 +8,7 @@ from collections.abc import Collection
 from itertools import compress
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.certificates import has_key, key_names, trust_shown_by
+from cairn.cluster.deployment.certificates import key_names, trust_shown_by
 from cairn.cluster.roster import NodeEntry
 from cairn.net.rpc.peers import split_address
 
@@ -45,10 +45,10 @@ async def find_outdated(access: Access, names: Collection[str]) -> list[str]:
     return [node.name for node in compress(nodes, (each == "" for each in shown))]
 
 
-async def is_shut_out_by(access: Access, node: NodeEntry) -> bool:
-    """Whether that node proves that the cluster has gone on to keys of which this copy has none."""
+async def other_trust_of(access: Access, node: NodeEntry) -> str:
+    """The name of the keys that this node is proven to trust, unless this machine trusts them."""
     shown = await _trust_at(access, node, access.credentials.context(is_server=False))
-    return bool(shown and not has_key(access.home, shown))
+    return shown if shown and shown != key_names(access.home, access.charter.roster).trusted else ""
 
 
 async def _trust_at(

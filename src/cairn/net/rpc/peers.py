@@ -85,7 +85,7 @@ class Server:
             listener = await loop.create_unix_server(self._accept, address.removeprefix(_UNIX))
         else:
             listener = await loop.create_server(
-                self._accept_from_network, *split_address(address), ssl=tls
+                self._accept_from_network, *listening_at(address), ssl=tls
             )
         self._listeners.append(listener)
 
@@ -293,6 +293,12 @@ async def accepts_connections(address: str) -> bool:
         return False
     transport.close()
     return True
+
+
+def listening_at(address: str) -> tuple[str | None, int]:
+    """As for etcd, 0.0.0.0 means every address, of IPv6 too: a name may lead to either kind."""
+    host, port = split_address(address)
+    return None if host == "0.0.0.0" else host, port
 
 
 def split_address(address: str) -> tuple[str, int]:

@@ -29,6 +29,7 @@ from cairn.node.etcd.recovery import (
     Wait,
     decide,
     excuse,
+    never_seated,
     next_generation,
     quorum,
 )
@@ -59,6 +60,7 @@ class Founder:
         self._copy = copy
         self._force_after_s = force_after_s or math.inf
         self._force_at: float | None = None
+        self._seat_count = 0
         self._declared: tuple[list[Declaration], float] = ([], 0.0)
         self._failure: tuple[str, float] = ("", 0.0)
         self._last_outcome: Found | Wait | None = None
@@ -98,8 +100,16 @@ class Founder:
             return [Declaration(node.name, node.generation, command) for node in nodes]
         return self._declared[0] if monotonic_s() < self._declared[1] else []
 
+    def _members(self, heard: Mapping[str, Testimony], lost: list[Declaration]) -> list[NodeEntry]:
+        """Of the next generation. A lost node that has never run must not cost it its quorum."""
+        nodes = self._access.charter.roster.storage()
+        if len(heard) >= quorum(len(nodes)):
+            return nodes
+        left_out = never_seated([node.name for node in nodes], heard, [each.node for each in lost])
+        return [node for node in nodes if node.name not in left_out]
+
     def _judge(self, heard: Mapping[str, Testimony], lost: list[Declaration]) -> Found:
-        names = [node.name for node in self._access.charter.roster.storage()]
+        names = [node.name for node in self._members(heard, lost)]
         if not heard.keys() <= set(names):
             raise Unavailable("learning of changes to the cluster")
         plan = decide(names, heard, [each.node for each in lost])
@@ -110,13 +120,14 @@ class Founder:
             trouble = (own := heard.get(self._access.node)) and own.trouble
             reason = f", as {trouble}" if trouble else ""
             raise Unavailable(f"waiting for others to start the log{reason}")
-        return plan
+        is_short = len(names) < len(self._access.charter.roster.storage())
+        return Found(plan.node, plan.is_forced or is_short)
 
     async def _found(self, witnesses: list[NodeEntry], lost: list[Declaration]) -> None:
         call = self._access.dialer.call
         tickets = await ask_each(witnesses, lambda at: call(at, calls.end_member), ANSWER_TIMEOUT_S)
         heard = {name: ticket.testimony for name, ticket in tickets.items()}
-        plan, nodes = self._judge(heard, lost), self._access.charter.roster.storage()
+        plan, nodes = self._judge(heard, lost), self._members(heard, lost)
         witnesses = [node for node in witnesses if node.name in heard]
         generation = next_generation(heard.values(), secrets.token_hex(8), plan.is_forced)
         given_up = [each for each in lost if plan.is_forced and each.node not in heard]
@@ -139,6 +150,7 @@ class Founder:
         )
         if sum(spent.values()) < len(witnesses):
             raise Unavailable("waiting for the others to agree")
+        self._seat_count = len(nodes)
         await self._load(generation, rows, witnesses)
 
     async def _load(
@@ -173,7 +185,7 @@ class Founder:
         if any(each.has_leader for each in heard.values()):
             return True
         outside = {name: each for name, each in heard.items() if each.generation != generation}
-        if len(witnesses) - len(outside) < quorum(len(self._access.charter.roster.storage())):
+        if len(witnesses) - len(outside) < quorum(self._seat_count):
             found = [f"on {name}, {its.failure}" for name, its in outside.items() if its.failure]
             reason = "; ".join(["too few members of the log have started", *sorted(found)])
             self._failure = reason, monotonic_s() + (FAILURE_REST_S if found else 0)

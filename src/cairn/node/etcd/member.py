@@ -22,6 +22,7 @@ from cairn.net.rpc.peers import Server
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd import audit, copy_files, wiping
 from cairn.node.etcd import standing as calls
+from cairn.node.etcd.awaited_ledgers import AwaitedLedgers
 from cairn.node.etcd.control import Control
 from cairn.node.etcd.copy_files import GENERATION_KEY, Copy, generation_row
 from cairn.node.etcd.founder import Founder
@@ -82,6 +83,7 @@ class Member:
         self._copy = OwnCopy(access, self._process, on_line)
         self._origin = OriginCheck(access, directory, self._copy)
         self._founder = Founder(access, self._copy, force_after_s)
+        self._awaited = AwaitedLedgers(access, force_after_s) if force_after_s else None
         self._control = Control(self._entry.log_address, access.credentials)
         self._auditor = audit.Auditor(access, self._control, self._step_aside)
         records = RecordCheck(
@@ -159,6 +161,8 @@ class Member:
         self._tasks.repeat(self._warden.tend, UPKEEP_INTERVAL_S)
         self._tasks.repeat(self._warden.hand_over_if_slow, LOOK_INTERVAL_S)
         self._tasks.repeat(self._yield_lead_if_slow, ROUND_S)
+        if self._awaited:
+            self._tasks.repeat(self._awaited.give_up_if_due, UPKEEP_INTERVAL_S)
 
     async def stop(self, *, is_gentle: bool) -> None:
         while is_gentle and self._is_seated and not self._is_wanted() and await self._has_leader():

@@ -132,6 +132,21 @@ def decide(
     return Found(best, is_forced)
 
 
+def never_seated(
+    nodes: Sequence[str], heard: Mapping[str, Testimony], lost: Collection[str]
+) -> list[str]:
+    """Lost nodes that the log need not count, as it has too few voters for them to have had one.
+
+    A node between seats never lowers the quorum (`seats`), so only newly added ones can.
+    """
+    sizes = [
+        len(voters) for each in heard.values() if each.copy for voters in each.copy.electorates
+    ]
+    if not sizes or quorum(max(sizes)) >= quorum(len(nodes)):
+        return []
+    return [name for name in nodes[max(sizes) :] if name in lost and name not in heard]
+
+
 def next_generation(heard: Collection[Testimony], name: str, is_forced: bool) -> Generation:
     last = covering([*(t.known for t in heard), *(t.copy.generation for t in heard if t.copy)])
     marks = last.marks | {name} if is_forced else last.marks

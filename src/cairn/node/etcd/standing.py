@@ -1,6 +1,7 @@
 """What supervisors ask each other about their members of etcd."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Iterable
 from enum import Enum
 from typing import Protocol, TypeVar
@@ -153,3 +154,13 @@ async def survey(access: Access) -> dict[str, Standing]:
             await access.remember(each.roster, access.charter.budget_bytes)
             raise Unavailable("learning of changes to the cluster")
     return standings
+
+
+async def learn_roster(access: Access) -> None:
+    """For a directory that no running node keeps fresh. With etcd, it needs no working log."""
+    with contextlib.suppress(Unavailable, OSError):  # The directory may be read-only.
+        if access.charter.has_etcd:
+            await survey(access)
+        else:
+            await asyncio.wait_for(access.catch_up(), QUICK_ANSWER_S)
+            await access.remember(access.charter.roster, access.charter.budget_bytes)

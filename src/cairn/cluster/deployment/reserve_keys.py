@@ -1,0 +1,150 @@
+"""Keys with which a node comes back if a machine was shut out while it was down.
+
+All of `secrets/` may have been copied to the removed machine. So each node also keeps a *reserve
+key* in its own `nodes/NAME/`, which is never copied, and puts the public half in the log. The key
+opens nothing until a revocation lists it in place of one that the node would have drawn.
+"""
+
+import asyncio
+import contextlib
+import secrets
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from cairn.cluster.deployment import certificates
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home, write_whole
+from cairn.cluster.deployment.reports import REPORT_TIMEOUT_S
+from cairn.cluster.directory import decode, encode
+from cairn.cluster.roster import NodeEntry, Roster, Trust
+from cairn.net.rpc.peers import Dialer, remote
+from cairn.protocol.errors import MatrixError
+from cairn.runtime.errors import Unavailable
+from cairn.storage.log import Change, Log, read_key, read_keys
+
+LEVEL = 7
+PROVISIONAL = "provisional-"
+"""Begins the admin secret of a machine that has yet to fetch the others'."""
+
+
+class Reserve(msgspec.Struct, frozen=True):
+    generation: int
+    """The node's."""
+    drawn_under: str
+    """The name of the keys that were trusted then."""
+    certificate: bytes
+
+
+def _row_key(node: str) -> bytes:
+    return f"n/reserve/{node}".encode()
+
+
+def _files(home: Home, node: str) -> list[Path]:
+    return sorted((home.nodes / node).glob("reserve-*.pem"))
+
+
+async def register_reserve(access: Access, node: NodeEntry) -> None:
+    """A key that was listed has gone to `secrets/`, so each list has a reserve of its own."""
+    home, roster = access.home, access.charter.roster
+    trusted = certificates.key_names(home, roster).trusted
+    if access.level < LEVEL or access.charter.is_local or not certificates.has_key(home, trusted):
+        return
+    path, key = home.nodes / node.name / f"reserve-{trusted}.pem", _row_key(node.name)
+    if not (pem := _read(path)):
+        await asyncio.to_thread(write_whole, path, pem := certificates.next_key(home, roster))
+    stored = await read_key(access.log, key)
+    old = decode(stored, type=Reserve) if stored else None
+    is_current = old is not None and old.generation == node.generation
+    if not (old and is_current and certificates.lists_key(Trust("", [old.certificate]), pem)):
+        row = encode(Reserve(node.generation, trusted, certificates.public_half(pem)))
+        if not (await access.log.commit([Change([(key, stored)], [(key, row)])]))[0]:
+            raise Unavailable("The reserve key was changed meanwhile")
+    if roster.revocation is None:  # Otherwise an earlier one may be about to be listed.
+        for earlier in set(_files(home, node.name)) - {path}:
+            earlier.unlink()
+
+
+async def forget_reserves(log: Log, nodes: Iterable[str]) -> None:
+    await log.commit([Change(delete=[(key, key + b"\0") for key in map(_row_key, nodes)])])
+
+
+async def usable_reserves(access: Access, roster: Roster) -> dict[str, bytes]:
+    """By node, the certificates of those that the present revocation can go on without."""
+    if (revocation := roster.revocation) is None:
+        return {}
+    nodes = [node for node in roster.startable() if node.name not in revocation.nodes]
+    rows = await read_keys(access.log, *(_row_key(node.name) for node in nodes)) if nodes else []
+    listed = roster.trust if roster.trust and roster.trust.name == revocation.trust.name else None
+    found = {}
+    for node, row in zip(nodes, rows, strict=True):
+        if row and (reserve := decode(row, type=Reserve)).generation == node.generation:
+            is_in_force = certificates.is_in_force(access.home, Trust(reserve.drawn_under))
+            if is_in_force and (listed is None or reserve.certificate in listed.certificates):
+                found[node.name] = reserve.certificate
+    return found
+
+
+def take_up_reserve(home: Home, node: str, roster: Roster) -> bool:
+    """Make it the machine's key, if the roster lists it and no other. The node must then restart.
+
+    `BlockingIOError` means "try again".
+    """
+    trust = roster.trust
+    if trust is None or not certificates.is_in_force(home, trust):
+        return False
+    for pem in filter(None, map(_read, _files(home, node))):
+        if certificates.lists_key(trust, pem):
+            is_new = not certificates.lists_machine(home, trust)
+            if is_new:
+                home.replace_admin_secret(PROVISIONAL + secrets.token_urlsafe(32))
+                certificates.install_key(home, trust, pem)
+            if is_behind := (charter := home.read_charter()).roster.version < roster.version:
+                home.remember(roster, charter.budget_bytes)
+            return is_new or is_behind
+    return False
+
+
+async def come_back(home: Home, node: str) -> bool:
+    """Ask the others for their roster, with each reserve key, and take up one that it lists."""
+    roster = home.read_charter().roster
+    heard: list[Roster] = []
+
+    async def ask(dialer: Dialer, other: NodeEntry) -> None:
+        with contextlib.suppress(Unavailable, MatrixError, TimeoutError):
+            async with asyncio.timeout(REPORT_TIMEOUT_S):
+                heard.append(await dialer.call(other.address(), read_roster))
+
+    for pem in filter(None, map(_read, _files(home, node))):
+        credentials = certificates.issue(home, roster=roster, machine_key=pem)
+        tls = credentials.context(is_server=False, checks_host=True)
+        with contextlib.closing(Dialer(tls)) as dialer:
+            await asyncio.gather(*[ask(dialer, each) for each in roster.nodes if each.name != node])
+    if not heard:
+        return False
+    # To this node, the removed machine still looks like one of them.
+    votes = Counter(encode(each.trust) for each in heard)
+    best = max(heard, key=lambda each: (votes[encode(each.trust)], each.version))
+    try:
+        return await asyncio.to_thread(take_up_reserve, home, node, best)
+    except BlockingIOError as error:
+        raise Unavailable("Another process is writing to the directory") from error
+
+
+def has_reserve(home: Home, node: str) -> bool:
+    return bool(_files(home, node))
+
+
+@remote("cluster.read_roster")
+async def read_roster(home: Home) -> Roster:
+    return home.read_charter().roster
+
+
+def _read(path: Path) -> bytes:
+    """Empty if the file is gone or damaged."""
+    with contextlib.suppress(OSError, ValueError):
+        certificates.public_half(pem := path.read_bytes())
+        return pem
+    return b""
