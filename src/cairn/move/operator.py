@@ -76,8 +76,10 @@ class Operator:
             peer.close()
 
     async def start(self, invitation: Invitation, bytes_per_s: int) -> None:
-        cutover.start(await self._departure(), invitation.cluster_id)
+        cutover.start(departure := await self._departure(), invitation.cluster_id)
         await _persist(self.access.catch_up)
+        if departure is None or departure.phase is Phase.ABORTED:
+            await _persist(self._require_no_rotation_owed)
         await _persist(lambda: pairing.adopt_terms(self.access))
         terms, size = await self._terms(bytes_per_s), await _persist(self._measure)
         try:
@@ -93,6 +95,13 @@ class Operator:
         await self._request(
             lambda now: cutover.start(now, invitation.cluster_id), rows, terms.format
         )
+
+    async def _require_no_rotation_owed(self) -> None:
+        """The new cluster rotates the key only for lists of keys that come after the pairing."""
+        await self.access.catch_up()
+        roster = self.access.charter.roster
+        if roster.revocation and roster.trust and roster.trust.name == roster.revocation.trust.name:
+            raise Unavailable("a removed machine is still being shut out")
 
     async def abort(self) -> None:
         await self._request(cutover.abort)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import secrets
 import shutil
 from collections.abc import Callable, Mapping, Sequence
@@ -28,8 +29,10 @@ from cairn.move.removals import announce_removal
 from cairn.move.state import Standing
 from cairn.node.consent import NO_CONSENT, Consent
 from cairn.node.directories import NodeDirectory, RunDirectory
-from cairn.node.etcd.standing import ask_each, declare_lost
+from cairn.node.etcd.recovery import never_seated
+from cairn.node.etcd.standing import ask_each, declare_lost, testimony
 from cairn.node.founding import create_access_secrets
+from cairn.node.identity import has_joined_here
 from cairn.node.life_signs import find_living
 from cairn.node.revocation import is_moving
 from cairn.node.set_aside import (
@@ -187,7 +190,11 @@ async def give_up_on(access: Access, names: list[str], progress: Progress) -> No
     nodes = access.charter.roster.storage()
     most = spares(len(nodes))
     named = [find_node(access, name) for name in names]
-    if len(set(named) & set(nodes)) > most:
+    excess = len(set(named) & set(nodes)) - most
+    if excess > 0:
+        heard = await ask_each(nodes, lambda at: access.dialer.call(at, testimony), LOG_PATIENCE_S)
+        excess -= len(never_seated([node.name for node in nodes], heard, names))
+    if excess > 0:
         raise SetupError(f"The data survives the loss of {most} of {len(nodes)} nodes, not more.")
     command = secrets.token_hex(8)
     declarations = [Declaration(node.name, node.generation, command) for node in named]
@@ -457,7 +464,10 @@ def _revoking(home: Home, roster: Roster, names: Sequence[str]) -> Roster:
 
 
 def _is_here(home: Home, name: str) -> bool:
-    return home.read_charter().is_local or (home.nodes / name).is_dir()
+    charter, directory = home.read_charter(), NodeDirectory(home, name)
+    if charter.is_local or directory.run.holder() == os.getpid():
+        return True
+    return any(has_joined_here(directory, n) for n in charter.roster.startable() if n.name == name)
 
 
 async def _catch_up(access: Access) -> None:

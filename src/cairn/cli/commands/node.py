@@ -216,7 +216,7 @@ def replace(
     if is_revoking and wait:
         _see_off(directory)
     elif is_revoking:
-        click.echo(f"Once every node is running, the old machine is shut out. {NEW_SECRETS}")
+        click.echo(f"Once its replacement is running, the old machine is shut out. {NEW_SECRETS}")
 
 
 @command.command()
@@ -264,10 +264,12 @@ def _check_export(export: Path | None) -> None:
 
 
 def _welcome(directory: Path, name: str, export: Path | None, wait: bool | None) -> None:
-    from cairn.node import changes
+    from cairn.node import changes, revocation
 
     home = Home.around(directory)
     if export:
+        if not home.nodes.exists():  # No node keeps its admin secret fresh.
+            with_access(directory, revocation.fetch_admin_secret)
         changes.export_home(home, export)
     is_launched = RunDirectory(home.path).holder() is not None
     if not is_launched:
