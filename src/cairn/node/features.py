@@ -132,6 +132,7 @@ FEATURES = {
         "migrations.m130_imported_access",
         "migrations.m69_read_marks",
         "migrations.m61_gap_verdicts",
+        "migrations.m100_stale_extremities",
     ),
 }
 

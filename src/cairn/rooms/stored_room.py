@@ -48,6 +48,8 @@ class StoredRoom:
         """How long the extremities have been seen to disagree about the state."""
         self.is_unmergeable = False
         """The last try to merge the extremities left several. See `write.parking`."""
+        self.uncitable: set[int] = set()
+        """Overtaken extremities that were found to change the state if they are cited."""
         self.lagging: tuple[list[Tip], StateVersion] | None = None
         """As of when `tips_only_lag` last became true. Whatever edits a tip's state clears it."""
         self.events = EventStore(shard, prefix, head)

@@ -21,7 +21,7 @@ from cairn.rooms.registry import OpenRooms, require_room
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import save_head
 from cairn.rooms.store.schema import ORIGINALS, PREFIX_BYTES, STAGED
-from cairn.rooms.write import failures, parking
+from cairn.rooms.write import failures, overtaking, parking
 from cairn.storage.engine import prefix_end
 
 MERGE_EVENT = "org.matrix.dummy_event"
@@ -53,7 +53,8 @@ def merge_extremities(shard: Shard) -> None:
         room.forked_s = room.forked_s + 1 if disagree else 0
         if _count_tips(room) > MAX_CITED_PARENTS or room.forked_s > MAX_FORKED_S:
             room.forked_s = 0
-            merge(room)
+            if _count_tips(room) > MAX_CITED_PARENTS or not overtaking.may_merge_reset(room):
+                merge(room)
     for room in [r for r in rooms if r.head.gaps and (r.head.movable_count or 0) > MAX_MOVABLE]:
         look_again()
         _speak_after_gap(room)
@@ -65,7 +66,8 @@ def _speak_after_gap(room: Room) -> None:
     Where no member may send an empty event, one repeats their join.
     """
     with room.writing():
-        for type, (user_id, number) in product((MERGE_EVENT, MEMBER), _senders(room)):
+        senders = [] if overtaking.may_merge_reset(room) else _senders(room)
+        for type, (user_id, number) in product((MERGE_EVENT, MEMBER), senders):
             if room.head.movable_count is None:
                 break
             with suppress(MatrixError):

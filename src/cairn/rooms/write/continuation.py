@@ -1,0 +1,85 @@
+"""Whether a state can have come from an extremity's by further events alone.
+
+If so, it has lost nothing that the extremity holds, whoever gave it to us: each change was made by
+someone whom the extremity's state, or an earlier such change, allows to make it.
+"""
+
+from cairn.protocol.auth import check_against_state
+from cairn.protocol.events import Event
+from cairn.protocol.names import POWER_LEVELS_KEY, StateKey
+from cairn.rooms.model import StateVersion
+from cairn.rooms.store.head import Tip
+from cairn.rooms.stored_room import StoredRoom
+from cairn.runtime.cache import FixedCache, fixed_cache
+from cairn.runtime.memory import MIB, MemoryClass
+
+CLOCK_ERROR_MS = 3_600_000
+
+_answers: "FixedCache[tuple[int, ...], bool]" = fixed_cache(MemoryClass("continuations", MIB), 300)
+
+
+def continues(room: StoredRoom, tip: Tip, state: StateVersion) -> bool:
+    """Needs the room's lock. Takes time that follows the states' difference, and pauses."""
+    key = room.history.owner, tip.state, tip.depth, state
+    if (answer := _answers.get(key)) is None:
+        answer = _answers[key] = tip.state == state or _Proof(room, tip, state).holds()
+    return answer
+
+
+class _Proof:
+    def __init__(self, room: StoredRoom, tip: Tip, state: StateVersion) -> None:
+        self._room, self._tip, self._state = room, tip, state
+        self._proven: set[int] = set()
+
+    def holds(self) -> bool:
+        room = self._room
+        changed = {new for _, new in room.history.difference(self._tip.state, self._state).values()}
+        if 0 in changed:
+            return False
+        for number in self._new_behind(changed):
+            if self._follows(number):
+                self._proven.add(number)
+            elif number in changed:
+                return False
+            room.shard.pause()
+        return changed <= self._proven
+
+    def _new_behind(self, changed: set[int]) -> list[int]:
+        """These and their auth chains, less the tip's state and its chain. Oldest first."""
+        room, graph = self._room, self._room.graph
+        swaps = room.history.difference(room.current, self._tip.state).values()
+        counts = graph.recount(swaps, graph.count, room.shard.pause)
+        new, pending = set[int](), list(changed)
+        while pending:
+            if (number := pending.pop()) not in new and not (
+                counts[number][1] if number in counts else graph.count(number)
+            ):
+                new.add(number)
+                pending += graph.node(number).auth
+            room.shard.pause()
+        return sorted(new)
+
+    def _follows(self, number: int) -> bool:
+        room, node = self._room, self._room.graph.node(number)
+        cited = {room.graph.node(each).key: each for each in node.auth}
+
+        def ground(key: StateKey) -> int:
+            is_proven = cited.get(key) in self._proven
+            return cited[key] if is_proven else room.state_number(key, self._tip.state)
+
+        def lookup(key: StateKey) -> Event | None:
+            return room.event(found) if (found := ground(key)) else None
+
+        outdated = {k for k in (*cited, node.key, POWER_LEVELS_KEY) if cited.get(k, 0) != ground(k)}
+        if not outdated:
+            return True
+        # It may be an old event that is being replayed, or one that has lost a resolution.
+        event, replaced = room.event(number), lookup(node.key)
+        is_deeper = event.depth > self._tip.depth
+        if not is_deeper and (outdated != {node.key} or node.key in cited):
+            return False
+        if replaced is not None:
+            earliest_ms = replaced.origin_server_ts - is_deeper * CLOCK_ERROR_MS
+            if event.depth <= replaced.depth or event.origin_server_ts <= earliest_ms:
+                return False
+        return check_against_state(event, room.version, lookup) is None

@@ -1,0 +1,236 @@
+"""A gap that stays open makes an ancestor look like a fork. That must not change the state."""
+
+from functools import partial
+
+import pytest
+
+from cairn.cluster.shard.level import LEVEL, take_up_level
+from cairn.rooms import upkeep
+from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
+from cairn.rooms.model import Verdict
+from cairn.rooms.write import overtaking
+from cairn.runtime.clock import now_ms
+from tests.oracle.graphs import Author
+from tests.rigs.local import LocalCluster
+from tests.rigs.migrations import migrate_again
+from tests.rooms.room_rig import ADA, Branch, facts, new_room, receive, room_of, say, state_ids
+from tests.rooms.test_gaps_end_as_the_whole_graph import Story, contested_graph
+
+
+def first_wrong_step(story, has_latecomers, shard):
+    """A fifth of the events are withheld. The state must be that after the newest one taken."""
+    events, chance, newest = list(story.events.values()), story.chance, None
+    withheld = [event for event in events[8:-1] if chance.random() < 0.2]
+    order = [event for event in events if event not in withheld]
+    for event in withheld if has_latecomers else ():
+        if chance.random() < 0.5:
+            order.insert(chance.randint(min(event.depth, len(order)), len(order)), event)
+    for event in order:
+        story.push(event, True, shard)
+        room = room_of(shard, story.graph)
+        is_taken = facts(room, event.event_id)[0] is Verdict.ACCEPTED
+        if is_taken and (newest is None or event.depth > newest.depth):
+            newest = event
+        if state_ids(room) != story.oracle.state_after[newest.event_id]:
+            return event.depth
+        if chance.random() < 0.05:
+            compact_room(shard, room.room_id, chance.choice([0, 3]))
+    assert verify_room(shard, room.room_id, every_digest=True).problems == []
+    return None
+
+
+@pytest.mark.parametrize("has_latecomers", [False, True])
+@pytest.mark.parametrize("version", ["1", "6", "10", "12"])
+async def test_a_room_with_no_fork_has_its_true_state_after_each_event(
+    tmp_path, monkeypatch, version, has_latecomers
+):
+    monkeypatch.setattr(Author, "_choose_parents", lambda self: [self.tips[-1]])
+    authors = {(a := contested_graph(seed, version)).graph.room_id: (a, seed) for seed in range(25)}
+    async with LocalCluster(tmp_path, shards=1) as local:
+        wrong = {}
+        for author, seed in authors.values():
+            story = Story(author, seed, lies=False)
+            if depth := await local.on_shard(0, partial(first_wrong_step, story, has_latecomers)):
+                wrong[seed] = depth
+    assert wrong == {}
+
+
+MODERATOR, SPAMMER, DAVE, ADMIN = (f"@{name}:b.test" for name in ("mod", "spam", "dave", "admin"))
+LEVELS, RULES = "m.room.power_levels", "m.room.join_rules"
+
+
+class Scene:
+    """Our room, and the line of a peer that goes on from it behind a message that we miss."""
+
+    def __init__(self, shard):
+        take_up_level(shard)
+        self.room = room = new_room(shard)
+        self.set(LEVELS, {"users": {ADMIN: 100, MODERATOR: 50}})
+        receive(room, *map(Branch(room).member, (ADMIN, MODERATOR, SPAMMER)))
+        receive(room, Branch(room).say(ADMIN))
+        self.begin()
+
+    def set(self, kind, content, key=""):
+        with self.room.writing():
+            return self.room.send(ADA, kind, content, key).event
+
+    def begin(self):
+        self.old, self.line = self.room.extremities[-1], Branch(self.room)
+        self.missed = [self.line.say(ADMIN, "missed")]
+
+    def cross(self, event=None, state=None):
+        event = event or self.line.say(ADMIN)
+        with self.room.writing():
+            self.room.add_outliers([each for each in self.missed if each.state_key is not None])
+            word = self.room.state_from_ids((state or self.line.state).values())
+            return self.room.receive(event, dict.fromkeys(event.prev_events, word))
+
+    def fragile(self):
+        """Resolution with the state from before these voids the first two."""
+        return [
+            self.line.member(SPAMMER, "ban", MODERATOR),
+            self.line.member(DAVE),
+            self.line.event(ADMIN, RULES, {"join_rule": "invite"}, ""),
+            self.line.event(ADMIN, LEVELS, {"users": {ADMIN: 100}}, ""),
+        ]
+
+    def is_right(self):
+        return state_ids(self.room) == self.line.state
+
+
+async def play(tmp_path, story):
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, lambda shard: story(Scene(shard)))
+
+
+@pytest.mark.parametrize("is_first_refused", [False, True])
+async def test_one_who_joined_in_the_gap_is_heard(tmp_path, is_first_refused):
+    def story(scene):
+        scene.missed += scene.fragile()
+        if is_first_refused:
+            assert scene.cross(scene.line.say("@nobody:b.test")).verdict is Verdict.REJECTED
+        assert scene.cross(scene.line.say(DAVE)).verdict is Verdict.ACCEPTED
+        assert scene.is_right()
+
+    await play(tmp_path, story)
+
+
+@pytest.mark.parametrize("would_reset", [False, True])
+@pytest.mark.parametrize("is_ours", [False, True])
+async def test_we_cite_the_old_extremity_only_if_that_is_harmless(tmp_path, would_reset, is_ours):
+    def story(scene):
+        if is_ours:
+            say(scene.room)
+            scene.begin()
+        scene.cross()
+        receive(scene.room, *(scene.fragile() if would_reset else ()))
+        assert (scene.old in say(scene.room).event.prev_events) != would_reset
+        assert scene.is_right() and bool(scene.room.head.overtaken) == would_reset
+
+    await play(tmp_path, story)
+
+
+async def test_an_event_of_ours_that_is_newer_than_the_gap_stays_on_our_line(tmp_path):
+    def story(scene):
+        ours = say(scene.room).event
+        scene.line.clock = ours.origin_server_ts - 1000
+        scene.missed += scene.fragile()
+        scene.cross()
+        assert ours.event_id in say(scene.room).event.prev_events
+
+    await play(tmp_path, story)
+
+
+async def test_a_true_fork_counts_again_when_the_gap_closes(tmp_path):
+    def story(scene):
+        receive(scene.room, fork := Branch(scene.room).say(MODERATOR, "elsewhere"))
+        scene.cross()
+        assert fork.event_id not in scene.room.extremities
+        receive(scene.room, *scene.missed)
+        assert fork.event_id in scene.room.extremities and not scene.room.head.overtaken
+
+    await play(tmp_path, story)
+
+
+@pytest.mark.parametrize(
+    ("kind", "key", "old", "new"),
+    [
+        ("m.room.member", SPAMMER, {"membership": "leave"}, {"membership": "ban"}),
+        ("m.room.server_acl", "", {"allow": ["*"]}, {"allow": ["*"], "deny": ["evil.test"]}),
+        (LEVELS, "", {"users": {ADMIN: 100, SPAMMER: 50}}, {"users": {ADMIN: 100}}),
+    ],
+)
+@pytest.mark.parametrize("lie", ["drops", "replays"])
+async def test_a_false_word_takes_nothing_away(tmp_path, kind, key, old, new, lie):
+    def story(scene):
+        with scene.room.writing():
+            replaced, held = (
+                scene.room.send(ADA, kind, content, key, now_ms() + ahead_ms).event
+                for content, ahead_ms in ((old, 1000), (new, 2000))
+            )
+        (shallow := Branch(scene.room)).depth = 0
+        receive(scene.room, shallow.say(ADMIN))
+        scene.begin()
+        word = scene.line.state | {held.key: replaced.event_id}
+        scene.cross(state={k: v for k, v in word.items() if lie == "replays" or k != held.key})
+        assert state_ids(scene.room)[held.key] == held.event_id
+
+    await play(tmp_path, story)
+
+
+async def test_a_false_depth_cannot_hand_the_room_to_an_old_fork(tmp_path):
+    def story(scene):
+        fork = Branch(scene.room)
+        scene.missed.append(scene.line.member(SPAMMER, "ban", MODERATOR))
+        scene.cross()
+        receive(scene.room, fork.member(DAVE))
+        scene.line.depth = 0
+        receive(scene.room, scene.line.say(ADMIN))
+        with scene.room.writing():
+            overtaking.review(scene.room)
+        assert scene.room.membership(SPAMMER) == "ban"
+
+    await play(tmp_path, story)
+
+
+async def test_no_dummy_event_signs_a_state_that_the_gap_may_explain(tmp_path, monkeypatch):
+    def story(scene):
+        topic = scene.set("m.room.topic", {"topic": "which the word lacks"})
+        scene.line.clock = topic.origin_server_ts
+        scene.missed += scene.fragile()
+        scene.cross()
+        for _ in range(3):
+            upkeep.merge_extremities(scene.room.shard)
+        assert len(scene.room.extremities) == 2
+
+    monkeypatch.setattr(upkeep, "MAX_FORKED_S", 0)
+    await play(tmp_path, story)
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+async def test_the_upgrade_mends_a_state_that_a_stale_extremity_has_reset(tmp_path, is_cut):
+    def story(scene):
+        LEVEL.put(shard := scene.room.shard, value=6)
+        scene.cross()
+        receive(scene.room, *scene.fragile())
+        if is_cut:
+            compact_room(shard, scene.room.room_id)
+        assert not (scene.is_right() or scene.room.head.overtaken)
+        take_up_level(shard)
+        migrate_again(100)(shard)
+        assert scene.is_right()
+
+    await play(tmp_path, story)
+
+
+async def test_an_overtaken_extremity_does_not_hold_back_the_anchor_horizon(tmp_path):
+    def story(scene):
+        room, old = scene.room, scene.room.events.require(scene.old)
+        scene.cross()
+        receive(room, *scene.fragile(), *(scene.line.say(ADMIN) for _ in range(5)))
+        compact_room(room.shard, room.room_id)
+        expire_anchors(room.shard, room.room_id, 2**50)
+        say(room)
+        assert room.head.horizon > old and scene.is_right()
+
+    await play(tmp_path, story)
