@@ -2,6 +2,7 @@
 
 import pytest
 
+from cairn.cluster.shard.level import LEVEL, take_up_level
 from cairn.federation.fetch.shard.stranding import judge_stranded
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
 from cairn.rooms.gaps.soft_failures import FAILED_AT, FAILURES
@@ -83,7 +84,11 @@ def test_a_late_parent_is_not_hidden_by_its_senders_leave(on_shard, are_neighbou
 
 
 def hidden_by_a_stale_extremity(room, branch=None):
-    """A user joins, and the room is closed. Resolved with the old extremity, the join is lost."""
+    """A user joins, and the room is closed. Resolved with the old extremity, the join is lost.
+
+    Only level 6 always resolves them, so the room is upgraded afterwards.
+    """
+    LEVEL.put(room.shard, value=6)
     branch = branch or Branch(room)
     gap = [branch.member(NEW), branch.event(ADA, "m.room.join_rules", {"join_rule": "invite"}, "")]
     with room.writing():
@@ -92,6 +97,7 @@ def hidden_by_a_stale_extremity(room, branch=None):
     receive(room, *(branch.say(TROLL) for _ in range(4)), second := branch.say(NEW))
     receive(room, *(branch.say(TROLL) for _ in range(4)))
     assert verdicts(room, first, second) == {Verdict.SOFT_FAILED}
+    take_up_level(room.shard)
     return gap, (first, second)
 
 

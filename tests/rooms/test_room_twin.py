@@ -3,18 +3,20 @@
 import random
 from functools import partial
 from itertools import chain
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from cairn.cluster.sealed import settle
+from cairn.cluster.shard.level import level_of
 from cairn.rooms.compaction.digest import StateDigest
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Compacted, Missing, Verdict
 from cairn.rooms.resolution import resolver
 from cairn.rooms.resolution.replay import Replay
 from cairn.rooms.store import history
-from cairn.rooms.write import arrival, current
+from cairn.rooms.write import arrival, current, overtaking
 from tests.oracle.graphs import VERSIONS
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import (
@@ -40,6 +42,8 @@ class Expected:
 
     An event may also be pardoned if it could cross a gap beside the extremities of its own arrival
     or such an earlier one, less those that have proved to be its ancestors or each other's.
+
+    An extremity may be overtaken, and so count in no state, while a deeper event lacks a parent.
     """
 
     def __init__(self, graph, events):
@@ -52,11 +56,12 @@ class Expected:
     def has_parents_of(self, event):
         return self.verdicts.keys() >= set(event.prev_events)
 
-    def add(self, event):
+    def add(self, event, passed=frozenset(), overtaken=frozenset()):
+        """The event has `passed` some extremities across a gap, and leaves some `overtaken`."""
         name = event.event_id
         if name in self.verdicts:
             return
-        self.verdicts[name] = self._verdict(event)
+        self.verdicts[name] = self._verdict(event, passed)
         self.state_at_arrival[name] = self.oracle.resolve(self.tips)
         self.tips_at_arrival[name] = self.tips
         accepted = {each for each, its in self.verdicts.items() if its is Verdict.ACCEPTED}
@@ -64,8 +69,18 @@ class Expected:
         for each in reversed(self.events):
             if each in accepted or (each in behind and each in self.verdicts):
                 behind.update(self.events[each].prev_events)
-        self.tips = accepted - behind
+        self.tips = accepted - behind - overtaken
+        assert overtaken <= accepted - behind
+        for each in overtaken:
+            self._check_overtaken(each)
         self._note_pardons(accepted)
+
+    def _check_overtaken(self, name):
+        after, known = self.oracle.state_after, map(self.events.get, self.verdicts)
+        beyond = [e for e in known if e.depth > self.events[name].depth]
+        crossings = [each.event_id for each in beyond if not self.has_parents_of(each)]
+        assert crossings
+        assert any(after[name].keys() <= after[each].keys() for each in (*crossings, *self.tips))
 
     def _note_pardons(self, accepted):
         oracle, ranks = self.oracle, {each: rank for rank, each in enumerate(self.verdicts)}
@@ -108,12 +123,12 @@ class Expected:
         elif not (name in self.pardonable and verdict is Verdict.ACCEPTED):
             assert verdict is self.verdicts[name]
 
-    def _verdict(self, event):
+    def _verdict(self, event, passed):
         oracle, name = self.oracle, event.event_id
         if name in oracle.rejected:
             return Verdict.REJECTED
-        states = [oracle.state_after[tip] for tip in sorted(self.tips)]
-        if not self.has_parents_of(event):
+        states = [oracle.state_after[tip] for tip in sorted(self.tips - passed)]
+        if passed or not self.has_parents_of(event):
             states.append(oracle.state_before[name])
         is_allowed = not event.prev_events or oracle.allowed_by(name, oracle.resolve_states(states))
         is_allowed = is_allowed or name in oracle.resolve(self.tips).values()
@@ -132,8 +147,13 @@ def deliveries(chance, events):
 
 
 def deliver(graph, expected, event, crosses, shard):
-    room, name = room_of(shard, graph), event.event_id
-    with room.writing():
+    def note_passed(*arguments, find=overtaking.by_arrival):
+        found = find(*arguments)
+        passed.update(tip.event_id for tip in found)
+        return found
+
+    room, name, passed = room_of(shard, graph), event.event_id, set()
+    with room.writing(), patch.object(overtaking, "by_arrival", note_passed):
         outcome = room.receive(event)
         if isinstance(outcome, Missing) and crosses:
             outcome = cross_gap(room, graph, expected.events, event)
@@ -141,7 +161,8 @@ def deliver(graph, expected, event, crosses, shard):
         assert name not in expected.verdicts
         assert not expected.has_parents_of(event) or outcome.auth_events
         return outcome
-    expected.add(event)
+    expected.add(event, passed, {tip.event_id for tip in room.head.overtaken})
+    assert level_of(shard) > 6 or not (passed or room.head.overtaken)
     expected.check(room, name, room.events.find(name).verdict)
     was_pardoned = name in expected.pardoned_at[shard.index]
     assert outcome.verdict is (Verdict.ACCEPTED if was_pardoned else expected.verdicts[name])
@@ -206,15 +227,16 @@ async def run_twins(local, graph):
     return await local.on_shard(COMPACTING, partial(audit, graph, expected))
 
 
-async def run_seeds(tmp_path, version, seeds):
-    async with LocalCluster(tmp_path) as local:
+async def run_seeds(tmp_path, version, seeds, **options):
+    async with LocalCluster(tmp_path, **options) as local:
         compacted = [await run_twins(local, graph) for graph in distinct_graphs(version, seeds, 60)]
     assert sum(compacted) > len(compacted)
 
 
+@pytest.mark.parametrize("level", [6, 7])
 @pytest.mark.parametrize("version", VERSIONS)
-async def test_twins_agree_with_each_other_and_the_oracle(tmp_path, version):
-    await run_seeds(tmp_path, version, range(5))
+async def test_twins_agree_with_each_other_and_the_oracle(tmp_path, version, level):
+    await run_seeds(tmp_path, version, range(5), level=level)
 
 
 @pytest.mark.parametrize("version", ["10", "12"])

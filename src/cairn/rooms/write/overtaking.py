@@ -18,7 +18,6 @@ from typing import NamedTuple
 
 from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.tables import key_of
-from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import StateVersion
 from cairn.rooms.past.amended_states import amended_after
@@ -29,7 +28,7 @@ from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import extremities, parking
 from cairn.rooms.write.arrival import Arrival, state_before
 from cairn.rooms.write.continuation import continues
-from cairn.rooms.write.provisional import GIVEN, given_for
+from cairn.rooms.write.provisional import GIVEN, Given, given_for
 from cairn.storage.engine import prefix_end
 
 FROM_LEVEL = 7
@@ -50,14 +49,14 @@ class Crossing(NamedTuple):
 
 def by_arrival(room: StoredRoom, arrival: Arrival, covered: Collection[int]) -> list[Tip]:
     """Those that an event overtakes, if it is the first to count beyond a gap. Pauses."""
-    children = [arrival.event] if arrival.absent_parents else []
+    own = Crossing(arrival.event.depth, arrival.event.origin_server_ts, arrival.before)
+    crossings = [own] if arrival.absent_parents else []
     if any(parent.flags & (VERDICT | DISPLACED) for parent in arrival.parents):
         for number in covered:
             if (given := given_for(room, number)) and given.states and not given.counts:
-                children.append(entry.event if (entry := room.entry(number)) else arrival.event)
-    if not children or level_of(room.shard) < FROM_LEVEL:
+                crossings.append(_crossing(room, number, given))
+    if not crossings or level_of(room.shard) < FROM_LEVEL:
         return []
-    crossings = [_crossing(child, arrival.before) for child in children]
     others = (tip for tip in room.head.tips if tip.number not in covered)
     return [t for t in others if _beyond(room, t, crossings) and continues(room, t, arrival.before)]
 
@@ -171,15 +170,18 @@ def _crossings(room: StoredRoom) -> list[Crossing]:
     found, prefix = [], key_of(room.room_id)
     for key, row in GIVEN.table.scan(room.shard, prefix, prefix_end(prefix), NEWEST_GAPS, True):
         if (given := GIVEN.decode(row)).states and given.counts:
-            record = room.events.record(number := int.from_bytes(key[-8:]))
-            state = record.before if record else next(iter(given.states.values()))
-            entry, at_most = room.entry(number), Crossing(room.head.gap_depth, inf, state)
-            found.append(_crossing(entry.event, state) if entry else at_most)
+            found.append(_crossing(room, int.from_bytes(key[-8:]), given))
     return found
 
 
-def _crossing(child: Event, state: StateVersion) -> Crossing:
-    return Crossing(child.depth, child.origin_server_ts, state)
+def _crossing(room: StoredRoom, number: int, given: Given) -> Crossing:
+    record = room.events.record(number)
+    state = record.before if record else next(iter(given.states.values()))
+    if given.age is not None:
+        return Crossing(*given.age, state)
+    if (entry := room.entry(number)) is not None:
+        return Crossing(entry.event.depth, entry.event.origin_server_ts, state)
+    return Crossing(room.head.gap_depth, inf, state)
 
 
 def _watched(room: StoredRoom, but: Collection[int] = ()) -> Iterator[Tip]:
