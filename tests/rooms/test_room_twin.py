@@ -95,6 +95,7 @@ class Expected:
                 is_allowed = any(oracle.allowed_by(each, s) for s in chain(states, crossed))
                 moments = [each, *(o for o in overtakers if ranks[o] < ranks[each])]
                 is_allowed = is_allowed or any(self._passes_without_stale(each, o) for o in moments)
+                is_allowed = is_allowed or any(self._passes_in_order(each, o) for o in moments)
                 if is_allowed or self._follows_one_of(each, states):
                     self.pardonable.add(each)
                 if states and oracle.allowed_by(each, states[0]):
@@ -117,18 +118,41 @@ class Expected:
         states = [oracle.state_before[name], *(oracle.state_after[each] for each in sorted(forks))]
         return forks != tips and oracle.allowed_by(name, oracle.resolve_states(states))
 
+    def _passes_in_order(self, name, moment):
+        """By the extremities of that moment, had the event's accepted ancestors all come first."""
+        shown = {
+            each
+            for each in self._known_ancestors({name})
+            if self.verdicts[each] is Verdict.ACCEPTED or each in self.pardoned_at[PLAIN]
+        }
+        tips = shown | self.tips_at_arrival[moment]
+        return self.oracle.allowed_by(name, self.oracle.resolve(tips - self._known_ancestors(tips)))
+
     def check(self, room, name, verdict):
         if name in self.owed and not room.head.cut:
             assert verdict is Verdict.ACCEPTED
         elif not (name in self.pardonable and verdict is Verdict.ACCEPTED):
             assert verdict is self.verdicts[name]
 
+    def _ignores_removal(self, event):
+        """Its sender is out by an event that it takes no account of, so no gap excuses it."""
+        held = self.oracle.resolve(self.tips).get(("m.room.member", event.sender))
+        membership, chains = held and self.events[held].membership, self.oracle.auth_chains
+        if membership == "leave":
+            own = (
+                each for each in event.auth_events if self.events[each].state_key == event.sender
+            )
+            return any(each != held and each in chains[held] for each in own)
+        return membership == "ban" and not any(held in chains[each] for each in event.auth_events)
+
     def _verdict(self, event, passed):
         oracle, name = self.oracle, event.event_id
         if name in oracle.rejected:
             return Verdict.REJECTED
         states = [oracle.state_after[tip] for tip in sorted(self.tips - passed)]
-        if passed or not self.has_parents_of(event):
+        if self._ignores_removal(event):
+            states = [oracle.resolve(self.tips)]
+        elif passed or not self.has_parents_of(event):
             states.append(oracle.state_before[name])
         is_allowed = not event.prev_events or oracle.allowed_by(name, oracle.resolve_states(states))
         is_allowed = is_allowed or name in oracle.resolve(self.tips).values()

@@ -33,6 +33,8 @@ WAITS_FOR_LEVEL = {
     "call accounts.list_devices": "It has rows of table 91.",
     "call accounts.read_device": "The same.",
     "call importing.copy_devices": "The same.",
+    "table 00165 states on a peer's word": "0.6.0 ignores the last field, and may drop it.",
+    "value room head": "Nothing is overtaken before level 7, and 0.6.0 ignores both fields.",
     "value backup point": "level 6 skips lost, and refuses a backup that has any as incomplete",
     "value backup report": "only the backup itself reads mount, and level 6 skips it",
 }

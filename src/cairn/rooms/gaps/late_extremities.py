@@ -6,78 +6,81 @@ the event cites an ancestor of an extremity: resolving that older state can drop
 
 from bisect import insort
 from collections import defaultdict
-from collections.abc import Collection, Container, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from cairn.rooms.gaps import latecomers
 from cairn.rooms.model import ACCEPTED, Cursor
+from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import links
 
 
-class _Walk:
-    """Goes back through the graph as far as the cut, each event before its parents."""
+class _Marks:
+    """Bits that pass from events to their ancestors, as far back as anyone asks."""
 
-    def __init__(self, room: StoredRoom, start: Iterable[int]) -> None:
-        self.room, self.seen, self.queue = room, set[int](), list[tuple[Cursor, int]]()
-        self._add(start)
+    def __init__(self, room: StoredRoom) -> None:
+        self._room, self._bits = room, defaultdict[int, int](int)
+        self._queue, self._queued = list[tuple[Cursor, int]](), set[int]()
 
-    def _add(self, numbers: Iterable[int]) -> None:
-        for number in set(numbers) - self.seen:
-            self.seen.add(number)
-            if not self.room.order.is_behind_cut(cursor := self.room.order.cursor_of(number)):
-                insort(self.queue, (cursor, number))
+    def add(self, numbers: Iterable[int], bits: int) -> None:
+        for number in numbers:
+            if bits & ~self._bits[number] and number not in self._queued:
+                self._queued.add(number)
+                insort(self._queue, (self._room.order.cursor_of(number), number))
+            self._bits[number] |= bits
 
-    def step(self) -> tuple[int, list[int]]:
-        """The next event and its parents. Pauses."""
-        self.room.shard.pause()
-        record = self.room.events.record(number := self.queue.pop()[1])
-        parents = [each.number for each in links.parents_of(self.room, record)] if record else []
-        self._add(parents)
-        return number, parents
-
-    def reaches(self, number: int) -> bool:
+    def of(self, number: int) -> int:
         """Pauses."""
-        cursor = self.room.order.cursor_of(number)
-        while number not in self.seen and self.queue and self.queue[-1][0] > cursor:
-            self.step()
-        return number in self.seen
+        order = self._room.order
+        if order.is_behind_cut(low := order.cursor_of(number)):
+            low = low[:NUMBER_BYTES]  # There, the events of a slot are in no order.
+        while self._queue and self._queue[-1][0] >= low:
+            self._queued.remove(child := self._queue.pop()[1])
+            self.add(_parents(self._room, child), self._bits[child])
+        return self._bits[number]
 
 
 def find(
-    room: StoredRoom, cases: Sequence[tuple[int, Collection[int]]], late: Container[int]
+    room: StoredRoom, cases: Sequence[tuple[int, Collection[int]]], late: Mapping[int, int]
 ) -> list[set[int]]:
     """For each event and the extremities that it met, those that `late` ancestors add. Pauses.
 
-    One walk serves all the cases, with a bit for each.
+    `late` ranks each of them, and each case, above its parents. One walk serves all the cases,
+    with a bit for each. It goes behind the cut, which must change no verdict.
     """
-    leading, covering = defaultdict[int, int](int), defaultdict[int, int](int)
+    leading, reached = defaultdict[int, int](int), dict[int, int]()
+    covered, present = _Marks(room), _Marks(room)
+    present.add((tip.number for tip in (*room.head.tips, *room.head.overtaken)), 1)
     for index, (number, tips) in enumerate(cases):
         leading[number] |= 1 << index
-        for tip in tips:
-            covering[tip] |= 1 << index
-    walk = _Walk(room, [*leading, *covering])
-    present = _Walk(room, (tip.number for tip in room.head.tips))
-    reached, covered = defaultdict[int, int](int), defaultdict[int, int](int)
-    found = [set[int]() for _ in cases]
-    while walk.queue and (leading or reached):
-        number, parents = walk.step()
-        behind_tip = covered.pop(number, 0) | covering.pop(number, 0)
-        uncovered = reached.pop(number, 0) & ~behind_tip
+        reached[number] = 0
+        covered.add(tips, 1 << index)
+    queue, found = sorted((late[each], each) for each in reached), [set[int]() for _ in cases]
+    while queue:
+        if uncovered := reached.pop(number := queue.pop()[1]):
+            uncovered &= ~covered.of(number)
         if uncovered and _could_be_extremity(room, number, present):
-            behind_tip |= uncovered
+            covered.add([number], uncovered)
             while uncovered:
                 found[index := uncovered.bit_length() - 1].add(number)
                 uncovered ^= 1 << index
         uncovered |= leading.pop(number, 0)
-        for parent in parents:
-            covered[parent] |= behind_tip
-            if uncovered and parent in late:
-                reached[parent] |= uncovered
+        for parent in _parents(room, number) if uncovered else ():
+            if parent in late and late[parent] < late[number]:  # Chosen IDs allow cycles.
+                if parent not in reached:
+                    insort(queue, (late[parent], parent))
+                reached[parent] = reached.get(parent, 0) | uncovered
     return found
 
 
-def _could_be_extremity(room: StoredRoom, number: int, present: _Walk) -> bool:
+def _parents(room: StoredRoom, number: int) -> list[int]:
+    room.shard.pause()
+    record = room.events.record(number)
+    return [each.number for each in links.parents_of(room, record)] if record else []
+
+
+def _could_be_extremity(room: StoredRoom, number: int, present: _Marks) -> bool:
     """An event that nothing builds on, and whose sender is now out, must not undo that. Pauses."""
     if (record := room.events.kept_record(number)).verdict is not ACCEPTED:
         return False
-    return not latecomers.is_put_out(room, record, room.current) or present.reaches(number)
+    return not latecomers.is_put_out(room, record, room.current) or bool(present.of(number))

@@ -50,11 +50,17 @@ def ignores_removal(room: StoredRoom, arrival: Arrival, state: StateVersion) -> 
     A peer's state must not excuse it then: resolution drops a ban whose sender has since left, if
     some state has the leave without the ban. Pauses.
     """
-    number = room.state_number(key := (MEMBER, arrival.event.sender), state)
+    key = MEMBER, arrival.event.sender
+    return _ignores_removal(room, key, arrival.auth.get(key, 0), state)
+
+
+def _ignores_removal(room: StoredRoom, key: StateKey, cited: int, state: StateVersion) -> bool:
+    """`cited` is the event's own ground for its sender's membership."""
+    number = room.state_number(key, state)
     membership = room.history.membership(key, number)
     if membership == "leave":
-        return arrival.auth.get(key, 0) in room.auth_chain([room.event(number)])
-    if membership != "ban" or number in (chain := room.auth_chain([arrival.event])):
+        return cited in room.auth_chain([room.event(number)])
+    if membership != "ban" or number in (chain := room.graph.closure(filter(None, [cited]))):
         return False
     # Of two bans at once, an unban cites only the one that won.
     for each in set(chain).difference(room.auth_chain([room.event(number)])):
@@ -68,6 +74,8 @@ def ignores_removal(room: StoredRoom, arrival: Arrival, state: StateVersion) -> 
 
 def is_put_out(room: StoredRoom, record: Record, state: StateVersion) -> bool:
     """`ignores_removal` for a stored event. True if that can no longer be told. Pauses."""
+    if record.author:
+        return _ignores_removal(room, room.graph.node(record.author).key, record.author, state)
     if (entry := room.entry(record.number)) is None:
         return True
     arrival = Arrival(entry.event, b"", record)

@@ -27,7 +27,9 @@ from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.gaps import disputes, late_extremities, latecomers
 from cairn.rooms.model import SOFT_FAILED, StateVersion
 from cairn.rooms.past.amended_states import amended_after
+from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import DISPLACED, VERDICT, Record
+from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import links, moments, parking, provisional
 from cairn.rooms.write.arrival import state_before
@@ -192,9 +194,9 @@ def retry(room: StoredRoom, failures: list[tuple[int, int]], closing: Closing) -
     watched.update(tip.number for tip in room.head.tips)
     in_doubt, undecided = set[int](), list[tuple[int, int, Moment]]()
 
-    def stops_at(number: int) -> bool:
+    def stops_at(at: int, number: int) -> bool:
         # The walk for an earlier moment has gone further back, so its results can be used.
-        if number in tips_behind:
+        if number in tips_behind or (number <= at and _has_only_moved(room, number)):
             return True
         is_in_doubt = disputes.is_disputed if number == closing.child else disputes.is_unfounded
         if is_in_doubt(room, number):
@@ -205,7 +207,8 @@ def retry(room: StoredRoom, failures: list[tuple[int, int]], closing: Closing) -
         record, moment = room.events.record(number), known[at]
         failure = FAILURES.get(shard, room.room_id, at, number)
         if record and moment and failure and record.verdict is SOFT_FAILED:
-            for each, parents in links.late_ancestors(room, [record], at, stops_at).items():
+            walk = links.late_ancestors(room, [record], at, partial(stops_at, at))
+            for each, parents in walk.items():
                 watched.update(parking.parked_among(room, parents) if room.head.parked else ())
                 inherited = (tips_behind.get(parent, ()) for parent in parents)
                 tips_behind[each] = watched.intersection(parents).union(*inherited)
@@ -229,6 +232,14 @@ def retry(room: StoredRoom, failures: list[tuple[int, int]], closing: Closing) -
         undecided = [each for each in undecided if each[0] not in shown]
 
 
+def _has_only_moved(room: StoredRoom, number: int) -> bool:
+    """It was accepted as it came. Behind a cut it would not have moved, so that must not count."""
+    moves, record = room.order.moves_of(number), room.events.kept_record(number)
+    if not moves or moves[0][1] != number.to_bytes(NUMBER_BYTES) + LIVE or record.flags & VERDICT:
+        return False
+    return FAILED_AT.get(room.shard, room.room_id, number) is None
+
+
 def _show_as_if_in_order(
     room: StoredRoom, failures: list[tuple[int, int, Moment]], tips_behind: dict[int, set[int]]
 ) -> set[int]:
@@ -247,10 +258,11 @@ def _show_as_if_in_order(
         return number in shown
 
     cases, shown = [(number, moment.tips) for number, _, moment in failures], set[int]()
-    added, walks_help = late_extremities.find(room, cases, tips_behind), True
+    ranks = {number: rank for rank, number in enumerate(tips_behind)} if cases else {}
+    added, walks_help = late_extremities.find(room, cases, ranks), True
     for failure, case, late in zip(failures, cases, added, strict=True):
         if not shows(*failure, late) and shown and walks_help:
-            walks_help = shows(*failure, late_extremities.find(room, [case], tips_behind)[0])
+            walks_help = shows(*failure, late_extremities.find(room, [case], ranks)[0])
         room.shard.pause()
     return shown
 
