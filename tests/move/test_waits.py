@@ -1,5 +1,6 @@
 """A front knows how long it has kept each sender waiting."""
 
+import math
 from types import SimpleNamespace
 
 import pytest
@@ -19,6 +20,7 @@ class Front:
         write = SimpleNamespace(
             proven_sender=sender, path=path, deadline_s=self.now + PATIENCE_S, queued_s=queued_s
         )
+        write.sending_s, write.sending_since = 0.0, math.inf
         self.waits.begin(write)
         self.now += seconds
         return write

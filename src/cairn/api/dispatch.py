@@ -47,10 +47,10 @@ async def dispatch(router: Router, request: Request) -> Answer:
             needs_backup = changes_credentials(request.method, route.template, arguments)
             lane = lane_of(request)
         if lane is None:
-            answer = _answer(await route.endpoint(request, **arguments))
+            answer = answer_of(await route.endpoint(request, **arguments))
         else:
             handle = partial(route.endpoint, request, **arguments)
-            answer = _answer(await admitted(request, lane, handle))
+            answer = answer_of(await admitted(request, lane, handle))
     except MatrixError as error:
         answer = refusal(error)
     except Unavailable as error:
@@ -62,11 +62,11 @@ async def dispatch(router: Router, request: Request) -> Answer:
         answer = refusal(MatrixError(500, "M_UNKNOWN", "Internal server error"))
     if needs_backup and (unsaved := await await_backup(request.front, route.template, answer[0])):
         answer = refusal(unsaved)
-    COUNTS.requests[kind].note(monotonic_s() - began, answer[0])
+    COUNTS.requests[kind].note(max(0.0, monotonic_s() - began - request.sending_s), answer[0])
     return answer
 
 
-def _answer(reply: Reply) -> Answer:
+def answer_of(reply: Reply) -> Answer:
     if isinstance(reply, bytes):
         return 200, _JSON, reply
     if isinstance(reply, Response):

@@ -12,8 +12,8 @@ from contextvars import ContextVar
 
 from msgspec import Raw
 
-from cairn.api.admin.monitoring import HEALTH, READY
-from cairn.api.dispatch import UNAVAILABLE_RETRY_MS, dispatch, refusal
+from cairn.api.admin.monitoring import HEALTH, READY, readiness
+from cairn.api.dispatch import UNAVAILABLE_RETRY_MS, answer_of, dispatch, refusal
 from cairn.api.http import Request
 from cairn.api.router import Router
 from cairn.api.synapse_proxy import SynapseProxy
@@ -185,6 +185,8 @@ class Gate:
             address = await peer.reach(request.header("authorization") or "")
             if is_abandoned():  # Connecting may have shown that its sender is a removed machine.
                 return None
+            if request.path == READY:
+                return answer_of(readiness(self._front, is_in_touch=True))
             headers = {name: value for name in _HEADERS if (value := request.header(name))}
             envelope = Envelope(
                 request.method,
@@ -193,7 +195,7 @@ class Gate:
                 headers,
                 request.peer_address(),
                 request.target,
-                max(0.0, PATIENCE_S - (request.deadline_s - monotonic_s())),
+                max(0.0, PATIENCE_S - (request.deadline_s - monotonic_s()) - request.sending_s),
             )
             is_sent = True
             return await tunnel.send(peer.dialer, address, envelope, body)

@@ -6,6 +6,7 @@
 `api.dispatch` finds the route and turns errors into responses.
 """
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -67,6 +68,10 @@ class Request(ABC):
     """The same, once a token or a transaction's signature has been checked."""
     queued_s = 0.0
     """If its sender has more queued behind it, the age of its own oldest event when it came."""
+    sending_s = 0.0
+    """How long it has waited for its own body, apart from a wait that is under way."""
+    sending_since = math.inf
+    """When that wait began."""
     is_dispensable = False
     """Its task is cancelled if the client leaves."""
     on_dismissal: Callable[[], None] | None = None

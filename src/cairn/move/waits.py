@@ -22,6 +22,8 @@ class Write(Protocol):
     path: str
     deadline_s: float
     queued_s: float
+    sending_s: float
+    sending_since: float
 
 
 class Wait(NamedTuple):
@@ -89,7 +91,9 @@ class Waits:
 
 
 def _arrival(write: Write) -> float:
-    return write.deadline_s - PATIENCE_S
+    """As if its body had come at once. That time is the sender's own."""
+    own_s = write.sending_s + max(0.0, monotonic_s() - write.sending_since)
+    return write.deadline_s - PATIENCE_S + own_s
 
 
 def _line_of(write: Write) -> tuple[str, str]:

@@ -5,6 +5,7 @@ from importlib.resources import files
 
 from cairn.api.admin.auth import for_watchers
 from cairn.api.http import Reply, Request, Response, for_anyone, route
+from cairn.cluster.front import Front
 from cairn.cluster.ownership.viewing import FRONT_TIMEOUT_S
 from cairn.cluster.site import Site
 from cairn.monitoring.metrics import exposition
@@ -48,7 +49,11 @@ async def health(request: Request) -> Reply:
 async def ready(request: Request) -> Reply:
     """About this front alone. A failover stalls all fronts alike, and they hold its requests."""
     front = request.front
-    is_in_touch = monotonic_s() < front.cluster.heard_at + FRONT_TIMEOUT_S
+    return readiness(front, monotonic_s() < front.cluster.heard_at + FRONT_TIMEOUT_S)
+
+
+def readiness(front: Front, is_in_touch: bool) -> Response:
+    """`is_in_touch`: with the cluster that serves, which in a move may be the other one."""
     is_drained = front.cluster.view.is_drained(front.cluster.node)
     if is_in_touch and not (is_drained or front.service(Site).is_stopping.is_set()):
         return Response(b"OK", 200, _TEXT, _FRESH)

@@ -1,5 +1,6 @@
 """One request, from its head to the end of its body."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Callable
 from typing import Protocol
@@ -83,6 +84,7 @@ class HttpRequest:
         self.is_last = self.is_legacy or not keep_alive
         self.arrived_s = monotonic_s()
         self.deadline_s = self.arrived_s + PATIENCE_S
+        self.sending_s, self.sending_since = 0.0, math.inf
         self.sender = ""
         """The user or server that it is from, once the handler knows."""
         self.is_dispensable = False
@@ -142,11 +144,16 @@ class HttpRequest:
         declared = int(self.headers.get(b"content-length", 0))
         if declared > limit:
             raise _too_large(limit)
-        while not self.is_whole and self.unread_bytes <= limit:
-            if self.failure is None:
-                self.expected_bytes = declared or self.unread_bytes + 1
-                self.connection.regulate()
-            await self._more(self.deadline_s)
+        self.sending_since = monotonic_s()
+        try:
+            while not self.is_whole and self.unread_bytes <= limit:
+                if self.failure is None:
+                    self.expected_bytes = declared or self.unread_bytes + 1
+                    self.connection.regulate()
+                await self._more(self.deadline_s)
+        finally:
+            self.sending_s += monotonic_s() - self.sending_since
+            self.sending_since = math.inf
         if self.unread_bytes > limit:
             raise _too_large(limit)
         if self.unread_bytes > SMALL_BYTES:
