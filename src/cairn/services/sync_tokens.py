@@ -30,6 +30,8 @@ ISSUER = "f"
 """Kept among the streams, though it names the front that gave the token out."""
 COUNTED_BY = "c"
 """And this is a hash of the push rules and ignored users behind the device's unread counts."""
+LOST = "l"
+"""It goes back to a token that knew no room: Synapse's, or one that a restore has reset."""
 
 Position = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 

@@ -18,7 +18,13 @@ from cairn.rooms.ephemeral.typists import Typists
 from cairn.rooms.notifications.unread import unread_in
 from cairn.rooms.notifications.verdicts import Allowance
 from cairn.rooms.registry import in_storage_order, open_room
-from cairn.rooms.sync.missed_redactions import MAX_AT_DEPARTURE, MAX_STAND_INS, Owed, add_missed
+from cairn.rooms.sync.missed_redactions import (
+    MAX_AT_DEPARTURE,
+    MAX_STAND_INS,
+    UNKNOWN,
+    Owed,
+    add_missed,
+)
 from cairn.rooms.sync.stretch import Stretch
 from cairn.rooms.views.failures import contained
 from cairn.rooms.views.gists import own_gists
@@ -52,6 +58,10 @@ class Want(msgspec.Struct, array_like=True, gc=False):
     """Replaces the question's, if the last reply stopped early in this room."""
     owed: Owed | None = None
     """Set if the reader may lack redactions from before this question's stretch."""
+
+    @property
+    def is_token_lost(self) -> bool:
+        return self.owed is not None and self.owed.held_to == UNKNOWN
 
 
 class Question(msgspec.Struct, array_like=True):
@@ -98,9 +108,11 @@ def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
     shard.local(Typists)  # It takes a position when it is made.
     answer = Answer(question.through or shard.position, era=eras.current)
     if question.since and not eras.has(question.era, question.since):
+        owed = Owed(eras.surviving(question.era, question.since), UNKNOWN)
         answer.was_rolled_back, question.since = True, 0
         for want in question.wants:
-            want.is_new, want.since, want.owed = True, None, None
+            after = min(owed.after, want.since or UNKNOWN, (want.owed or owed).after)
+            want.is_new, want.since, want.owed = True, None, Owed(after, UNKNOWN)
     wants = in_storage_order(shard, question.wants, lambda want: want.room_id)
     size, deadline, allowance = 0, monotonic_s() + PART_S, Allowance()
     for done, want in enumerate(wants):
@@ -202,7 +214,8 @@ def _joined(
         if news.is_limited and may_stop and (part := stretch.oldest_part()):
             stretch, news = part
             stretch.add_timeline()
-        if stretch.add_state(full=question.full_state or want.is_new):
+        holds_other = want.is_token_lost or (held_to is not None and not was_joined)
+        if stretch.add_state(full=question.full_state or want.is_new, holds_other=holds_other):
             news.summary = summary_of(room)
             stretch.add_heroes(news.summary)
         shown = stretch.shown_redactions()
@@ -221,7 +234,8 @@ def _joined(
 
 
 def _owed(question: Question, want: Want, start: int | None) -> Owed | None:
-    if not question.views[want.view].limit or (start is None and not want.is_unsent):
+    holds_nothing = start is None and not (want.is_unsent or want.is_token_lost)
+    if holds_nothing or not question.views[want.view].limit:
         return None
     return want.owed or (None if start is None else Owed(start, start))
 

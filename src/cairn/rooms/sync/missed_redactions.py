@@ -38,6 +38,10 @@ class Owed(msgspec.Struct, array_like=True, frozen=True):
     """The device was sent no event that came later."""
 
 
+UNKNOWN = 2**62
+"""As `held_to`: the device's token does not say what it has of the room, as after a restore."""
+
+
 class Unproven(msgspec.Struct, array_like=True):
     """A redaction that applies only if its server also sent the target, which we have forgotten."""
 

@@ -23,6 +23,7 @@ from cairn.rooms.notifications.recent import has_more_after
 from cairn.rooms.past.past_states import PastState
 from cairn.rooms.store.event_store import FEW_EVENTS
 from cairn.rooms.sync.stand_ins import stand_in
+from cairn.rooms.views.cards import ENCRYPTION_KEY
 from cairn.rooms.views.filters import MAX_LIMIT
 from cairn.rooms.views.news import ANY, Echo, News, View
 from cairn.rooms.views.own_events import is_device_forgotten, last_sent, transaction_id_of
@@ -73,7 +74,7 @@ class Stretch:
         self._sent: set[StateKey] = set()
         self._crowd: set[int] = set()
         """Changes that are many, and so are read together and known only by their numbers."""
-        self._skips_members = False
+        self._skips_members = self._holds_other = False
         self._put_off: int | None = None
 
     def resume_after(self, position: int) -> None:
@@ -200,8 +201,12 @@ class Stretch:
             room.shard.pause()
         return start is not None
 
-    def add_state(self, *, full: bool) -> bool:
-        """Returns whether the room's summary may have changed."""
+    def add_state(self, *, full: bool, holds_other: bool = False) -> bool:
+        """Returns whether the room's summary may have changed.
+
+        `holds_other`: the device may have some state of the room, but not that at `since`.
+        """
+        self._holds_other = holds_other
         old = None if full or self._since is None else self._room.state_at(self._since)
         in_timeline = {
             entry.event.key: entry
@@ -209,9 +214,8 @@ class Stretch:
             if entry.event.state_key is not None
         }
         changes = self._changes(old, in_timeline) if self._shows_state else {}
-        is_inexact = self._skips_members or (old is None and not self._news.is_snapshot)
-        if is_inexact and self._since is not None and self._shows_state and not self._farewell:
-            self._add_removals(changes)
+        if self._skips_members and not self._farewell:
+            changes |= self._removals(with_members=False)
         if self._farewell:
             self._amend_left_state(changes)
             changes[self._own_key] = self._farewell
@@ -318,11 +322,29 @@ class Stretch:
         if old == self._state:
             return {}
         needed = {self._own_key, *in_timeline}
-        changes = self._whole_state(needed) if old is None else self._difference(old, needed)
+        changes = self._whole_state_again(needed) if old is None else self._difference(old, needed)
         for key in needed if self._crowd else ():
             if (number := self._room.state_number(key, self._state)) in self._crowd:
                 self._crowd.remove(number)
                 changes[key] = number
+        return changes
+
+    def _whole_state_again(self, needed: set[StateKey]) -> dict[StateKey, int]:
+        """A client merges it into what it has, and a lazy one never asks for the members again."""
+        room, since = self._room, self._since
+        is_lazy = self._view.state.lazy_load_members
+        if self._farewell or (since is None and not self._holds_other):
+            return self._whole_state(needed, is_lazy)
+        if since is not None and self._holds_other:
+            since = min(since, self._sight.standing.left_position or since)
+        held = None if since is None else room.state_at(since)
+        most = MAX_EAGER_MEMBERS if room.state_number(ENCRYPTION_KEY) else MAX_LAZY_MEMBER_CHANGES
+        can_list = self._view.keys is None and sum(room.head.member_counts.values()) <= most
+        if held is None or (self._holds_other and (can_list or not is_lazy)):
+            is_lazy = is_lazy and not can_list
+            return self._whole_state(needed, is_lazy) | self._removals(with_members=not is_lazy)
+        changes = self._difference(held, needed) | self._whole_state(needed, is_lazy)
+        self._crowd.difference_update(changes.values())
         return changes
 
     def _difference(self, old: StateVersion, needed: set[StateKey]) -> dict[StateKey, int]:
@@ -364,19 +386,20 @@ class Stretch:
             room.shard.pause()
         return changes
 
-    def _add_removals(self, changes: dict[StateKey, int]) -> None:
+    def _removals(self, *, with_members: bool) -> dict[StateKey, int]:
         """What the reader holds is not known, so it may be any key that was ever removed."""
-        room = self._room
-        for key in room.history.removed(self._view.state.lazy_load_members):
+        room, changes = self._room, {}
+        for key in room.history.removed(not with_members):
             if key and not room.state_number(key, self._state):
                 changes[key] = 0
             room.shard.pause()
+        return changes
 
-    def _whole_state(self, needed: set[StateKey]) -> dict[StateKey, int]:
+    def _whole_state(self, needed: set[StateKey], is_lazy: bool) -> dict[StateKey, int]:
         room, view = self._room, self._view
         named = {key for key in view.keys or () if ANY not in key}
         wild_types = {ANY} if view.keys is None else {key[0] for key in view.keys - named}
-        is_lazy = view.state.lazy_load_members or not view.state.allows_type(names.MEMBER)
+        is_lazy = is_lazy or not view.state.allows_type(names.MEMBER)
         members = sum(room.head.member_counts.values())
         is_crowded = members > FEW_EVENTS and self._wants_all_members()
         # To pass over a few members costs less than a second scan.

@@ -15,7 +15,7 @@ from cairn.cluster.shard.eras import ANY_ERA
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.history.cursors import position_token
 from cairn.rooms.sync.catch_up import Answer, Question, Want, count_unread
-from cairn.rooms.sync.missed_redactions import Owed
+from cairn.rooms.sync.missed_redactions import UNKNOWN, Owed
 from cairn.rooms.views.news import QUIET, News, Unread, View, Viewer
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
@@ -33,7 +33,7 @@ from cairn.services.sync.harvest import Fetched, Harvest, Scope
 from cairn.services.sync.recent import has_seen_all
 from cairn.services.sync.tail import Tail
 from cairn.services.sync.watcher import Watcher
-from cairn.services.sync_tokens import COUNTED_BY, MAX_NAMED_ROOMS, Token
+from cairn.services.sync_tokens import COUNTED_BY, LOST, MAX_NAMED_ROOMS, Token
 
 logger = logging.getLogger(__name__)
 
@@ -125,6 +125,8 @@ class RoomReader:
         """Start again from a token that is not the last one given out."""
         self.stop()
         self.token, self.is_first, self.full_state = token or Token(), token is None, full_state
+        if token and not token.memberships and COUNTED_BY not in token.streams:
+            token.streams[LOST] = 1
         self._doubt_tags()
         self._patient_until = monotonic_s() + RESUMING_GRACE_S
         watcher, reader = self._watcher, self._watcher.reader
@@ -383,6 +385,8 @@ class RoomReader:
         token.behind = {shard: at for shard, at in known.items() if at < token.memberships}
         for shard in token.behind.keys() - watcher.moved - self._asking.keys():
             del token.behind[shard]
+        if not token.behind:
+            token.streams.pop(LOST, None)
         if watcher.moved - self._asking.keys():
             watcher.wake()
 
@@ -549,6 +553,9 @@ class RoomReader:
         question.views = list(views)
         if question.since is not None and (self.token.held or self.token.redactions or self.absent):
             self._add_arrears(question.wants, question.since)
+        for want in () if is_first else question.wants:
+            if (not known and LOST in self.token.streams) or want.room_id in self.token.owed:
+                want.owed = Owed(0, UNKNOWN)
 
     def _add_arrears(self, wants: list[Want], since: int) -> None:
         token, shard_of = self.token, self._watcher.hub.front.cluster.shard_of
