@@ -8,7 +8,9 @@ Testers, all models, [found five ways round that](bugs/late-steps-and-unnamed-se
 1. If a subject was last written by another connection, the caller's front must answer a roll call first, which comes behind any withdrawal. The subject stays locked until the write ends. No sender is needed.
 2. A later step that replaces a named value can be withdrawn too. Its front then reads the shard's clock, takes off the request's age, and sends it again with that moment. It runs unless the value was written since, and otherwise the request ends.
 
-No two clocks are compared, and every delay makes the request seem older. What a worker has forgotten, or what came before its tenure, counts as written.
+Every delay makes the request seem older. For the time before an owner's tenure, each command also stores its value's date for a few minutes. Only there are two machines' clocks compared.
+
+At first all that time counted as written. A tester showed that a failover then left an upgrade's aliases behind, and dropped a new room's invites, though nothing newer had been written.
 
 | Option | Why it lost |
 |---|---|
@@ -21,10 +23,11 @@ No two clocks are compared, and every delay makes the request seem older. What a
 Only the chosen one was built.
 
 **Cost.** A round trip when a subject's writes change front. Writes to one user, or to one room's state, wait up to 3 s behind one whose front has fallen silent. Memberships, receipts and typing wait only for the same member's, and messages for nothing.
-A request whose client has left may end half way after a failover, as after its front's crash. Part 2 waits for level 7.
+A command that replaces a value writes a short row, even if it is refused. Part 2 waits for level 7.
 
 **What stays open.**
 
 - A request whose hang-up has not reached any front looks new. No server can tell it from one that was sent just now.
+- Across a failover, a later step can undo a newer write if the old owner's clock was behind by more than the client waited.
 - A later step with no named value is always made. These are steps that must follow, such as settling a token, but also the linking of email addresses. A new step is unguarded until its value is named.
 - The test goes through eleven values, not through every route.

@@ -16,12 +16,14 @@ from cairn.runtime.errors import Unavailable
 from cairn.services.accounts import limits
 from cairn.services.accounts.registration import TokenRefused, spending_token
 from cairn.services.rooms.creation import NewRoom, create_room
+from cairn.services.rooms.first_invites import invite_before_leaving
 from cairn.services.rooms.membership import change_membership
 from tests.accounts.test_joins_that_overlap_changes import ADA, Front
 from tests.actions.test_repeats_and_refusals import HALL, die
 from tests.rigs.local import LocalCluster
 
 GUESTS, NEW, OTHER = ["@a:cairn.test", "@b:cairn.test"], "@new:cairn.test", "@other:cairn.test"
+ONE_AT_A_TIME = limits.Rate(1, 1)
 WISH = NewRoom(room_alias_name="hall", invite=GUESTS)
 
 
@@ -69,13 +71,16 @@ async def test_a_suspension_ends_the_invites(front):
     assert await memberships(front) == ["invite", None]
 
 
-async def test_invites_past_the_rate_limit_follow_later(front, monkeypatch):
+@pytest.mark.parametrize("leaves", [False, True])
+async def test_invites_are_paid_first_and_those_past_a_burst_follow(front, monkeypatch, leaves):
     monkeypatch.setattr(limits, "monotonic_s", lambda: 0.0)
-    for _ in range(limits.INVITE.burst - 1):
-        limits.limit_rate(front, limits.INVITE, ADA)
-    await create_room(front, ADA, WISH)
+    for module in "creation", "first_invites":
+        monkeypatch.setattr(f"cairn.services.rooms.{module}.INVITE", ONE_AT_A_TIME)
+    room_id = await create_room(front, ADA, WISH)
     assert await memberships(front) == ["invite", None]
-    await run_scheduled(front)
+    with pytest.raises(MatrixError, match="Too many"):
+        await create_room(front, ADA, NewRoom(invite=GUESTS))
+    await (invite_before_leaving(front, room_id, ADA) if leaves else run_scheduled(front))
     assert await memberships(front) == ["invite", "invite"]
 
 

@@ -1,6 +1,7 @@
 """A write whose client has left undoes no newer one, at any step of anyone's request."""
 
 import inspect
+from contextlib import suppress
 
 import pytest
 
@@ -14,12 +15,14 @@ from cairn.api.gate import Gate
 from cairn.api.router import Router
 from cairn.cluster.shard.operations import OPERATIONS
 from cairn.move.usher import Stage
+from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.aliases import Alias, read_alias, swap_alias
 from cairn.rooms.actions.listings import is_published, set_published
 from cairn.rooms.actions.members import change_other_membership, change_own_membership
 from cairn.rooms.ephemeral.receipts import own_receipts, receive_receipts
 from cairn.rooms.registry import require_room
 from cairn.rooms.views.updates import Receipt
+from cairn.runtime.abandonment import abandoned_if
 from tests.cluster import ledger
 from tests.cluster.held_up import CutLink
 from tests.cluster.test_hung_up_clients import link_of, request_to, serving, usher_at
@@ -116,6 +119,20 @@ async def test_a_deleted_room_key_stays_deleted(local):
     assert (await local.call(backups.read_backup, BEN, version)).count == 0
 
 
+@pytest.mark.parametrize("is_overtaken", [False, True])
+async def test_a_new_owner_knows_whether_a_later_step_was_overtaken(local, is_overtaken):
+    has_left = False
+    await local.call(ledger.balance, "a")
+    with abandoned_if(lambda: has_left), suppress(MatrixError):
+        await local.call(ledger.add, "a", 1)
+        if is_overtaken:
+            await local.call(set_published, ROOM, False)
+        await local.reopen(0)
+        has_left = True
+        await local.call(set_published, ROOM, True)
+    assert await local.call(is_published, ROOM) != is_overtaken
+
+
 def test_every_subject_names_parameters_of_its_operation():
     for each in OPERATIONS.values():
         named = {name.partition(".")[0] for name in each.subject.of} if each.subject else set()
@@ -127,7 +144,8 @@ async def test_another_servers_older_receipt_stays_out_unless_its_clock_was_set_
         room, bob = require_room(shard, ROOM), "@bob:far.test"
         receive(room, Branch(room).member(bob))
         first, second, third = (say(room).event.event_id for _ in range(3))
-        for event_id, ts, expected in (second, 20, second), (first, 10, second), (third, 5, third):
+        for event_id, ts in (second, 20), (first, 10), ("$unheld", 10), (third, 5):
+            expected = third if event_id == third else second
             receive_receipts(shard, {ROOM: [Receipt(0, bob, "m.read", "", event_id, ts)]})
             assert [each.event_id for each in own_receipts(room, bob)] == [expected]
 

@@ -17,6 +17,7 @@ from cairn.accounts.sessions import DEVICES
 from cairn.accounts.users import refuse_if_deactivated
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import Subject
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError, forbidden, invalid_param, not_found, too_large
@@ -56,7 +57,7 @@ def signing_keys_of(shard: Shard, user_id: str) -> dict[str, JsonObject]:
     return {usage: decode_object(key) for usage, key in stored.items() if key}
 
 
-@command("accounts.set_signing_keys")
+@command("accounts.set_signing_keys", subject=Subject("signing keys"))
 def set_signing_keys(shard: Shard, user_id: str, upload: dict[str, bytes], proven: bool) -> bool:
     """Store keys by usage. False if that would replace an identity and the user is not `proven`."""
     refuse_if_deactivated(shard, user_id)
@@ -82,7 +83,7 @@ def set_signing_keys(shard: Shard, user_id: str, upload: dict[str, bytes], prove
     return True
 
 
-@operation("accounts.sign_own_key", binds_request=True)
+@operation("accounts.sign_own_key", binds_request=True, is_ordered=True)
 def sign_own_key(shard: Shard, user_id: str, name: str, upload: bytes) -> None:
     """Add the self-signing key's signature to a device, or devices' to the master key."""
     KEY_QUOTA.admit(shard, user_id, len(upload), overdraft=True)
@@ -100,7 +101,7 @@ def sign_own_key(shard: Shard, user_id: str, name: str, upload: bytes) -> None:
         raise not_found("There is no such key")
 
 
-@operation("accounts.sign_user", binds_request=True)
+@operation("accounts.sign_user", binds_request=True, is_ordered=True)
 def sign_user(shard: Shard, user_id: str, other: str, master: bytes, upload: bytes) -> None:
     """Record that the user vouches for `master`, the other user's current master key."""
     bare = decode_object(signed_bytes(decode_object(master)))

@@ -14,7 +14,7 @@ from xxhash import xxh3_64_digest
 from cairn.cluster.admission_queue import HELD, READS, Ticket
 from cairn.cluster.directory import View
 from cairn.cluster.heard_tags import HeardTags
-from cairn.cluster.shard.late_calls import MOMENT, read_clock
+from cairn.cluster.shard.late_calls import MOMENT, OTHER_TENURE, read_clock
 from cairn.cluster.shard.operations import (
     OPERATIONS,
     RANDOM_ID_BYTES,
@@ -25,6 +25,7 @@ from cairn.cluster.shard.operations import (
 from cairn.cluster.shard.position_tags import NEW_TAG, ROLLED_BACK, are_tags_lost, decode_tag
 from cairn.net.rpc.connection import LONGEST_CALL_S, Connection, pack
 from cairn.net.rpc.peers import Dialer
+from cairn.protocol.errors import MatrixError
 from cairn.runtime.abandonment import (
     Abandoned,
     abandoned_if,
@@ -209,11 +210,16 @@ class Cluster:
         with suppress(Abandoned), withdrawable_step(request):
             call.call_id = _new_call_id()
             return await self.send(call.shard, name, pack(call))
-        tenure, then_s = await self.call(read_clock, call.shard)
-        # Any delay of that reply makes the request seem older, which is the safe side.
-        arrival = MOMENT.pack(tenure, then_s - (elapsed_s() - request.began_s))
-        call.call_id = os.urandom(RANDOM_ID_BYTES) + arrival
-        return await self.send(call.shard, name, pack(call))
+        while True:
+            tenure, then_s = await self.call(read_clock, call.shard)
+            # Any delay of that reply makes the request seem older, which is the safe side.
+            arrival = MOMENT.pack(tenure, then_s - (elapsed_s() - request.began_s))
+            call.call_id = os.urandom(RANDOM_ID_BYTES) + arrival
+            try:
+                return await self.send(call.shard, name, pack(call))
+            except MatrixError as refusal:
+                if refusal.errcode != OTHER_TENURE:
+                    raise
 
     async def send(self, index: int, name: str, body: Raw) -> Raw:
         """The body holds the call's ID, so a command happens once wherever it is sent."""

@@ -13,6 +13,7 @@ from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.identifiers import is_server_name
 from cairn.services.accounts.limits import INVITE, JOIN, SEND
 from cairn.services.rooms.aliases import resolve_alias
+from cairn.services.rooms.first_invites import invite_before_leaving
 from cairn.services.rooms.membership import change_membership
 
 _ROOM = "/_matrix/client/v3/rooms/{room_id}"
@@ -65,6 +66,7 @@ async def leave(request: Request, who: Requester, room_id: str) -> Reply:
     content = (await request.json(_Reason, empty=b"{}")).content()
     if who.is_suspended:
         content = {}
+    await invite_before_leaving(request.front, room_id, user_id)
     await change_membership(request.front, user_id, room_id, user_id, "leave", content)
     return {}
 

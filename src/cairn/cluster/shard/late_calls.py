@@ -16,23 +16,33 @@ from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
 from math import inf
 from operator import attrgetter
-from typing import Any
+from typing import Any, Protocol
 from weakref import ref
 
+from xxhash import xxh3_64_digest
+
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import SENDER_BYTES, Operation, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.net.rpc.connection import Connection, pack
 from cairn.net.rpc.peers import ROLL_CALL
 from cairn.protocol.errors import MatrixError
-from cairn.runtime.abandonment import Abandoned
 from cairn.runtime.clock import elapsed_s
 
 MOMENT = struct.Struct(">4sd")
 """A tenure of a shard, and a time on its owner's clock. Its size tells it from a sender."""
+OTHER_TENURE = "COOP.KETTLEWORTH.NEW_OWNER"
 MAX_REMEMBERED = 25_000
 """By a process, in about 8 MiB."""
 
 Route = tuple[ref[Connection], bytes] | None
+
+
+class Dates(Protocol):
+    """What the shard itself stores of recent writes, for its next owner."""
+
+    def note_write(self, digest: bytes) -> None: ...
+    def is_written_within(self, digest: bytes, seconds: float) -> bool: ...
 
 
 class _Writes:
@@ -40,16 +50,19 @@ class _Writes:
 
     def __init__(self) -> None:
         self._last: OrderedDict[int, tuple[float, Route]] = OrderedDict()
-        self._forgotten_s = -inf
+        self.forgotten_s = -inf
 
     def last(self, subject: int) -> tuple[float, Route]:
-        return self._last.get(subject) or (self._forgotten_s, None)
+        return self._last.get(subject) or (self.forgotten_s, None)
+
+    def is_written_since(self, subject: int, since_s: float) -> bool:
+        return subject in self._last and self._last[subject][0] >= since_s
 
     def note(self, subject: int, route: Route) -> None:
         self._last[subject] = elapsed_s(), route
         self._last.move_to_end(subject)
         if len(self._last) > MAX_REMEMBERED:
-            _, (self._forgotten_s, _) = self._last.popitem(last=False)
+            _, (self.forgotten_s, _) = self._last.popitem(last=False)
 
 
 _writes = _Writes()
@@ -73,7 +86,7 @@ def read_clock(shard: Shard, index: int) -> tuple[bytes, float]:
 
 @contextmanager
 def in_order(
-    shard: Shard, called: Operation[Any, Any], args: tuple[Any, ...], origin: bytes
+    shard: Shard, called: Operation[Any, Any], args: tuple[Any, ...], origin: bytes, dates: Dates
 ) -> Iterator[None]:
     """Enter it before any write. It raises if the call turns out to be withdrawn or overtaken.
 
@@ -83,27 +96,37 @@ def in_order(
         yield
         return
     tenure, caller = shard.local(_Tenure), shard.call.caller
-    which = (str(attrgetter(name)(args)) for name in subject.of)
-    value = hash((tenure.name, args[0], subject.value, *which))
+    which = [attrgetter(name)(args) for name in subject.of]
+    digest = xxh3_64_digest(repr((args[0], subject.value, which)).encode())
+    value = hash((tenure.name, digest))
     scope = value if subject.is_apart else hash((tenure.name, args[0], ""))
     route: Route = None
     with shard.lock((ROLL_CALL, scope)) if origin else nullcontext():
         if len(origin) == MOMENT.size:
             name, arrived_s = MOMENT.unpack(origin)
-            if name != tenure.name or max(tenure.began_s, _writes.last(value)[0]) >= arrived_s:
+            if name != tenure.name:
+                raise MatrixError(409, OTHER_TENURE, "The shard has a new owner")
+            is_inherited = max(tenure.began_s, _writes.forgotten_s) >= arrived_s
+            if _writes.is_written_since(value, arrived_s) or (
+                is_inherited and dates.is_written_within(digest, elapsed_s() - arrived_s)
+            ):
                 raise MatrixError(409, "M_UNKNOWN", "A newer request has overtaken this one")
         elif origin and caller is not None:
             route = ref(caller), origin[SENDER_BYTES:]
             _hear_withdrawals(shard, caller, route[1], *_writes.last(scope))
-        has_run = True
+
+        def note() -> None:
+            for each in {scope, value}:
+                _writes.note(each, route)
+            if subject.value and called.is_once and level_of(shard) >= 7:
+                dates.note_write(digest)
+
         try:
             yield
-        except Abandoned:
-            has_run = False
+        except MatrixError:
+            note()
             raise
-        finally:
-            for each in {scope, value} if has_run else ():
-                _writes.note(each, route)
+        note()
 
 
 def _hear_withdrawals(

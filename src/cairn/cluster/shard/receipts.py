@@ -10,7 +10,7 @@ from cairn.cluster.shard.operations import RANDOM_ID_BYTES, Operation, job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.net.rpc.connection import pack
-from cairn.runtime.clock import monotonic_s
+from cairn.runtime.clock import monotonic_s, now_ms
 
 GENERATION_S = 120.0
 """Twice the longest that a caller retries. A reply is kept for one to two generations."""
@@ -26,6 +26,15 @@ class _Generations:
         row = REPLIES.get(shard, _CURRENT) or b"\0"
         self.current = row[:1]
         self.began = monotonic_s() - int.from_bytes(row[1:])
+        self._shard = shard
+
+    def note_write(self, digest: bytes) -> None:
+        """Kept like a reply. A digest is shorter than a call's ID."""
+        REPLIES.put(self._shard, self.current + digest, now_ms().to_bytes(8))
+
+    def is_written_within(self, digest: bytes, seconds: float) -> bool:
+        dates = (REPLIES.get(self._shard, each + digest) or b"" for each in (b"\0", b"\1"))
+        return seconds > GENERATION_S or int.from_bytes(max(dates)) >= now_ms() - 1000 * seconds - 1
 
 
 def run_once(
@@ -36,11 +45,12 @@ def run_once(
         if operation.is_once and (stored := _stored_reply(shard, call_id)) is not None:
             shard.await_effects()
             return Raw(stored)
-        with in_order(shard, operation, args, origin):
+        with in_order(shard, operation, args, origin, shard.local(_Generations)):
             shard.call.check_caller()
             writes_before = shard.store.write_count
             reply = pack(operation.function(shard, *args))
-        if operation.is_once and shard.store.write_count != writes_before:
+            has_written = shard.store.write_count != writes_before
+        if operation.is_once and has_written:
             REPLIES.put(shard, shard.local(_Generations).current + call_id, bytes(reply))
         return reply
 

@@ -14,6 +14,7 @@ from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.ephemeral import early_receipts
 from cairn.rooms.ephemeral.latest import Latest
+from cairn.rooms.ephemeral.sender_order import LONGEST_DELAY_MS
 from cairn.rooms.ephemeral.speakers import require_speaker, speakers_among
 from cairn.rooms.hooks import Hook
 from cairn.rooms.membership.intents import join_under_way
@@ -242,10 +243,10 @@ def _is_stale(room: Room, growth: _Growth, receipt: Receipt) -> bool:
     flood = growth.floods.get(room.room_id)
     held = flood.newest.get((receipt.user_id, receipt.thread_id)) if flood else None
     held = held or RECEIPTS.get(room, _subject(receipt))
-    if held is None or held.ts <= receipt.ts:
+    if held is None or not receipt.ts < held.ts < now_ms() + LONGEST_DELAY_MS:
         return False
-    position = _position_of(room, receipt.event_id)
-    return position is not None and position <= (_position_of(room, held.event_id) or inf)
+    position = _position_of(room, receipt.event_id) or 0
+    return position <= (_position_of(room, held.event_id) or inf)
 
 
 @job(10.0)

@@ -58,13 +58,13 @@ class Limiter:
         )
         """When each caller's whole burst will be available again."""
 
-    def spend(self, rate: Rate, caller: str) -> None:
+    def spend(self, rate: Rate, caller: str, count: int = 1, *, may_owe: bool = False) -> None:
         if not self._is_on:
             return
         now = monotonic_s()
-        rested_at = max(now, self._rested_at.get((rate, caller), now)) + 1 / rate.per_second
+        rested_at = max(now, self._rested_at.get((rate, caller), now)) + count / rate.per_second
         wait_s = rested_at - now - rate.burst / rate.per_second
-        if wait_s > 1e-6:
+        if wait_s > 1e-6 and not may_owe:
             raise retry_later("Too many requests", math.ceil(wait_s * 1000))
         self._rested_at[rate, caller] = rested_at
 

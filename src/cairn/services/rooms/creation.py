@@ -37,6 +37,7 @@ from cairn.rooms.actions.founding import (
 from cairn.rooms.actions.listings import set_published
 from cairn.runtime.clock import now_ms
 from cairn.services.accounts.allowance import EVENT_BYTES, Allowances
+from cairn.services.accounts.limits import INVITE, Limiter
 from cairn.services.accounts.profiles import member_profile
 from cairn.services.rooms.aliases import check_first_aliases, checked_alias
 from cairn.services.rooms.first_invites import invite_all
@@ -93,6 +94,8 @@ async def create_room(front: Front, creator: str, wish: NewRoom) -> str:
     check_first_aliases(state.get((CANONICAL_ALIAS, ""), {}), alias)
     invitees = list(dict.fromkeys(wish.invite))
     await asyncio.gather(*[_check_invitee(front, creator, invitee) for invitee in invitees])
+    if invitees:
+        front.service(Limiter).spend(INVITE, creator, min(len(invitees), INVITE.burst))
     inviter, is_published = Inviter(creator, wish.is_direct), wish.visibility == "public"
     opening = Opening(inviter, invitees, is_published) if front.cluster.view.level >= 7 else None
     room_id = await start_room(front, creator, version, content, state, alias, invitees, opening)

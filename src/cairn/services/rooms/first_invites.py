@@ -22,7 +22,7 @@ from cairn.rooms.actions.first_invites import (
 )
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.errors import Unavailable
-from cairn.services.accounts.limits import INVITE, limit_rate
+from cairn.services.accounts.limits import INVITE, Limiter, limit_rate
 from cairn.services.rooms.membership import change_membership
 
 logger = logging.getLogger(__name__)
@@ -37,7 +37,9 @@ async def invite_all(
 ) -> None:
     """The room exists, so its creator must get its ID. A task sends what is stored and left."""
     try:
-        await _send(front, room_id, inviter, invitees, are_stored=are_stored)
+        await _send(
+            front, room_id, inviter, invitees, set(invitees[INVITE.burst :]), are_stored=are_stored
+        )
     except Unavailable:
         if not are_stored:
             raise
@@ -47,8 +49,25 @@ async def invite_all(
                     await asyncio.sleep(POLL_S)
 
 
+async def invite_before_leaving(front: Front, room_id: str, user_id: str) -> None:
+    """Afterwards nobody could send them. The member's later invites wait for as long instead."""
+    owed = await front.cluster.call(owed_invites, room_id) if front.cluster.view.level >= 7 else {}
+    if (inviter := next(iter(owed.values()), None)) and inviter.user_id == user_id:
+        await _send(front, room_id, inviter, list(owed), set(), are_stored=True)
+        left = await front.cluster.call(owed_invites, room_id)
+        front.service(Limiter).spend(INVITE, user_id, len(owed) - len(left), may_owe=True)
+        if left:
+            raise retry_later("Your invites to this room are still being sent", 1000)
+
+
 async def _send(
-    front: Front, room_id: str, inviter: Inviter, invitees: list[str], *, are_stored: bool
+    front: Front,
+    room_id: str,
+    inviter: Inviter,
+    invitees: list[str],
+    unpaid: set[str],
+    *,
+    are_stored: bool,
 ) -> None:
     call, sender = front.cluster.call, inviter.user_id
     direct = {"is_direct": True} if inviter.is_direct else {}
@@ -64,7 +83,7 @@ async def _send(
                 front, sender, room_id, invitee, "invite", direct, (), only_from
             )
         except MatrixError as error:
-            if are_stored and error.status == HTTPStatus.TOO_MANY_REQUESTS:
+            if are_stored and error.status in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.CONFLICT):
                 raise
             logger.info("%s was made without an invite of %r: %r", room_id, invitee, error)
 
@@ -75,12 +94,13 @@ async def _send(
                 if await may_invite():
                     await invite(invitee)
             return
-        with suppress(MatrixError):  # A 429.
+        with suppress(MatrixError):  # The task goes on.
             for invitee in theirs:
                 if not await may_invite():
                     await call(end_invites, room_id, theirs)
                     return
-                limit_rate(front, INVITE, sender)
+                if invitee in unpaid:
+                    limit_rate(front, INVITE, sender)
                 if await call(begin_invite, room_id, invitee):
                     await invite(invitee)
                     await call(end_invites, room_id, [invitee])
@@ -96,6 +116,6 @@ async def finish_invites(front: Front, task: Task) -> None:
     if task.failures > MAX_ROUNDS:
         await call(end_invites, room_id, list(owed))
         return
-    await _send(front, room_id, next(iter(owed.values())), list(owed), are_stored=True)
+    await _send(front, room_id, next(iter(owed.values())), list(owed), set(owed), are_stored=True)
     if left := await call(owed_invites, room_id):
         raise retry_later(f"{len(left)} invites await their turn", int(HEAD_START_S * 1000))
