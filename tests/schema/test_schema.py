@@ -35,7 +35,7 @@ WAITS_FOR_LEVEL = {
     "call importing.copy_devices": "The same.",
     "table 00165 states on a peer's word": "0.6.0 ignores the last field, and may drop it.",
     "value room head": "Nothing is overtaken before level 7, and 0.6.0 ignores both fields.",
-    "value backup point": "level 6 skips lost, and refuses a backup that has any as incomplete",
+    "value backup point": "lost is empty before level 7, and level 6 skips it",
     "value backup report": "only the backup itself reads mount, and level 6 skips it",
 }
 """Entries that have changed since an earlier level, each with what keeps to the old form there."""

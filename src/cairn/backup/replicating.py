@@ -25,7 +25,7 @@ from cairn.backup.presence import Presence
 from cairn.backup.retention import series_after_break
 from cairn.backup.shards import Tell
 from cairn.backup.store import Store, increment_path
-from cairn.backup.taking import describe_server, read_settings
+from cairn.backup.taking import describe_server, read_settings, with_losses
 from cairn.cluster.directory import Head, Manifest
 from cairn.cluster.shard.blobs import catalogue_of, folder_of, may_recur, shard_of_blob
 from cairn.move import source
@@ -291,10 +291,11 @@ class Replicator:
             rotations,
             instant.view.level,
         )
+        point = with_losses(point, self._lost())
         if self._has_broken:
             self._tell(UNCOMPARED)
             self._series = series_after_break(self._series, secrets.token_hex(8))
-        point = replace(point, series=self._series, lost=self._lost())
+        point = replace(point, series=self._series)
         await asyncio.to_thread(self._store.add, point)
         self._point, self._has_broken = point, False
         self._presence = Presence(self._store.root)

@@ -10,6 +10,10 @@ from itertools import pairwise
 from cairn.backup.points import Point
 from cairn.cluster.shard.budget_classes import DAY_MS
 
+WAY_BACK_MS = 4 * DAY_MS
+"""How long the last backup from before an upgrade was finalized stays, from its first instant. Its
+increments can run on for nearly two days."""
+
 
 def series_after_break(series: str, token: str) -> str:
     return f"{_root(series)}.{token}"
@@ -33,7 +37,13 @@ def kept_names(points: list[Point], keep: int) -> set[str]:
             before_breaks.append(point.name)
     whole = [point.name for point in points if not point.lost]
     last_whole = whole[-1:] if points and points[-1].lost else []
-    return kept.union(before_breaks[::-1][: keep - 1], last_whole)
+    ways_back = [
+        point.name
+        for point, after in pairwise(points)
+        if point.data_format < after.data_format
+        and points[-1].taken_ms < point.taken_ms + WAY_BACK_MS
+    ]
+    return kept.union(before_breaks[::-1][: keep - 1], last_whole, ways_back)
 
 
 def _is_updated(point: Point, after: Point) -> bool:

@@ -317,11 +317,13 @@ class Supervisor:
         access, charter, name = self._access, self._access.charter, self._entry.name
         if charter == self._reserved_under or charter.roster.find(name) != self._entry:
             return
-        if await asyncio.to_thread(reserve_keys.take_up_reserve, access.home, name, charter.roster):
-            self._start_again()
-        elif await asyncio.to_thread(has_joined_here, self._directory, self._entry):
-            await reserve_keys.register_reserve(access, self._entry)
-            self._reserved_under = charter
+        taking_up = partial(reserve_keys.take_up_reserve, access.home, name, charter.roster)
+        with contextlib.suppress(OSError):  # The disk is full, or another process is writing.
+            if await asyncio.to_thread(taking_up):
+                self._start_again()
+            elif await asyncio.to_thread(has_joined_here, self._directory, self._entry):
+                await reserve_keys.register_reserve(access, self._entry)
+                self._reserved_under = charter
 
     async def _follow_log(self) -> None:
         """Give a new log its roster, budget and level, and keep this machine's copy fresh."""

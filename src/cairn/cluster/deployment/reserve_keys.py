@@ -101,7 +101,8 @@ def take_up_reserve(home: Home, node: str, roster: Roster) -> bool:
             if is_new:
                 home.replace_admin_secret(PROVISIONAL + secrets.token_urlsafe(32))
                 certificates.install_key(home, trust, pem)
-            if is_behind := (charter := home.read_charter()).roster.version < roster.version:
+            own = (charter := home.read_charter()).roster
+            if is_behind := own.version < roster.version and own.trust != trust:
                 home.remember(roster, charter.budget_bytes)
             return is_new or is_behind
     return False
