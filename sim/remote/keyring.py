@@ -19,7 +19,8 @@ class Keyring:
         self._targets[target.server_name] = target
 
     def add_signer(self, signer: Signer) -> None:
-        self._keys[signer.server_name] = {signer.key_id: signer.public_key}
+        known = self._keys.get(signer.server_name, {})
+        self._keys[signer.server_name] = {**known, signer.key_id: signer.public_key}
 
     async def keys(self, server_name: str, key_id: str | None = None) -> PublicKeys:
         """Empty for a server that is no part of this test. An unknown key is asked for again."""

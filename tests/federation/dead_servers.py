@@ -54,6 +54,7 @@ class OldRoom:
             room = await peers.link(server).join(room_id, server.user(name))
         peers.kill(gone)
         gone.signer = peers.link(gone).signer = Signer(gone.name, seed=1)
+        peers.commons.keyring.add_signer(gone.signer)
         return cls(peers, host, gone, room)
 
     @property

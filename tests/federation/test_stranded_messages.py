@@ -10,6 +10,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.inbox import inbox
 from cairn.rooms.inbox.inbox import DEAD_END, EVENTS, Inbox
+from cairn.rooms.intake import stranded
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room
 from cairn.rooms.views.news import Viewer
@@ -113,7 +114,35 @@ async def test_one_that_its_true_state_rejects_goes(scene):
     assert await verdicts(scene, said) == [Verdict.REJECTED]
 
 
-async def test_a_later_member_cannot_read_what_was_sent_before_they_came(scene):
+@pytest.mark.parametrize("setting", ["joined", "invited"])
+async def test_none_is_shown_where_a_missing_event_decides_who_may_read(scene, setting):
+    def prepare(room):
+        with room.writing():
+            room.send(ADA, "m.room.history_visibility", {"history_visibility": setting}, "")
+            room.send(BEN, "m.room.member", {"membership": "join"}, BEN)
+        return Branch(room)
+
+    def try_showing(room):
+        waiting = stranded.Waiting(room, lambda _: None)
+        with room.writing():
+            return stranded.show(waiting, stranded.Candidate(secret, "a.test"))
+
+    await branch_in(scene)
+    branch = await in_room(scene, prepare)
+    ban, secret = branch.member(BEN, "ban", ADA), branch.say(CAROL)
+    await scene.push("a.test", secret)
+    assert not await in_room(scene, try_showing)
+    await scene.push("a.test", ban)
+    await scene.reaches(secret)
+
+
+@pytest.fixture
+def shown_as_before(monkeypatch):
+    """0.6.0 showed them under any visibility, and those stay."""
+    monkeypatch.setattr(stranded, "_shares_history", lambda _: True, raising=False)
+
+
+async def test_a_later_member_cannot_read_what_was_sent_before_they_came(scene, shown_as_before):
     def prepare(room):
         with room.writing():
             room.send(ADA, "m.room.history_visibility", {"history_visibility": "joined"}, "")
@@ -155,7 +184,7 @@ async def test_none_is_shown_past_a_waiting_event_that_may_shut_a_reader_out(sce
     await scene.reaches(secret)
 
 
-async def test_whoever_may_read_it_only_by_its_true_state_is_told(scene):
+async def test_whoever_may_read_it_only_by_its_true_state_is_told(scene, shown_as_before):
     def prepare(room):
         with room.writing():
             room.send(ADA, "m.room.history_visibility", {"history_visibility": "joined"}, "")

@@ -6,10 +6,12 @@ from math import inf
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import forbidden
+from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import SERVER_ACL_KEY
 from cairn.rooms.acls import server_allowed
 from cairn.rooms.registry import OpenRooms, open_room
 from cairn.rooms.room import Room
+from cairn.rooms.unverified.blank_copies import is_blank
 from cairn.rooms.unverified.precautions import allows_server
 
 REMOVALS = Records(
@@ -25,8 +27,17 @@ def joined_servers(shard: Shard, room_id: str) -> list[str]:
 
 
 def is_allowed(room: Room, server: str) -> bool:
-    is_in_acl = server_allowed(room.ground[SERVER_ACL_KEY].event, server)
+    acl = room.ground[SERVER_ACL_KEY].event
+    is_in_acl = server_allowed(acl, server) or _has_set_emptied_acl(room, server)
     return is_in_acl and (not room.head.precautions or allows_server(room, server))
+
+
+def _has_set_emptied_acl(room: Room, server: str) -> bool:
+    """One that came blank, with no redaction, denies everyone. Only its sender can mend that."""
+    acl = room.ground[SERVER_ACL_KEY]
+    if acl.event is None or acl.event.content or server_of(acl.event.sender) != server:
+        return False
+    return is_blank(acl.event, room.version) and not room.events.redacted_by(acl.number)
 
 
 def check_acl(room: Room, server: str) -> None:

@@ -1,5 +1,6 @@
 """Background work on open rooms: merging extremities, and letting go of what is no longer used."""
 
+from collections.abc import Collection
 from contextlib import suppress
 from functools import partial
 from itertools import islice, product
@@ -78,6 +79,17 @@ def _speak_after_gap(room: Room) -> None:
         if room.head.movable_count:  # The refusal may pass, as when the room is frozen.
             room.head.movable_count = 0
             room.save_head()
+
+
+def follow_up(room: Room, event_ids: Collection[str]) -> bool:
+    """Send an empty event, unless something follows these already. False if no member may."""
+    with room.writing():
+        for user_id, _ in _senders(room):
+            with suppress(MatrixError):
+                if any(tip in event_ids for tip in room.extremities):
+                    room.send(user_id, MERGE_EVENT, {})
+                return True
+    return False
 
 
 def _same_join(room: Room, number: int) -> JsonObject:

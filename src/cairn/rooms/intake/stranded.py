@@ -10,6 +10,8 @@ Only the check against the state at its parents is put off. These are all the co
 2. All its auth events are held, in the room or among the waiting events, and they allow it.
 3. Nothing that it is known to follow could forbid it, or keep one of our members from reading it.
 4. It would not be soft-failed.
+5. The room shares its history with later members. Otherwise only the state at the message can say
+   who may read it, since a missing event may have put one of our members out.
 """
 
 from collections.abc import Callable
@@ -22,6 +24,7 @@ from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import CREATE, HISTORY_VISIBILITY_KEY, MEMBER, POWER_LEVELS_KEY
 from cairn.protocol.versions import EventIds
+from cairn.protocol.visibility import visible
 from cairn.rooms.gaps import cited_hashes, expired, latecomers
 from cairn.rooms.intake.ingest import ceiling_of, missing_for, take_place
 from cairn.rooms.intake.settling import settle
@@ -185,7 +188,7 @@ def show(waiting: Waiting, candidate: Candidate) -> bool | None:
         return True
     if event.redacts is not None or not _can_be_stored(room, candidate):
         return False
-    if waiting.could_redact(event):
+    if waiting.could_redact(event) or not _shares_history(room):
         return None
     if not (is_permitted := waiting.permits(arrival, candidate.obstacles)):
         return is_permitted
@@ -231,6 +234,10 @@ def withdraw_if_unfounded(room: StoredRoom, event: Event) -> None:
         if record and record.is_stranded and record.verdict is ACCEPTED:
             with failures.guarded(room.shard, failures.write_of(event)):
                 room.shard.atomically(commit_withdrawal, room, record.number)
+
+
+def _shares_history(room: StoredRoom) -> bool:
+    return visible(precautions.visibility_in(room), None, joined_later=True)
 
 
 def _can_be_stored(room: StoredRoom, candidate: Candidate) -> bool:

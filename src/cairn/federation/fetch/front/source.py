@@ -1,7 +1,7 @@
 """Asking one server for parts of one room. Whatever it gives is verified before it is used."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -19,7 +19,12 @@ from cairn.federation.fetch.shard.gaps import (
     unknown_events,
 )
 from cairn.federation.outside import remote
-from cairn.federation.verify.front.large_answers import PAGE_EVENTS, fetch_state, store_state
+from cairn.federation.verify.front.large_answers import (
+    PAGE_EVENTS,
+    StateAnswer,
+    fetch_state,
+    store_state,
+)
 from cairn.federation.verify.front.left_out import keep_unstored
 from cairn.federation.verify.front.reserving import reserve_for
 from cairn.federation.verify.front.verifier import Verifier
@@ -152,6 +157,17 @@ class Source:
     async def state_before(self, event_id: str) -> StateVersion | None:
         return await self._state_with(event_id, [])
 
+    async def settings_before(self, event_id: str, types: Collection[str]) -> list[Event]:
+        """The state events of these types, from an answer to which no visibility applies."""
+        found, marks = [], [msgspec.json.encode(each) for each in types]
+        answer = await self._whole_state(event_id)
+        for count, body in enumerate(answer.pdus if answer else (), 1):
+            if any(mark in bytes(body) for mark in marks):
+                found.append(body)
+            if not count % PAGE_EVENTS:
+                await asyncio.sleep(0)
+        return await self._sound(found[:MAX_LISTED_EVENTS])
+
     async def keep_left_out(self) -> None:
         """Call this before a state that this server gave is taken."""
         unstored, self._unstored = [(body, False) for body in self._unstored], []
@@ -209,18 +225,22 @@ class Source:
         async def store(events: list[Event], state: list[str]) -> list[str]:
             return await self._front.cluster.call(add_outliers, self._room_id, self.server, events)
 
-        uri = endpoint("v1/state/{}", self._room_id, query={"event_id": event_id})
-        try:
-            answer = await fetch_state(self._front, self.server, "GET", uri, None)
-        except Refused as refusal:
-            if refusal.is_passing:
-                raise
+        if (answer := await self._whole_state(event_id)) is None:
             return False
         unstored = await store_state(
             self._front, answer, self._room_id, self._version, self._verifier, store
         )
         self._unstored += [body for body, _ in unstored]
         return True
+
+    async def _whole_state(self, event_id: str) -> StateAnswer | None:
+        uri = endpoint("v1/state/{}", self._room_id, query={"event_id": event_id})
+        try:
+            return await fetch_state(self._front, self.server, "GET", uri, None)
+        except Refused as refusal:
+            if refusal.is_passing:
+                raise
+            return None
 
     async def _unknown(self, event_ids: Sequence[str]) -> list[str]:
         return await self._in_parts(unknown_events, event_ids)

@@ -19,6 +19,7 @@ from cairn.rooms.unverified.blank_copies import is_blank
 MAX_ASKED = 100
 PATIENCE_S = 2.0
 """The room waits meanwhile, and most such events have simply been redacted."""
+STATE_PATIENCE_S = 30.0
 
 
 async def with_true_copies(
@@ -42,3 +43,18 @@ async def with_true_copies(
         async with asyncio.timeout(PATIENCE_S):
             await asyncio.gather(*map(ask, blank[:MAX_ASKED]))
     return [found.get(event.event_id, event) for event in events]
+
+
+async def with_whole_settings(
+    giver: Source, survey: Survey, events: list[Event], descendant: str
+) -> list[Event]:
+    """Synapse empties a setting that crossed our join, even its own, except in a later state."""
+    version, redacted = ROOM_VERSIONS[survey.version], {event.redacts for event in events}
+    settings = (e for e in events if e.state_key == "" and e.event_id not in redacted)
+    if blank := {event.event_id: event.type for event in settings if is_blank(event, version)}:
+        with suppress(RemoteError, TimeoutError):
+            async with asyncio.timeout(STATE_PATIENCE_S):
+                given = await giver.settings_before(descendant, set(blank.values()))
+            whole = {event.event_id: event for event in given if event.event_id in blank}
+            return [whole.get(event.event_id, event) for event in events]
+    return events

@@ -22,7 +22,7 @@ from cairn.federation.fetch.front.forgotten_senders import recover_targets
 from cairn.federation.fetch.front.long_walk import Trail, walk
 from cairn.federation.fetch.front.rechecking import ask_about_old_edges, recheck
 from cairn.federation.fetch.front.source import KEY_PATIENCE_S, Source
-from cairn.federation.fetch.front.true_copies import with_true_copies
+from cairn.federation.fetch.front.true_copies import with_true_copies, with_whole_settings
 from cairn.federation.fetch.shard.fetch_plans import ERRAND, Answer, Blocked, Bypass, Errand
 from cairn.federation.fetch.shard.fetch_requests import attend
 from cairn.federation.fetch.shard.gaps import Stashed, Step, Survey, cross, stash
@@ -290,6 +290,8 @@ class _Run:
         if survey is None or not any(event.event_id in wanted for event in events):
             return [], step
         events = await with_true_copies(self._front, source, survey, events)
+        child = next(wanted[event.event_id] for event in events if event.event_id in wanted)
+        events = await with_whole_settings(source, survey, events, child)
         await recover_targets(self._front, events)
         return events, step
 

@@ -20,6 +20,7 @@ from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import readable_up_to
 from cairn.rooms.serving.reading import Reading, Viewer, read_missing
+from cairn.rooms.upkeep import follow_up
 
 MAX_OFFERS = 3
 """Of the same events. An answer can be lost, but what is never taken must not block the room."""
@@ -45,6 +46,9 @@ def answer_pull(
 ) -> Reading:
     """If our older events crowd out a parent, Synapse drops its child, which is still owed."""
     reading = read_missing(shard, room_id, server, earliest, latest, limit, min_depth)
+    # What Synapse drops as a push it takes as a parent, for which the state there is enough.
+    if reading.strands_own_tip and follow_up(require_room(shard, room_id), latest):
+        reading.strands_own_tip = False
     if len(reading.events) != limit or (offer := OFFERS.get(shard, room_id, server)) is None:
         return reading
     line = _OwnEvents(room := require_room(shard, room_id), server)

@@ -1,0 +1,13 @@
+# A banned member synced a message from after the ban
+
+**Fixed** for `joined` and `invited` visibility. The manual admitted it, and a tester, a model, reproduced it.
+
+**How it showed.** The ban's server went down before it told us. A third server sent a child of the ban, and answered no request. After a minute Cairn showed that message, to the banned member too.
+
+**The cause.** Our own state decided who may read a stranded message.
+
+**The fix.** Under those two settings the message waits for its state, as in Synapse. With `shared` or `world_readable` history it is still shown early.
+
+**The cost.** In such rooms, a withheld parent with no state hides its descendants until some server gives a state after them.
+
+**Test.** `test_none_is_shown_where_a_missing_event_decides_who_may_read` in `tests/federation/test_stranded_messages.py`.
