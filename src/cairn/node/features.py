@@ -127,6 +127,7 @@ FEATURES = {
         "migrations.m40_handshakes",
         "migrations.m45_directory_words",
         "migrations.m46_erasures",
+        "migrations.m140_invitees",
         "migrations.m57_waiting_knocks",
         "migrations.m58_ended_invites",
         "migrations.m130_imported_access",

@@ -7,6 +7,7 @@ public room they would be most of the traffic, and nobody would use them.
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from itertools import islice
 from zlib import crc32
 
 from cairn.accounts.device_lists import LISTENERS, Change
@@ -14,6 +15,7 @@ from cairn.accounts.joins import LONGEST_JOIN_MS, devices_may_have_changed
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import WORKING
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -41,6 +43,8 @@ _RETENTION = Retention(Keep.FLOOR, "A row for each member of an encrypted or sma
 DEVICE_CHANGES = Latest(74, "device changes", DeviceChange, _RETENTION)
 SHARED = Records(75, "rooms that track devices", bool, _RETENTION)
 """On the user's shard, by user and room. Remote users have rows too."""
+INVITED = Records(1206, "rooms that track an invitee", bool, _RETENTION)
+"""Like `SHARED`, since clients encrypt for invitees. But it shows nobody their presence."""
 OUTGROWN = Records(76, "rooms that track no devices", bool, Retention(Keep.FLOOR, "A row a room."))
 ENROLLING = Records(
     77,
@@ -105,6 +109,30 @@ def set_shared(shard: Shard, user_id: str, room_id: str, is_shared: bool) -> Non
             observer(shard, user_id, room_id)
 
 
+@operation("rooms.set_invited", is_postable=True)
+def set_invited(shard: Shard, user_id: str, room_id: str, is_invited: bool) -> None:
+    if is_invited:
+        INVITED.put(shard, user_id, room_id, value=True)
+    else:
+        INVITED.delete(shard, user_id, room_id)
+
+
+def _tracking_rooms(shard: Shard, user_id: str) -> Iterator[str]:
+    yield from shared_rooms(shard, user_id)
+    for key, _ in INVITED.under(shard, user_id):
+        yield parts_of(key, str)[0]
+
+
+@operation("rooms.tracking_rooms_of")
+def tracking_rooms_of(shard: Shard, index: int, user_ids: list[str]) -> dict[str, list[str]]:
+    """Like `shared_rooms_of`, with the rooms to which each is invited."""
+    found = {}
+    for user_id in user_ids:
+        found[user_id] = list(_tracking_rooms(shard, user_id))
+        shard.pause()
+    return found
+
+
 def _may_have_missed_a_change(shard: Shard, user_id: str, room_id: str) -> bool:
     """The room announced the join a while ago, and changes have not been going to it."""
     if server_of(user_id) == shard.server_name:
@@ -127,7 +155,8 @@ def _slot_of(user_id: str) -> int:
 @operation("rooms.client.companions.note_device_change", is_postable=True)
 def note_device_change(shard: Shard, room_id: str, user_id: str) -> None:
     room = open_room(shard, room_id)
-    if room is not None and room.membership(user_id) == "join":
+    tracked = PRESENT if level_of(shard) >= 7 else ("join",)
+    if room is not None and room.membership(user_id) in tracked:
         _announce(room, user_id, has_left=False)
 
 
@@ -160,7 +189,8 @@ def everyone_tracked(room: Room, *, has_left: bool) -> list[DeviceChange]:
 
 
 def _spread(shard: Shard, change: Change) -> None:
-    if len(room_ids := shared_rooms(shard, change.user_id)) > ROOMS_PER_STEP:
+    room_ids = list(islice(_tracking_rooms(shard, change.user_id), ROOMS_PER_STEP + 1))
+    if len(room_ids) > ROOMS_PER_STEP:
         post(shard, spread_slowly, change.user_id)
         return
     for room_id in room_ids:
@@ -169,7 +199,7 @@ def _spread(shard: Shard, change: Change) -> None:
 
 @operation("rooms.client.companions.spread_slowly", is_postable=True)
 def spread_slowly(shard: Shard, user_id: str) -> None:
-    for room_id in shared_rooms(shard, user_id):
+    for room_id in _tracking_rooms(shard, user_id):
         post(shard, note_device_change, room_id, user_id)
         shard.pause()
 
@@ -218,6 +248,21 @@ def _track(room: Room, user_id: str, old: str | None, new: str | None) -> None:
         _announce(room, user_id, has_left=new not in PRESENT)
     if "join" in (old, new):
         post(room.shard, set_shared, user_id, room.room_id, new == "join")
+    if "invite" in (old, new):
+        _track_invite(room, user_id, is_invited=new == "invite")
+
+
+def _track_invite(room: Room, user_id: str, *, is_invited: bool) -> None:
+    if level_of(room.shard) >= 7:
+        post(room.shard, set_invited, user_id, room.room_id, is_invited)
+
+
+def enrol(room: Room, membership: str) -> None:
+    """Track and announce all who have this membership. Pauses."""
+    for user_id, _ in room.members(membership):
+        if room.membership(user_id) == membership:
+            _track(room, user_id, None, membership)
+        room.shard.pause()
 
 
 @operation("rooms.client.companions.untrack_members", is_postable=True)
@@ -241,6 +286,8 @@ def _untrack(room: Room, user_id: str) -> None:
         DEVICE_CHANGES.delete(room, user_id.encode())
     if not change.has_left and (is_outgrown or membership != "join"):
         post(room.shard, set_shared, user_id, room.room_id, False)
+    if not change.has_left and (is_outgrown or membership != "invite"):
+        _track_invite(room, user_id, is_invited=False)
 
 
 @job(600.0, queue=ENROLLING.table)
@@ -251,10 +298,8 @@ def enrol_members(shard: Shard) -> None:
     """
     for key, _ in ENROLLING.under(shard):
         if room := open_room(shard, parts_of(key, str)[0]):
-            for user_id, _ in room.members("join"):
-                if room.membership(user_id) == "join":
-                    _track(room, user_id, None, "join")
-                shard.pause()
+            for membership in PRESENT:
+                enrol(room, membership)
         ENROLLING.table.delete(shard, key)
 
 

@@ -8,7 +8,7 @@ from cairn.accounts.changes import account_changes
 from cairn.accounts.memberships import Membership, read_memberships
 from cairn.cluster.front import Front
 from cairn.cluster.shard.eras import is_in_history
-from cairn.rooms.ephemeral.companions import shared_rooms_of
+from cairn.rooms.ephemeral.companions import shared_rooms_of, tracking_rooms_of
 from cairn.rooms.sync.key_changes import rooms_since, tracked_changes
 from cairn.rooms.views.news import News
 from cairn.services.accounts.scatter import scatter
@@ -33,9 +33,11 @@ class DeviceLists:
         """`joined` is the reader's rooms. Whoever is still in one of those has not left."""
         self.parted.pop(user_id, None)
         # The user's own shard may not have heard yet of the departure that is being reported.
+        rooms_of = tracking_rooms_of if front.cluster.view.level >= 7 else shared_rooms_of
         left = {
             other
-            for other, rooms in (await rooms_shared_by(front, self.parted)).items()
+            for share in await scatter(front, rooms_of, self.parted)
+            for other, rooms in share.items()
             if joined.isdisjoint(set(rooms) - self.parted[other])
         }
         # One who left a room and also changed or came back is safest reported as changed.
