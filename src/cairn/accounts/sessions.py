@@ -118,6 +118,12 @@ def _all_sessions(shard: Shard, user_id: str) -> Sessions:
 SESSIONS = Topic("sessions", Sessions, _all_sessions)
 
 
+@operation("accounts.read_sessions")
+def read_sessions(shard: Shard, user_id: str) -> Sessions:
+    """Only for a cluster that has handed over. Both clusters of a move run the same release."""
+    return _all_sessions(shard, user_id)
+
+
 @operation("accounts.note_seen")
 def note_seen(shard: Shard, user_id: str, device_id: str, token_hash: bytes, address: str) -> None:
     if (device := DEVICES.get(shard, user_id, device_id)) and device.token_hash == token_hash:

@@ -1,7 +1,8 @@
 """Lets a request through, holds it, or sends it to the other cluster, as a move requires.
 
 At a handover, open reads are dropped and asked again of the new cluster. Open writes run to their
-end, with their calls relayed under the same IDs, so that each command still happens once.
+end, with their calls relayed under the same IDs, so that each command still happens once. So do
+replies that have begun.
 """
 
 import asyncio
@@ -9,6 +10,8 @@ import contextlib
 import math
 from collections.abc import AsyncIterator
 from contextvars import ContextVar
+from typing import Self
+from weakref import WeakValueDictionary
 
 from msgspec import Raw
 
@@ -67,7 +70,7 @@ _HEADERS = (
 )
 
 _writer: ContextVar[object] = ContextVar("writer", default=None)
-"""Stands for the write request on whose behalf this code runs. Its task would make a cycle."""
+"""Stands for the write or streamed reply that this code runs for. Its task would make a cycle."""
 
 
 class _Forwarded(Request):
@@ -105,6 +108,24 @@ class _Forwarded(Request):
             yield self._body
 
 
+class _OpenReply:
+    """A streamed body, which goes on calling shards after its handler has returned."""
+
+    def __init__(self, body: AsyncIterator[bytes], request: object) -> None:
+        self._body, self._request = body, request
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> bytes:
+        _writer.set(self._request)
+        return await anext(self._body)
+
+    async def aclose(self) -> None:
+        if close := getattr(self._body, "aclose", None):
+            await close()
+
+
 class Gate:
     def __init__(
         self, front: Front, router: Router, usher: Usher, synapse: SynapseProxy | None = None
@@ -118,6 +139,7 @@ class Gate:
         self._reads: set[asyncio.Task[object]] = set()
         self._dropped: set[asyncio.Task[object]] = set()
         self._writes: set[object] = set()
+        self._replies = WeakValueDictionary[object, _OpenReply]()
         self._retired_at = -math.inf
         usher.on_retirement.append(self._let_go)
         usher.arrivals.serve = self._from_old_cluster
@@ -169,6 +191,9 @@ class Gate:
             self._dropped.discard(task)
             if is_timed:
                 self.waits.end(request, is_put_off=status >= _RETRY_LATER, has_left=has_left())
+        if not isinstance(answer[2], bytes):
+            body = self._replies[write] = _OpenReply(answer[2], write)
+            return answer[0], answer[1], body
         if self._usher.stage is not Stage.RETIRED or _is_upload(request):
             return answer
         is_cut_short = answer[0] == _FAILED and _is_repeatable(request)
@@ -240,14 +265,17 @@ class Gate:
             await asyncio.sleep(RETRY_S)
         with contextlib.suppress(FileNotFoundError):  # A front that never served has no key.
             self._front.service(Signer).forget_key()
-        while self._writes:
+        while self._writes or self._replies:
             await asyncio.sleep(RETRY_S)
         self._front.tasks.cancel()
+
+    def _is_open(self, request: object) -> bool:
+        return request in self._writes or request in self._replies
 
     async def _relay(self, index: int, name: str, body: Raw) -> Raw:
         """Background work stays behind, as the new cluster does its own. So do feeds."""
         deadline = monotonic_s() + CALL_PATIENCE_S
-        while _writer.get() in self._writes and name != follow.name and self._usher.peer:
+        while self._is_open(_writer.get()) and name != follow.name and self._usher.peer:
             try:
                 await self._usher.announce()
                 return await self._usher.peer.call(target.relay, index, name, body)

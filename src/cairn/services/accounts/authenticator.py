@@ -10,8 +10,9 @@ from dataclasses import dataclass, field
 
 from cairn.accounts.lost_names import soft_logout_reason
 from cairn.accounts.refreshing import refreshed_device
-from cairn.accounts.sessions import SESSIONS, Sessions, list_devices, note_seen
+from cairn.accounts.sessions import SESSIONS, Sessions, list_devices, note_seen, read_sessions
 from cairn.accounts.users import Sanctions, account_locked, account_suspended
+from cairn.cluster.client import Moved
 from cairn.cluster.front import Front
 from cairn.cluster.restores import Restore, lost_times
 from cairn.protocol.errors import MatrixError, forbidden
@@ -140,7 +141,11 @@ class Authenticator:
         """Refuse a request that has outlived its session. One refresh ends no request."""
         who = session.requester
         if not self._feed.is_current(who.user_id):
-            await self._feed.follow([who.user_id])
+            try:
+                await self._feed.follow([who.user_id])
+            except Moved:  # An open request's calls are relayed to the new cluster, but no feed is.
+                sessions = await self._front.cluster.call(read_sessions, who.user_id)
+                self._on_update(who.user_id, sessions, is_first=True)
         user = self._users.get(who.user_id)
         if session.token_hash not in self._sessions and not await self._front.cluster.call(
             refreshed_device, who.user_id, session.token_hash
