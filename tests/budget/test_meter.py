@@ -8,6 +8,7 @@ import pytest
 
 from cairn.cluster.budget.pacing import Lane
 from cairn.cluster.deployment.allowances import log_reserve
+from cairn.cluster.deployment.reports import Absences
 from cairn.cluster.directory import DIVIDED_KEY, View
 from cairn.cluster.roster import Roster
 from cairn.cluster.settings import Settings
@@ -251,3 +252,13 @@ async def test_one_machine_cannot_lower_a_share(cluster):
     cluster.front.settings = Settings({"shares": {"outbound": 0.001}})
     others = {"n2": msgspec.msgpack.encode({"shares.outbound": 0.03})}
     assert await grant(cluster, declarations=others) == DEFAULTS
+
+
+async def test_a_disk_that_is_written_off_gives_up_its_logs_part_too(cluster, monkeypatch):
+    monkeypatch.setattr(meter, "log_reserve", lambda charter, size: GB)
+    monkeypatch.setattr(meter, "read_absences", AsyncMock(return_value=Absences({}, "", ["n3"])))
+    disk = meter.Meter.of(cluster.front)
+    whole = await read(disk)
+    cluster.reports["n3"] = None
+    gauge = await read(disk)
+    assert (gauge.space - gauge.data, gauge.room()) == ((100 - 2 * 16) * GB, whole.room())

@@ -290,16 +290,23 @@ class Meter:
         return [room for share in await self._cluster.call_all(message_ages) for room in share]
 
     def _space(self) -> tuple[int, int]:
-        """The space for data, and how much of it swollen logs and leaving nodes' take for now."""
+        """The space for data, and how much of it swollen logs and leaving nodes' take for now.
+
+        That is negative if a node is written off, as its log's part is then free.
+        """
         charter, sizes = self.charter(), self._log_sizes()
         lasting = self._nodes() * log_reserve(charter, 0)
         present = sum(log_reserve(charter, size) for size in sizes)
         overhead = lasting + len(charter.roster.nodes) * allowances(charter).process_logs
-        return max(0, charter.budget_bytes - overhead), max(0, present - lasting)
+        return max(0, charter.budget_bytes - overhead), present - lasting
 
     def _log_sizes(self) -> list[int]:
         nodes = self._access.charter.roster.storage()
-        return [self._disks.get(node.name, {}).get("log", 0) for node in nodes]
+        return [
+            self._disks.get(node.name, {}).get("log", 0)
+            for node in nodes
+            if node.name not in self._written_off()
+        ]
 
     def _sealed_cost(self) -> int:
         """A part wastes about half a disk block on each node."""
