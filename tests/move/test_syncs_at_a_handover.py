@@ -30,7 +30,7 @@ async def test_a_sync_is_passed_on_no_later_than_a_send(monkeypatch):
     def request(method, path):
         facts = {"query_string": "", "target": path, "deadline_s": monotonic_s() + 30}
         readers = {"header": lambda _: None, "peer_address": lambda: "", "gather_body": nothing}
-        return SimpleNamespace(method=method, path=path, **facts, **readers)
+        return SimpleNamespace(method=method, path=path, sending_s=0.0, **facts, **readers)
 
     monkeypatch.setattr(gate.tunnel, "send", send)
     usher = SimpleNamespace(
