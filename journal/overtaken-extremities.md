@@ -6,9 +6,12 @@
 
 - No key is removed, and no changed value is in the old state's auth chain.
 - Each changed value cites the old state's values, or events that have passed this same test.
-- One that cites anything else, or replaces a value without citing it, must be deeper than that value and not dated over an hour before it, and the old state must allow it.
+- One that cites anything else must be deeper than the extremity, and the old state must allow it.
+- One that replaces a value without citing it must win a resolution against it. A type that cannot cite its own kind may instead be both deeper and later.
 
-It stays in the head, and is decided afresh after each closing. None of about 1,600 random rooms in versions 1, 6, 10 and 12 now goes wrong at any step, with cuts and late events.
+It stays in the head, and is decided afresh after each closing. The test's random rooms, in versions 1, 6, 10 and 12 with cuts and late events, are now right at every step.
+
+**What no server can tell.** A gap may hide an event that replaces a later-dated value, or a membership that it does not cite. The same events and the same word also come from a true fork that loses its resolution. So the extremity then counts, as before. The test withholds no such event. When it did, up to 5 of its 25 rooms went wrong, as their clocks are skewed and an eighth of their events cite wrongly.
 
 **What lost.**
 
@@ -19,6 +22,6 @@ It stays in the head, and is decided afresh after each closing. None of about 1,
 | Let any open word stand for an extremity that counts | An event that lies about its depth could be all that carries that word's state. Only a staying extremity can stand for one that has counted |
 | Always cite our own last event | In the bug's own case that is the reset. We cite it if it is dated after the gap's child, and so is a true fork, or if it changes nothing |
 
-**A wrong guess.** The depth of a gap's child was first read from its body, so a cut would have changed what is overtaken. It is now kept with the word.
+**Wrong guesses.** The first rule let any deeper event replace a value that was under an hour newer. No room of about 1,600 went wrong, but none had a fork. A tester, a model, soon showed a kick on a true fork lifting a later ban, and a liar replaying one. The depth of a gap's child was first read from its body, so a cut would have changed what is overtaken. It is now kept with the word.
 
 **The cost.** A true fork with no new state also stops counting until the gap closes or another server cites it. If that fork is our own earlier event, and citing it would reset the state, our next event does not descend from it. A proof reads the difference of two states once. The head gains two bytes, and up to 64 extremities.

@@ -8,7 +8,7 @@
 |---|---|---|
 | Where does a path start? | After our last event that the server took | A trial that started at the first owed event still reset the room |
 | Whole bodies? | Yes, and refused events too | Synapse shows a redacted copy empty for good. A refused event can be the only link |
-| Who is away, if we sent nothing? | The cut sends the newest extremity to all, once until a cut has passed that too | Keeping every silent room's messages for 30 days would fill the share and outlast a retention rule. A dummy event needs a member who may send it, and adds to every server's room |
+| Who is away, if we sent nothing? | The cut sends all the newest extremity that they may all see (a tester caught the first version sending a hidden one), once until a cut has passed that too | Keeping every silent room's messages for 30 days would fill the share and outlast a retention rule. A dummy event needs a member who may send it, and adds to every server's room |
 | Who is served copies? | A server with a debt, or one whose `/get_missing_events` names an extremity behind the cut | One that was never written off has no debt. Serving all would make the compacted answer depend on who else is away |
 | When do they go? | An hour after nobody lacks the next event of ours | A server acknowledges first and asks later |
 | A full share? | Paths go before our own events, oldest first | Ours may exist nowhere else |

@@ -11,7 +11,7 @@ from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.serving import reading
 from tests.federation.test_own_outages import rig  # noqa: F401
 from tests.rigs.time_passing import expire_all, pass_time
-from tests.rooms.room_rig import Branch, new_room, receive, say
+from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
 
 AWAY, CAROL = "away.test", "@carol:third.test"
 
@@ -97,6 +97,20 @@ async def test_a_silent_room_sends_one_extremity_to_learn_who_is_away(rig, monke
             scene.cut(keep)
         assert (log.head - rows, scene.is_whole()) == ((1, True) if level == 7 else (0, False))
 
+    await rig.local.on_shard(0, story)
+
+
+async def test_that_extremity_is_one_that_every_server_may_see(rig, monkeypatch):  # noqa: F811
+    def story(shard):
+        with (room := (scene := Scene(shard)).room).writing():
+            room.send(ADA, "m.room.history_visibility", {"history_visibility": "joined"}, "")
+        join, secret = Branch(room).member("@new:new.test"), Branch(room).say(CAROL)
+        receive(room, join, secret)
+        monkeypatch.setattr(OutboundLog, "add_pdu", lambda _, pdu: sent.append(pdu.event))
+        scene.cut()
+        assert sent == [join]
+
+    sent = []
     await rig.local.on_shard(0, story)
 
 

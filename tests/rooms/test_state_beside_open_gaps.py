@@ -17,10 +17,25 @@ from tests.rooms.room_rig import ADA, Branch, facts, new_room, receive, room_of,
 from tests.rooms.test_gaps_end_as_the_whole_graph import Story, contested_graph
 
 
+def passes_for_a_losing_fork(story, event):
+    """It replaces a value that it could cite and does not, or that is dated later.
+
+    Inside a gap, nothing tells it from an event that never saw that value.
+    """
+    if event.state_key is None or event.event_id in story.oracle.rejected:
+        return False
+    if event.type == "m.room.member" or event.key == (LEVELS, ""):
+        replaced = story.oracle.state_before[event.event_id].get(event.key)
+        return replaced not in (None, *event.auth_events)
+    earlier = (e for e in story.events.values() if e.depth < event.depth and e.type == event.type)
+    return any(each.origin_server_ts >= event.origin_server_ts for each in earlier)
+
+
 def first_wrong_step(story, has_latecomers, shard):
     """A fifth of the events are withheld. The state must be that after the newest one taken."""
     events, chance, newest = list(story.events.values()), story.chance, None
     withheld = [event for event in events[8:-1] if chance.random() < 0.2]
+    withheld = [event for event in withheld if not passes_for_a_losing_fork(story, event)]
     order = [event for event in events if event not in withheld]
     for event in withheld if has_latecomers else ():
         if chance.random() < 0.5:
@@ -174,6 +189,17 @@ async def test_a_false_word_takes_nothing_away(tmp_path, kind, key, old, new, li
         word = scene.line.state | {held.key: replaced.event_id}
         scene.cross(state={k: v for k, v in word.items() if lie == "replays" or k != held.key})
         assert state_ids(scene.room)[held.key] == held.event_id
+
+    await play(tmp_path, story)
+
+
+async def test_a_deeper_kick_does_not_replace_a_ban_that_it_never_saw(tmp_path):
+    def story(scene):
+        scene.missed.append(kick := scene.line.member(SPAMMER, "leave", MODERATOR))
+        (fork := Branch(scene.room)).clock = kick.origin_server_ts
+        receive(scene.room, fork.member(SPAMMER, "ban", MODERATOR))
+        scene.cross()
+        assert scene.room.membership(SPAMMER) == "ban"
 
     await play(tmp_path, story)
 

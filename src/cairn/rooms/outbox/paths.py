@@ -23,14 +23,18 @@ from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of
 from cairn.protocol.building import MAX_PREV_EVENTS
+from cairn.protocol.visibility import server_may_see
+from cairn.rooms.gaps.disputes import are_equal
 from cairn.rooms.model import Entry
 from cairn.rooms.outbox import copies
 from cairn.rooms.outbox.copies import COPIES, DROPPED_AT_ONCE, WHILE_OWED, Copy
 from cairn.rooms.outbox.debts import AFTER_RETURN_MS, RETURNS
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.outbound_rows import Pdu
+from cairn.rooms.past.past_states import PastState
 from cairn.rooms.store.record import KEPT
 from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.unverified.precautions import visibility_in
 
 logger = logging.getLogger(__name__)
 
@@ -138,19 +142,30 @@ def raise_rank(shard: Shard, entry: Entry) -> None:
 
 def _next_mark(room: StoredRoom, cut: int, last_mark: int) -> list[int]:
     """None if no event that counts is newer than the last. Pauses."""
-    shard, tip = room.shard, room.head.tips[-1]
-    mark = next(copies.own_events(room, cut + 1, room.head.last), 0)
-    may_send = room.is_joined and not is_importing(shard)
-    if not mark and may_send and tip.number > last_mark and (entry := room.entry(tip.number)):
-        log = shard.local(OutboundLog)
-        if (mark := log.oldest_event(room.room_id) or 0) < tip.number:
-            log.add_pdu(Pdu(entry.event, room.version.identifier, number=(mark := tip.number)))
-    if not mark:
-        return []
+    shard, newest = room.shard, room.head.tips[-1].number
+    if not (mark := next(copies.own_events(room, cut + 1, room.head.last), 0)):
+        if newest <= last_mark:
+            return []
+        if not _send_an_extremity(room):
+            return [newest]
     paths = _paths_of(shard, room.room_id)
-    paths.mark = mark
+    paths.mark = mark or newest
     PATHS.put(shard, room.room_id, value=paths)
-    return [mark]
+    return [paths.mark]
+
+
+def _send_an_extremity(room: StoredRoom) -> bool:
+    """The newest that all the room's servers may see. False if there is none. Pauses."""
+    log = room.shard.local(OutboundLog)
+    for tip in room.head.tips[::-1] if room.is_joined and not is_importing(room.shard) else ():
+        servers, entry = room.servers_version, room.entry(tip.number)
+        setting = visibility_in(room, PastState.at_event(room, tip.state, tip.number))
+        is_seen = server_may_see(setting, ()) or are_equal(room, tip.state, room.current)
+        if entry and is_seen and servers == room.servers_version:
+            if (log.oldest_event(room.room_id) or 0) < tip.number:
+                log.add_pdu(Pdu(entry.event, room.version.identifier, number=tip.number))
+            return True
+    return False
 
 
 def _first_lacked(shard: Shard, room_id: str) -> int | None:

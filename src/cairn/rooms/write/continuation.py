@@ -6,14 +6,12 @@ someone whom the extremity's state, or an earlier such change, allows to make it
 
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
-from cairn.protocol.names import POWER_LEVELS_KEY, StateKey
+from cairn.protocol.names import MEMBER, POWER_LEVELS_KEY, StateKey
 from cairn.rooms.model import StateVersion
 from cairn.rooms.store.head import Tip
 from cairn.rooms.stored_room import StoredRoom
 from cairn.runtime.cache import FixedCache, fixed_cache
 from cairn.runtime.memory import MIB, MemoryClass
-
-CLOCK_ERROR_MS = 3_600_000
 
 _answers: "FixedCache[tuple[int, ...], bool]" = fixed_cache(MemoryClass("continuations", MIB), 300)
 
@@ -74,12 +72,19 @@ class _Proof:
         if not outdated:
             return True
         # It may be an old event that is being replayed, or one that has lost a resolution.
-        event, replaced = room.event(number), lookup(node.key)
-        is_deeper = event.depth > self._tip.depth
-        if not is_deeper and (outdated != {node.key} or node.key in cited):
+        event = room.event(number)
+        if event.depth <= self._tip.depth and (outdated != {node.key} or node.key in cited):
             return False
-        if replaced is not None:
-            earliest_ms = replaced.origin_server_ts - is_deeper * CLOCK_ERROR_MS
-            if event.depth <= replaced.depth or event.origin_server_ts <= earliest_ms:
-                return False
-        return check_against_state(event, room.version, lookup) is None
+        if check_against_state(event, room.version, lookup) is not None:
+            return False
+        replaced = lookup(node.key) if node.key in outdated else None
+        return replaced is None or self._supersedes(number, event, replaced)
+
+    def _supersedes(self, number: int, event: Event, uncited: Event) -> bool:
+        """A membership or power levels would cite a value that it followed. Nothing else can."""
+        room, state = self._room, self._tip.state
+        is_later = event.depth > uncited.depth and event.origin_server_ts > uncited.origin_server_ts
+        if is_later and event.type != MEMBER and event.key != POWER_LEVELS_KEY:
+            return True
+        both = room.resolvers.resolve({state, room.history.derive(state, {event.key: number})})
+        return room.state_number(event.key, both) == number
