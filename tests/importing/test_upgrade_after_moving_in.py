@@ -2,6 +2,9 @@
 
 import json
 
+from cairn.accounts.erasures import ERASURES, Erasure
+from cairn.accounts.held_data import HELD_DATA
+from cairn.accounts.lifecycle import deactivate
 from cairn.accounts.memberships import Membership, record
 from cairn.accounts.sessions import Device, Renewal
 from cairn.accounts.users import Account, read_account
@@ -51,3 +54,26 @@ async def test_bots_get_accounts_and_sanctioned_members_lose_their_pushers(tmp_p
         assert await call(read_account, "@newhire:a") is None
         pushed = [len(await call(read_pushers, f"@{n}:a")) for n in ("expired", "banned", "sso")]
         assert pushed == [0, 0, 1]
+
+
+async def test_closing_an_account_drops_what_was_held_for_it(tmp_path):
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, move_in_as_before)
+        await local.cluster.call(deactivate, "@banned:a", False)
+        assert not await local.on_shard(0, lambda shard: list(HELD_DATA.under(shard, "@banned:a")))
+
+
+async def test_the_upgrade_finishes_earlier_erasures(tmp_path):
+    def erase_and_upgrade(shard):
+        during = Erasure(shard.next_position())
+        move_in_as_before(shard)
+        copy_account(shard, "@gone:a", AccountCopy(Account(0, is_deactivated=True), b"{}", {}, 0))
+        hold_rows(shard, "@gone:a", [("user_threepids", 1, b"{}")])
+        ERASURES.put(shard, "@during:a", value=[during])
+        ERASURES.put(shard, "@gone:a", value=[after := Erasure(shard.next_position())])
+        migrate_again(131)(shard)
+        assert [rows for _, rows in ERASURES.under(shard)] == [[Erasure(0)], [after]]
+        assert not any(HELD_DATA.under(shard, "@gone:a")) and any(HELD_DATA.under(shard, "@sso:a"))
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, erase_and_upgrade)

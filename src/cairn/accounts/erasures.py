@@ -6,6 +6,7 @@ A member's events may be in rooms that they have long forgotten, so every shard 
 import msgspec
 
 from cairn.cluster.outbox import post
+from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -14,7 +15,7 @@ from cairn.runtime.clock import now_ms
 
 class Erasure(msgspec.Struct, array_like=True):
     position: int
-    """In this shard's stream, when it was told."""
+    """In this shard's stream, when it was told. Synapse's have 0, as they bind every member."""
     until_ms: int | None = None
     """When the account was reactivated. Later events are not erased."""
 
@@ -40,7 +41,7 @@ def note_erasure(shard: Shard, index: int, user_id: str, until_ms: int | None) -
     if erasures and erasures[-1].until_ms is None:
         erasures[-1] = Erasure(erasures[-1].position, until_ms)
     else:
-        erasures.append(Erasure(shard.position, until_ms))
+        erasures.append(Erasure(0 if is_importing(shard) else shard.position, until_ms))
     ERASURES.put(shard, user_id, value=erasures)
     outdate_rendered(shard)
 

@@ -7,6 +7,7 @@ from cairn.accounts.device_lists import OWN_CHANGES
 from cairn.accounts.devices import NewDevice, clear_signed_out, remove_other_devices, sign_in
 from cairn.accounts.erasures import announce_erasure
 from cairn.accounts.filters import FILTERS
+from cairn.accounts.held_data import HELD_DATA
 from cairn.accounts.identities import EMAIL, remove_links
 from cairn.accounts.lost_names import refuse_if_lost
 from cairn.accounts.profiles import PROFILES, put_profile, unlist
@@ -170,7 +171,7 @@ def _empty(shard: Shard, user_id: str) -> None:
         if CLOSING.get(shard, user_id) is None:
             return
         delete_all_backups(shard, user_id)
-        for rows in (account_data.POSITIONS, account_data.ENTRIES, FILTERS, TRUSTED):
+        for rows in (account_data.POSITIONS, account_data.ENTRIES, FILTERS, TRUSTED, HELD_DATA):
             purge(shard, rows, user_id)
         clear_signed_out(shard, user_id)
         purge(shard, OWN_CHANGES, user_id)

@@ -11,6 +11,7 @@ from cairn.importing.shard.phase import count_left_out
 from cairn.importing.synapse.accounts import (
     ACCOUNT_PARTS,
     CLOSING_PART,
+    DEHYDRATED_PART,
     MEMBERSHIP_PART,
     RENAMING_PART,
 )
@@ -24,7 +25,7 @@ from cairn.importing.synapse.media import MEDIA_PARTS
 from cairn.importing.synapse.peers import DELIVERY_PART, QUEUE_PARTS, SERVER_KEY_PART
 from cairn.importing.synapse.push import PUSHER_PART, start_pushers
 from cairn.importing.synapse.reserved_names import RESERVED_PARTS
-from cairn.importing.synapse.rooms import DIRECTORY_PARTS, room_part
+from cairn.importing.synapse.rooms import DIRECTORY_PARTS, copy_persisters, room_part
 
 
 def follow_settings(config: SynapseConfig, progress: ImportProgress) -> None:
@@ -69,7 +70,7 @@ async def copy_everything(
         await copy_parts(MEMBERSHIP_PART, names_events=True)
         await copy_parts(*RESERVED_PARTS)
         await copy_parts(*DIRECTORY_PARTS, PUSHER_PART, SERVER_KEY_PART, *MEDIA_PARTS)
-        await copy_parts(*QUEUE_PARTS, CLOSING_PART, RENAMING_PART)
+        await copy_parts(*QUEUE_PARTS, CLOSING_PART, RENAMING_PART, DEHYDRATED_PART)
     if live:
         progress.stage = "the latest changes"
         await catch_up(partial(copy_changes, copier))
@@ -100,6 +101,7 @@ async def copy_last_moments(copier: Copier) -> None:
     """What depends on where Synapse stops. Doing this again replaces it."""
     async for origins in _subjects(copier, DELIVERY_PART, ""):
         await copier.copy_each(origins, DELIVERY_PART.copy)
+    await copy_persisters(copier)
     await copier.open_shards()
     await copier.writer.await_posts()
     await start_pushers(copier)

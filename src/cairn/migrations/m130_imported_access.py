@@ -1,13 +1,15 @@
-"""0.6.0's move from Synapse left bots' names free, and sanctioned accounts' pushers running."""
+"""0.6.0's move from Synapse left bots' names free, pushers running, and erasures unfinished."""
 
 import logging
 
+from cairn.accounts.erasures import ERASURES, outdate_rendered
 from cairn.accounts.held_data import HELD_DATA
 from cairn.accounts.memberships import MEMBERSHIPS
 from cairn.accounts.profiles import put_profile
 from cairn.accounts.sessions import DEVICES
-from cairn.accounts.users import ACCOUNTS, Account
+from cairn.accounts.users import ACCOUNTS, Account, is_deactivated
 from cairn.cluster.restores import last_restore
+from cairn.cluster.shard.eras import Eras
 from cairn.cluster.shard.import_phase import IMPORTING
 from cairn.cluster.shard.migrating import Progress, migration
 from cairn.cluster.shard.shard import Shard
@@ -30,6 +32,24 @@ def close_leaks_of_old_import(shard: Shard, progress: Progress) -> None:
         shard.pause()
     for key, _ in PUSHERS.table.under(shard):
         _stop_pushers_if_barred(shard, *parts_of(key, str))
+        shard.pause()
+
+
+@migration(131)
+def finish_erasures_of_old_import(shard: Shard, progress: Progress) -> None:
+    if IMPORTING.get(shard) is None:
+        return
+    for key, _ in HELD_DATA.table.under(shard):
+        if is_deactivated(shard, *parts_of(key, str)):
+            HELD_DATA.table.delete(shard, key)
+        shard.pause()
+    for key, _ in ERASURES.table.under(shard):
+        [user_id] = parts_of(key, str)
+        for erasure in (erasures := ERASURES.get(shard, user_id) or []):
+            if shard.local(Eras).has(0, erasure.position):  # The import was era 0.
+                erasure.position = 0
+        ERASURES.put(shard, user_id, value=erasures)
+        outdate_rendered(shard)
         shard.pause()
 
 

@@ -101,6 +101,8 @@ QUARANTINED_CONTENT = Records(
     226, "quarantined content", bool, Retention(Keep.FLOOR, "Until lifted, on every shard.")
 )
 """By digest, in hexadecimal."""
+PROTECTED = Records(1150, "protected media", bool, Retention(Keep.FLOOR, "As long as the upload."))
+"""Imported uploads that Synapse protected. Quarantining another with their bytes spares them."""
 RESERVATION_LIFETIME_MS = 86_400_000
 RESERVED = Records(
     125,
@@ -146,7 +148,7 @@ def shard_of_medium(medium: str, server_name: str, shard_count: int) -> int:
 
 def is_quarantined(shard: Shard, medium: str, file: File | None) -> bool:
     is_copy = file is not None and QUARANTINED_CONTENT.get(shard, file.digest.hex())
-    return bool(is_copy or QUARANTINED.get(shard, medium))
+    return bool((is_copy and not PROTECTED.get(shard, medium)) or QUARANTINED.get(shard, medium))
 
 
 def list_file(shard: Shard, medium: str, variant: str, file: File) -> None:
@@ -172,6 +174,8 @@ def remove_file(shard: Shard, medium: str, variant: str) -> int:
 
 
 def remove_medium(shard: Shard, medium: str) -> None:
+    if PROTECTED.get(shard, medium):
+        PROTECTED.delete(shard, medium)
     for variant, _ in FILES.under(shard, medium):
         remove_file(shard, medium, *parts_of(variant, str))
 

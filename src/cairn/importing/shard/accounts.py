@@ -8,6 +8,7 @@ from cairn.accounts import account_data, backups, one_time_keys, to_device
 from cairn.accounts.cross_signing import SIGNING_KEYS, TRUST_QUOTA, TRUSTED
 from cairn.accounts.device_keys import DEVICE_KEYS, device_details
 from cairn.accounts.device_lists import DEVICE_UPDATE, VERSIONS, tell_own_devices, version_of
+from cairn.accounts.devices import SIGNED_OUT, clear_signed_out
 from cairn.accounts.erasures import note_erasure
 from cairn.accounts.filters import FILTERS
 from cairn.accounts.held_data import HELD_DATA
@@ -126,6 +127,19 @@ def empty_account(shard: Shard, user_id: str) -> None:
 @operation("importing.leave_rooms")
 def leave_rooms(shard: Shard, user_id: str) -> None:
     add_task(shard, Task(LEAVE_ROOMS, user_id))
+
+
+@operation("importing.drop_dehydrated")
+def drop_dehydrated(shard: Shard, user_id: str, device_id: str) -> None:
+    DEVICES.delete(shard, user_id, device_id)
+    SIGNED_OUT.put(shard, user_id, device_id, value=True)
+    post(shard, finish_sign_out, user_id)
+
+
+@operation("importing.finish_sign_out", is_postable=True)
+def finish_sign_out(shard: Shard, user_id: str) -> None:
+    """It pauses, which a deferred call may not."""
+    clear_signed_out(shard, user_id)
 
 
 @operation("importing.spread_profile")

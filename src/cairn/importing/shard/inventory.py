@@ -12,7 +12,7 @@ from cairn.accounts import account_data, backups, one_time_keys, to_device
 from cairn.accounts.cross_signing import SIGNING_KEYS
 from cairn.accounts.device_keys import DEVICE_KEYS
 from cairn.accounts.filters import FILTERS
-from cairn.accounts.media.files import FILES, ORIGINAL, QUARANTINED
+from cairn.accounts.media.files import FILES, ORIGINAL, PROTECTED, QUARANTINED
 from cairn.accounts.profiles import PROFILES
 from cairn.accounts.sessions import DEVICES
 from cairn.accounts.users import ACCOUNTS
@@ -119,7 +119,8 @@ def _alias(shard: Shard, alias: str) -> Iterator[Item]:
 
 def _upload(shard: Shard, media_id: str) -> Iterator[Item]:
     if file := FILES.get(shard, medium := f"{shard.server_name}/{media_id}", ORIGINAL):
-        yield file.size, file.is_public, bool(QUARANTINED.get(shard, medium))
+        marks = (bool(rows.get(shard, medium)) for rows in (QUARANTINED, PROTECTED))
+        yield file.size, file.is_public, *marks
 
 
 _LISTERS: dict[Kind, Lister] = {

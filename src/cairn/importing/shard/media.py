@@ -1,6 +1,13 @@
 """Storing imported uploads under their old IDs."""
 
-from cairn.accounts.media.files import FILES, ORIGINAL, QUARANTINED, RESERVED, remove_medium
+from cairn.accounts.media.files import (
+    FILES,
+    ORIGINAL,
+    PROTECTED,
+    QUARANTINED,
+    RESERVED,
+    remove_medium,
+)
 from cairn.accounts.media.writing import Draft, abandon_draft, write_chunk
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
@@ -11,11 +18,12 @@ from cairn.importing.shard.phase import require_importing
 def begin_file(shard: Shard, index: int, draft: Draft) -> bool:
     """False if the file is stored already. Any part that an earlier attempt left is dropped.
 
-    The caller copies its quarantine afterwards, since that would refuse the bytes.
+    The caller copies its protection and quarantine afterwards, as the latter refuses bytes.
     """
     require_importing(shard)
     abandon_draft(shard, index, draft.draft_id)
     QUARANTINED.delete(shard, draft.medium)
+    PROTECTED.delete(shard, draft.medium)
     file = FILES.get(shard, draft.medium, ORIGINAL)
     if file is None or file.size < draft.size:  # The operator may have been fetching it still.
         remove_medium(shard, draft.medium)
@@ -34,6 +42,11 @@ def copy_chunk(
     if file := write_chunk(shard, index, draft, number, data, is_last):
         file.used_ms = draft.file.used_ms
         FILES.put(shard, draft.medium, ORIGINAL, value=file)
+
+
+@operation("importing.copy_protection")
+def copy_protection(shard: Shard, index: int, medium: str) -> None:
+    PROTECTED.put(shard, medium, value=True)
 
 
 @operation("importing.copy_reservation")

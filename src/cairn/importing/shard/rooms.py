@@ -44,6 +44,7 @@ from cairn.rooms.outbox.debts import DEBTS, REPLAYS, VERSIONS, owe
 from cairn.rooms.registry import open_room, room_for_import
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import Tip
+from cairn.rooms.store.imported_places import PERSISTER_NUMBERS, PERSISTERS
 from cairn.rooms.store.record import PLACED, REDACTED
 from cairn.rooms.views import own_events
 from cairn.rooms.views.updates import Receipt
@@ -200,6 +201,16 @@ def _replace_tips(room: Room, tips: list[Tip]) -> None:
     room.resolvers.forget()  # They took the current state for the resolution of the stand-ins.
     extremities.mark(room)
     room.save_head()
+
+
+@operation("importing.copy_persister")
+def copy_persister(shard: Shard, room_id: str, name: str) -> None:
+    PERSISTERS.put(shard, room_id, value=name)
+
+
+@operation("importing.copy_persister_numbers")
+def copy_persister_numbers(shard: Shard, index: int, numbers: dict[str, int]) -> None:
+    PERSISTER_NUMBERS.put(shard, value=numbers)
 
 
 @operation("importing.copy_receipts")

@@ -20,6 +20,7 @@ from cairn.importing.shard.accounts import (
     copy_membership,
     copy_registration_token,
     drop_account_data,
+    drop_dehydrated,
     empty_account,
     hold_rows,
     leave_rooms,
@@ -263,6 +264,14 @@ async def copy_closing(copier: Copier, user_id: str) -> None:
     await copier.writer.defer(leave_rooms.name, user_id, {"": call})
 
 
+async def copy_dehydrated(copier: Copier, user_id: str) -> None:
+    """It is copied like any device, and signed out at the end so that everyone is told."""
+    query = "SELECT device_id FROM dehydrated_devices WHERE user_id = %(user)s"
+    device_id = await copier.database.value(query, user=user_id)
+    call = b"" if device_id is None else copier.writer.deferred(drop_dehydrated, user_id, device_id)
+    await copier.writer.defer(drop_dehydrated.name, user_id, {"": call})
+
+
 async def copy_renaming(copier: Copier, user_id: str) -> None:
     is_due = await copier.database.rows(f"{_RENAMING} AND resource_id = %(user)s", user=user_id)
     call = copier.writer.deferred(spread_profile, user_id) if is_due else b""
@@ -289,6 +298,9 @@ MEMBERSHIP_PART = CopyPart(
     "invites and past rooms",
     "SELECT room_id FROM local_current_membership WHERE membership <> 'join'",
     lambda copier, room_id: copy_memberships_in(copier, room_id, None),
+)
+DEHYDRATED_PART = CopyPart(
+    "dehydrated devices", "SELECT user_id FROM dehydrated_devices", copy_dehydrated
 )
 RENAMING_PART = CopyPart("unfinished changes of name", _RENAMING, copy_renaming)
 CLOSING_PART = CopyPart("closed accounts that are still in rooms", _CLOSING, copy_closing)

@@ -189,6 +189,7 @@ _OTHERS = [
         _whole(accounts.copy_closing),
         [Watch("users", "name"), *_each("users_pending_deactivation local_current_membership")],
     ),
+    Followed("dehydrated", _whole(accounts.copy_dehydrated), _each("dehydrated_devices")),
     Followed(
         "renamings",
         _whole(accounts.copy_renaming),
@@ -210,7 +211,13 @@ _OTHERS = [
     Followed(
         "uploads",
         _whole(media.copy_upload),
-        [Watch("local_media_repository", "media_id", occasion=_changing("media_length"))],
+        [
+            Watch(
+                "local_media_repository",
+                "media_id",
+                occasion=_changing("media_length, safe_from_quarantine"),
+            )
+        ],
     ),
     Followed(
         "quarantine",

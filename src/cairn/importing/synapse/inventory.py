@@ -87,8 +87,8 @@ AND EXISTS (SELECT FROM current_state_events WHERE room_id = r.room_id)
 AND room_id NOT IN ({PARTIAL_JOINS})"""
 
 _FILES = f"{media.UPLOADED_FILES} AND media_length IS NOT NULL"
-_UPLOADS = f"""SELECT media_id, media_length, {media.IS_PUBLIC}, quarantined_by IS NOT NULL
-FROM {_FILES}"""
+_UPLOADS = f"""SELECT media_id, media_length, {media.IS_PUBLIC}, quarantined_by IS NOT NULL,
+    safe_from_quarantine FROM {_FILES}"""
 
 FAMILIES = (
     Family(

@@ -16,7 +16,13 @@ from cairn.accounts.media.moderation import quarantine, quarantine_content
 from cairn.accounts.media.writing import Draft
 from cairn.cluster.budget.pacing import Lane
 from cairn.cluster.deployment.home import SetupError
-from cairn.importing.shard.media import begin_file, copy_chunk, copy_reservation, drop_upload
+from cairn.importing.shard.media import (
+    begin_file,
+    copy_chunk,
+    copy_protection,
+    copy_reservation,
+    drop_upload,
+)
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier, CopyPart
 from cairn.importing.writer import several_at_once
@@ -56,7 +62,7 @@ async def copy_upload(copier: Copier, media_id: str) -> None:
     config, writer = copier.config, copier.writer
     rows = await copier.database.rows(
         f"""SELECT media_type, upload_name, user_id, media_length, coalesce(created_ts, 0),
-            {IS_PUBLIC}, quarantined_by IS NOT NULL, coalesce(sha256, '')
+            {IS_PUBLIC}, quarantined_by IS NOT NULL, coalesce(sha256, ''), safe_from_quarantine
         FROM {UPLOADED_FILES} AND media_id = %(id)s""",
         id=media_id,
         is_all_public=config.serves_all_media,
@@ -65,7 +71,7 @@ async def copy_upload(copier: Copier, media_id: str) -> None:
     if not rows:
         await writer.call(drop_upload, index, medium, media_id)
         return
-    [(kind, name, user_id, length, created_ms, is_public, is_quarantined, digest)] = rows
+    [(kind, name, user_id, length, created_ms, is_public, is_quarantined, digest, is_safe)] = rows
     # A file with no uploader would count as cached, and be evicted.
     file = described(kind, name, user_id or f"@:{config.server_name}")
     file.used_ms, file.is_public = created_ms, is_public
@@ -77,6 +83,8 @@ async def copy_upload(copier: Copier, media_id: str) -> None:
             draft = Draft(media_id, medium, ORIGINAL, file, path.stat().st_size)
             if await writer.call(begin_file, index, draft):
                 await _copy_bytes(copier, index, draft, path)
+        if is_safe:
+            await writer.write(copy_protection, index, medium)
         if is_quarantined:
             await copy_quarantine(copier, f"{digest} /{media_id}")
 

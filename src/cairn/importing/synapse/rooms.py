@@ -6,6 +6,8 @@ from functools import partial
 from cairn.importing.shard.model import Placement, StateChanges, Step
 from cairn.importing.shard.rooms import (
     clear_reports,
+    copy_persister,
+    copy_persister_numbers,
     copy_receipts,
     copy_redactions,
     copy_transactions,
@@ -20,7 +22,7 @@ from cairn.importing.synapse.database import ROWS_PER_PAGE, among, server_in
 from cairn.importing.synapse.events import REDACTED_EVENTS, read_events, read_versions
 from cairn.importing.synapse.room_feed import RoomFeed, groups_of
 from cairn.importing.synapse.states import PARTIAL_JOINS, read_deltas
-from cairn.importing.writer import in_batches
+from cairn.importing.writer import in_batches, several_at_once
 from cairn.protocol.canonical import MAX_INTEGER, decode_object
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import redact_event
@@ -32,6 +34,7 @@ from cairn.rooms.actions.blocking import set_blocked
 from cairn.rooms.actions.listings import set_published
 from cairn.rooms.actions.reports import MAX_REPORTS, REPORTS_SHARD, Report, adopt_reports
 from cairn.rooms.ephemeral.receipts import MAX_KEPT, PUBLIC_RECEIPT
+from cairn.rooms.store.imported_places import MAIN_PROCESS
 from cairn.rooms.views.updates import Receipt
 
 LONGEST_REASON = 500_000
@@ -129,11 +132,23 @@ async def copy_current_state(copier: Copier, room_id: str) -> None:
 async def copy_extremities(copier: Copier, room_id: str) -> None:
     if feed := await _feed_of(copier, room_id):
         tips = await copier.database.rows(
-            """SELECT event_id, topological_ordering FROM event_forward_extremities f
-            JOIN events USING (event_id) WHERE f.room_id = %(room)s""",
+            """SELECT event_id, topological_ordering, instance_name FROM event_forward_extremities f
+            JOIN events USING (event_id) WHERE f.room_id = %(room)s ORDER BY stream_ordering""",
             room=room_id,
         )
         await copier.writer.write(set_extremities, *feed.room, {row[0]: row[1] for row in tips})
+        if tips and (persister := tips[-1][2]) not in (None, MAIN_PROCESS):
+            await copier.writer.write(copy_persister, room_id, persister)
+
+
+async def copy_persisters(copier: Copier) -> None:
+    """The numbers by which Synapse's tokens name them."""
+    rows = await copier.database.rows("SELECT instance_name, instance_id FROM instance_map")
+    if numbers := {row[0]: row[1] for row in rows}:
+        shards = range(copier.writer.cluster.shard_count)
+        await several_at_once(
+            shards, lambda at: copier.writer.call(copy_persister_numbers, at, numbers)
+        )
 
 
 async def copy_changed_redactions(copier: Copier, _: str, target_ids: list[str]) -> None:

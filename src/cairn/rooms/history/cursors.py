@@ -13,7 +13,12 @@ from cairn.protocol.errors import invalid_param
 from cairn.rooms.model import Cursor
 from cairn.rooms.room import Room
 from cairn.rooms.store.event_store import LIVE
-from cairn.rooms.store.imported_places import late_boundary, next_imported_slot, slots_at
+from cairn.rooms.store.imported_places import (
+    late_boundary,
+    next_imported_slot,
+    own_stream,
+    slots_at,
+)
 from cairn.rooms.store.schema import NUMBER_BYTES
 
 _CURSOR = "(?:[0-9a-f]{2}){0,1024}"
@@ -21,7 +26,8 @@ _POSITIONS = "p[0-9]{1,19}(?:[_.][0-9]{1,19})?"
 _TRAIL = f"(?:_[0-9]{{1,19}}-{_CURSOR}){{0,8}}(?:_t[0-9a-f]{{40}})?"
 _TOKEN = re.compile(f"c{_CURSOR}{_TRAIL}|{_POSITIONS}")
 SYNAPSE_TOKEN = re.compile(
-    r"(?:[sm]|t(?P<depth>[0-9]{1,19})-)(?P<stream>-?[0-9]{1,19})(?:[_~][0-9_~.m]*)?"
+    r"(?:[sm]|t(?P<depth>[0-9]{1,19})-)(?P<stream>-?[0-9]{1,19})"
+    r"(?P<ahead>(?:~[0-9]{1,19}\.[0-9]{1,19})*)(?:[_~][0-9_~.m]*)?"
 )
 """A page token or a sync token from before a move from Synapse."""
 
@@ -49,7 +55,10 @@ def position_from(room: Room, token: str, *, is_older_end: bool = False) -> int:
 
 def cursor_from(room: Room, token: str, *, is_older_end: bool = False) -> Cursor:
     if imported := SYNAPSE_TOKEN.fullmatch(token):
-        place = int(imported["depth"] or 0), int(imported["stream"])
+        pairs = (each.split(".") for each in imported["ahead"].split("~")[1:])
+        ahead = {int(persister): int(stream) for persister, stream in pairs}
+        stream = own_stream(room.shard, room.room_id, int(imported["stream"]), ahead)
+        place = int(imported["depth"] or 0), stream
         if boundary := late_boundary(room.shard, room.room_id, *place):
             return boundary
         if slots := slots_at(room.shard, room.prefix, *place):

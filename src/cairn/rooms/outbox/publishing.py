@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from cairn.cluster.shard.ages import stamp_ms
+from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_server_name, server_of
@@ -12,7 +12,7 @@ from cairn.rooms.descent import Descents
 from cairn.rooms.membership.intents import is_being_joined_by
 from cairn.rooms.model import Entry, StateChange
 from cairn.rooms.outbox import undelivered
-from cairn.rooms.outbox.debts import ESSENTIALS, Essential, essentials_owed
+from cairn.rooms.outbox.debts import ESSENTIALS, OWED_FOR_MS, Essential, essentials_owed
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.outbound_rows import Pdu, ServerChange
 from cairn.rooms.room import Room
@@ -25,9 +25,12 @@ def publish(room: Room, entry: Entry, skip: str = "") -> None:
     shard, event, number = room.shard, entry.event, entry.number
     also, was = _removed_user(room, entry)
     also = "" if also == skip else also
-    is_sent = shard.local(OutboundLog).add_pdu(
-        Pdu(event, room.version.identifier, also, skip, number)
-    )
+    if is_importing(shard):  # Synapse has sent it, or else its debt is copied.
+        is_recent = room.head.received_s * 1000 > ago_ms(shard, OWED_FOR_MS)
+        is_sent = is_recent and (bool(also) or len(room.joined_servers) > 1)
+    else:
+        pdu = Pdu(event, room.version.identifier, also, skip, number)
+        is_sent = shard.local(OutboundLog).add_pdu(pdu)
     if is_sent and (also or event.redacts):
         ESSENTIALS.put(shard, room.room_id, number, value=Essential(stamp_ms(shard), also))
     if also and was == "join":
@@ -36,7 +39,7 @@ def publish(room: Room, entry: Entry, skip: str = "") -> None:
 
 def publish_own_event(room: Room, entry: Entry) -> None:
     is_own = server_of(entry.event.sender) == room.shard.server_name
-    if is_own and not (_is_relayed(room, entry.event) or is_importing(room.shard)):
+    if is_own and not _is_relayed(room, entry.event):
         publish(room, entry)
 
 

@@ -28,6 +28,14 @@ LATE_PLACES = Records(
     Retention(Keep.FLOOR, "A row for each event that Synapse backfilled during the move."),
 )
 """By room, and depth and stream position: the cursor of an event that was put in a gap."""
+PERSISTERS = Records(
+    1151, "persisters of imported rooms", str, Retention(Keep.FLOOR, "A row for each such room.")
+)
+"""By room: the name of Synapse's worker that stored its newest events, if not the main process."""
+PERSISTER_NUMBERS = Records(
+    1152, "numbers of persisters", dict[str, int], Retention(Keep.FLOOR, "One row.")
+)
+MAIN_PROCESS = "master"
 _PLACE = struct.Struct(">qqq")
 
 
@@ -37,6 +45,12 @@ def note_place(shard: Shard, prefix: bytes, slot: int, stream: int, backfilled: 
 
 def note_late_place(shard: Shard, room_id: str, depth: int, stream: int, cursor: bytes) -> None:
     LATE_PLACES.put(shard, room_id, f"{depth} {stream}", value=cursor)
+
+
+def own_stream(shard: Shard, room_id: str, common: int, ahead: dict[int, int]) -> int:
+    """A token gives the position that all persisters had reached, and those of any further on."""
+    numbers = (PERSISTER_NUMBERS.get(shard) or {}) if ahead else {}
+    return ahead.get(numbers.get(PERSISTERS.get(shard, room_id) or MAIN_PROCESS, -1), common)
 
 
 def late_boundary(shard: Shard, room_id: str, depth: int, stream: int) -> bytes | None:

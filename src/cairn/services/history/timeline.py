@@ -32,7 +32,7 @@ MAX_BACKFILLS = 10
 def room_token(front: Front, room_id: str, token: str | None) -> str | None:
     """A pagination token as it is, or the part of a sync token that concerns one room."""
     if token and (imported := SYNAPSE_TOKEN.fullmatch(token)):
-        return f"t{imported['depth'] or 0}-{imported['stream']}"
+        return f"t{imported['depth'] or 0}-{imported['stream']}{imported['ahead']}"
     if not token or not token.startswith(PREFIX):
         return token or None
     parsed, shard = parse_token(token, front.cluster.shard_count), front.cluster.shard_of(room_id)
