@@ -11,6 +11,6 @@ A second tester, a model, showed that those may have been held up too. So for a 
 
 **Cost.** One stored message for each such join, and one update for each such member. 
 
-**What remains.** A change that 200 others in the room have followed while the join was held. Without a bound, each backdated join would cost an update for every member.
+**What remains.** A change that 200 others of our members have followed while the join was held. Other servers' users [counted too at first](others-joins-hid-a-new-device.md). Without a bound, each backdated join would cost an update for every member.
 
 **Test.** `tests/federation/test_devices_for_late_joiners.py`, seen to fail without the fix.

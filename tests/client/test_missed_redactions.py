@@ -92,6 +92,24 @@ def test_one_that_is_fetched_into_a_gap_which_the_device_has_passed(on_shard):  
     on_shard(check)
 
 
+@pytest.mark.parametrize("is_one_page", [False, True])
+def test_one_that_is_fetched_after_its_target_in_the_same_gap(on_shard, is_one_page):  # noqa: F811
+    def check(shard):
+        branch = Branch(room := new_room(shard))
+        receive(room, branch.member(EVE))
+        secret = branch.say(EVE)
+        redaction = branch.event(EVE, REDACTION, {"redacts": secret.event_id})
+        across(room, branch.say(EVE, also=[secret.event_id]), room.current)
+        with room.writing():
+            room.backfill([] if is_one_page else [secret])
+            since = shard.position
+            room.backfill([secret, redaction])
+        say(room)
+        assert told(room, since) == ([] if is_one_page else [secret.event_id])
+
+    on_shard(check)
+
+
 def test_past_the_horizon_the_device_is_told_of_the_cut(on_shard):  # noqa: F811
     def check(shard):
         room = new_room(shard)

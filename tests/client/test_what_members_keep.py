@@ -66,6 +66,16 @@ async def test_a_member_can_redact_their_own_compacted_message(cairn, ada, bob, 
     assert [event["redacts"] for event in timeline(await ada.now(), room)] == [secret]
 
 
+async def test_the_context_of_a_pinned_message_has_one_notice_of_the_cut(cairn, ada):
+    room = await ada.create_room()
+    pinned, other = await ada.say(room, "rules", "chatter")
+    await ada.set_state(room, "m.room.pinned_events", {"pinned": [pinned]})
+    await compact(cairn, ada, room, other)
+    reply = (await ada.read(room, "context", pinned)).ok()
+    assert not reply["events_before"] and len(reply["coop.kettleworth.gaps"]) == 1
+    assert reply["events_after"][0]["event_id"].startswith("$notice-")
+
+
 async def test_a_pinned_message_stays_with_its_edit_until_it_is_unpinned(cairn, ada):
     room = await ada.create_room()
     pinned, other = await ada.say(room, "rules", "chatter")

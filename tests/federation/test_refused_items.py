@@ -1,6 +1,7 @@
 """One item never blocks a server, and is not dropped."""
 
 import asyncio
+import json
 from types import SimpleNamespace
 
 import orjson
@@ -110,6 +111,14 @@ async def test_a_repeat_after_a_refusal_queues_only_the_server_that_was_full(rig
     await log(rig, [b"0"], list(edus))
     await eventually(lambda: all(b"0" in rig.taken[server] for server in edus))
     assert [len(rig.taken[server]) for server in edus] == [2, 2]
+
+
+@pytest.mark.parametrize("size", [30_000, 1_100_000])
+def test_a_large_part_need_not_be_canonical(size):
+    messages = {str(-n): {"z": "é", "a": ["x" * size, 1]} for n in range(2_200_000 // size)}
+    body = {"edus": [{"edu_type": "m.direct_to_device", "content": {"messages": messages}}]}
+    canonical = asyncio.run(canonical_in_pieces(json.dumps(body).encode()))
+    assert hash(canonical) == hash(orjson.dumps(body, option=orjson.OPT_SORT_KEYS))
 
 
 def test_a_part_that_is_too_large_costs_the_transaction_nothing_else():

@@ -72,7 +72,11 @@ class Room(StoredRoom):
 
         `unproven` events only link their children to their parents. Each stays a gap.
         """
-        return ingest.backfill(self, events, parent_states, unproven)
+        self.page_after = self.head.last
+        try:
+            return ingest.backfill(self, events, parent_states, unproven)
+        finally:
+            self.page_after = None
 
     def note_fetched(self, events: Iterable[Event]) -> None:
         """Say that these were asked for and not sent, before they come to `receive`."""

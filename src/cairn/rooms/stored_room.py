@@ -48,6 +48,8 @@ class StoredRoom:
         """How long the extremities have been seen to disagree about the state."""
         self.is_unmergeable = False
         """The last try to merge the extremities left several. See `write.parking`."""
+        self.page_after: int | None = None
+        """While a page of history is being stored, the last event number from before it."""
         self.uncitable: set[int] = set()
         """Overtaken extremities that were found to change the state if they are cited."""
         self.lagging: tuple[list[Tip], StateVersion] | None = None

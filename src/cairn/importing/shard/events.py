@@ -73,7 +73,7 @@ def place_event(
     arrival.before = before
     if room.head.gaps and (children := room.order.waiting_children(arrival.fingerprint)):
         arrival.children = children
-        take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
+        take_place(room, arrival, GapFiller(room.order, room.events), None)
     is_history = copy.stream < 0 or (copy.verdict is ACCEPTED and not copy.is_extremity)
     if step.is_late and is_history and arrival.cursor is None:
         return  # No gap leads to it, as behind a cut. It must not pass for the room's newest.

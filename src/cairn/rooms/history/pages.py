@@ -164,6 +164,8 @@ def read_context(
         after, later = _walk(sight, entry.after, _end_for(sight), forth)
         if moves == sight.room.head.moves:
             break
+    if after.cut is not None:  # The event lies behind the cut, which has just one notice.
+        before.cut = None
     if before.end is not None:
         before.end += stretch_suffix(moves, cursor_from(sight.room, after.reached))
     last: Print | Entry = later[-1] if later else entry

@@ -2,12 +2,12 @@
 
 from cairn.protocol.events import Event
 from cairn.protocol.versions import EventIds
+from cairn.rooms.gaps.misplaced import ancestors_after
 from cairn.rooms.inbox.backlog import Backlog
 from cairn.rooms.inbox.built_on import copy_of
 from cairn.rooms.model import END, START, Cursor
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import NUMBER_BYTES
-from cairn.rooms.store.timeline import GapFiller
 
 
 class Cycles:
@@ -31,8 +31,7 @@ class Cycles:
         if room.version.event_ids is not EventIds.CHOSEN:
             return False
         pulls = not room.order.is_behind_cut(place)
-        filler = GapFiller(room.shard, room.order, room.events)
-        if room.head.moves == self._moves and not (pulls and filler.late_ancestors(link, place)):
+        if room.head.moves == self._moves and not (pulls and ancestors_after(room, link, place)):
             return False
         floor = min(self._floor, place[:NUMBER_BYTES]) if pulls else self._floor
         walked = self._parents.get(event_id)

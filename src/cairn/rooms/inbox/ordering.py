@@ -105,7 +105,7 @@ def _order_parents(room: Room, backlog: Backlog, cycles: Cycles, event_id: str) 
     if cycles.stops_at(copy[1], place):
         return []
     if not (is_compacted or failures.is_hopeless(failures.write_of(copy[1]))):
-        pull_ancestors(room, copy[1], GapFiller(room.shard, room.order, room.events), place)
+        pull_ancestors(room, copy[1], GapFiller(room.order, room.events), place)
     told, has_moved, waiter.ordered_by = [], waiter.ordered_by != place, place
     for parent in filter(backlog.children.__contains__, copy[1].prev_events):
         known = backlog.descendants.get(parent)

@@ -208,7 +208,7 @@ def show(waiting: Waiting, candidate: Candidate) -> bool | None:
     arrival.before = _state_when_sent(room, event)
     arrival.absent_parents = parents_without_place(room, event)
     if (ceiling := ceiling_of(room, later)) is not None:
-        filler = GapFiller(room.shard, room.order, room.events)
+        filler = GapFiller(room.order, room.events)
         place = filler.reserve(filler.latest_of(event.prev_events), ceiling)
         take_place(room, arrival, filler, place)
     record, missing = admit_stranded(room, arrival), missing_for(room, [event])

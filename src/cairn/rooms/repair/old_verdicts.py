@@ -123,7 +123,7 @@ def _put_in_front(room: Room, event: Event, number: int) -> None:
     if not order.rows(room.cut, END, 1, backwards=False):
         order.vacate(extremities.mark(room))
     [(first, _)] = order.rows(room.cut, END, 1, backwards=False)
-    order.place(record, cursor := GapFiller(room.shard, order, room.events).reserve(START, first))
+    order.place(record, cursor := GapFiller(order, room.events).reserve(START, first))
     room.events.save(record)
     if missing := stranded.parents_without_place(room, event):
         order.open_gap(number, event.depth, cursor, missing)

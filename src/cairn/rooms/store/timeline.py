@@ -6,13 +6,11 @@ later goes into the slot of its earliest child, ahead of that child, under a lon
 
 from bisect import bisect_left, insort
 from collections.abc import Iterable, Sequence
-from math import inf
 from typing import Protocol
 
 import msgspec
 
 from cairn.cluster.shard.shard import Shard
-from cairn.protocol.events import Event
 from cairn.protocol.versions import EventIds
 from cairn.rooms.model import END, START, Cursor, Gap, Page, Verdict
 from cairn.rooms.store.event_store import LIVE, EventStore
@@ -158,7 +156,7 @@ class Timeline:
         """Whether it could prove to lie before a gap.
 
         Depth and date cover the events from before format 6, and rooms in which a child can name a
-        parent that is written later. See `GapFiller.late_ancestors`.
+        parent that is written later. See `gaps.misplaced`.
         """
         head = self._head
         if head.gaps <= 0:
@@ -299,8 +297,7 @@ class Timeline:
 class GapFiller:
     """Hands out places in gaps, and remembers those that are not written yet."""
 
-    def __init__(self, shard: Shard, timeline: Timeline, events: EventStore) -> None:
-        self._shard = shard
+    def __init__(self, timeline: Timeline, events: EventStore) -> None:
         self._timeline = timeline
         self._events = events
         self._reserved: list[Cursor] = []
@@ -319,38 +316,6 @@ class GapFiller:
     def latest_of(self, event_ids: Iterable[str]) -> Cursor:
         records = filter(None, map(self._events.find, event_ids))
         return max((self._events.cursor(record) or START for record in records), default=START)
-
-    def late_ancestors(self, event: Event, cursor: Cursor) -> list[int]:
-        """Those that looked unrelated until this event came, and must be pulled ahead of `cursor`.
-
-        They move oldest first, so the order is causal at every pause. If the event goes behind the
-        cut, so do they: anywhere else they would follow a descendant that some reader holds.
-
-        So that no member can hide the room's history in that way, nothing moves to where a date
-        alone can put a child, past the anchor horizon. And where senders choose IDs, a child can
-        name a parent that is written later, so nothing moves that is dated after the child came.
-        """
-        slot = int.from_bytes(cursor[:NUMBER_BYTES])
-        if slot <= self._timeline.horizon:
-            return []
-        latest_ms = inf
-        if self._events.version.event_ids is EventIds.CHOSEN:
-            latest_ms = (self._events.kept_record(slot).received_s + 1) * 1000
-        floor = max(cursor, self._timeline.cut)
-        late: dict[int, Cursor] = {}
-        pending = list(event.prev_events)
-        while pending:
-            self._shard.pause()
-            record = self._events.find(pending.pop())
-            if record is None or record.number in late:
-                continue
-            if (place := self._events.cursor(record) or START) >= floor:
-                late[record.number] = place
-                ancestor = self._events.event(record.number)
-                if ancestor.origin_server_ts > latest_ms or event.event_id in ancestor.prev_events:
-                    return []
-                pending += ancestor.prev_events
-        return sorted(late, key=late.__getitem__)
 
     def pull(self, number: int, cursor: Cursor) -> None:
         is_kept = cursor >= self._timeline.cut

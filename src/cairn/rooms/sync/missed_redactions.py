@@ -61,12 +61,13 @@ def note_redaction(room: Room, entry: Entry) -> None:
 
 
 def note_redaction_in_gap(room: Room, entry: Entry) -> None:
-    """Syncs have passed its place. Whoever pages through the gap meets it before a target there."""
+    """Syncs have passed its place. No reader can hold a target that has come in the same page."""
     if not (target_id := _effective_target(room, entry)):
         return
     target = room.events.find(target_id)
     place = room.order.cursor_of(target.number) if target else b""
-    if place[:NUMBER_BYTES] != (entry.cursor or b"")[:NUMBER_BYTES]:
+    is_new = target and room.page_after is not None and target.number > room.page_after
+    if not is_new or place[:NUMBER_BYTES] != (entry.cursor or b"")[:NUMBER_BYTES]:
         announce(room, entry.number, target_id)
     else:
         note_redaction(room, entry)

@@ -1,6 +1,8 @@
 """Exchanging news of changed devices and signing keys with other servers."""
 
 import asyncio
+from collections.abc import Iterator
+from itertools import islice
 
 import msgspec
 
@@ -20,6 +22,7 @@ from cairn.cluster.outbox import post
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import PAGE_ROWS
 from cairn.cluster.tasks.queue import Task, add_task, finish_task
 from cairn.cluster.tasks.runner import runs
 from cairn.federation.receive.front.edus import edu_handler
@@ -38,7 +41,7 @@ ANNOUNCE_KEYS = "announce keys"
 PROMPT_JOIN_MS = 2000
 """The parents of an older join may have been held up with it, and so date nothing."""
 MOST_INTRODUCED = 200
-"""The latest changes in a room that a new server is told of. It chooses how late its join looks."""
+"""How many of our members a new server is told of. It chooses how late its join looks."""
 
 _decode_edu = msgspec.json.Decoder(tuple[str, JsonObject]).decode
 
@@ -100,10 +103,20 @@ def introduce_changed(shard: Shard, room_id: str, server: str, join: int) -> Non
     parents = entry.event.prev_events if entry and is_prompt else ()
     found = [room.lookup(parent) for parent in parents]
     since = max((each.entry.position for each in found if isinstance(each, Found)), default=0)
-    for change in DEVICE_CHANGES.newest(room, since, shard.position, MOST_INTRODUCED):
-        if server_of(change.user_id) == shard.server_name and not change.has_left:
-            post(shard, queue_introduction, change.user_id, [server])
+    for user_id in islice(_changed_members(room, since), MOST_INTRODUCED):
+        post(shard, queue_introduction, user_id, [server])
         shard.pause()
+
+
+def _changed_members(room: Room, since: int) -> Iterator[str]:
+    """Ours, the latest first. Pauses."""
+    through = room.shard.position
+    while changes := DEVICE_CHANGES.newest(room, since, through, PAGE_ROWS):
+        for change in reversed(changes):
+            if server_of(change.user_id) == room.shard.server_name and not change.has_left:
+                yield change.user_id
+        through = changes[0].position - 1
+        room.shard.pause()
 
 
 @operation("services.keys.device_lists.queue_introduction", is_postable=True)

@@ -1,8 +1,8 @@
 """Reading a large transaction a few PDUs or EDUs at a time.
 
 Parsed JSON can take 25 times the memory of its text. The signature covers the canonical form, so
-a sender can make us build that before we know who it is. A part that is too large is taken to be
-canonical already, and is split or left out: its sender would repeat a refused transaction for ever.
+a sender can make us build that before we know who it is. A part that is too large is split or
+left out: its sender would repeat a refused transaction for ever.
 """
 
 import asyncio
@@ -23,6 +23,8 @@ logger = logging.getLogger(__name__)
 MAX_PIECE_BYTES = 1 << 20
 MAX_TO_DEVICE_FIELDS = 500_000
 """Its list of devices is parsed whole. An EDU of room keys that fills a transaction has fewer."""
+MAX_SORTED_VALUES, MAX_SORTED_LEVELS = 100_000, 8
+"""A large part with more is taken to be canonical already, since anyone can make us sort one."""
 PART_BYTES = 256 << 10
 _LISTS = ("pdus", "edus")
 
@@ -127,17 +129,27 @@ def _in_pieces(item: Raw) -> Iterator[Raw | bytes]:
                 logger.warning("A to-device message of %d bytes is left out", len(text))
 
 
-async def _canonical_list(items: list[Raw]) -> bytes:
+async def _canonical_list(items: list[Raw], levels: int = MAX_SORTED_LEVELS) -> bytes:
     # Each is copied at once, since orjson's result holds on to a buffer many times its length.
     text = bytearray()
     for item in items:
-        text += b"," + await _canonical(item)
+        text += b"," + await _canonical(item, levels)
     return b"[%b]" % bytes(text[1:])
 
 
-async def _canonical(piece: Raw) -> bytes:
+async def _canonical(piece: Raw, levels: int = MAX_SORTED_LEVELS) -> bytes:
     await asyncio.sleep(0)
-    return bytes(piece) if len(piece) > MAX_PIECE_BYTES else encode_canonical(decode_json(piece))
+    opening = memoryview(piece)[:1]
+    if len(piece) <= MAX_PIECE_BYTES or opening == b'"':
+        return encode_canonical(decode_json(piece))
+    if not levels or opening not in (b"[", b"{") or bytes(piece).count(b",") > MAX_SORTED_VALUES:
+        return bytes(piece)
+    if opening == b"[":
+        return await _canonical_list(msgspec.json.decode(piece, type=list[Raw]), levels - 1)
+    text = bytearray()
+    for name, value in sorted(msgspec.json.decode(piece, type=dict[str, Raw]).items()):
+        text += b",%b:%b" % (encode_canonical(name), await _canonical(value, levels - 1))
+    return b"{%b}" % bytes(text[1:])
 
 
 class _Dated(msgspec.Struct):
