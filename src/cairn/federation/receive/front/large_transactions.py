@@ -139,7 +139,7 @@ async def _canonical_list(items: list[Raw], levels: int = MAX_SORTED_LEVELS) -> 
 
 async def _canonical(piece: Raw, levels: int = MAX_SORTED_LEVELS) -> bytes:
     await asyncio.sleep(0)
-    opening = memoryview(piece)[:1]
+    opening = bytes(memoryview(piece)[:1])
     if len(piece) <= MAX_PIECE_BYTES or opening == b'"':
         return encode_canonical(decode_json(piece))
     if not levels or opening not in (b"[", b"{") or bytes(piece).count(b",") > MAX_SORTED_VALUES:
