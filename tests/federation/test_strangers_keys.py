@@ -36,3 +36,24 @@ async def test_keys_past_the_strangers_share_are_used_but_not_stored(tmp_path):
             assert await local.call(store_keys, server, KEYS) == KEYS
         stored = [server for server in servers if await local.call(stored_keys, server)]
         assert 0 < len(stored) < len(servers) / 2
+
+
+async def test_a_join_makes_no_large_row_of_keys_free(tmp_path, monkeypatch):
+    servers = [f"{number}.test" for number in range(30)]
+    many = {f"ed25519:{number:0200}": PublicKey(bytes(32), 5) for number in range(20)}
+
+    def join(shard):
+        branch = Branch(room := new_room(shard))
+        receive(room, *(branch.member(f"@eve:{server}", "join") for server in servers))
+
+    async with LocalCluster(tmp_path, shards=1, budget=20_000_000) as local:
+        await local.on_shard(0, join)
+        for server in servers:
+            for keys in KEYS, many:
+                await local.call(store_keys, server, keys)
+                await local.on_shard(0, keep_known_servers_keys)
+        pass_time(monkeypatch, 31 * 86_400)
+        await local.on_shard(0, keep_known_servers_keys)
+        await local.on_shard(0, expire_all)
+        sizes = [len(await local.call(stored_keys, server)) for server in servers]
+    assert (sizes[0], sizes[-1]) == (21, 1)
