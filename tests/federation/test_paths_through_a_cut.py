@@ -5,6 +5,7 @@ import pytest
 from cairn.cluster.budget.reservations import held, most_for_one
 from cairn.cluster.shard.budget_classes import OUTBOUND
 from cairn.cluster.shard.level import take_up_level
+from cairn.protocol.events import redact_event
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
 from cairn.rooms.outbox import debts, undelivered
 from cairn.rooms.outbox.outbound_log import OutboundLog
@@ -72,6 +73,25 @@ async def test_it_starts_at_what_was_delivered_and_passes_refused_events(rig, ke
         if not has_anchors:
             assert expire_anchors(shard, scene.room.room_id, 2**50)
         assert scene.is_whole()
+
+    await rig.local.on_shard(0, story)
+
+
+@pytest.mark.parametrize("is_fetched_again", [False, True])
+async def test_past_the_horizon_a_redacted_copy_still_links(rig, is_fetched_again):  # noqa: F811
+    def story(shard):
+        (scene := Scene(shard)).theirs(20)
+        scene.owe(scene.ours())
+        scene.cut()
+        expire_anchors(shard, (room := scene.room).room_id, 2**50)
+        target = scene.path[3] = redact_event(scene.path[3], room.version)
+        with room.writing():
+            room.add_outliers([target] * is_fetched_again)
+        redaction = Branch(room).event(CAROL, "m.room.redaction", {"redacts": target.event_id})
+        receive(room, redaction)
+        scene.path.append(redaction)
+        assert scene.is_whole()
+        assert reading.read_state_version(shard, room.room_id, AWAY, target.event_id).state
 
     await rig.local.on_shard(0, story)
 

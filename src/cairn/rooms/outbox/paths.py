@@ -32,7 +32,7 @@ from cairn.rooms.outbox.debts import AFTER_RETURN_MS, RETURNS
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.outbound_rows import Pdu
 from cairn.rooms.past.past_states import PastState
-from cairn.rooms.store.record import KEPT
+from cairn.rooms.store.record import KEPT, PLACED
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.unverified.precautions import visibility_in
 
@@ -184,7 +184,8 @@ def _with_parents(room: StoredRoom, number: int) -> Iterator[Entry]:
     if (entry := room.entry(number)) is not None and entry.state_before is not None:
         records = room.events.record(number), *map(room.events.find, entry.event.prev_events)
         for record in records:
-            if record and not record.flags & KEPT and (message := room.entry(record.number)):
+            is_message = record and record.flags & (KEPT | PLACED) == PLACED
+            if record and is_message and (message := room.entry(record.number)):
                 yield message
 
 
