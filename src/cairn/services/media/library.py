@@ -1,10 +1,12 @@
 """Finding a file or a thumbnail, fetching or making it if need be."""
 
 import asyncio
+from weakref import WeakValueDictionary
 
 from cairn.accounts.media.files import ORIGINAL, Absent, File, find_file
 from cairn.accounts.media.settings import MediaSettings
 from cairn.cluster.front import Front
+from cairn.federation.client import REQUESTS_AT_ONCE
 from cairn.protocol.errors import MatrixError, not_found
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.shared_work import SharedWork
@@ -32,6 +34,7 @@ class Library:
         self._front = front
         self._shared: SharedWork[File] = SharedWork()
         self._fetches = asyncio.Semaphore(MAX_FETCHES)
+        self._turns: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
         self._thumbnailers = asyncio.Semaphore(THUMBNAILERS)
 
     async def original(self, medium: Medium, wait_ms: int, caller: str | None) -> File:
@@ -76,7 +79,9 @@ class Library:
             await asyncio.sleep(POLL_S)
 
     async def _fetch(self, medium: Medium, deadline: float) -> File:
-        async with self._fetches:
+        # Its server's turn comes first, so that a silent one holds few of the common places.
+        turns = self._turns.setdefault(medium.server, asyncio.Semaphore(REQUESTS_AT_ONCE))
+        async with turns, self._fetches:
             wait_ms = max(0, min(int((deadline - monotonic_s()) * 1000), SHARED_WAIT_MS))
             file = await fetch(self._front, medium, wait_ms)
         await self._stored(medium, ORIGINAL, 0)  # Its bytes may be in quarantine.

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass
+from math import inf
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -10,20 +11,21 @@ from msgspec.structs import replace
 from cairn.accounts.memberships import is_in_any, membership_in
 from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
-from cairn.federation.errors import RemoteError
+from cairn.federation.errors import RemoteError, Unreachable
 from cairn.federation.outside import remote
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden, not_found
 from cairn.protocol.identifiers import is_room_id, is_server_name
 from cairn.rooms.actions.summaries import Summary, read_summary
 from cairn.runtime.cache import Cache, deep_size
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass
 
 MAX_ROOMS_WALKED = 5000
 MAX_CHILDREN_FOR_PEER = 50
 MAX_SERVERS_ASKED = 3
 PAUSED_WALKS = MemoryClass("walks through spaces", 16 * MIB)
-REMOTE_TIMEOUT_S = 10.0
+REMOTE_TIMEOUT_S, PAGE_S = 10.0, 20.0
 MAX_ORDER_LENGTH = 50
 
 
@@ -48,13 +50,15 @@ class Walk:
     def __init__(self, user_id: str, room_id: str, max_depth: int, only_suggested: bool) -> None:
         self.stack = [_Step(room_id)]
         self._seen: set[str] = set()
+        self._silent: set[str] = set()
         self._user_id = user_id
         self._max_depth = max_depth
         self._only_suggested = only_suggested
 
-    async def take(self, front: Front, count: int) -> list[Summary]:
+    async def take(self, front: Front, count: int, deadline_s: float = inf) -> list[Summary]:
+        """Past the deadline it ends as soon as it has a room."""
         rooms: list[Summary] = []
-        while self.stack and len(rooms) < count:
+        while self.stack and len(rooms) < count and not (rooms and monotonic_s() > deadline_s):
             step = self.stack.pop()
             if step.room_id not in self._seen and (room := await self._visit(front, step)):
                 rooms.append(room)
@@ -64,7 +68,7 @@ class Walk:
 
     async def _visit(self, front: Front, step: _Step) -> Summary | None:
         self._seen.add(step.room_id)
-        answer = await _describe(front, self._user_id, step, self._only_suggested)
+        answer = await _describe(front, self._user_id, step, self._only_suggested, self._silent)
         if answer is None or not await _user_may_see(front, self._user_id, answer.room):
             return None
         links = _links(answer.room, self._only_suggested)
@@ -96,7 +100,7 @@ class Walks:
         if walk is None:
             walk = Walk(*request)
             await walk.take(self._front, start)
-        rooms = await walk.take(self._front, limit)
+        rooms = await walk.take(self._front, limit, monotonic_s() + PAGE_S)
         if not rooms and not start:
             raise forbidden("You may not see this room")
         if walk.stack:
@@ -106,7 +110,9 @@ class Walks:
 
 async def preview_room(front: Front, user_id: str | None, room_id: str, via: list[str]) -> Summary:
     """Only a signed-in user can make us ask other servers."""
-    answer = await _describe(front, user_id or "@", _Step(room_id, via if user_id else ()), False)
+    answer = await _describe(
+        front, user_id or "@", _Step(room_id, via if user_id else ()), False, set()
+    )
     if answer is None or not await _user_may_see(front, user_id, answer.room):
         raise not_found("That room is unknown, or you may not see it")
     membership = None
@@ -140,20 +146,24 @@ async def describe_for_peer(
 
 
 async def _describe(
-    front: Front, user_id: str, step: _Step, only_suggested: bool
+    front: Front, user_id: str, step: _Step, only_suggested: bool, silent: set[str]
 ) -> _RemoteAnswer | None:
+    """A server that does not answer joins the `silent`, which are not asked."""
     if room := await read_summary(front.cluster, step.room_id, user_id, with_children=True):
         return _RemoteAnswer(room)
     if step.known is not None and step.known.room_type != "m.space":
         return _RemoteAnswer(replace(step.known, membership=None))
     query = {"suggested_only": "true" if only_suggested else "false"}
     uri = endpoint("v1/hierarchy/{}", step.room_id, query=query)
-    for server in [name for name in step.via if name != front.server_name][:MAX_SERVERS_ASKED]:
+    servers = [name for name in step.via if name != front.server_name and name not in silent]
+    for server in servers[:MAX_SERVERS_ASKED]:
         try:
             answer = await remote(front).call(
                 server, "GET", uri, _RemoteAnswer, timeout_s=REMOTE_TIMEOUT_S
             )
-        except RemoteError:
+        except RemoteError as error:
+            if isinstance(error, Unreachable):
+                silent.add(server)
             continue
         if answer.room.room_id == step.room_id:
             answer.room.membership = None
