@@ -16,6 +16,7 @@ from cairn.rooms.notifications import (
     loud,
     mentions,
     read_marks,
+    sizes,
     tallies,
     unread,
     verdicts,
@@ -45,6 +46,7 @@ _indexers.state_changed.indexers[:0] = [
     withdrawals.note_ended_invites,
     withdrawals.doubt_knocks,
     cancelled_invites.watch_kicks,
+    sizes.note_size,
 ]
 _indexers.event_added.indexers[:0] = [
     cards.note_event,

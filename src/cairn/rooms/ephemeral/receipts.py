@@ -24,8 +24,8 @@ from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import is_allowed
 from cairn.rooms.views.news import Viewer
-from cairn.rooms.views.notices import NOTICE_PREFIX, cut_notice_id
-from cairn.rooms.views.updates import ROOM, Receipt
+from cairn.rooms.views.notices import NOTICE_PREFIX, cut_notice_id, position_of_stand_in
+from cairn.rooms.views.updates import MAIN_THREAD, ROOM, Receipt
 from cairn.runtime.clock import now_ms
 
 PUBLIC_RECEIPT = "m.read"
@@ -150,7 +150,8 @@ def add_receipt(
         return
     _store(room, receipt)
     if thread_id and not old:
-        threads = sorted((r for r in own_receipts(room, user_id) if r.thread_id), key=_position)
+        threads = [r for r in own_receipts(room, user_id) if r.thread_id not in ("", MAIN_THREAD)]
+        threads.sort(key=_position)
         for stale in threads[:-MAX_PER_USER]:
             RECEIPTS.delete(room, _subject(stale))
             for observer in on_pushed_out.observers:
@@ -169,6 +170,8 @@ def adopt_receipt(room: Room, receipt: Receipt) -> None:
 
 def _position_of(room: Room, event_id: str) -> int | None:
     """How far its reader has read. None if the event says nothing of that, and 0 if it is old."""
+    if (position := position_of_stand_in(event_id)) is not None:
+        return min(position, room.position)
     found = room.lookup(event_id)
     if isinstance(found, Found):
         return None if found.entry.cursor is None else found.entry.position

@@ -6,6 +6,7 @@ from cairn.protocol.client_format import client_event
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_event_id
 from cairn.rooms.model import Entry, Found
+from cairn.rooms.notifications.sizes import size_at
 from cairn.rooms.past.past_states import levels_before
 from cairn.rooms.room import Room
 from cairn.rooms.views.news import Viewer
@@ -28,7 +29,7 @@ NOBODY = "@"
 def alert_of(room: Room, entry: Entry, rendered: bytes = b"") -> Alert:
     """The client form, if it is at hand, is a third as much to search."""
     event = entry.event
-    alert = Alert(entry.position, entry.number, event.sender, SILENT, room.member_count("join"))
+    alert = Alert(entry.position, entry.number, event.sender, SILENT, size_at(room, entry.position))
     alert.is_speech = is_speech(event)
     if entry.redacted_by:
         return alert

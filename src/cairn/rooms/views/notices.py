@@ -1,8 +1,10 @@
 """The IDs of the notices that stand for missing history. Each is the same every time."""
 
+import re
 from hashlib import sha256
 
 NOTICE_PREFIX = "$notice-"
+_STAND_IN = re.compile(re.escape(NOTICE_PREFIX) + r"[0-9a-f]+-([0-9]{1,19})")
 
 
 def cut_notice_id(room_id: str, checkpoint_number: int) -> str:
@@ -14,7 +16,12 @@ def gap_notice_id(room_id: str, cursor: bytes) -> str:
 
 
 def redaction_notice_id(room_id: str, position: int, target_id: str) -> str:
-    return _notice_id(room_id, b"redaction %d %b" % (position, target_id.encode()))
+    return _notice_id(room_id, b"redaction %d %b" % (position, target_id.encode())) + f"-{position}"
+
+
+def position_of_stand_in(event_id: str) -> int | None:
+    """A timeline may end on a redaction's stand-in, so a client may send a receipt for it."""
+    return int(found[1]) if (found := _STAND_IN.fullmatch(event_id)) else None
 
 
 def _notice_id(room_id: str, place: bytes) -> str:

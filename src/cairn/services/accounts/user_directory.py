@@ -114,10 +114,15 @@ async def search_users(front: Front, searcher: str, term: str, limit: int) -> Js
     matches = {match.user_id: match for match in worst_first}.values()
     rooms = {room_id for match in matches for room_id in match.rooms}
     public = set[str]().union(*await scatter(front, public_among, rooms))
+    unsure = [
+        m for m in matches if len(m.rooms) == MAX_ROOMS_CHECKED and public.isdisjoint(m.rooms)
+    ]
+    for match in sorted(unsure, key=Match.rank)[:MAX_RESULTS]:
+        match.rooms = await front.cluster.call(rooms_of, match.user_id)
+        public.update(*await scatter(front, public_among, set(match.rooms) - rooms))
+        rooms.update(match.rooms)
     visible = [m for m in matches if m.shares_room or not public.isdisjoint(m.rooms)]
-    is_unsure = any(
-        len(m.rooms) == MAX_ROOMS_CHECKED and public.isdisjoint(m.rooms) for m in matches
-    )
+    is_unsure = len(unsure) > MAX_RESULTS
     return {
         "results": [match.shown() for match in sorted(visible, key=Match.rank)[:limit]],
         "limited": len(visible) > limit or is_unsure or any(is_cut for _, is_cut in parts),

@@ -20,7 +20,7 @@ from cairn.cluster.subscriptions.topics import key_on_shard
 from cairn.protocol.canonical import decode_json
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import MEMBER
-from cairn.rooms.notifications.unread import read_notifications
+from cairn.rooms.notifications.unread import MAX_SEARCHED, read_notifications
 from cairn.rooms.sync.catch_up import current_position
 from cairn.rooms.views.news import COUNTS_ONLY, Unread
 from cairn.rooms.views.push_rules import SILENT, Actions, Occasion, level_of, rules_of
@@ -52,7 +52,7 @@ REST_S = 1.0
 RETRY = Backoff(1.0, 16.0, factor=4.0)
 SAVE_INTERVAL_S = 3600.0
 MAX_PER_ROOM = 5
-"""Of the notifications from one room in one round, the newest are sent."""
+"""Of one room's unread notifications in one round: highlights first, and then the newest."""
 MAX_STARTING = 16
 
 
@@ -169,6 +169,7 @@ class _Sender:
     async def run(self) -> None:
         """Until a retry is due."""
         memory, saved_at = self._memory, monotonic_s()
+        saved_by = self._watcher.reader.rules, self._watcher.reader.ignored
         while not self._hub.is_stopping and monotonic_s() < self._retry_at:
             await self._hub.prepare(self._watcher.reader)
             before = dict(self._rooms.token.shards)
@@ -178,10 +179,12 @@ class _Sender:
             self._check_history()
             if self._retry_at == inf:
                 is_late = monotonic_s() > saved_at + SAVE_INTERVAL_S
-                if (has_sent and not self._unsearched) or is_late:
+                # Otherwise a new start would judge what has been passed over by newer rules.
+                judged_by = self._rooms.viewer.rules, self._rooms.viewer.ignored
+                if ((has_sent or judged_by != saved_by) and not self._unsearched) or is_late:
                     where = self._user_id, self._pusher_id, self._rooms.token_for_client()
                     await self._call(save_progress, *where, memory.badge)
-                    saved_at = monotonic_s()
+                    saved_at, saved_by = monotonic_s(), judged_by
                 memory.round, memory.failures = gateway.Round(), 0
             await asyncio.sleep(REST_S)
             if not self._is_badge_due:
@@ -272,10 +275,16 @@ class _Sender:
             return []
         viewer = self._rooms.viewer
         found = await self._call(read_notifications, shard, viewer, [room_id], since, MAX_PER_ROOM)
+        if len(found) == MAX_PER_ROOM and (unread.totals()[1] or any(n.is_read for n in found)):
+            found = await self._call(
+                read_notifications, shard, viewer, [room_id], since, MAX_SEARCHED
+            )
         self._sent[room_id] = max((notification.position for notification in found), default=since)
         if found:  # A room's newest notifications stand for any before them.
             self._unsearched.pop(room_id, None)
-        return [gateway.message_for(n) for n in found if not n.is_read]
+        ranked = sorted((n for n in found if not n.is_read), key=lambda n: level_of(n.actions))
+        chosen = sorted(ranked[-MAX_PER_ROOM:], key=lambda n: n.position)
+        return [gateway.message_for(n) for n in chosen]
 
     def _invite(self, room_id: str, held: Membership) -> gateway.Message | None:
         reader = self._watcher.reader

@@ -54,6 +54,7 @@ class Reply:
         "left",
         "new_rooms",
         "presence",
+        "uncounted",
     )
 
     def __init__(self, style: Style) -> None:
@@ -64,6 +65,8 @@ class Reply:
         self.presence: list[Presence] = []
         self.new_rooms: list[str] = []
         """Those of which the device knew nothing."""
+        self.uncounted: list[str] = []
+        """Joined rooms that are here only for their account data."""
         self.device_lists = DeviceLists()
         self.is_urgent = False
         """Worth sending even with nothing else in it."""
@@ -86,7 +89,15 @@ class Reply:
         """Add `"name":value` to a joined room, which need have no other news."""
         if self.filter.room.allows_room(room_id):
             section = self.left if room_id in self.left else self.joined
+            if room_id not in section:
+                self.uncounted.append(room_id)
             section[room_id] = (section.get(room_id) or self._nothing()) + b"," + field
+
+    def add_counts(self, unread: dict[str, Unread]) -> None:
+        """For the `uncounted`, since clients take a room with no counts to have nothing unread."""
+        for room_id in self.uncounted:
+            count = if_finished(unread.get(room_id))
+            self.joined[room_id] += _counts(count, self.filter.room.timeline)
 
     def add_joined(self, excerpts: list[Excerpt], unread: dict[str, Unread]) -> None:
         wanted = self.filter.room

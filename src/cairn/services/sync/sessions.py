@@ -13,6 +13,7 @@ from cairn.runtime.cache import Cache, cached, deep_size
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.sync.account import AccountStream
+from cairn.services.sync.counting import count_rooms
 from cairn.services.sync.echoes import harvest_around_echoes
 from cairn.services.sync.harvest import Scope
 from cairn.services.sync.hub import Hub
@@ -225,6 +226,11 @@ class _Session(Session):
             await self._hub.prepare(reader)
         if self._account.is_stale(token, reply):
             await self._account.read(token, reply)
+        if reply.uncounted:
+            known, cluster = self._rooms.unread, self._hub.front.cluster
+            unknown = [room_id for room_id in reply.uncounted if room_id not in known]
+            counted, _ = await count_rooms(cluster, self._rooms.viewer, unknown)
+            reply.add_counts(known | counted)
         lists = reply.device_lists
         if lists.changed or lists.parted:
             joined = reader.joined_rooms() if lists.parted else set()

@@ -31,7 +31,8 @@ from cairn.services.sync.sessions import MAX_TIMEOUT_S, ROOM_BYTES, SESSION_BYTE
 from cairn.services.sync.shelf import Key, Session, Shelf
 from cairn.services.sync.sliding import results
 from cairn.services.sync.sliding.account import AccountExtensions
-from cairn.services.sync.sliding.lists import Selection, reorder, select
+from cairn.services.sync.sliding.former_rooms import card_at_leaving
+from cairn.services.sync.sliding.lists import Selection, listed, reorder, select
 from cairn.services.sync.sliding.request import Body, covers
 from cairn.services.sync.watcher import Watcher
 from cairn.services.sync_tokens import BEGINNING, WINDOW_STREAM, Token, parse_token
@@ -247,6 +248,7 @@ class _Connection(Session):
         if body.lists:
             await self._read_cards(is_strict)
             await self._read_spaces(body)
+            await self._read_former_rooms(body)
         old, began_at = self._selection.views, self._rooms.token.streams[BEGINNING]
         self._selection = select(self._reader, body, self._account.labels, old, began_at)
         self._send_newcomers(old)
@@ -273,6 +275,21 @@ class _Connection(Session):
             await asyncio.wait([following], timeout=None if is_strict else GRACE_S)
         finally:
             following.cancel()
+
+    async def _read_former_rooms(self, body: Body) -> None:
+        reader, former = self._reader, self._account.labels.former
+        has_filter = any(wanted.filters for wanted in body.lists.values())
+        began_at = self._rooms.token.streams[BEGINNING]
+        while unknown := [
+            (room_id, held.event_id)
+            for room_id, held in listed(reader, self._selection.views, began_at).items()
+            if has_filter and held.membership in ("leave", "ban") and held.event_id not in former
+        ]:
+            for room_id, event_id in unknown:
+                card = self._selection.cards.get(room_id)
+                if card is None or not (card.is_encrypted or card.room_type):
+                    card = await card_at_leaving(self._hub.front.cluster, reader.user_id, room_id)
+                former[event_id] = card
 
     async def _read_spaces(self, body: Body) -> None:
         filters = [wanted.filters for wanted in body.lists.values() if wanted.filters]

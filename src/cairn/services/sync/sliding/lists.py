@@ -28,6 +28,8 @@ class Labels:
     tags: dict[str, set[str]] = field(default_factory=dict)
     children: dict[str, list[str]] = field(default_factory=dict)
     """The rooms of each space that a filter names."""
+    former: dict[str, Card] = field(default_factory=dict)
+    """By the ID of the user's leave or ban: that room's type and encryption."""
 
 
 @dataclass(slots=True)
@@ -43,11 +45,9 @@ class Selection:
     """The reader's position when it was made."""
 
 
-def select(
-    reader: Reader, body: Body, labels: Labels, known: Container[str], began_at: int
-) -> Selection:
+def listed(reader: Reader, known: Container[str], began_at: int) -> dict[str, Membership]:
     """A room that the user left stays in the lists of a connection that may have been sent it."""
-    held = {
+    return {
         room_id: membership
         for rooms in reader.memberships.values()
         for room_id, membership in rooms.items()
@@ -55,8 +55,13 @@ def select(
         or room_id in known
         or _is_listed(reader, as_shown(reader.user_id, membership, reader.ignored), began_at)
     }
-    tails = reader.tails
-    cards = {r: tails[r].card if r in tails else _card_outside(m) for r, m in held.items()}
+
+
+def select(
+    reader: Reader, body: Body, labels: Labels, known: Container[str], began_at: int
+) -> Selection:
+    held, tails = listed(reader, known, began_at), reader.tails
+    cards = {r: tails[r].card if r in tails else _card_outside(m, labels) for r, m in held.items()}
     order = sorted(cards, key=lambda room_id: cards[room_id].active_ms, reverse=True)
     selection = Selection(cards=cards, memberships=reader.position)
     for name, wanted in body.lists.items():
@@ -132,8 +137,9 @@ def _is_listed(reader: Reader, held: Membership, began_at: int) -> bool:
     return held.membership == "knock" or was_removed or held.position > began_at
 
 
-def _card_outside(held: Membership) -> Card:
-    card = Card(held.recorded_ms, held.recorded_ms)
+def _card_outside(held: Membership, labels: Labels) -> Card:
+    former = labels.former.get(held.event_id) or Card()
+    card = Card(held.recorded_ms, held.recorded_ms, *_traits(former))
     for event in decode_json(held.shown) if held.membership in PENDING else ():
         kind, content = event.get("type"), event.get("content")
         card.is_encrypted |= kind == ENCRYPTION_KEY[0]
