@@ -8,6 +8,8 @@
 
 **Fix.** It gets a 429 for the rest of that device's minute. Two more ways to take a syncing device for absent are closed: a read of an empty inbox now counts, and a shard's new owner gives a minute to every message that it inherits.
 
+A tester then showed that the first server refilled the share faster than the second retried. So for a minute after such a refusal, the first may refill only half of what it held.
+
 **An option that lost.** An overdraft for each server has no bound.
 
 **Cost.** While a share is full of messages under a minute old for syncing devices, other servers' transactions with to-device messages wait too.

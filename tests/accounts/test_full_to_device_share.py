@@ -78,6 +78,19 @@ async def test_a_second_server_is_refused_at_no_cost_to_a_syncing_device(local, 
     assert (await sync(local, "HERE"))[:9] == [*"012345678"]
 
 
+async def test_the_heavy_server_leaves_room_for_one_that_it_has_kept_out(local):
+    await sync(local, "HERE")
+    for number in range(9):
+        await send(local, "far.test", "HERE", number)
+    with pytest.raises(MatrixError, match="no more space"):
+        for number in range(9):
+            await send(local, f"near{number}.test", "HERE", f"near{number}")
+    await sync(local, "HERE", acknowledge=True)
+    with pytest.raises(MatrixError, match="no more space"):
+        for number in range(10, 17):
+            await send(local, "far.test", "HERE", number)
+
+
 async def test_a_device_that_never_acknowledges_blocks_no_server(local, monkeypatch):
     for number in range(9):
         await send(local, "far.test", "HERE", number)

@@ -1,5 +1,6 @@
 """What a room's shard does with unsettled handshakes, including those that 0.5.0 left."""
 
+import time
 from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import Mock, patch
@@ -34,6 +35,7 @@ from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.membership import intents, rows
 from cairn.rooms.membership.expected_invites import expect
 from cairn.rooms.membership.machine import Draft, Outcome, Remedy, Row, Signed, Wish, next_move
+from cairn.runtime import clock
 from cairn.services.membership.front import invites, requests
 from cairn.services.membership.front.invites import prepare_invite, settle_invite, unsettled_invite
 from cairn.services.membership.front.retries import look_for_watched, note_doubt
@@ -158,6 +160,26 @@ async def test_a_kick_is_repeated_if_another_server_adds_the_invite(local, has_j
     await eventually(lambda: local.on_shard(0, lambda _: room.membership(DAN) == "leave"), 10)
     assert await local.on_shard(0, lambda _: settle(room, invite(room)))
     assert await local.on_shard(0, lambda _: room.membership(DAN)) == "invite"
+
+
+async def test_another_member_repeats_it_if_the_kicker_has_left(local):
+    def undo(shard):
+        receive(room := new_room(shard, "11"), Branch(room).member(BOB))
+        with room.writing():
+            room.send(BEN, MEMBER, {"membership": "join"}, BEN)
+            room.send(ADA, "m.room.power_levels", {"users": {ADA: 100, BEN: 100}}, "")
+        cancelled = invite(room)
+        kick(room)
+        with room.writing(), patch.object(clock, "wall_s", lambda: time.time() + 1):
+            room.send(ADA, MEMBER, {"membership": "leave"}, ADA)
+        receive(room, cancelled)
+        far = Branch(room, room.lookup(cancelled.event_id).entry)
+        receive(room, far.say(BOB))
+        assert room.membership(DAN) == "invite"
+        return room
+
+    room = await local.on_shard(0, undo)
+    await eventually(lambda: local.on_shard(0, lambda _: room.membership(DAN) == "leave"), 10)
 
 
 @pytest.mark.parametrize("is_kicked", [False, True])

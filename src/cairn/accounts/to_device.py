@@ -114,6 +114,8 @@ class _Syncs:
 
     def __init__(self, shard: Shard) -> None:
         self._shard, self._began_ms, self._began_at = shard, stamp_ms(shard), shard.position
+        self.held_back: dict[str, tuple[int, int]] = {}
+        """The server that last kept a lighter sender out: the most it may refill, and till when."""
         self.last_ms: Cache[tuple[str, str], int] = Cache(
             _SYNCING, lambda device, _: 250 + sum(map(len, device))
         )
@@ -259,7 +261,9 @@ def _find_room(shard: Shard, payer: Payer, size: int, deadline_s: float) -> None
     elif is_user_id(owner):
         fits = _has_room_for_member(shard, owner, size, deadline_s)
     else:
-        fits = _push_out(shard, owner, size, deadline_s)
+        most, until_ms = shard.local(_Syncs).held_back.get(owner, (0, 0))
+        must_wait = stamp_ms(shard) < until_ms and reservations.held(shard, TO_DEVICE, owner) > most
+        fits = not must_wait and _push_out(shard, owner, size, deadline_s)
     if not fits:
         raise reservations.no_room(budget_class, owner)
 
@@ -301,6 +305,9 @@ def _push_out(shard: Shard, sender: str, size: int, deadline_s: float) -> bool:
                 shard.wait(asyncio.sleep(FETCHING_S / 10))
         elif not (released := _free_unfetched(shard, loser, wanted)):
             # All that it holds is on its way to syncing devices.
+            if heaviest != sender and not may_overdraw:
+                cap = servers[heaviest] // 2, stamp_ms(shard) + SYNCING_MS
+                shard.local(_Syncs).held_back = {heaviest: cap}
             return may_overdraw and heaviest != sender
         freed += released
     return True

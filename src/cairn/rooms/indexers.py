@@ -5,12 +5,12 @@ To keep a table or a cache in step with rooms, write a function and add it here.
 """
 
 from cairn.rooms import erased, relations, unconfirmed
-from cairn.rooms.actions import heirs, listings
+from cairn.rooms.actions import cancelled_invites, heirs, listings
 from cairn.rooms.compaction import lapsing
 from cairn.rooms.ephemeral import companions, presence, receipts, typists
 from cairn.rooms.history import handed, leaves, listing, spans, trails
 from cairn.rooms.inbox import ordering
-from cairn.rooms.membership import cancelled_invites, withdrawals
+from cairn.rooms.membership import withdrawals
 from cairn.rooms.notifications import (
     earlier_marks,
     loud,

@@ -12,8 +12,10 @@ from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import MEMBER
+from cairn.rooms.actions.taking_over import most_powerful_member
 from cairn.rooms.model import Entry, StateChange
 from cairn.rooms.past.member_events import member_events_from
 from cairn.rooms.registry import require_room
@@ -36,12 +38,20 @@ def repeat_kick(shard: Shard, room_id: str, number: int) -> None:
     room = require_room(shard, room_id)
     with room.writing():
         kick = room.event(number)
-        if _is_undone(room, number, room.state_number(kick.key)):
-            try:
-                room.send(kick.sender, MEMBER, dict(kick.content), kick.key[1])
-            except MatrixError as refusal:
-                if refusal.status != HTTPStatus.FORBIDDEN:  # Its sender has lost the power.
-                    raise
+        is_undone = _is_undone(room, number, room.state_number(kick.key))
+        if is_undone and not _repeat(room, kick, kick.sender):
+            _repeat(room, kick, most_powerful_member(room) or kick.sender)
+
+
+def _repeat(room: Room, kick: Event, sender: str) -> bool:
+    """False if this sender has left, or lacks the power."""
+    try:
+        room.send(sender, MEMBER, dict(kick.content), kick.key[1])
+    except MatrixError as refusal:
+        if refusal.status != HTTPStatus.FORBIDDEN:
+            raise
+        return False
+    return True
 
 
 def _is_undone(room: Room, leave: int, now: int) -> bool:
