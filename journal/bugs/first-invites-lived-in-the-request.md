@@ -13,7 +13,7 @@
 
 The task skips anyone who has had a membership, so it undoes no kick or decline. It may run beside a slow request, so each invite is first claimed on the shard.
 
-**A wrong first version** paced all of them, and a tester's bot that made rooms and left them lost invites that had a 200. Hence the payment in advance, and `/leave` first sends what is owed, on credit.
+**A wrong first version** paced all of them, and a tester's bot that made rooms and left them lost invites that had a 200. Hence the payment in advance, and `/leave` first sends what is owed, on credit. Refusing the leave until all were sent let a busy server keep the creator in the room, so each gets one try.
 
 **Options that lost.** Leaving all invites to the task would answer before the other member of a direct chat is invited. Refusing more than 50 invitees would break what the manual allows.
 

@@ -1,5 +1,7 @@
 """A room's creation or a registration stops half way, and still ends whole."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from cairn.accounts import registration_tokens as tokens
@@ -8,7 +10,7 @@ from cairn.accounts.registration_tokens import HOME
 from cairn.accounts.users import ACCOUNTS, Account
 from cairn.cluster.tasks.queue import unfinished_tasks
 from cairn.cluster.tasks.runner import _RUNNERS
-from cairn.protocol.errors import MatrixError, forbidden
+from cairn.protocol.errors import MatrixError, forbidden, retry_later
 from cairn.rooms.actions.aliases import read_alias
 from cairn.rooms.actions.members import change_other_membership
 from cairn.rooms.registry import require_room
@@ -82,6 +84,12 @@ async def test_invites_are_paid_first_and_those_past_a_burst_follow(front, monke
         await create_room(front, ADA, NewRoom(invite=GUESTS))
     await (invite_before_leaving(front, room_id, ADA) if leaves else run_scheduled(front))
     assert await memberships(front) == ["invite", "invite"]
+
+
+async def test_an_invite_that_is_put_off_keeps_nobody_in_the_room(front):
+    front.answers[change_other_membership] = Mock(side_effect=retry_later("Busy", 1000))
+    room_id = await create_room(front, ADA, WISH)
+    await invite_before_leaving(front, room_id, ADA)
 
 
 @pytest.mark.parametrize("is_repeated", [True, False])

@@ -27,7 +27,7 @@ from cairn.services.rooms.membership import change_membership
 
 logger = logging.getLogger(__name__)
 
-POLL_S = 0.5
+POLL_S, LEAVING_PATIENCE_S = 0.5, 30.0
 MAX_ROUNDS = 60_000
 """About a week."""
 
@@ -53,11 +53,10 @@ async def invite_before_leaving(front: Front, room_id: str, user_id: str) -> Non
     """Afterwards nobody could send them. The member's later invites wait for as long instead."""
     owed = await front.cluster.call(owed_invites, room_id) if front.cluster.view.level >= 7 else {}
     if (inviter := next(iter(owed.values()), None)) and inviter.user_id == user_id:
-        await _send(front, room_id, inviter, list(owed), set(), are_stored=True)
-        left = await front.cluster.call(owed_invites, room_id)
-        front.service(Limiter).spend(INVITE, user_id, len(owed) - len(left), may_owe=True)
-        if left:
-            raise retry_later("Your invites to this room are still being sent", 1000)
+        front.service(Limiter).spend(INVITE, user_id, len(owed), may_owe=True)
+        with suppress(TimeoutError):  # No other server may keep a member in a room.
+            async with asyncio.timeout(LEAVING_PATIENCE_S):
+                await _send(front, room_id, inviter, list(owed), set(), are_stored=True)
 
 
 async def _send(
