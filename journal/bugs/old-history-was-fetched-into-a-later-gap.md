@@ -6,7 +6,7 @@
 
 **Cause.** Whichever gap fetched an event gave it its place, as the link to the gap before our join had not been fetched.
 
-**Fix.** Before a page is stored, `find_overlap` says whether it goes on below an earlier gap that does not lead to it yet. That gap is then filled first, by up to ten pages. Events from before our join that it still has not come down to, or never will because a cut has passed it, stay behind the later gap's mark.
+**Fix.** Before a page is stored, `find_overlap` says whether it goes on below an earlier gap that does not lead to it yet. That gap is then filled first, by up to ten pages. Events from before our join that it still has not come down to, or never will because a cut has passed it, stay behind the later gap's mark. A cut by count no longer counts fetched history, for what is misplaced all the same.
 
 Always fetching a page of the oldest gap first lost: it costs a request for every gap, and is not enough when the parent is 200 events back. Placing by depth lost, since a sender chooses it. Only events from before our join are ever held back, so that an endless false gap cannot keep out newer ones.
 

@@ -229,3 +229,11 @@ async def test_a_request_that_names_no_room_gets_the_shared_rooms_checkpoints(
     assert all(is_signed_by(each, cairn.server_name, keys) for each in (answer, checkpoint))
     outsider = peers.link(await peers.add_server())
     assert (await outsider.request("GET", path)).json()[COMPACTED]["checkpoints"] == []
+
+
+async def test_an_expired_message_keeps_its_signed_answer_once_redacted(cairn, peers, new_user):
+    story = await expired_story(cairn, peers, new_user)
+    redaction = await plain_members_redaction(story)
+    assert await story.link.send([redaction]) == {}
+    await story.alice.wait_for_event(story.room.id, redaction.id, 40)
+    assert await story.status_of(story.old[0]) == "unknown_or_expired"

@@ -103,12 +103,15 @@ class StoredRoom:
     def lookup(self, event_id: str) -> Lookup:
         record = self.events.find(event_id)
         if record is None:
-            expired = self.head.horizon > 0
-            return Unknown(expired, self.checkpoint if expired else None)
+            return self.unknown()
         if (entry := self.events.entry(record.number)) is not None:
             return Found(entry)
         checkpoint = checkpoints.covering(self, self._first_slot(record))
         return Compacted(event_id, checkpoint, record.verdict, *record.states, record.number)
+
+    def unknown(self) -> Unknown:
+        expired = self.head.horizon > 0
+        return Unknown(expired, self.checkpoint if expired else None)
 
     def sender_of(self, event_id: str) -> str | None:
         """Known for as long as the event has an anchor, even if its body has gone."""

@@ -19,6 +19,7 @@ from cairn.rooms.gaps import last_heard, long_corrections, soft_failures
 from cairn.rooms.model import END, START, Checkpoint, Cursor
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints, horizon, schema
+from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.head import save_head
 from cairn.rooms.store.imported_places import drop_places
 from cairn.rooms.store.indexing import INDEXERS
@@ -168,12 +169,16 @@ def _can_end_at(room: Room, last: int) -> bool:
 
 
 def _slot_of_newest(room: Room, count: int) -> int:
+    """History that was fetched into a slot may be far older than the slots before it."""
     high = END
     while count:
         rows = room.order.rows(room.cut, high, min(count, MAX_PAGE), backwards=True)
         if not rows:
             return 0
-        high, count = rows[-1][0], count - sum(1 for _, number in rows if number)
+        high, count = (
+            rows[-1][0],
+            count - sum(1 for at, number in rows if number and at[NUMBER_BYTES:] == LIVE),
+        )
         room.shard.pause()
     return int.from_bytes(high[:NUMBER_BYTES])
 

@@ -182,7 +182,11 @@ def read_context(
 def find_visible(sight: Sight, event_id: str) -> Entry | Absent:
     found = sight.room.lookup(event_id)
     if isinstance(found, Found):
-        return found.entry if sight.sees(found.entry) else Unknown()
+        if sight.sees(found.entry):
+            return found.entry
+        if found.entry.state_before is not None:
+            return Unknown()
+        found = sight.room.unknown()  # An outlier may be a copy of a message that has expired.
     if isinstance(found, Compacted):
         return sight.absent(found) if sight.could_have_seen(found) else Unknown()
     return sight.absent(found) if sight.readable_state() is not None else Unknown()

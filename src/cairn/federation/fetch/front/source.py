@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Collection, Sequence
+from contextlib import suppress
 from typing import TypeVar
 
 import msgspec
@@ -106,13 +107,20 @@ class Source:
     async def history_with_unproven(
         self, start: Sequence[str], limit: int
     ) -> tuple[list[Event], list[Event]]:
-        """The sound events, and what those say for which no key was found."""
+        """The sound events, and what those say whose signatures cannot be verified."""
         uri = endpoint("v1/backfill/{}", self._room_id, query={"v": start, "limit": limit})
         bodies = (await self._list("GET", uri, None))[:MAX_LISTED_EVENTS]
         await reserve_for(self._front, self._room_id, bodies)
         found = await self._verifier.examine(bodies, self._room_id, self._version)
         sound = [event for event in found if isinstance(event, Event)]
-        return sound, [event.claim for event in found if isinstance(event, UnverifiedEvent)]
+        claims = [event.claim for event in found if isinstance(event, UnverifiedEvent)]
+        for body, outcome in zip(bodies, found, strict=True):
+            # A wrong signature may be that of a replaced key. The ID still proves the parents.
+            if outcome is None and self._version.event_ids is not EventIds.CHOSEN:
+                with suppress(MatrixError):
+                    claims.append(parse_pdu(body, self._version).claim)
+        proven = {event.event_id for event in sound}
+        return sound, [e for e in claims if e.room_id == self._room_id and e.event_id not in proven]
 
     async def events(self, event_ids: Sequence[str]) -> list[Event]:
         bodies = await asyncio.gather(*map(self._body, event_ids))

@@ -20,6 +20,8 @@ from cairn.federation.verify.shard.late_state import Point
 from cairn.federation.verify.shard.left_out_store import completed, note_omissions
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
+from cairn.protocol.names import CREATE
 from cairn.rooms.inbox.arrivals import arrival_in
 from cairn.rooms.inbox.built_on import is_built_on
 from cairn.rooms.inbox.escorts import Escorted
@@ -34,6 +36,7 @@ from cairn.rooms.room import Room
 from cairn.rooms.servers import is_allowed
 from cairn.rooms.write.arrival import WHOLE
 from cairn.rooms.write.provisional import given_for
+from cairn.runtime.randomness import chance
 
 MAX_SOURCES = 5
 MAX_EARLIEST = 20
@@ -195,6 +198,17 @@ def plan_backfill(shard: Shard, room_id: str) -> tuple[Survey, list[str]]:
     room = require_room(shard, room_id)
     gaps = room.timeline(START, 1, backwards=False).gaps
     return survey_of(room), gaps[0].missing if gaps else []
+
+
+@operation("federation.further_sources")
+def further_sources(shard: Shard, room_id: str) -> list[str]:
+    """For when the largest servers fail: the founder's, and others by lot, so each has a turn."""
+    room = require_room(shard, room_id)
+    others = sorted(room.joined_servers.keys() - {shard.server_name, *survey_of(room).sources})
+    create = room.state_event((CREATE, ""))
+    founders = [each for each in others if create and each == server_of(create.sender)]
+    drawn = founders + chance.sample(others, min(len(others), MAX_SOURCES))
+    return [server for server in drawn if is_allowed(room, server)]
 
 
 @operation("federation.missing_for")

@@ -1,0 +1,85 @@
+"""One server's poor answer does not end a reader's way back through history."""
+
+import json
+
+import pytest
+
+from sim.matrix.signing import Signer
+from sim.wire.client import Response
+from tests.federation.hosted import found_room, say, set_membership
+from tests.federation.scenes import bodies, text
+from tests.federation.test_history_behind_two_gaps import numbered
+from tests.federation.test_serving_history import compact
+
+OLD = numbered("old", range(10))
+
+
+async def room_with_larger_servers(peers, count):
+    """Each has more members than the founder's."""
+    founder, larger = await peers.add_server(), [await peers.add_server() for _ in range(count)]
+    room = found_room(peers, founder)
+    old = [say(room, founder, "admin", body) for body in OLD]
+    for server in larger:
+        for name in ("one", "two"):
+            set_membership(room, server, name)
+    return room, larger, old
+
+
+def edit_history(peers, server, edit):
+    async def answer(request):
+        reply = await server.answer(request)
+        if "/backfill/" not in request.path:
+            return reply
+        return Response(200, json.dumps({"pdus": edit(reply.json()["pdus"])}).encode())
+
+    peers._listeners[server.name].handler = answer
+
+
+async def test_a_small_server_is_asked_once_the_largest_have_failed(cairn, peers, new_user):
+    room, larger, _ = await room_with_larger_servers(peers, 6)
+    for server in larger:
+        server.refused = {"backfill"}
+    await (alice := await new_user(cairn)).join(room.id)
+    assert await bodies(alice, room.id) == OLD
+
+
+async def test_another_is_asked_if_one_gives_an_event_and_no_state(cairn, peers, new_user):
+    room, [newcomer], _ = await room_with_larger_servers(peers, 1)
+    newcomer.refused = {"state", "state_ids"}
+    edit_history(peers, newcomer, lambda pdus: pdus[:1])
+    await (alice := await new_user(cairn)).join(room.id)
+    assert await bodies(alice, room.id) == OLD
+
+
+async def test_the_sender_is_asked_for_what_a_third_server_has_emptied(cairn, peers, new_user):
+    def empty(pdus):
+        return [pdu | {"content": {}} if "body" in pdu["content"] else pdu for pdu in pdus]
+
+    room, [newcomer], _ = await room_with_larger_servers(peers, 1)
+    edit_history(peers, newcomer, empty)
+    await (alice := await new_user(cairn)).join(room.id)
+    assert await bodies(alice, room.id) == OLD
+
+
+@pytest.mark.parametrize("count", [1, 120])
+async def test_history_goes_on_behind_events_with_a_wrong_signature(cairn, peers, new_user, count):
+    room, [other], _ = await room_with_larger_servers(peers, 1)
+    for _ in range(count):
+        room.add(Signer(other.name, 99), other.user("one"), "m.room.message", text("unproven"))
+    say(room, other, "one", "new")
+    await (alice := await new_user(cairn)).join(room.id)
+    assert await bodies(alice, room.id) == [*OLD, "new"]
+
+
+async def test_history_that_only_a_late_gap_gave_is_not_kept_as_the_newest(cairn, peers, new_user):
+    peer, alice = await peers.add_server(), await new_user(cairn)
+    set_membership(room := found_room(peers, peer), peer, "bob")
+    old = [say(room, peer, "admin", body) for body in OLD]
+    edit_history(peers, peer, lambda pdus: [] if pdus[0]["content"] == text(OLD[-1]) else pdus)
+    await alice.join(room.id)
+    new = [say(room, peer, "admin", body) for body in numbered("new", range(5))]
+    await peers.link(peer).send([*new, late := say(room, peer, "bob", "late", [old[-2]])])
+    await alice.wait_for_event(room.id, late.id, 60)
+    assert OLD[0] in await bodies(alice, room.id)
+    await compact(cairn, room.id, 4)
+    assert (await bodies(alice, room.id))[:3] == numbered("new", range(2, 5))
