@@ -6,10 +6,10 @@
 
 **Cause.** Whichever gap fetched an event gave it its place, as the link to the gap before our join had not been fetched.
 
-**Fix.** Before a page is stored, `find_overlap` says whether it goes on below an earlier gap that does not lead to it yet. That gap is then filled first, by up to ten pages. Events from before our join that it still has not come down to, or never will because a cut has passed it, stay behind the later gap's mark. A cut by count no longer counts fetched history, for what is misplaced all the same.
+**Fix.** Before a page is stored, `find_overlap` says whether it goes on below an earlier gap that does not lead to it yet. That gap is then filled first, by up to ten pages. Events from before our join that it still has not come down to stay behind the later gap's mark, until a later read. If a cut has passed that gap, it is walked without storing anything, and only proven ancestors of our join stay out. A cut by count does not count fetched history that may yet move.
 
-Always fetching a page of the oldest gap first lost: it costs a request for every gap, and is not enough when the parent is 200 events back. Placing by depth lost, since a sender chooses it. Only events from before our join are ever held back, so that an endless false gap cannot keep out newer ones.
+Always fetching a page of the oldest gap first lost: it costs a request for every gap, and is not enough when the parent is 200 events back. The first fix kept out all that was shallower than a compacted join. A tester, a model, showed that this lost a returning server's whole branch (`cut_keeps_late_branch_out`). Placing by depth lost, since a sender chooses it. Only events from before our join are ever held back, so that an endless false gap cannot keep out newer ones.
 
-**Cost.** It needs level 7. Such a page can take eleven requests. If nobody will fill the earlier gap, the page is placed as before. Events that are already misplaced move when the older gap is filled, unless a cut has passed it.
+**Cost.** It needs level 7. Such a page can take eleven requests. If nobody will fill the earlier gap, or a compacted one is over ten pages above, the page is placed as before. Events that are already misplaced move when the older gap is filled, unless a cut has passed it.
 
-**Test.** The first three in `tests/federation/test_history_behind_two_gaps.py`, which failed without the fix.
+**Test.** The first four in `tests/federation/test_history_behind_two_gaps.py`, which failed without the fix.

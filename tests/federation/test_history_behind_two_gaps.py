@@ -53,6 +53,23 @@ async def test_history_from_before_a_compacted_join_is_not_brought_back(cairn, p
     assert await said(alice, room_id) == [*numbered("new", range(16, 20)), "late"]
 
 
+async def test_a_branch_from_before_a_compacted_join_is_fetched(cairn, peers, new_user):
+    peer, alice = await peers.add_server(), await new_user(cairn)
+    late = set_membership(room := found_room(peers, peer), peer, "bob")
+    for number in range(30):
+        say(room, peer, "admin", f"old {number}")
+    await alice.join(room.id)
+    new = [say(room, peer, "admin", f"new {number}") for number in range(5)]
+    assert await peers.link(peer).send(new) == {}
+    await alice.wait_for_event(room.id, new[-1].id, 40)
+    await compact(cairn, room.id, 1)
+    for number in range(5):
+        late = say(room, peer, "bob", f"late {number}", [late])
+    assert await peers.link(peer).send([late]) == {}
+    await alice.wait_for_event(room.id, late.id, 60)
+    assert await said(alice, room.id) == ["new 4", *numbered("late", range(5))]
+
+
 async def test_a_redaction_in_the_state_of_our_join_can_be_paged_to(cairn, peers, new_user):
     peer, alice = await peers.add_server(), await new_user(cairn)
     say(room := found_room(peers, peer), peer, "admin", "old")

@@ -4,7 +4,6 @@ import json
 
 import pytest
 
-from sim.matrix.signing import Signer
 from sim.wire.client import Response
 from tests.federation.hosted import found_room, say, set_membership
 from tests.federation.scenes import bodies, text
@@ -18,11 +17,12 @@ async def room_with_larger_servers(peers, count):
     """Each has more members than the founder's."""
     founder, larger = await peers.add_server(), [await peers.add_server() for _ in range(count)]
     room = found_room(peers, founder)
-    old = [say(room, founder, "admin", body) for body in OLD]
+    for body in OLD:
+        say(room, founder, "admin", body)
     for server in larger:
         for name in ("one", "two"):
             set_membership(room, server, name)
-    return room, larger, old
+    return room, larger, founder
 
 
 def edit_history(peers, server, edit):
@@ -45,10 +45,11 @@ async def test_a_small_server_is_asked_once_the_largest_have_failed(cairn, peers
 
 async def test_another_is_asked_if_one_gives_an_event_and_no_state(cairn, peers, new_user):
     room, [newcomer], _ = await room_with_larger_servers(peers, 1)
+    say(room, newcomer, "one", "new")
     newcomer.refused = {"state", "state_ids"}
     edit_history(peers, newcomer, lambda pdus: pdus[:1])
     await (alice := await new_user(cairn)).join(room.id)
-    assert await bodies(alice, room.id) == OLD
+    assert await bodies(alice, room.id) == [*OLD, "new"]
 
 
 async def test_the_sender_is_asked_for_what_a_third_server_has_emptied(cairn, peers, new_user):
@@ -63,9 +64,19 @@ async def test_the_sender_is_asked_for_what_a_third_server_has_emptied(cairn, pe
 
 @pytest.mark.parametrize("count", [1, 120])
 async def test_history_goes_on_behind_events_with_a_wrong_signature(cairn, peers, new_user, count):
-    room, [other], _ = await room_with_larger_servers(peers, 1)
+    def spoil(pdus):
+        for pdu in pdus:
+            if pdu["content"] == text("unproven"):
+                pdu["signatures"][other.name] = dict.fromkeys(
+                    pdu["signatures"][other.name], "A" * 86
+                )
+        return pdus
+
+    room, [other], founder = await room_with_larger_servers(peers, 1)
+    for server in (other, founder):
+        edit_history(peers, server, spoil)
     for _ in range(count):
-        room.add(Signer(other.name, 99), other.user("one"), "m.room.message", text("unproven"))
+        say(room, other, "one", "unproven")
     say(room, other, "one", "new")
     await (alice := await new_user(cairn)).join(room.id)
     assert await bodies(alice, room.id) == [*OLD, "new"]

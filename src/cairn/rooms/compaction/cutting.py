@@ -169,7 +169,11 @@ def _can_end_at(room: Room, last: int) -> bool:
 
 
 def _slot_of_newest(room: Room, count: int) -> int:
-    """History that was fetched into a slot may be far older than the slots before it."""
+    def counts(cursor: Cursor, number: int) -> bool:
+        """Fetched history that an open gap may lead to can be far older than its slot."""
+        entry = room.entry(number) if room.head.gaps and cursor[NUMBER_BYTES:] != LIVE else None
+        return not (entry and room.order.may_move(entry.event, number))
+
     high = END
     while count:
         rows = room.order.rows(room.cut, high, min(count, MAX_PAGE), backwards=True)
@@ -177,7 +181,7 @@ def _slot_of_newest(room: Room, count: int) -> int:
             return 0
         high, count = (
             rows[-1][0],
-            count - sum(1 for at, number in rows if number and at[NUMBER_BYTES:] == LIVE),
+            count - sum(1 for at, number in rows if number and counts(at, number)),
         )
         room.shard.pause()
     return int.from_bytes(high[:NUMBER_BYTES])

@@ -26,7 +26,9 @@ class Overlap(Struct, array_like=True):
     event_ids: list[str] = []
     """Those of a page that are older than our join, and that no earlier gap leads to yet."""
     missing: list[str] = []
-    """What the gap to fill first lacks. Empty if there is none, or a cut has passed it."""
+    """What the gap to fill first lacks."""
+    is_compacted: bool = False
+    """A cut has passed that gap, so it is never filled."""
 
 
 @operation("federation.find_overlap")
@@ -55,10 +57,10 @@ def find_overlap(shard: Shard, room_id: str, starts: list[str], page: dict[str, 
             if child and beyond_parents(child.event.depth):
                 return Overlap(before_join, gap.missing)
         shard.pause()
-    join = own_join(room) if page and room.head.cut else None
+    join = own_join(room) if before_join and room.head.cut else None
     parents = join.event.prev_events if join and order.is_behind_cut(join.cursor or START) else ()
-    is_cut_off = any(order.waiting_children(fingerprint(each)) for each in parents)
-    return Overlap(before_join if is_cut_off else [])
+    missing = [each for each in parents if order.waiting_children(fingerprint(each))]
+    return Overlap(before_join, missing, is_compacted=True) if missing else Overlap()
 
 
 def _has_place(room: Room, event_id: str) -> bool:
