@@ -6,7 +6,7 @@
 
 **Cause.** That directory asked only the first node, hid the failure, and never asked again.
 
-**Fix.** Every command there asks every node, and an export fails unless one answers.
+**Fix.** Commands there ask every node until they have the new secret, and an export fails unless one answers.
 
 **Cost.** A node that was exported so by 0.6.0 keeps that secret until the next removal, as it cannot be told from one that the operator chose.
 

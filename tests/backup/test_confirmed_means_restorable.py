@@ -6,13 +6,21 @@ import resource
 import shutil
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import psutil
 import pytest
 
+from cairn.backup.copying import Copier, Overtaken
+from cairn.backup.replicating import Replicator
 from cairn.backup.report import Reporter
+from cairn.backup.store import Store
+from cairn.cli.commands import backup
 from cairn.cluster.deployment.home import SetupError
+from cairn.cluster.directory import Manifest, Segment
+from cairn.runtime.errors import Unavailable
 from cairn.storage.logs.embedded import EmbeddedLog
+from cairn.storage.vault import BlobMissing
 from sim.servers.cairn import Cairn
 from sim.servers.processes import Programs
 from tests.backup.backup_rig import Follower
@@ -172,3 +180,35 @@ async def test_a_new_directory_at_the_old_path_has_saved_nothing(start_cairn, tm
         return not (await in_thread(server.status))["backup"]["has_saved"]
 
     await eventually(is_first_copy)
+
+
+async def test_a_segment_that_has_gone_unnoticed_is_copied_again(tmp_path):
+    store, manifest = Store(tmp_path), Manifest(segments=[Segment("s0/1-1-a", 1, 1, 1)])
+    copier = SimpleNamespace(files=store.blobs_of("c"), held=manifest.blobs(), copy=AsyncMock())
+    with pytest.raises(Overtaken):
+        await Replicator(None, store, copier, 3, print)._copy_afresh(0, manifest)
+    assert not copier.held
+
+
+async def test_a_blob_that_is_known_to_be_lost_is_not_awaited_from_a_dead_node(tmp_path):
+    vault = SimpleNamespace(read=AsyncMock(side_effect=[BlobMissing("s0/1-1-a"), Unavailable()]))
+    access = SimpleNamespace(vault=vault, log=SimpleNamespace(read=AsyncMock(return_value=[[]])))
+    origin = SimpleNamespace(
+        access=access, cluster=SimpleNamespace(call=AsyncMock(return_value=True))
+    )
+    copier = Copier(origin, Store(tmp_path), "c", 1 << 30, print)
+    for _ in range(2):
+        await copier.copy({"s0/1-1-a"})
+    assert copier.lost == {"s0/1-1-a"}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_under_sudo_a_backup_is_taken_as_the_directorys_owner(start_cairn, tmp_path, monkeypatch):
+    server, users = start_cairn(shards=1), []
+    (backups := tmp_path / "backups").mkdir()
+    for path in (server.data, server.data / "secrets", backups):
+        os.chown(path, 4321, 4321)
+    for name in ("setgroups", "setgid", "setuid"):
+        monkeypatch.setattr(os, name, users.append)
+    backup.command.main(["--dir", str(server.data), "--to", str(backups)], standalone_mode=False)
+    assert users == [[], 4321, 4321]

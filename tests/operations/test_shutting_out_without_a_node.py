@@ -71,3 +71,21 @@ def test_a_start_under_the_wrong_name_spares_no_machine(world):
     cluster.kill("x")
     said_by(cluster, "a", "node", "replace", "x", "--export", cluster.home("y"))
     assert Home(cluster.home("a")).read_charter().roster.revocation
+
+
+def test_a_removal_can_be_given_on_a_stopped_nodes_machine(world):
+    cluster = Machines(world).up()
+    add_front(cluster, "x")
+    cluster.stop("a")
+    cluster.wait("ready")
+    assert "no longer let anyone in" in said_by(cluster, "a", "node", "remove", "x")
+    assert cluster.reaches("ready", 90, "a")
+
+
+def test_an_admin_secret_that_was_written_by_hand_stays(world):
+    cluster = Machines(world, "a").up()
+    add_front(cluster, "x", via=(desk := cluster.root / "seed"))
+    said_by(cluster, desk, "node", "remove", "x")
+    Home(desk).admin_secret_file.write_text("newer\n")
+    cluster.status(desk)
+    assert Home(desk).admin_secret() == "newer"

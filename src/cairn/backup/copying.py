@@ -131,7 +131,7 @@ class Copier:
                 await self._note_missing(name)
                 raise
             except Unavailable:
-                if await self._is_alive(name):
+                if name not in self.lost and await self._is_alive(name):
                     raise
                 raise BlobMissing(name) from None
 

@@ -97,7 +97,7 @@ class Replicator:
                 for name, data in files.unwritten.items():
                     await self._copier.files.put(name, data)
                 self._copier.hold(point.saved_blobs())
-                self._owed.update(point.lost)
+                self._copier.lost.update(point.lost)
                 self._copies = {i: GrowingCopy(i, copy) for i, copy in enumerate(point.shards)}
                 self._series = point.series or self._series
                 self._level = point.data_format
@@ -247,7 +247,11 @@ class Replicator:
         if earlier := self._copies.pop(index, None):
             copier.held -= {name for name in earlier.stored().blobs() if may_recur(name)}
         await copier.copy(manifest.blobs())
-        head = await end_of(manifest, copier.files)
+        try:
+            head = await end_of(manifest, copier.files)
+        except (BlobMissing, Damaged):  # `scrub` has not come so far.
+            copier.held -= manifest.blobs()
+            raise Overtaken from None
         catalogue = await self._origin.cluster.call(catalogue_of, index)
         manifest = replace(manifest, trimmed=head.sequence)
         self._copies[index] = GrowingCopy(index, ShardCopy(head, manifest, catalogue))

@@ -1,5 +1,6 @@
 """The directory that `cairn backup` and `cairn restore` are given."""
 
+import os
 import re
 from pathlib import Path
 
@@ -22,3 +23,16 @@ def local_directory(
         )
     click.Path(file_okay=False).convert(text, parameter, context)
     return Path(text)
+
+
+def act_as_owner(backups: Path, home: Path) -> None:
+    """Under sudo, become the user who has both directories, and must go on with the backup."""
+    owner = home.stat()
+    # Backups that root has always taken stay root's.
+    found = [path for path in (backups, backups / "points") if os.path.exists(path)]
+    is_shared = {path.stat().st_uid for path in found} == {owner.st_uid}
+    # A server that runs as root may lie in another user's directory.
+    if os.geteuid() == 0 and is_shared and (home / "secrets").stat().st_uid == owner.st_uid != 0:
+        os.setgroups([])
+        os.setgid(owner.st_gid)
+        os.setuid(owner.st_uid)

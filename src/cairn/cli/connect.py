@@ -5,6 +5,7 @@ import http.client
 import json
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -21,12 +22,14 @@ from cairn.move.state import read_standing
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd.standing import learn_roster
 from cairn.node.ports import is_loopback
-from cairn.node.revocation import follow_revocation
+from cairn.node.revocation import come_back_for_stopped_node, follow_revocation
 from cairn.runtime.clock import monotonic_s
+from cairn.runtime.tasks import Tasks
 
 T = TypeVar("T")
 
 RECOVERY_PATIENCE_S, RETRY_REST_S = 120.0, 1.0
+COMING_BACK_INTERVAL_S = 2.0
 
 
 class NoAnswer(SetupError):
@@ -37,7 +40,10 @@ def with_access(directory: Path, work: Callable[[Access], Awaitable[T]]) -> T:
     """Run `work`, which may use the cluster's log, vault and dialer."""
 
     async def run() -> T:
-        access = Access(Home.around(directory))
+        await come_back_for_stopped_node(home := Home.around(directory))
+        access, tasks = Access(home), Tasks()
+        if not access.charter.is_local:
+            tasks.repeat(partial(come_back_for_stopped_node, home), COMING_BACK_INTERVAL_S)
         try:
             await require_no_node_before_levels(access)
             if not _has_running_node(access):
@@ -49,6 +55,7 @@ def with_access(directory: Path, work: Callable[[Access], Awaitable[T]]) -> T:
             await _follow_own_removal(access)
             return result
         finally:
+            tasks.cancel()
             await access.close()
 
     return uvloop.run(run())

@@ -17,6 +17,7 @@ from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.certificates import draw_key, new_trust
 from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.deployment.home import Home, SetupError, explaining_a_full_disk
+from cairn.cluster.deployment.live_credentials import REREAD_AFTER_S
 from cairn.cluster.deployment.repair import count_unaudited
 from cairn.cluster.deployment.reports import NodeReport, gather_reports
 from cairn.cluster.deployment.roster_edits import LOG_PATIENCE_S, POLL_S, edit_roster
@@ -34,7 +35,7 @@ from cairn.node.etcd.standing import ask_each, declare_lost, testimony
 from cairn.node.founding import create_access_secrets
 from cairn.node.identity import has_joined_here
 from cairn.node.life_signs import find_living
-from cairn.node.revocation import is_moving
+from cairn.node.revocation import come_back_for_stopped_node, is_moving
 from cairn.node.set_aside import (
     DECLARATIONS_KEY,
     Declaration,
@@ -262,8 +263,11 @@ async def wait_until_revoked(access: Access, progress: Progress) -> list[str]:
             await persist(announce, POLL_S, LOG_PATIENCE_S)
             return []
         # Asked twice, as every connection is closed once, which can cost a node's report.
-        if health.revocation_awaits() and (await examine(access)).revocation_awaits():
-            return found
+        if health.revocation_awaits():
+            await asyncio.sleep(REREAD_AFTER_S)  # For every node to take up a new list.
+            await come_back_for_stopped_node(access.home)
+            if (await examine(access)).revocation_awaits():
+                return found
         standing = Standing.parse(view.departure, view.arrival) if view else None
         if revocation.is_shut_out and standing and is_moving(access.charter, standing):
             if untold := ", ".join(await persist(announce, POLL_S, LOG_PATIENCE_S)):

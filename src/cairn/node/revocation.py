@@ -23,15 +23,22 @@ from msgspec.structs import replace
 
 from cairn.cluster.deployment.access import Access, roster_version
 from cairn.cluster.deployment.certificates import derive_secret, draw_key, is_in_force, new_trust
-from cairn.cluster.deployment.home import Charter
+from cairn.cluster.deployment.home import Charter, Home, SetupError, write_whole
 from cairn.cluster.deployment.live_credentials import REREAD_AFTER_S
 from cairn.cluster.deployment.reports import REPORT_TIMEOUT_S, ask_every_node
-from cairn.cluster.deployment.reserve_keys import PROVISIONAL, forget_reserves, usable_reserves
+from cairn.cluster.deployment.reserve_keys import (
+    PROVISIONAL,
+    come_back,
+    forget_reserves,
+    has_reserve,
+    usable_reserves,
+)
 from cairn.cluster.deployment.roster_edits import swap_roster
-from cairn.cluster.roster import NodeEntry, Revocation, Roster
+from cairn.cluster.roster import NodeEntry, Revocation, Roster, Trust
 from cairn.move.cutover import Phase
 from cairn.move.state import Standing, read_standing
 from cairn.net.rpc.peers import Remote, remote
+from cairn.node.directories import NodeDirectory
 from cairn.node.etcd.standing import learn_roster
 from cairn.node.log_parts import LogPart
 from cairn.node.rotation import rotate_to_unseen_key
@@ -53,7 +60,6 @@ class Revoker:
         self.access = access
         self.log_part = log_part
         self._silent_since: dict[str, float] = {}
-        self._may_lack_secret = True
 
     async def step(self) -> None:
         roster = self.access.charter.roster
@@ -85,11 +91,8 @@ class Revoker:
     async def _make_up_for_absence(self) -> None:
         """Steps 3 and 4, for a node that the others went on without."""
         await renew_member.function(self)
-        if self._may_lack_secret:
-            home = self.access.home
-            if home.admin_secret_file.exists() and home.admin_secret().startswith(PROVISIONAL):
-                await fetch_admin_secret(self.access)
-            self._may_lack_secret = False
+        if self.access.charter.roster.trust and _is_provisional(self.access.home):
+            await fetch_admin_secret(self.access)
 
     async def _find_present(self, roster: Roster) -> list[NodeEntry]:
         """All but those that have been silent for longer than a restart takes."""
@@ -188,8 +191,8 @@ async def renew_member(revoker: Revoker) -> None:
 
 @remote("node.take_admin_secret")
 async def take_admin_secret(revoker: Revoker, version: int, secret: str) -> None:
-    await revoker.roster_at(version)
-    revoker.access.home.replace_admin_secret(secret)
+    if trust := (await revoker.roster_at(version)).trust:
+        _keep_admin_secret(revoker.access.home, trust, secret)
 
 
 @remote("node.read_admin_secret")
@@ -201,6 +204,14 @@ async def read_admin_secret(revoker: Revoker) -> str:
 OFFERED = offer_key, trusts_old_keys, renew_member, take_admin_secret, read_admin_secret
 
 
+async def come_back_for_stopped_node(home: Home) -> None:
+    """Commands and backups on its machine need its reserve key as soon as that is listed."""
+    for node in home.read_charter().roster.startable():
+        if has_reserve(home, node.name) and not NodeDirectory(home, node.name).run.is_awake():
+            with contextlib.suppress(Unavailable, OSError):
+                await come_back(home, node.name)
+
+
 async def follow_revocation(access: Access) -> None:
     """For the directory that gave the command, if it has no node to bring it up to date."""
     with contextlib.suppress(Unavailable, MatrixError, OSError):
@@ -210,13 +221,30 @@ async def follow_revocation(access: Access) -> None:
 
 
 async def fetch_admin_secret(access: Access) -> None:
-    """From any node, once the latest revocation has replaced it there."""
+    """From any node, once the latest revocation has replaced it there.
+
+    Only once for each, as the operator may write a newer one.
+    """
     roster = access.charter.roster
     if roster.trust is None or (roster.revocation and not roster.revocation.is_shut_out):
         return
+    with contextlib.suppress(FileNotFoundError):
+        if access.home.admin_trust_file.read_bytes() == roster.trust.name.encode():
+            return
     answers = (await ask_every_node(access, read_admin_secret)).values()
     found = [each for each in answers if each is not None and not each.startswith(PROVISIONAL)]
     if not found:
         raise Unavailable("no node has given the admin secret")
     if any(found):
-        access.home.replace_admin_secret(statistics.mode(filter(None, found)))
+        _keep_admin_secret(access.home, roster.trust, statistics.mode(filter(None, found)))
+
+
+def _keep_admin_secret(home: Home, trust: Trust, secret: str) -> None:
+    home.replace_admin_secret(secret)
+    write_whole(home.admin_trust_file, trust.name.encode())
+
+
+def _is_provisional(home: Home) -> bool:
+    with contextlib.suppress(OSError, SetupError):
+        return home.admin_secret().startswith(PROVISIONAL)
+    return False

@@ -11,10 +11,11 @@ from cairn.backup.shards import patiently
 from cairn.backup.store import Store
 from cairn.backup.taking import take_backup
 from cairn.cli import options
-from cairn.cli.backup_directory import local_directory
+from cairn.cli.backup_directory import act_as_owner, local_directory
 from cairn.cli.connect import with_access
 from cairn.cli.progress import show_progress
 from cairn.cli.rates import rate_option
+from cairn.cluster.deployment.home import Home
 
 
 @click.command("backup")
@@ -51,6 +52,7 @@ def command(
         return
     if to is None:
         raise click.UsageError("Missing option '--to'.")
+    act_as_owner(to, Home.around(directory).path)
     store = Store(to, key := recovery_key())
     secrecy = "encrypted" if key else f"not encrypted, as {KEY_VARIABLE} is unset"
     with show_progress() as tell:

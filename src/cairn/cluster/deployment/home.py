@@ -101,6 +101,8 @@ class Home:
         self.secrets = self.path / "secrets"
         self.key_file = self.secrets / "signing.key"
         self.admin_secret_file = self.secrets / "admin.secret"
+        self.admin_trust_file = self.secrets / "admin.since"
+        """Names the last list of keys for which the admin secret was replaced."""
         self.pairing_file = self.secrets / "pairing.secret"
         self.farewell_file = self.secrets / "moved.json"
         self.synapse_file = self.secrets / "synapse.json"
