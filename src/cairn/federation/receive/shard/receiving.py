@@ -15,9 +15,11 @@ from cairn.federation.fetch.shard.releasing import (
     sort_event,
     verdict_on,
 )
+from cairn.federation.receive.shard.crossed_joins import tell_if_void
 from cairn.federation.receive.shard.removals import removes_member
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import SERVER_ACL
 from cairn.rooms.ephemeral.receipts import ByRoom, receive_receipts
 from cairn.rooms.gaps import expired
@@ -244,6 +246,9 @@ def _receive(
         return hold(room, origin, event, outcome, is_acknowledged)
     if inbox.backlogs:
         release_children(room, event.event_id)
+    is_new = outcome.number and not outcome.is_duplicate
+    if is_new and room.is_settled and server_of(event.sender) not in room.joined_servers:
+        tell_if_void(room, event.sender, outcome.number)
     return None if outcome.number else outcome.reason
 
 
