@@ -2,6 +2,9 @@
 
 import asyncio
 import secrets
+from collections import defaultdict
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -19,7 +22,9 @@ HALL = "#hall:cairn.test"
 
 
 @pytest.fixture
-async def front(tmp_path):
+async def front(tmp_path, monkeypatch):
+    unpaced = SimpleNamespace(lanes=defaultdict(AsyncMock))
+    monkeypatch.setattr("cairn.services.rooms.upgrade.Pacing", lambda _: unpaced)
     async with LocalCluster(tmp_path) as local:
         yield Front(local)
 
