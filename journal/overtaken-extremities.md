@@ -11,7 +11,7 @@
 
 It stays in the head, and is decided afresh after each closing. The test's random rooms, in versions 1, 6, 10 and 12 with cuts and late events, are now right at every step.
 
-**What no server can tell.** A gap may hide an event that replaces a later-dated value, or a membership that it does not cite. The same events and the same word also come from a true fork that loses its resolution. So the extremity then counts, as before. The test withholds no such event. When it did, up to 5 of its 25 rooms went wrong, as their clocks are skewed and an eighth of their events cite wrongly.
+**What no server can tell.** A gap may hide an event that replaces a later-dated value, or a membership that it does not cite. The same events and the same word also come from a true fork that loses its resolution. So the extremity then counts, as before. Names, topics, avatars and pins are given an hour of skew, since a wrong one costs less than a lost ban. For the rest, `skewed-clock-lets-a-gap-reset` is open: the ordinary test withholds no such event, and an expected failure runs the whole workload. At first up to 5 of its 25 rooms went wrong, as their clocks are skewed and an eighth of their events cite wrongly.
 
 **What lost.**
 

@@ -6,6 +6,6 @@
 
 **The cause.** Three inputs of the verdict depended on the cut. The walk for late extremities stopped at it. A compacted ancestor always counted as sent by someone who was put out. And an ancestor that had moved in the timeline counted as late, though behind a cut it does not move.
 
-**The fix.** The walk follows the kept links behind the cut, the sender's membership is read from the anchor, and a move alone no longer counts. Verdicts that 0.6.0 gave stay.
+**The fix.** The walk follows the kept links behind the cut, the sender's membership is read from the anchor, and a move alone no longer counts. Behind a cut nothing moves, so the walk reads 10,000 slots further there: the first version missed that, and a tester caught it at level 6. The fix acts at level 6 too. Verdicts that 0.6.0 gave stay.
 
 **Test.** The twins at level 7 in room versions 1, 5, 7, 8 and 12 failed before.

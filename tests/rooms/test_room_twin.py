@@ -8,8 +8,9 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from cairn.cluster.levels import NEWEST_LEVEL
 from cairn.cluster.sealed import settle
-from cairn.cluster.shard.level import level_of
+from cairn.cluster.shard.level import take_up_level
 from cairn.rooms.compaction.digest import StateDigest
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Compacted, Missing, Verdict
@@ -44,10 +45,11 @@ class Expected:
     or such an earlier one, less those that have proved to be its ancestors or each other's.
 
     An extremity may be overtaken, and so count in no state, while a deeper event lacks a parent.
+    The room chooses which, and each choice must be one that loses nothing.
     """
 
-    def __init__(self, graph, events):
-        self.oracle, self.events = graph.oracle, events
+    def __init__(self, graph, events, level=NEWEST_LEVEL):
+        self.oracle, self.events, self.level = graph.oracle, events, level
         self.verdicts, self.tips, self.pardonable = {}, set(), set()
         self.state_at_arrival, self.tips_at_arrival, self.owed = {}, {}, set()
         self.pardoned_at = {PLAIN: {}, COMPACTING: {}}
@@ -62,6 +64,8 @@ class Expected:
         if name in self.verdicts:
             return
         self.verdicts[name] = self._verdict(event, passed)
+        for each in passed:
+            self._check_overtaken(each, [self.oracle.state_before[name]])
         self.state_at_arrival[name] = self.oracle.resolve(self.tips)
         self.tips_at_arrival[name] = self.tips
         accepted = {each for each, its in self.verdicts.items() if its is Verdict.ACCEPTED}
@@ -75,12 +79,37 @@ class Expected:
             self._check_overtaken(each)
         self._note_pardons(accepted)
 
-    def _check_overtaken(self, name):
-        after, known = self.oracle.state_after, map(self.events.get, self.verdicts)
+    def _check_overtaken(self, name, states=None):
+        """By Synapse's code and the whole graph, that it has lost nothing by not counting."""
+        known, oracle = map(self.events.get, self.verdicts), self.oracle
         beyond = [e for e in known if e.depth > self.events[name].depth]
         crossings = [each.event_id for each in beyond if not self.has_parents_of(each)]
-        assert crossings
-        assert any(after[name].keys() <= after[each].keys() for each in (*crossings, *self.tips))
+        assert crossings and self.level > 6
+        words, heirs = (
+            map(oracle.state_before.get, crossings),
+            map(oracle.state_after.get, self.tips),
+        )
+        assert any(self._continues(name, state) for state in states or chain(words, heirs))
+
+    def _continues(self, name, state):
+        oracle, old = self.oracle, self.oracle.state_after[name]
+
+        def supersedes(key, was, now):
+            if now.event_id in oracle.auth_chains[was.event_id]:
+                return False
+            is_later = now.depth > was.depth and now.origin_server_ts > was.origin_server_ts
+            is_label = key[0] in ("m.room.topic", "m.room.name")
+            return (
+                was.event_id in oracle.auth_chains[now.event_id]
+                or (is_later and key[0] != "m.room.member" and key != ("m.room.power_levels", ""))
+                or (is_label and now.depth > self.events[name].depth)
+                or oracle.resolve_states([old, {**old, key: now.event_id}]).get(key) == now.event_id
+            )
+
+        return old.keys() <= state.keys() and all(
+            state[key] == was or supersedes(key, self.events[was], self.events[state[key]])
+            for key, was in old.items()
+        )
 
     def _note_pardons(self, accepted):
         oracle, ranks = self.oracle, {each: rank for rank, each in enumerate(self.verdicts)}
@@ -95,7 +124,8 @@ class Expected:
                 is_allowed = any(oracle.allowed_by(each, s) for s in chain(states, crossed))
                 moments = [each, *(o for o in overtakers if ranks[o] < ranks[each])]
                 is_allowed = is_allowed or any(self._passes_without_stale(each, o) for o in moments)
-                is_allowed = is_allowed or any(self._passes_in_order(each, o) for o in moments)
+                if self.level > 6 and not is_allowed:
+                    is_allowed = any(self._passes_in_order(each, o) for o in moments)
                 if is_allowed or self._follows_one_of(each, states):
                     self.pardonable.add(each)
                 if states and oracle.allowed_by(each, states[0]):
@@ -150,7 +180,7 @@ class Expected:
         if name in oracle.rejected:
             return Verdict.REJECTED
         states = [oracle.state_after[tip] for tip in sorted(self.tips - passed)]
-        if self._ignores_removal(event):
+        if self.level > 6 and self._ignores_removal(event):
             states = [oracle.resolve(self.tips)]
         elif passed or not self.has_parents_of(event):
             states.append(oracle.state_before[name])
@@ -186,7 +216,6 @@ def deliver(graph, expected, event, crosses, shard):
         assert not expected.has_parents_of(event) or outcome.auth_events
         return outcome
     expected.add(event, passed, {tip.event_id for tip in room.head.overtaken})
-    assert level_of(shard) > 6 or not (passed or room.head.overtaken)
     expected.check(room, name, room.events.find(name).verdict)
     was_pardoned = name in expected.pardoned_at[shard.index]
     assert outcome.verdict is (Verdict.ACCEPTED if was_pardoned else expected.verdicts[name])
@@ -235,7 +264,7 @@ def audit(graph, expected, shard):
 
 async def run_twins(local, graph):
     chance, events = random.Random(graph.room_id), events_of(graph)
-    expected = Expected(graph, events)
+    expected = Expected(graph, events, await local.on_shard(PLAIN, take_up_level))
     for event in deliveries(chance, events):
         crosses = chance.random() < 0.4 and can_cross_gap(graph, event)
         work = partial(deliver, graph, expected, event, crosses)

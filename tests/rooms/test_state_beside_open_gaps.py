@@ -31,11 +31,11 @@ def passes_for_a_losing_fork(story, event):
     return any(each.origin_server_ts >= event.origin_server_ts for each in earlier)
 
 
-def first_wrong_step(story, has_latecomers, shard):
+def first_wrong_step(story, has_latecomers, shard, spares=passes_for_a_losing_fork):
     """A fifth of the events are withheld. The state must be that after the newest one taken."""
     events, chance, newest = list(story.events.values()), story.chance, None
     withheld = [event for event in events[8:-1] if chance.random() < 0.2]
-    withheld = [event for event in withheld if not passes_for_a_losing_fork(story, event)]
+    withheld = [event for event in withheld if not spares(story, event)]
     order = [event for event in events if event not in withheld]
     for event in withheld if has_latecomers else ():
         if chance.random() < 0.5:
@@ -200,6 +200,19 @@ async def test_a_deeper_kick_does_not_replace_a_ban_that_it_never_saw(tmp_path):
         receive(scene.room, fork.member(SPAMMER, "ban", MODERATOR))
         scene.cross()
         assert scene.room.membership(SPAMMER) == "ban"
+
+    await play(tmp_path, story)
+
+
+async def test_a_topic_from_a_fast_clock_voids_no_ban(tmp_path):
+    def story(scene):
+        (fast := Branch(scene.room)).clock += 60_000
+        receive(scene.room, fast.event(MODERATOR, "m.room.topic", {"topic": "old"}, ""))
+        scene.begin()
+        scene.line.clock -= 60_000
+        scene.missed += [scene.line.event(ADMIN, "m.room.topic", {}, ""), *scene.fragile()]
+        scene.cross()
+        assert scene.is_right()
 
     await play(tmp_path, story)
 

@@ -14,6 +14,9 @@ from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import links
 
+UNORDERED = 10_000
+"""Behind a cut no ancestor moves ahead of its descendants, so this many earlier slots are read."""
+
 
 class _Marks:
     """Bits that pass from events to their ancestors, as far back as anyone asks."""
@@ -33,7 +36,7 @@ class _Marks:
         """Pauses."""
         order = self._room.order
         if order.is_behind_cut(low := order.cursor_of(number)):
-            low = low[:NUMBER_BYTES]  # There, the events of a slot are in no order.
+            low = max(0, int.from_bytes(low[:NUMBER_BYTES]) - UNORDERED).to_bytes(NUMBER_BYTES)
         while self._queue and self._queue[-1][0] >= low:
             self._queued.remove(child := self._queue.pop()[1])
             self.add(_parents(self._room, child), self._bits[child])

@@ -13,6 +13,10 @@ from cairn.rooms.stored_room import StoredRoom
 from cairn.runtime.cache import FixedCache, fixed_cache
 from cairn.runtime.memory import MIB, MemoryClass
 
+CLOCK_ERROR_MS = 3_600_000
+_LABELS = {f"m.room.{each}" for each in ("topic", "name", "avatar", "pinned_events")}
+"""They allow and forbid nothing, so a wrong clock is a better guess than a fork that voids bans."""
+
 _answers: "FixedCache[tuple[int, ...], bool]" = fixed_cache(MemoryClass("continuations", MIB), 300)
 
 
@@ -83,8 +87,11 @@ class _Proof:
     def _supersedes(self, number: int, event: Event, uncited: Event) -> bool:
         """A membership or power levels would cite a value that it followed. Nothing else can."""
         room, state = self._room, self._tip.state
-        is_later = event.depth > uncited.depth and event.origin_server_ts > uncited.origin_server_ts
-        if is_later and event.type != MEMBER and event.key != POWER_LEVELS_KEY:
-            return True
+        ahead_ms = event.origin_server_ts - uncited.origin_server_ts
+        if event.depth > uncited.depth and event.type != MEMBER and event.key != POWER_LEVELS_KEY:
+            is_news = number > room.state_number(event.key, state) and event.depth > self._tip.depth
+            may_be_skewed = is_news and event.type in _LABELS
+            if ahead_ms > -CLOCK_ERROR_MS * may_be_skewed:
+                return True
         both = room.resolvers.resolve({state, room.history.derive(state, {event.key: number})})
         return room.state_number(event.key, both) == number
