@@ -10,6 +10,8 @@ Each side sums up a subject's items as a count and a digest that ignores order. 
 
 A running Synapse is compared a page of subjects at a time, in a snapshot whose queued changes are copied first. So a difference is never a matter of timing, and both a missing and a surplus row count. After that pass only subjects that changed are compared, and that is all that happens inside the fence.
 
+At first a changed member's keys were all compared again. A tester, a model, showed that eight active members with 50,000 backed-up keys each then stretched the pause. Now devices, inboxes and backups are compared again only if the copy of a change passed something over.
+
 ## Options
 
 | Option | Why it lost |

@@ -189,3 +189,37 @@ def test_what_synapse_had_only_just_confirmed_is_carried_on(world, way):
     assert until(
         lambda: ada.state_content(room, "m.room.member", ada.id)["displayname"] == "New name"
     )
+
+
+LATE_CHANGES = """
+import sys
+if "cutover" in sys.orig_argv:
+    from cairn.importing.shard.inventory import Tally
+    from cairn.importing.taking_over import Takeover
+    async def hold_writes(self, hold=Takeover.hold_writes, add=Tally.add):
+        async with self._copier.database.writing():
+            await self._copier.database.rows(
+                '''UPDATE e2e_room_keys SET forwarded_count = 1 WHERE session_id = '0';
+                DELETE FROM device_inbox WHERE stream_id = 2'''
+            )
+        def add_few(tally, item):
+            assert tally.count < 10, "All of a member's rows were read while writes waited"
+            add(tally, item)
+        Tally.add = add_few
+        await hold(self)
+    Takeover.hold_writes = hold_writes
+"""
+
+
+def test_the_pause_does_not_grow_with_what_an_active_member_has_stored(world, monkeypatch):
+    ada = Member(synapse := OldServer(world).start(), "ada")
+    version = ada.ok("POST", "/room_keys/version", {"algorithm": "a", "auth_data": {}})["version"]
+    key = {"first_message_index": 1, "forwarded_count": 0, "is_verified": True, "session_data": {}}
+    sessions = dict.fromkeys(map(str, range(20)), key)
+    ada.ok("PUT", f"/room_keys/keys/!a:b?version={version}", {"sessions": sessions})
+    for number in range(20):
+        nudge(ada, ada, f"test.{number}")
+    cairn = synapse.begin_live_move()
+    (world.root / "sitecustomize.py").write_text(LATE_CHANGES)
+    monkeypatch.setenv("PYTHONPATH", str(world.root))
+    cairn.must("move", "cutover")

@@ -11,6 +11,7 @@ from cairn.accounts.account_data import TAGS
 from cairn.importing.shard.inventory import Kind
 from cairn.importing.synapse import accounts, media, push, rooms
 from cairn.importing.synapse.copier import Copier
+from cairn.importing.synapse.keys import UNFIT_KEYS
 from cairn.importing.synapse.states import PARTIAL_JOINS
 from cairn.importing.synapse.tables import IS_BARRED
 from cairn.rooms.views.default_rules import PUSH_RULES
@@ -98,9 +99,9 @@ FAMILIES = (
             Inventory(Kind.ACCOUNT, _ACCOUNT, ("accounts", "erasures")),
             Inventory(Kind.PROFILE, _PROFILE, ("identities",)),
             Inventory(Kind.SIGNING_KEYS, _of_open_accounts(_SIGNING_KEYS), ("identities",)),
-            Inventory(Kind.DEVICES, _of_open_accounts(_DEVICES), ("devices",)),
-            Inventory(Kind.INBOX, _of_open_accounts(_INBOX), ("inboxes",)),
-            Inventory(Kind.BACKUPS, _of_open_accounts(_BACKUPS), ("backups",)),
+            Inventory(Kind.DEVICES, _of_open_accounts(_DEVICES), (UNFIT_KEYS,)),
+            Inventory(Kind.INBOX, _of_open_accounts(_INBOX), (UNFIT_KEYS,)),
+            Inventory(Kind.BACKUPS, _of_open_accounts(_BACKUPS), (UNFIT_KEYS,)),
             Inventory(Kind.SETTINGS, _of_open_accounts(_SETTINGS), ("settings",), True),
             Inventory(Kind.PUSHERS, _PUSHERS, ("pushers",)),
         ],

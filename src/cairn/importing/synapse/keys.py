@@ -1,6 +1,8 @@
 """Copying an account's devices with their tokens, encryption keys and inboxes, and its backups."""
 
 import secrets
+from collections.abc import Iterable, Iterator
+from typing import TypeVar
 
 from cairn.accounts.backups import Backup, RoomKey
 from cairn.accounts.one_time_keys import Fallback
@@ -18,11 +20,16 @@ from cairn.importing.shard.accounts import (
 from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.database import SqlRow, among
 from cairn.importing.synapse.stored_json import clean_json, read_json
-from cairn.importing.writer import fits, in_batches, in_fitting_batches
+from cairn.importing.writer import fits, in_batches
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.signing import signed_bytes, with_signature
 from cairn.runtime.clock import now_ms
 from cairn.services.accounts.tokens import hash_token
+
+T = TypeVar("T")
+
+UNFIT_KEYS = "unfit keys"
+"""In `Copier.changed`. Members have too many keys to compare after each change in a cutover."""
 
 _DEVICES = f"""
 SELECT device_id, display_name, coalesce(last_seen, 0), coalesce(ip, ''), key_json,
@@ -68,6 +75,7 @@ class KeyCopy:
         self._database = copier.database
         self._writer = copier.writer
         self._user_id = user_id
+        self._changed = copier.changed
         self._signatures: dict[str, dict[str, str]] = {}
         """The user's on their own keys, which Synapse keeps apart: by device ID or public key."""
 
@@ -83,7 +91,7 @@ class KeyCopy:
         rows = await self._database.rows(_NEWEST_KEYS, user=self._user_id)
         keys = {usage: read_json(text) for usage, text in rows}
         signed = {usage: self._signed(key, _public_half(key)) for usage, key in keys.items()}
-        return {usage: key for usage, key in signed.items() if fits(key, beside=2)}
+        return {usage: key for usage, key in signed.items() if self._fits(key, beside=2)}
 
     async def copy_devices(self, is_barred: bool, only: list[str] | None) -> None:
         gone = set(only or ())
@@ -101,16 +109,14 @@ class KeyCopy:
         positions = [position for _, position in gone]
         async for rows in self._database.pages(query, user=self._user_id, positions=positions):
             gone -= {(name, at) for name, at, _ in rows}
-            for messages in in_fitting_batches(
-                (name, at, clean_json(text)) for name, at, text in rows
-            ):
+            for messages in self._batches((name, at, clean_json(text)) for name, at, text in rows):
                 await self._writer.write(copy_inbox, self._user_id, messages)
         for delivered in in_batches(gone):
             await self._writer.call(drop_messages, self._user_id, delivered)
 
     async def copy_trusted_keys(self) -> None:
         async for rows in self._database.pages(_TRUSTED, user=self._user_id):
-            for keys in in_fitting_batches(filter(None, map(self._trusted_key, rows))):
+            for keys in self._batches(filter(None, map(self._trusted_key, rows))):
                 await self._writer.write(copy_trusted_keys, self._user_id, keys)
 
     async def copy_backups(self, only: list[str] | None) -> None:
@@ -123,14 +129,22 @@ class KeyCopy:
         )
         for version, algorithm, auth, etag, is_deleted in versions:
             backup = Backup(version, algorithm, clean_json(auth), etag=etag)
-            if not fits(backup):
+            if not self._fits(backup):
                 backup, is_deleted = Backup(version, "", b""), True
             await write(copy_backup, user_id, backup, is_deleted)
         query = _ROOM_KEYS + (_OWN_ROOM_KEYS if only is None else _CHANGED_ROOM_KEYS)
         if versions:
             async for rows in self._database.pages(query, user=user_id, only=only):
-                for keys in in_fitting_batches((row[0], _room_key(row[1:])) for row in rows):
+                for keys in self._batches((row[0], _room_key(row[1:])) for row in rows):
                     await write(copy_room_keys, user_id, keys)
+
+    def _fits(self, item: object, beside: int = 0) -> bool:
+        if not (does_fit := fits(item, beside)):
+            self._changed[UNFIT_KEYS].add(self._user_id)
+        return does_fit
+
+    def _batches(self, items: Iterable[T]) -> Iterator[list[T]]:
+        return in_batches(filter(self._fits, items))
 
     def _device(self, row: SqlRow, is_barred: bool) -> DeviceCopy:
         device_id, name, seen_ms, address, keys, one_time, fallbacks, tokens = row
@@ -140,9 +154,13 @@ class KeyCopy:
         return DeviceCopy(
             device_id,
             Device(token_hash, name, seen_ms, address, renewal),
-            signed if fits(signed, beside=2) else None,
-            [key for key_id, text in one_time if fits(key := (key_id, clean_json(text)), beside=2)],
-            spare if fits(spare, beside=2) else [],
+            signed if self._fits(signed, beside=2) else None,
+            [
+                key
+                for key_id, text in one_time
+                if self._fits(key := (key_id, clean_json(text)), beside=2)
+            ],
+            spare if self._fits(spare, beside=2) else [],
         )
 
     def _signed(self, key: JsonObject, name: str) -> bytes:
