@@ -421,3 +421,13 @@ async def test_a_stripe_stays_until_the_one_above_it_has_been_read(make_nodes):
         path.write_bytes(path.read_bytes()[:-1])
     await nodes.vault().mend("s0", [NAME])
     assert await nodes.vault().read(NAME) == DATA
+
+
+async def test_a_name_with_a_leading_zero_counts_as_no_fragment(make_nodes):
+    nodes = make_nodes(3)
+    await nodes.vault().put(NAME, DATA)
+    path = nodes.paths()[0]
+    path.rename(path.with_suffix(f".0{path.suffix[1:]}"))
+    nodes.files.pop(path.parts[-3]).close()
+    await nodes.vault().mend("s0", [NAME])
+    assert await nodes.vault().audit(NAME) == 0

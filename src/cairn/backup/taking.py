@@ -59,6 +59,8 @@ async def take_backup(
         async def attempt(is_new: bool) -> Outcome:
             branch = store.latest_branch(access.charter.cluster_id, is_new=is_new)
             copier = Copier(origin, store, branch, bytes_per_s, tell)
+            for earlier in store.sound_points()[-1:]:  # With a node down, the vault cannot say so.
+                copier.lost.update(earlier.lost if earlier.cluster_id == branch else ())
             return await _Backup(origin, store, copier, tell).run()
 
         await drop_leftovers(origin, store)

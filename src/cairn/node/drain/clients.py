@@ -23,6 +23,8 @@ NOTICE_SHARE, SPREAD_SHARE, GRACE_SHARE = 0.1, 0.6, 0.1
 the connections, and for an idle one to bring a request, whose reply can announce the close."""
 DISMISSALS_PER_S = 25
 ROUND_REST_S = 10.0
+LONGEST_REQUEST_S = 600.0
+"""A client that never finishes must not hold up a drain for good."""
 
 
 class DrainingFront:
@@ -72,11 +74,11 @@ class DrainingFront:
             self._dismissed_share = max(self._dismissed_share, share)
             connection.dismiss()
         self._dismissed_share = 1.0
-        deadline = monotonic_s() + GRACE_SHARE * self._timeout_s
+        idle_until = monotonic_s() + GRACE_SHARE * self._timeout_s
+        deadline = idle_until + LONGEST_REQUEST_S
         while (leaving := [each for each in leaving if each.is_open]) and monotonic_s() < deadline:
             for connection in leaving:
                 connection.dismiss()  # Again, for a long poll that has begun since.
+                if not connection.requests and monotonic_s() >= idle_until:
+                    connection.close()
             await asyncio.sleep(POLL_S)
-        for connection in leaving:
-            if not connection.requests:
-                connection.close()

@@ -16,10 +16,11 @@ FORMAT_VERSION = 1
 BLOCK_BYTES = 16 << 10
 _CHECKSUM_BYTES = 8
 _HEADER = struct.Struct(">4sBIHQQH")
-_HEX = "[0-9a-f]"
+_POSITIVE = "[1-9a-f][0-9a-f]*"
+"""With a leading zero, a name would stand for a fragment whose file has another."""
 match_file_name = re.compile(
-    rf"({NAME_PART.pattern})\.{FORMAT_VERSION:x}\.({_HEX}+)\.([1-9a-f]{_HEX}*)"
-    + rf"\.({_HEX}+)" * 3
+    rf"({NAME_PART.pattern})\.{FORMAT_VERSION:x}\.(0|{_POSITIVE})\.({_POSITIVE})"
+    + rf"\.(0|{_POSITIVE})" * 3
 ).fullmatch
 """Its first group is the leaf."""
 
