@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix | Cost |
 |---|---|---|---|
-| A mention, or the only unread message, was never pushed if five others followed | A round took the newest five | It filters, ranks, and then takes five | A second read, if the room has a highlight or some of the five are read |
+| A mention, a call or the only unread message, was never pushed if five others followed | A round took the newest five | The shard ranks them, and then takes five. Ranking on the front, by highlights alone, missed calls | The rules are run on each of a round, and not on five |
 | A restart pushed what had come while notifications were off | The pusher's place was stored only after sending | Also when rules or ignored users change | A write for each change |
 | Moving the read marker wiped a client's unread threads | A room that came only for its account data had no counts | It has them | A call, if the front does not know them |
 | Unread counts changed when somebody joined or left | Rules were given the room's present size | From level 7, sizes up to 10 are kept by position. Older events keep the old behaviour | A row for each join and leave of a small room |

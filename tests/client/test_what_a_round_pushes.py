@@ -5,11 +5,13 @@ from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
-from cairn.rooms.notifications.unread import Notification
-from cairn.rooms.views.news import Unread, Viewer
+from cairn.rooms.ephemeral.receipts import add_receipt
+from cairn.rooms.notifications.unread import read_notifications
+from cairn.rooms.views.news import Viewer
 from cairn.services.push import notifier
-
-ROOM, PLAIN, LOUD = "!a:cairn.test", ["notify"], ["notify", {"set_tweak": "highlight"}]
+from tests.rigs.local import LocalCluster
+from tests.rigs.members import text
+from tests.rooms.room_rig import ADA, BEN, new_room, say
 
 
 @pytest.fixture
@@ -17,20 +19,30 @@ def sender(monkeypatch):
     for name in "Watcher", "RoomReader":
         monkeypatch.setattr(notifier, name, MagicMock())
     monkeypatch.setattr(notifier, "REST_S", 0)
-    monkeypatch.setattr(notifier.gateway, "message_for", lambda each: each.position)
     hub = MagicMock(is_stopping=False, prepare=AsyncMock())
     return notifier._Sender(hub, "@ada:cairn.test", ("app", "key"), notifier._Memory())
 
 
-@pytest.mark.parametrize(("first", "expected"), [(LOUD, [1, 4, 5, 6, 7]), (PLAIN, [1])])
-async def test_a_mention_or_the_only_unread_message_is_not_crowded_out(sender, first, expected):
-    def made(n):
-        is_read = first is PLAIN and n > 1
-        return Notification(ROOM, n, 0, b"", first if n == 1 else PLAIN, is_read, None, None)
+@pytest.mark.parametrize("first", ["mention", "call", "unread"])
+async def test_it_is_not_crowded_out(tmp_path, first):
+    def check(shard):
+        room = new_room(shard)
+        with room.writing():
+            root = room.send(BEN, "m.room.member", {"membership": "join"}, BEN).event.event_id
+            content = {
+                "mention": {"m.mentions": {"user_ids": [BEN]}},
+                "unread": {"m.relates_to": {"rel_type": "m.thread", "event_id": root}},
+            }.get(first, {})
+            kind = "m.call.invite" if first == "call" else "m.room.message"
+            wanted = room.send(ADA, kind, text("hi") | content)
+        *_, last = (say(room) for _ in range(6))
+        if first == "unread":
+            add_receipt(shard, room.room_id, BEN, "m.read", last.event.event_id, "main")
+        found = read_notifications(shard, 0, Viewer(BEN), [room.room_id], 0, 5)
+        assert [found[0].position, found[4].position] == [wanted.position, last.position]
 
-    sender._call = AsyncMock(side_effect=lambda *call: list(map(made, range(1, 8)))[-call[-1] :])
-    sender._rooms.unread = {ROOM: Unread(7, {"main": [1, int(first is LOUD), 1]})}
-    assert await sender._from_room(ROOM, {}) == expected
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, check)
 
 
 async def test_its_place_is_stored_when_the_rules_change(sender):

@@ -101,13 +101,21 @@ def unread_in(sight: Sight, through: int, allowance: Allowance) -> Unread:
 def read_notifications(
     shard: Shard, index: int, viewer: Viewer, room_ids: list[str], since: int, limit: int
 ) -> list[Notification]:
-    """Up to `limit` of each room's newest after a position."""
+    """Up to `limit` of each room's after a position: the most urgent, and then the newest."""
     found: list[Notification] = []
     for room_id in room_ids:
-        for sight, entry, alert, _, is_read in _shown(shard, viewer, room_id, since, limit):
+        ranked = sorted(_shown(shard, viewer, room_id, since, MAX_SEARCHED), key=_urgency)
+        for sight, entry, alert, _, is_read in sorted(ranked[-limit:], key=lambda n: n[1].position):
             found.append(_notification(sight, entry, alert, is_read))
         shard.pause()
     return found
+
+
+def _urgency(shown: tuple[Sight, Entry, Alert, int, bool]) -> tuple[bool, bool, int, bool]:
+    sight, entry, alert, level, is_read = shown
+    tweaks = (each for each in actions_for(sight.viewer, entry, alert) if isinstance(each, dict))
+    sounds = [each.get("value") for each in tweaks if each.get("set_tweak") == "sound"]
+    return not is_read, "ring" in sounds, level, bool(sounds)
 
 
 @operation("rooms.list_notifications")

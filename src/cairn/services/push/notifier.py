@@ -20,7 +20,7 @@ from cairn.cluster.subscriptions.topics import key_on_shard
 from cairn.protocol.canonical import decode_json
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import MEMBER
-from cairn.rooms.notifications.unread import MAX_SEARCHED, read_notifications
+from cairn.rooms.notifications.unread import read_notifications
 from cairn.rooms.sync.catch_up import current_position
 from cairn.rooms.views.news import COUNTS_ONLY, Unread
 from cairn.rooms.views.push_rules import SILENT, Actions, Occasion, level_of, rules_of
@@ -52,7 +52,7 @@ REST_S = 1.0
 RETRY = Backoff(1.0, 16.0, factor=4.0)
 SAVE_INTERVAL_S = 3600.0
 MAX_PER_ROOM = 5
-"""Of one room's unread notifications in one round: highlights first, and then the newest."""
+"""Of one room's unread notifications in one round: the urgent first, and then the newest."""
 MAX_STARTING = 16
 
 
@@ -275,16 +275,10 @@ class _Sender:
             return []
         viewer = self._rooms.viewer
         found = await self._call(read_notifications, shard, viewer, [room_id], since, MAX_PER_ROOM)
-        if len(found) == MAX_PER_ROOM and (unread.totals()[1] or any(n.is_read for n in found)):
-            found = await self._call(
-                read_notifications, shard, viewer, [room_id], since, MAX_SEARCHED
-            )
         self._sent[room_id] = max((notification.position for notification in found), default=since)
         if found:  # A room's newest notifications stand for any before them.
             self._unsearched.pop(room_id, None)
-        ranked = sorted((n for n in found if not n.is_read), key=lambda n: level_of(n.actions))
-        chosen = sorted(ranked[-MAX_PER_ROOM:], key=lambda n: n.position)
-        return [gateway.message_for(n) for n in chosen]
+        return [gateway.message_for(n) for n in found if not n.is_read]
 
     def _invite(self, room_id: str, held: Membership) -> gateway.Message | None:
         reader = self._watcher.reader
