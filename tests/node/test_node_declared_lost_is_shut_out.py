@@ -107,7 +107,8 @@ async def test_a_generation_that_only_it_knows_ranks_below_the_next_whatever_its
     first, other, away = server.nodes()
     server.kill(first, other, away)
     # As if it had founded many, with a node whose disk has since been rolled back.
-    copy, far = copy_files.read_copy(data := away.directory / "log/etcd"), Generation(10**6)
+    copy = copy_files.read_copy(data := away.directory / "log/etcd")
+    far = Generation(10**6, copy.summary.generation.marks)
     copy_files.prepare_for(data, far, replace(copy, summary=replace(copy.summary, generation=far)))
 
     server.restart(first, other)
