@@ -215,6 +215,7 @@ async def test_a_joiner_makes_sure_of_room_before_it_asks_for_a_seat(directory):
 
     member._access = SimpleNamespace(charter=SimpleNamespace(roster=roster))
     member._process = SimpleNamespace(choose_program=nothing)
+    member._origin = SimpleNamespace(require_same=nothing)
     member._joining = joining.Joining(directory)
     leader = Standing(Phase.VOTING, True, True, roster, "", 1 << 60, generation=Generation())
     with pytest.raises(Unavailable, match="too full"):
