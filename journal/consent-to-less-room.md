@@ -32,4 +32,10 @@ The others were reasoned about, not built.
 ## Cost
 
 One read of the log for each weighing of the rooms. Kept room comes out of the unused shares, so uploads and then sends may be refused sooner, and the status says so.
-While 0.6.0 and this release run side by side, a lowered budget that an old front takes may have to be confirmed with `--yes`.
+
+## What a tester of the first version found
+
+- A budget that a front of 0.6.0 lowered left no record, so the cut was withheld and sends stopped. Only that command lowers a budget, so a smaller one now counts as consent by itself.
+- Kept room lies in the idle shares, and floods were excused in the same space again. After a move, history reached 87% of the space, and uploads were refused. Kept room now comes off what can be excused.
+
+Both have tests in `tests/budget/test_consent.py`.

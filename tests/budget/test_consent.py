@@ -12,14 +12,17 @@ from cairn.cluster.budget.terms import RECKONING
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.deployment.roster_edits import edit_roster
 from cairn.cluster.deployment.total import set_budget
-from cairn.cluster.directory import SHARES_KEY, declaration_key, encode
+from cairn.cluster.directory import BUDGET_KEY, SHARES_KEY, declaration_key, encode
 from cairn.cluster.settings import Settings
 from cairn.move.space import adopt_shares
 from cairn.node.changes import add_node, remove_nodes, replace_node
 from cairn.node.consent import NO_CONSENT, Consent, CostsHistory
 from cairn.node.eviction import with_evictions
+from cairn.rooms.compaction.surveying import Ages
 from cairn.services.budget.declaring import own_shares
 from cairn.services.budget.owned import Rows, Survey
+from cairn.services.budget.policy import Gauge
+from cairn.services.budget.sharing import Sharing
 from tests.budget.scripted_cluster import MB, Process, node_named, scripted_cluster
 
 SHARES = own_shares(Settings({}))
@@ -216,3 +219,23 @@ async def test_nothing_is_cut_without_growth_or_consent(scripted, seed):
                 cluster.front = Process(cluster)
             await cluster.front.settle()
             assert cluster.message_bytes == stored
+
+
+async def test_a_budget_that_an_older_front_has_lowered_is_a_consent_too(scripted):
+    async with scripted() as cluster:
+        stored = await cluster.fill(0.9)
+        await cluster.put({BUDGET_KEY: b"%d" % (1700 * MB)})
+        await cluster.front.settle()
+        assert cluster.message_bytes < 0.8 * stored
+
+
+def test_idle_shares_that_history_has_kept_excuse_no_flood_as_well():
+    def most_held(kept_room):
+        gauge = Gauge(1000, 900, normal=900, shares=300, kept_room=kept_room)
+        rooms = [
+            Ages("!flood", False, 0, [], None, 0, 800, 800),
+            Ages("!quiet", False, 0, [], None),
+        ]
+        return gauge.room() + Sharing(rooms, {"!flood": 1, "!quiet": 9}, gauge, 0, 800, 0).excused()
+
+    assert [most_held(kept) for kept in (0, 750, 850)] == [825, 825, 850]

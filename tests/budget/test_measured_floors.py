@@ -128,3 +128,23 @@ async def test_padding_that_an_upgrade_finds_is_no_growth(tmp_path):
 
     async with LocalCluster(tmp_path, shards=1, engine="sqlite") as local:
         assert await local.on_shard(0, work) < 300 * 2200
+
+
+async def test_a_floor_that_costs_more_in_another_cluster_is_no_growth(tmp_path, monkeypatch):
+    def accept(shard):
+        room = counted_room(shard, "a")
+        join(room, [f"@{'a' * 200}{number}:far.test" for number in range(500)])
+        settle(shard)
+        growth.thaw(shard, room.room_id)
+        owned.survey(shard, 0)
+        return room.room_id
+
+    def grown(shard):
+        owned.survey(shard, 0)
+        return growth.floor_growth(require_room(shard, room_id))
+
+    async with LocalCluster(tmp_path, shards=1, settings=NO_LIMITS) as local:
+        room_id = await local.on_shard(0, accept)
+        monkeypatch.setattr(type(local.running["w0"].engine), "COMPRESSES", False)
+        await local.reopen(0)
+        assert await local.on_shard(0, grown) < 5000

@@ -1,7 +1,10 @@
 """Measuring each room's floor, since a sender can make any guess at it wrong."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+
+from msgspec import Struct
+from msgspec.structs import astuple, replace
 
 from cairn.cluster.sealed.groups import sealed_by_group
 from cairn.cluster.shard.level import level_of
@@ -33,8 +36,22 @@ ROOM_TABLES = frozenset(
 _BODIES = schema.AUTH_EVENTS, schema.OTHER_STATE, schema.LAPSED
 _INDEXES = schema.NODES, schema.SUPERSEDED, schema.CHANGES, schema.LINES
 
+
+class Size(Struct, array_like=True):
+    """A room's sealed state and its rows, in terms that no engine or number of nodes changes."""
+
+    sealed: int = 0
+    plain: int = 0
+    compressed: int = 0
+
+
+class _OldSizes(dict[str, tuple[Baseline, Size]]):
+    def __init__(self, shard: Shard) -> None:
+        super().__init__()
+
+
 OLD_SIZES = Records(
-    1050, "measured old floors", tuple[Baseline, int], Retention(Keep.FLOOR, "A row a room.")
+    1050, "measured old floors", tuple[Baseline, Size], Retention(Keep.FLOOR, "A row a room.")
 )
 """What the room's state took at that baseline. Below level 7 it is only in memory."""
 
@@ -53,23 +70,24 @@ class FloorSurvey:
                     self._rooms[prefix] = room_id, old, baseline_of(head)
             shard.pause()
 
-    def finish(self, row_bytes: Mapping[bytes, float]) -> None:
-        """`row_bytes` has, by prefix, the sealed bytes that would take as much disk as the rows."""
+    def finish(self, rows: Mapping[bytes, Size], price: Callable[[Size], int]) -> None:
+        """`rows` is by prefix. `price` gives the sealed bytes that would take as much disk."""
         shard, sealed = self._shard, self._sealed_bytes()
-        measurements = shard.local(Measurements)
+        measurements, remembered = shard.local(Measurements), shard.local(_OldSizes)
         for prefix, (room_id, old, now) in self._rooms.items():
-            rows = int(row_bytes.get(prefix, 0))
-            size, stored = sealed[prefix] + rows, OLD_SIZES.get(shard, room_id)
-            if stored and stored[0] == old:
-                old_size = stored[1]
-            elif (last := measurements.get(room_id)) and last.old == old:
-                old_size = last.old_size
-            else:
-                guess = guessed_size(old)
-                old_size = size * guess // max(1, guess + guessed_growth(old, now))
-            measurements[room_id] = Measurement(old, old_size, now, size, rows)
-            if stored != (old, old_size) and level_of(shard) >= 7:
-                OLD_SIZES.put(shard, room_id, value=(old, old_size))
+            size = replace(rows.get(prefix) or Size(), sealed=sealed[prefix])
+            stored = OLD_SIZES.get(shard, room_id)
+            if (known := stored or remembered.get(room_id)) is None or known[0] != old:
+                part = guessed_size(old) / max(1, guessed_size(old) + guessed_growth(old, now))
+                known = old, Size(*(int(part * each) for each in astuple(size)))
+            if level_of(shard) < 7:
+                remembered[room_id] = known
+            elif stored != known:
+                OLD_SIZES.put(shard, room_id, value=known)
+            total = price(size)
+            measurements[room_id] = Measurement(
+                old, price(known[1]), now, total, total - size.sealed
+            )
             shard.pause()
 
     def _sealed_bytes(self) -> Counter[bytes]:

@@ -156,6 +156,10 @@ class Meter:
     def entitlement(self) -> Entitlement:
         """The one on record, carried over to the present terms."""
         recorded, terms = self.recorded(), self.terms()
+        if recorded.terms and terms.is_divided and terms.budget_bytes < recorded.terms.budget_bytes:
+            # A front of 0.6.0 has lowered it, and could not record that consent.
+            lowered = replace(recorded.terms, budget_bytes=terms.budget_bytes, is_divided=True)
+            recorded = Entitlement(lowered)
         if recorded == Entitlement(terms):
             return recorded
         now = self.at_rest(terms)

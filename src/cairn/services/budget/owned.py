@@ -18,7 +18,7 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.overlay import Writes
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import TABLES, Keep, Records, Retention, Table
-from cairn.rooms.compaction.measuring import ROOM_TABLES, FloorSurvey
+from cairn.rooms.compaction.measuring import ROOM_TABLES, FloorSurvey, Size
 from cairn.rooms.store.schema import PREFIX_BYTES
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.holdings import held_by_class
@@ -68,18 +68,23 @@ def count_rows(shard: Shard) -> Rows:
     The same pass measures the rooms' floors.
     """
     floors, engine, parity = FloorSurvey(shard), shard.store.engine, shard.host.vault.parity_cost()
-    copies, by_room = min(shard.host.storage_nodes, 2), defaultdict[bytes, float](float)
+    copies, by_room = min(shard.host.storage_nodes, 2), defaultdict[bytes, Size](Size)
+
+    def price(size: Size) -> int:
+        in_engine, in_archive = Rows(size.plain, size.compressed).stored(engine.COMPRESSES)
+        return size.sealed + int(in_engine * copies / parity) + in_archive
+
     plain = compressed = padding = 0
     for size, rows, of_rooms in _batches(shard):
-        padded = sum(engine.padding(len(key) + len(value or b"")) for key, value in rows.items())
-        batch = Rows(size + padded, len(encode_record(rows)))
-        plain, compressed, padding = plain + size, compressed + batch.compressed, padding + padded
-        in_engine, in_archive = batch.stored(engine.COMPRESSES)
+        padding += sum(engine.padding(len(key) + len(value or b"")) for key, value in rows.items())
+        packed = len(encode_record(rows))
+        plain, compressed = plain + size, compressed + packed
         for prefix, part in of_rooms.items():
-            by_room[prefix] += (in_engine * copies / parity + in_archive) * part / size
+            by_room[prefix].plain += part
+            by_room[prefix].compressed += packed * part // size
     # One unreadable part must not blind the governor. The last measurements stand meanwhile.
     with suppress(Unavailable, BlobMissing, CorruptBlock):
-        floors.finish(by_room)
+        floors.finish(by_room, price)
     return Rows(plain + _new_padding(shard, padding), compressed)
 
 

@@ -94,6 +94,11 @@ class Gauge:
         """What the classes leave unused of their shares."""
         return max(0, self.shares + self.overdraft - (self.reserved - self.cached))
 
+    def excusable(self) -> int:
+        """The part of that in which floods may lie. Kept room lies there too."""
+        kept = self.room() - replace(self, kept_room=0).room()
+        return max(0, int(EXCUSED_UP_TO * self.idle()) - kept)
+
     def excess(self, excused: int = 0) -> int:
         """How much history to cut now."""
         lasting, room = self.lasting() - excused, self.room()
@@ -148,9 +153,10 @@ def repriced_room(before: Gauge, now: Gauge) -> int:
 
     Both measure the same data. What lay excused in idle shares that have since shrunk counts too.
     """
-    excused = min(max(0, before.lasting() - before.room()), EXCUSED_UP_TO * before.idle())
+    excused = min(max(0, before.lasting() - before.room()), before.excusable())
     price = now.lasting() / max(1, before.lasting())
-    return int(price * before.room() + max(0, price * excused - EXCUSED_UP_TO * now.idle()))
+    held = int(price * (before.room() + excused))
+    return held if held > now.room() + now.excusable() else int(price * before.room())
 
 
 def presumed_room(divided: Gauge) -> int:

@@ -105,7 +105,7 @@ class Sharing:
     def excused(self) -> int:
         overdrawn = list(filter(self._overdraft, self._rooms))
         unpaid = max(0, sum(map(self._overdraft, overdrawn)) - self._spare_of_peers(overdrawn))
-        return int(min(unpaid, EXCUSED_UP_TO * self._gauge.idle()))
+        return int(min(unpaid, self._gauge.excusable()))
 
     def cut(self) -> Cut:
         """The oldest messages of the rooms with most for their weight. The largest come first."""
