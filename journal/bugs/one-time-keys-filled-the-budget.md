@@ -11,6 +11,8 @@ The quota stores nothing. The shard measures a member's rows once, adds whatever
 
 **Option that lost.** A stored count, as for key backups. It needs a migration, a refund at each of six places that delete keys, and level 7.
 
+**Wrong guess.** At 1/200 of the budget, the smallest cluster refused an honest account with 100 devices. A fault test showed it, and the limit is now that of key backups.
+
 **Cost.** One scan of a member's keys at their first upload after a shard opens. Keys that are already over the limit stay until their devices are signed out.
 
 **Tests.** The last three in `tests/budget/test_one_members_floor.py`.

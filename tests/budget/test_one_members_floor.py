@@ -48,7 +48,7 @@ async def test_deleting_and_refilling_a_backup_holds_no_more_than_the_quota(tmp_
 
 
 async def test_keys_are_refused_across_devices_and_restarts_until_some_are_signed_out(start_cairn):
-    server = start_cairn(budget="400MB", shards=2, settings=SMALL)
+    server = start_cairn(budget="200MB", shards=2, settings=SMALL)
     eve, names = await Client(Target.of(server)).register("eve", PASSWORD), itertools.count()
 
     async def upload(device, count=50, **more):

@@ -34,7 +34,7 @@ HIDDEN_KEYS = Records(
 """A client uploads its keys only once, so those of a suspended device must be kept."""
 TELL_KEYLESS = "tell a member of a device without keys"
 KEY_QUOTA = MeasuredQuota(
-    Quota("keys of signed-in devices", 16 << 20, share=0.02),
+    Quota("keys of signed-in devices", 16 << 20, share=0.04),
     tuple(each.table for each in (DEVICE_KEYS, HIDDEN_KEYS, STOCKS, KEYS, CLAIMED)),
 )
 
