@@ -9,6 +9,7 @@ a message is kept while any server lacks the next mark. Where our members have s
 the newest extremity is sent as a mark, which shows who is away.
 """
 
+import asyncio
 import logging
 from bisect import bisect_left
 from collections.abc import Iterator
@@ -39,6 +40,9 @@ from cairn.rooms.unverified.precautions import visibility_in
 logger = logging.getLogger(__name__)
 
 FROM_LEVEL = 7
+FEW_EVENTS = 1000
+"""Rather than copy more for a mark that is on its way, a cut waits a little for its delivery."""
+DELIVERY_POLLS, DELIVERY_POLL_S = 40, 0.2
 
 
 class Paths(Struct, array_like=True):
@@ -74,6 +78,9 @@ def keep_through(room: StoredRoom, cut: int, too_old: int, space: float) -> None
     marks = sorted({*marks, _paths_of(shard, room_id).mark})
     if marks[-1] <= cut:
         marks += _next_mark(room, cut, marks[-1])
+    in_log = shard.local(OutboundLog).oldest_event(room_id)
+    if in_log and cut - max(first, *(mark for mark in (0, *marks) if mark < in_log)) > FEW_EVENTS:
+        _await_delivery(room, min(in_log, marks[-1]))
     if (lacked := _first_lacked(shard, room_id)) is None:
         return
     taken = max((mark for mark in marks if mark < lacked), default=0)
@@ -166,6 +173,15 @@ def _send_an_extremity(room: StoredRoom) -> bool:
                 log.add_pdu(Pdu(entry.event, room.version.identifier, number=tip.number))
             return True
     return False
+
+
+def _await_delivery(room: StoredRoom, mark: int) -> None:
+    shard = room.shard
+    for _ in range(DELIVERY_POLLS):
+        if (shard.local(OutboundLog).oldest_event(room.room_id) or maxsize) > mark:
+            return
+        shard.pause()  # A wait straight after a write would hold the shard.
+        shard.wait(shard.tasks.spawn(asyncio.sleep(DELIVERY_POLL_S)))
 
 
 def _first_lacked(shard: Shard, room_id: str) -> int | None:
