@@ -38,7 +38,8 @@ def run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> No
     except SetupError:
         # A refused first start must not make this look like the machine of a node.
         is_own = made and directory.run.holder() == os.getpid()
-        if is_own and not (directory.log.exists() or directory.has_fragments()):
+        may_be_stray = is_own and not home.read_charter().is_local
+        if may_be_stray and not (directory.log.exists() or directory.has_fragments()):
             shutil.rmtree(directory.path, ignore_errors=True)
             with contextlib.suppress(OSError):
                 made[-1].rmdir()
