@@ -8,6 +8,6 @@
 
 **Fix.** A streamed body counts as open until it is dropped. After a handover the sender is confirmed by one call to the new cluster.
 
-**Limit.** The new cluster takes relayed calls for an hour.
+**What is left.** The new cluster takes relayed calls for an hour. An answer to another server that holds our own events is signed as it is served, so it still breaks off when the old front forgets its key, within 10 s. A later tester found that. Keeping the key would let any slow reader prolong the time with two holders.
 
 **Test.** `tests/move/test_transfers_across_a_handover.py`.
