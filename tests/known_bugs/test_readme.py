@@ -4,7 +4,7 @@ import re
 from pathlib import Path
 
 HERE = Path(__file__).parent
-UNTESTED = "No test has reproduced it yet."
+UNTESTED = re.compile(r"No test has reproduced it yet\.|\. (Only read\.|Seen |Tried: )")
 
 
 def listed():
@@ -30,5 +30,7 @@ def test_every_test_names_one_known_issue():
 
 def test_every_known_issue_has_a_test_or_says_that_it_has_none():
     tested = {name for names in cited().values() for name in names}
-    wrong = [name for name, line in listed().items() if (name in tested) == (UNTESTED in line)]
+    wrong = [
+        name for name, line in listed().items() if (name in tested) == bool(UNTESTED.search(line))
+    ]
     assert wrong == []
