@@ -262,3 +262,5 @@ async def test_a_disk_that_is_written_off_gives_up_its_logs_part_too(cluster, mo
     cluster.reports["n3"] = None
     gauge = await read(disk)
     assert (gauge.space - gauge.data, gauge.room()) == ((100 - 2 * 16) * GB, whole.room())
+    monkeypatch.setattr(disk, "stored", AsyncMock(return_value=[]))
+    assert (await disk.layers())["logs"] == 0

@@ -279,11 +279,11 @@ class Meter:
         parity, hot_cost = self.parity_cost(), self._hot_cost()
         for name, stored in await self.stored():
             layers[name] += int(stored.sealed * parity + stored.hot * hot_cost)
-        gauge = self.gauge()
+        data = max(self.gauge().data, self.data())
         layers["accounts and current state"] = self.row_cost()
         layers.update(self.reserved())
-        layers["passing"] = max(0, gauge.data - layers.total())
-        return {**layers, "logs": self.parts().total() - gauge.data}
+        layers["passing"] = max(0, data - layers.total())
+        return {**layers, "logs": self.parts().total() - data}
 
     async def stored(self) -> list[tuple[str, Stored]]:
         """The layers of rooms, for each shard."""
