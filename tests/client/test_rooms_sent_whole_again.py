@@ -5,7 +5,7 @@ import pytest
 from cairn.cluster.shard.eras import LOST_ERA
 from cairn.services.sync_tokens import parse_token
 from tests.moderation.moderating import newcomer
-from tests.rigs.basics import q
+from tests.rigs.basics import parallel, q
 from tests.rigs.members import section
 
 LAZY = {"room": {"state": {"lazy_load_members": True}, "timeline": {"limit": 2}}}
@@ -54,3 +54,27 @@ def test_a_first_join_stays_lazy(cairn):
     reader.sync(filter=LAZY)
     reader.join(room)
     assert quiet.id not in members_in(section(reader.sync(filter=LAZY), "join", room))
+
+
+def test_no_stand_in_names_an_event_that_the_reader_may_not_see(cairn):
+    owner, reader = newcomer(cairn), newcomer(cairn)
+    owner.put_state(
+        room := owner.room(), "m.room.history_visibility", {"history_visibility": "joined"}
+    )
+    owner.ok("PUT", f"/rooms/{q(room)}/redact/{q(hidden := owner.say(room))}/1", {})
+    reader.join(room)
+    assert hidden not in str(reader.sync_since("s1_1_1_1_1_1_1_1_0_1"))
+
+
+def test_a_timeline_that_ends_on_old_stand_ins_can_be_marked_as_read(cairn):
+    owner, reader = newcomer(cairn), newcomer(cairn)
+    reader.join(room := owner.room())
+    path = f"/rooms/{q(room)}"
+    parallel(lambda _: owner.ok("PUT", f"{path}/redact/{q(owner.say(room))}/1", {}), range(1015))
+    owner.say(room)
+    reader.since = "s1_1_1_1_1_1_1_1_0_1"
+    reader.sync()
+    last = section(reader.sync(), "join", room)["timeline"]["events"][-1]["event_id"]
+    reader.ok("POST", f"{path}/receipt/m.read/{q(last)}", {})
+    counts = section(reader.sync(fresh=True), "join", room)["unread_notifications"]
+    assert last.startswith("$notice-") and counts["notification_count"] == 0

@@ -7,7 +7,7 @@ import pytest
 
 from cairn.rooms.ephemeral.receipts import add_receipt
 from cairn.rooms.notifications.unread import read_notifications
-from cairn.rooms.views.news import Viewer
+from cairn.rooms.views.news import Unread, Viewer
 from cairn.services.push import notifier
 from tests.rigs.local import LocalCluster
 from tests.rigs.members import text
@@ -19,12 +19,13 @@ def sender(monkeypatch):
     for name in "Watcher", "RoomReader":
         monkeypatch.setattr(notifier, name, MagicMock())
     monkeypatch.setattr(notifier, "REST_S", 0)
+    monkeypatch.setattr(notifier.gateway, "message_for", lambda each: each.position)
     hub = MagicMock(is_stopping=False, prepare=AsyncMock())
     return notifier._Sender(hub, "@ada:cairn.test", ("app", "key"), notifier._Memory())
 
 
 @pytest.mark.parametrize("first", ["mention", "call", "unread"])
-async def test_it_is_not_crowded_out(tmp_path, first):
+async def test_it_is_not_crowded_out(tmp_path, sender, first):
     def check(shard):
         room = new_room(shard)
         with room.writing():
@@ -35,14 +36,18 @@ async def test_it_is_not_crowded_out(tmp_path, first):
             }.get(first, {})
             kind = "m.call.invite" if first == "call" else "m.room.message"
             wanted = room.send(ADA, kind, text("hi") | content)
-        *_, last = (say(room) for _ in range(6))
+        *_, last = chatter = [say(room) for _ in range(6)]
         if first == "unread":
             add_receipt(shard, room.room_id, BEN, "m.read", last.event.event_id, "main")
         found = read_notifications(shard, 0, Viewer(BEN), [room.room_id], 0, 5)
-        assert [found[0].position, found[4].position] == [wanted.position, last.position]
+        return found, [each.position for each in (wanted, *chatter[-4:])]
 
     async with LocalCluster(tmp_path, shards=1) as local:
-        await local.on_shard(0, check)
+        found, positions = await local.on_shard(0, check)
+    sender._call = AsyncMock(return_value=found)
+    sender._rooms.unread = {"!room": Unread(positions[-1], {"main": [1, 0, positions[0]]})}
+    pushed = await sender._from_room("!room", {})
+    assert pushed == (positions[:1] if first == "unread" else positions)
 
 
 async def test_its_place_is_stored_when_the_rules_change(sender):

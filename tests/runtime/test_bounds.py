@@ -20,6 +20,7 @@ BOUNDED_OTHERWISE = {
     "services/accounts/authenticator.py": "It evicts by the limit of its own class.",
     "services/sync/shelf.py": "Each session has a reservation.",
     "rooms/ephemeral/receipts.py": "Writes that are waiting, which are flushed at a fixed count.",
+    "cluster/shard/late_calls.py": "A fixed count of hashes. It must know when it last forgot one.",
     "protocol/signing.py": "A few thousand decoded keys, of under 500 bytes each.",
     "protocol/redaction.py": "One entry for each room version.",
     "cluster/subscriptions/topics.py": "One entry for each shard.",

@@ -7,6 +7,7 @@ from cairn.protocol import names
 from cairn.rooms.model import START, Cursor, Verdict
 from cairn.rooms.notifications.alerts import alert_of
 from cairn.rooms.notifications.loud import is_known_silent, loud_before
+from cairn.rooms.notifications.sizes import size_at
 from cairn.rooms.room import Room
 from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import AUTH, DISPLACED, KIND, REDACTED
@@ -60,7 +61,7 @@ def _alert_at(room: Room, cursor: Cursor, number: int, may_be_silent: bool = Tru
         # Most of a huge room is people coming and going, which needs no pack to be opened.
         node = room.graph.node(number)
         if node.key[0] == names.MEMBER and node.membership != "invite" and not node.is_power:
-            members = room.member_count("join")
+            members = size_at(room, record.position)
             return Alert(record.position, number, node.key[1], SILENT, members, is_speech=False)
     entry = room.entry(number)
     if entry is None or entry.cursor != cursor or entry.redacted_by or is_withheld(room, entry):

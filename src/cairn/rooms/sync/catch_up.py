@@ -221,7 +221,9 @@ def _joined(
         shown = stretch.shown_redactions()
     if owed := _owed(question, want, start):
         end = news.stops_at[0] if news.stops_at else through
-        add_missed(room, news, owed, end, shown, MAX_STAND_INS)
+        add_missed(room, news, owed, end, shown, MAX_STAND_INS, sight)
+        if news.redactions and start and not (news.timeline or news.is_limited):
+            news.shown = start, start
     known_to = None if question.since is None else since or 0
     # One who gets the room whole may have had it before, and been told of typists.
     if (typing := typists.since(room.room_id, known_to)) is not None:
@@ -295,7 +297,7 @@ def _departure(sight: Sight, question: Question, want: Want) -> News:
     news.is_limited |= is_whole and since is not None
     if owed := _owed(question, want, since):
         through = min(want.moved_at, standing.left_position)
-        add_missed(room, news, owed, through, stretch.shown_redactions(), MAX_AT_DEPARTURE)
+        add_missed(room, news, owed, through, stretch.shown_redactions(), MAX_AT_DEPARTURE, sight)
     stretch.add_state(full=question.full_state or is_whole)
     if question.since is not None and standing.left_position > question.since:
         news.devices = everyone_tracked(room, has_left=True)

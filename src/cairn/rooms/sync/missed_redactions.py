@@ -13,13 +13,13 @@ import msgspec
 from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.tasks.queue import Task, schedule_task
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.model import Entry
+from cairn.rooms.model import Compacted, Entry, Found
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import NUMBER_BYTES, REDACTION_TARGETS
 from cairn.rooms.views.cards import card_of
 from cairn.rooms.views.filters import MAX_LIMIT
 from cairn.rooms.views.news import Missed, News
-from cairn.rooms.views.sight import is_withheld
+from cairn.rooms.views.sight import Sight, is_withheld
 from cairn.rooms.views.updates import ROOM, Start
 
 MAX_STAND_INS = MAX_LIMIT
@@ -80,7 +80,13 @@ def announce(room: Room, number: int, target_id: str) -> None:
 
 
 def add_missed(
-    room: Room, news: News, owed: Owed, through: int, shown: Container[int], most: int
+    room: Room,
+    news: News,
+    owed: Owed,
+    through: int,
+    shown: Container[int],
+    most: int,
+    sight: Sight | None = None,
 ) -> None:
     """Leaving out the redactions whose numbers are in `shown`. Pauses."""
     found = news.redactions
@@ -88,12 +94,24 @@ def add_missed(
         if (position := int.from_bytes(key[-16:-8])) > through:
             break
         came_at, target_id = _decode(row)
-        if came_at <= owed.held_to and int.from_bytes(key[-8:]) not in shown:
+        may_hold = (
+            _may_see(sight, target_id)
+            if sight and owed.held_to == UNKNOWN
+            else came_at <= owed.held_to
+        )
+        if may_hold and int.from_bytes(key[-8:]) not in shown:
             if len(found) >= most and position > found[-1].position:
                 news.has_more_redactions = True
                 break
             found.append(Missed(position, target_id, room.head.received_s * 1000))
         room.shard.pause()
+
+
+def _may_see(sight: Sight, event_id: str) -> bool:
+    found = sight.room.lookup(event_id)
+    if isinstance(found, Found):
+        return sight.sees(found.entry)
+    return not isinstance(found, Compacted) or sight.could_have_seen(found)
 
 
 def _effective_target(room: Room, entry: Entry) -> str | None:

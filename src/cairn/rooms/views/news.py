@@ -159,7 +159,7 @@ class News(msgspec.Struct, array_like=True):
     is_snapshot: bool = False
     """It stands alone, and does not build on what the reader had."""
     shown: tuple[int, int] | None = None
-    """From a shard: the positions of the timeline's first and last events."""
+    """From a shard: the positions of the timeline's first and last events, or where it was left."""
     redactions: list[Missed] = []
     """Their stand-ins go ahead of the timeline."""
     has_more_redactions: bool = False

@@ -1,6 +1,7 @@
 """Saying that history is missing: signed for programs, and as a notice for people."""
 
 import msgspec
+from msgspec.structs import replace
 
 from cairn.cluster.front import Front
 from cairn.federation.signer import Signer
@@ -58,7 +59,12 @@ def timeline_of(front: Front, news: News, wanted: EventFilter, has_notice: bool 
     notice = _cut_notice_for(front, news, wanted) if has_notice else b""
     events = [notice] if notice else news.timeline
     if has_stand_ins(front, news, wanted):
-        events = [*(_stand_in(front, news.room_id, each) for each in news.redactions), *events]
+        *earlier, last = news.redactions
+        if (
+            news.shown and not events
+        ):  # It ends the device's timeline, so it stands for all of that.
+            last = replace(last, position=max(last.position, news.shown[1]))
+        events = [*(_stand_in(front, news.room_id, each) for each in (*earlier, last)), *events]
     return b",".join(events)
 
 
