@@ -93,7 +93,8 @@ class RemoteServer:
         if endpoint == "server":
             return _json(_published_keys(self.signer, self.old_keys))
         if endpoint == "version":
-            return _json({"server": {"name": "sim", "version": "1"}})
+            # A server of unknown make is asked what it has. These share rooms, so would claim all.
+            return _json({"server": {"name": "Conduit", "version": "simulated"}})
         if path == "/_matrix/key/v2/query":
             return _json(self._vouch(orjson.loads(request.body)["server_keys"]))
         thorough = next(self._commons.turn) % self._commons.verify_every == 0
