@@ -91,3 +91,14 @@ async def test_peers_hear_of_an_owed_ban_and_of_a_dropped_device(world, way):
         )
         listed = (await ada.call("GET", "devices"))["devices"]
         assert [each["device_id"] for each in listed] == [ada.device_id]
+
+
+def test_imported_bytes_stay_hidden_until_their_last_quarantine_is_lifted(world):
+    ada = become_admin(synapse := OldServer(world).start(), "ada")
+    (one, _), (other, _) = upload(ada, b"bad"), upload(ada, b"bad")
+    ada.ok("POST", f"{ADMIN}/media/quarantine/{one}", {})
+    synapse.move()
+    ada.ok("POST", f"{ADMIN}/media/unquarantine/{other}", {})
+    assert download(ada, other)[0] == 404
+    ada.ok("POST", f"{ADMIN}/media/unquarantine/{one}", {})
+    assert download(ada, other)[0] == 200

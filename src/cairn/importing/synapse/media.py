@@ -12,7 +12,7 @@ from cairn.accounts.media.files import (
     charge_for,
     shard_of_medium,
 )
-from cairn.accounts.media.moderation import quarantine, quarantine_content
+from cairn.accounts.media.moderation import quarantine, quarantine_copies
 from cairn.accounts.media.writing import Draft
 from cairn.cluster.budget.pacing import Lane
 from cairn.cluster.deployment.home import SetupError
@@ -40,7 +40,6 @@ _QUARANTINED = [
     f"SELECT {key} FROM {table} WHERE quarantined_by IS NOT NULL"
     for table, key in QUARANTINE_KEYS.items()
 ]
-_SAME_CONTENT = " UNION ".join(f"{query} AND sha256 = %(digest)s" for query in _QUARANTINED)
 _MEDIA_ID = re.compile(r"[A-Za-z0-9_-]{5,255}")
 
 
@@ -118,12 +117,11 @@ async def copy_quarantine(copier: Copier, subject: str) -> None:
     medium = f"{origin or name}/{media_id}"
     index = shard_of_medium(medium, name, writer.cluster.shard_count)
     file = await writer.write(quarantine, index, medium, is_on)
-    if content := file.digest if file else bytes.fromhex(digest):
-        is_on = is_on or bool(await database.rows(_SAME_CONTENT, digest=content.hex()))
-        await several_at_once(
-            range(writer.cluster.shard_count),
-            lambda each: writer.call(quarantine_content, each, [content], is_on),
-        )
+    digests = {medium: file.digest if file else bytes.fromhex(digest)}
+    await several_at_once(
+        range(writer.cluster.shard_count),
+        lambda each: writer.call(quarantine_copies, each, digests, is_on),
+    )
 
 
 MEDIA_PARTS = (
