@@ -6,7 +6,7 @@
 
 **The cause.** The ACL lay on a fork without the joiner, so lists and `/event` served it redacted. Synapse does the same.
 
-**The fix.** Cairn serves the room's settings whole at every endpoint, as it did in states. Member events stay hidden, since they hold names. When a fetched setting comes blank, Cairn takes it from `/state` at its descendant, which Synapse does not filter. A blank ACL that no redaction explains no longer shuts out its own sender, so setting the ACL again mends a room that 0.6.0 left deaf.
+**The fix.** Cairn serves the room's current settings whole at every endpoint, as it did in states. The first version served replaced ones too, and a tester showed that leaking a revoked email invite. Member events stay hidden, since they hold names. When a fetched setting comes blank, Cairn takes it from `/state` at its descendant, which Synapse does not filter. A blank ACL that no redaction explains no longer shuts out its own sender, so setting the ACL again mends a room that 0.6.0 left deaf.
 
 **An option that lost.** Ignoring a blank ACL would let any server that relays it lift it.
 

@@ -121,6 +121,11 @@ def test_a_large_part_need_not_be_canonical(size):
     assert hash(canonical) == hash(orjson.dumps(body, option=orjson.OPT_SORT_KEYS))
 
 
+def test_the_bound_on_sorting_is_for_the_whole_transaction():
+    body = orjson.dumps({"edus": [{"z": ["x" * 20] * 60_000, "a": 0}] * 2})
+    assert hash(asyncio.run(canonical_in_pieces(body))) == hash(body)
+
+
 def test_a_part_that_is_too_large_costs_the_transaction_nothing_else():
     update = {"content": {"user_id": "@bob:b.test"}, "edu_type": "m.device_list_update"}
     huge = update | {"content": {"keys": "x" * 1_200_000, "user_id": "@bob:b.test"}}

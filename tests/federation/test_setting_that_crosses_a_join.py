@@ -33,7 +33,7 @@ def test_we_get_it_whole_from_a_synapse(world):
     assert bob.state_content(room, ACL) == CONTENT
 
 
-async def test_we_serve_it_whole(tmp_path):
+async def test_we_serve_it_whole_while_it_is_current(tmp_path):
     def story(shard):
         with (room := new_room(shard)).writing():
             room.send(ADA, *PRIVATE.values(), "")
@@ -41,6 +41,9 @@ async def test_we_serve_it_whole(tmp_path):
             acl = room.send(ADA, ACL, CONTENT, "").event
         receive(room, join)
         assert read_event(shard, 0, "b.test", acl.event_id)[0].events[0].content == CONTENT
+        with room.writing():
+            room.send(ADA, ACL, {"allow": ["*"]}, "")
+        assert read_event(shard, 0, "b.test", acl.event_id)[0].events[0].content == {}
 
     async with LocalCluster(tmp_path, shards=1) as local:
         await local.on_shard(0, story)

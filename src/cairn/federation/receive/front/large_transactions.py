@@ -24,7 +24,7 @@ MAX_PIECE_BYTES = 1 << 20
 MAX_TO_DEVICE_FIELDS = 500_000
 """Its list of devices is parsed whole. An EDU of room keys that fills a transaction has fewer."""
 MAX_SORTED_VALUES, MAX_SORTED_LEVELS = 100_000, 8
-"""A large part with more is taken to be canonical already, since anyone can make us sort one."""
+"""Large parts with more in all are taken to be canonical, since anyone can make us sort them."""
 PART_BYTES = 256 << 10
 _LISTS = ("pdus", "edus")
 
@@ -62,9 +62,14 @@ class _Edu(msgspec.Struct, Generic[C]):
 
 async def canonical_in_pieces(body: bytes) -> bytes:
     lists = split(body)
-    fields = []
+    large = (item for item in chain(*lists.values()) if len(item) > MAX_PIECE_BYTES)
+    may_sort = sum(bytes(item).count(b",") for item in large) <= MAX_SORTED_VALUES
+    fields, levels = [], MAX_SORTED_LEVELS if may_sort else 0
     for name, value in sorted(msgspec.json.decode(body, type=dict[str, Raw]).items()):
-        text = await _canonical_list(lists[name]) if name in lists else await _canonical(value)
+        if name in lists:
+            text = await _canonical_list(lists[name], levels)
+        else:
+            text = await _canonical(value, 0)
         fields.append(encode_canonical(name) + b":" + text)
     return b"{%b}" % b",".join(fields)
 
@@ -129,7 +134,7 @@ def _in_pieces(item: Raw) -> Iterator[Raw | bytes]:
                 logger.warning("A to-device message of %d bytes is left out", len(text))
 
 
-async def _canonical_list(items: list[Raw], levels: int = MAX_SORTED_LEVELS) -> bytes:
+async def _canonical_list(items: list[Raw], levels: int) -> bytes:
     # Each is copied at once, since orjson's result holds on to a buffer many times its length.
     text = bytearray()
     for item in items:
@@ -137,12 +142,12 @@ async def _canonical_list(items: list[Raw], levels: int = MAX_SORTED_LEVELS) -> 
     return b"[%b]" % bytes(text[1:])
 
 
-async def _canonical(piece: Raw, levels: int = MAX_SORTED_LEVELS) -> bytes:
+async def _canonical(piece: Raw, levels: int) -> bytes:
     await asyncio.sleep(0)
     opening = bytes(memoryview(piece)[:1])
     if len(piece) <= MAX_PIECE_BYTES or opening == b'"':
         return encode_canonical(decode_json(piece))
-    if not levels or opening not in (b"[", b"{") or bytes(piece).count(b",") > MAX_SORTED_VALUES:
+    if not levels or opening not in (b"[", b"{"):
         return bytes(piece)
     if opening == b"[":
         return await _canonical_list(msgspec.json.decode(piece, type=list[Raw]), levels - 1)
