@@ -14,6 +14,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [late-writes-go-by-subject](late-writes-go-by-subject.md) | One fence for every step and sender of a late write, and the windows that stay |
 | [ledgers](ledgers.md) | Records on a majority of ledgers, with etcd for ownership: half the median, and no less CPU |
 | [rounds-in-phase](rounds-in-phase.md) | The ledger in its own process, rounds that share a sync, and a shorter path for a call |
 | [commit-log](commit-log.md) | The first quorum log of our own, which lost writes on an old disk |
@@ -59,6 +60,8 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [consent-to-less-room](consent-to-less-room.md) | History's room shrinks only by a consent that is stored with the change |
+| [confirming-a-restore](confirming-a-restore.md) | A backup confirms only what a restore would give |
 | [surviving-five-of-twelve](surviving-five-of-twelve.md) | Copies against erasure coding, and the code that failed four losses in 792 |
 | [stripes-without-a-catalogue](stripes-without-a-catalogue.md) | Mending blobs with no lock and no record of their layout |
 | [engines-without-a-journal](engines-without-a-journal.md) | Why neither engine has a write-ahead log |
@@ -78,6 +81,8 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [paths-through-a-cut](paths-through-a-cut.md) | A cut copies an absent server's whole path |
+| [overtaken-extremities](overtaken-extremities.md) | An extremity behind an open gap does not count while the state provably continues it |
 | [what-compaction-keeps](what-compaction-keeps.md) | Anchors, where to cut, and why the answer is a 404 |
 | [what-members-keep](what-members-keep.md) | Pins, thread roots and redacting a message whose body has gone |
 | [event-representation](event-representation.md) | An event in memory, and the choice of Ed25519 library |
@@ -152,6 +157,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [comparing-an-import](comparing-an-import.md) | The copy from Synapse is compared subject by subject |
 | [moving-by-mirroring-the-log](moving-by-mirroring-the-log.md) | Copying and verifying a running cluster with no code for any table |
 | [backups-at-one-instant](backups-at-one-instant.md) | A consistent backup with no pause, and what a restored server must not repeat |
 | [what-a-restore-cannot-know](what-a-restore-cannot-know.md) | Ending sessions, closing registration, and encrypting backups |
