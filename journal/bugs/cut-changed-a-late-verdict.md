@@ -8,4 +8,4 @@
 
 **The fix.** The walk follows the kept links behind the cut, the sender's membership is read from the anchor, and a move alone no longer counts. Behind a cut nothing moves, so the walk reads 10,000 slots further there: the first version missed that, and a tester caught it at level 6. The fix acts at level 6 too. Verdicts that 0.6.0 gave stay.
 
-**Test.** The twins at level 7 in room versions 1, 5, 7, 8 and 12 failed before.
+**Test.** The twins at level 7 in room versions 1, 5, 7, 8 and 12 failed before. Seed 61 of `test_a_fork_with_no_state_event_can_soft_fail` expected soft failures that 0.6.0 gives only with its cuts. It now expects none, as 0.6.0 gives without them. I first blamed that change on overtaking, wrongly.

@@ -296,7 +296,7 @@ async def test_a_fork_with_no_state_event_can_soft_fail(
     monkeypatch.setattr(ingest, "admit", note_tips)
     monkeypatch.setattr(Delivery, "may_be_soft_failed", is_excused_or_forbidden)
     await run_seeds(tmp_path, monkeypatch, version, [seed], level=level)
-    assert forbidden or (level, seed) == (7, 61)  # There, a gap has overtaken the fork.
+    assert bool(forbidden) == (seed != 61)  # Uncut, that room has none, and a cut must add none.
 
 
 def shuffled(story):
