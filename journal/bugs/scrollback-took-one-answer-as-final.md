@@ -6,7 +6,7 @@
 
 **Cause.** An event without a state counted as one without a key, which ends the search. Only the five largest servers were ever asked. Emptied copies were stored as they came. An event with a wrong signature was dropped, and with it the link to all before it.
 
-**Fix.** Only missing keys end the search. The founder's server and five more by lot follow the largest. Senders are asked for emptied events, as when a gap is filled. From room version 3, a wrong signature is walked through like a missing key.
+**Fix.** Only missing keys end the search. The founder's server and five more by lot follow the largest. Senders are asked for emptied events, as when a gap is filled, but only from room version 11. In older ones a tester, a model, showed that this undid a redaction which had itself come emptied (`scrollback_undoes_redaction`). From room version 3, a wrong signature is walked through like a missing key.
 
 **Cost.** The further servers need level 7. A page with emptied events may wait 2 s more. Empty copies that are stored already, or whose sender does not answer in that time, stay empty.
 

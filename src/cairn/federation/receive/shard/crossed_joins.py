@@ -1,4 +1,4 @@
-"""Joins that cross a kick, a ban or a new join rule, and so stand on only one side of a fork."""
+"""Joins that cross a kick or a ban, and so stand on only one side of a fork."""
 
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.level import level_of
@@ -6,7 +6,7 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.send.shard.absences import write_off
 from cairn.protocol.identifiers import server_of
-from cairn.protocol.names import JOIN_RULES_KEY, MEMBER
+from cairn.protocol.names import MEMBER
 from cairn.rooms.model import REJECTED
 from cairn.rooms.outbox.debts import ESSENTIALS
 from cairn.rooms.outbox.outbound_rows import Pdu
@@ -27,7 +27,7 @@ def _told(shard: Shard) -> Cache[tuple[str, str], bool]:
 def tell_if_void(room: Room, sender: str, number: int) -> None:
     """After a new event from a server that has no member here, although it may think so.
 
-    Our event that voided its join went only to the servers that we then had in the room.
+    Our kick or ban that voided its join went only to the servers that we then had in the room.
     """
     shard, server, key = room.shard, server_of(sender), (MEMBER, sender)
     record = room.events.record(number)
@@ -36,19 +36,17 @@ def tell_if_void(room: Room, sender: str, number: int) -> None:
     if room.membership(sender, record.after) != "join" or not is_allowed(room, server):
         return
     join = room.state_number(key, record.after)
-    known = {0, *room.graph.node(join).auth, room.state_number(JOIN_RULES_KEY, record.after)}
-    for each in key, JOIN_RULES_KEY:
-        if (current := room.state_number(each)) in known:
-            continue
-        event, sent = room.event(current), ESSENTIALS.get(shard, room.room_id, current)
-        is_ours = server_of(event.sender) == shard.server_name and event.membership != "invite"
-        is_told = (sent and sent.server == server) or shard.local(_told).get(
-            (server, event.event_id)
-        )
-        if is_ours and not is_told:
-            shard.local(_told)[server, event.event_id] = True
-            post(shard, owe_removal, server, Pdu(event, room.version.identifier, server))
+    current = room.state_number(key)
+    if room.membership(sender) not in ("leave", "ban") or current in (
+        0,
+        *room.graph.node(join).auth,
+    ):
         return
+    event, sent = room.event(current), ESSENTIALS.get(shard, room.room_id, current)
+    is_told = (sent and sent.server == server) or shard.local(_told).get((server, event.event_id))
+    if server_of(event.sender) == shard.server_name and not is_told:
+        shard.local(_told)[server, event.event_id] = True
+        post(shard, owe_removal, server, Pdu(event, room.version.identifier, server))
 
 
 @operation("federation.owe_removal", is_postable=True)
