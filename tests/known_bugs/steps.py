@@ -59,10 +59,10 @@ def delayed(*servers):
         is_open.set()
 
 
-def pair(world, settings):
+def pair(world, settings, budget="1GB"):
     """A server with these settings, and a standby for it."""
-    old = world.cairn(settings, shards=2, budget="1GB")
-    new = world.cairn(shards=None, budget="1GB", standby=True, server_name=old.server_name)
+    old = world.cairn(settings, shards=2, budget=budget)
+    new = world.cairn(shards=None, budget=budget, standby=True, server_name=old.server_name)
     world.start()
     return old, new
 

@@ -1,18 +1,27 @@
-"""The manual's known issues and the expected failures in this folder name each other."""
+"""The README, the manual's known issues and the expected failures here name the same bugs."""
 
 import re
 from pathlib import Path
 
 HERE = Path(__file__).parent
-UNTESTED = re.compile(r"No test has reproduced it yet\.|\. (Only read\.|Seen |Tried: )")
+ROOT = HERE.parents[1]
+EVIDENCE = re.compile(r"\. (Only read\.|Seen |Tried: )")
 
 
-def listed():
-    page = (HERE.parents[1] / "docs" / "known-issues.md").read_text()
-    lines = [line for line in page.splitlines() if line.startswith("- ")]
-    issues = dict(re.findall(r"^- `([\w-]+)`: (.*)", page, re.MULTILINE))
-    assert page and len(issues) == len(lines), "each line needs a name of its own"
-    return issues
+def halves(text):
+    """The bugs that tests show, and the suspected ones."""
+    shown, suspected = re.split(r"^#+ Suspected$", text, flags=re.MULTILINE)
+    return shown, suspected
+
+
+def entries(text):
+    found = dict(re.findall(r"^- `([\w-]+)`: (.+)", text, re.MULTILINE))
+    assert len(found) == text.count("\n- "), "each line needs a name of its own"
+    return found
+
+
+def manual():
+    return map(entries, halves((ROOT / "docs" / "known-issues.md").read_text()))
 
 
 def cited():
@@ -24,13 +33,25 @@ def cited():
 
 
 def test_every_test_names_one_known_issue():
-    known = [[name] for name in listed()]
+    shown, _ = manual()
+    known = [[name] for name in shown]
     assert {path: names for path, names in cited().items() if names not in known} == {}
 
 
-def test_every_known_issue_has_a_test_or_says_that_it_has_none():
+def test_every_known_issue_has_a_test_or_is_suspected():
+    shown, suspected = manual()
     tested = {name for names in cited().values() for name in names}
-    wrong = [
-        name for name, line in listed().items() if (name in tested) == bool(UNTESTED.search(line))
-    ]
-    assert wrong == []
+    assert shown.keys() - tested == set()
+    assert suspected.keys() & tested == set()
+
+
+def test_every_suspected_issue_gives_its_evidence():
+    _, suspected = manual()
+    assert [name for name, line in suspected.items() if not EVIDENCE.search(line)] == []
+
+
+def test_the_readme_lists_the_same_issues_in_the_same_order():
+    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    (lines, names), (shown, suspected) = halves(section), manual()
+    assert list(entries(lines)) == list(shown)
+    assert re.findall(r"`([\w-]+)`", names) == list(suspected)

@@ -13,7 +13,7 @@ from tests.rigs.known_bugs import CONTROL, known_bug, verdict
 from tests.rigs.members import text
 
 
-@known_bug("cancelled-downloads-stop-forwarding", strict=False, slow=True)
+@known_bug("cancelled-downloads-stop-forwarding", strict=False)
 def test_another_members_send_is_forwarded(world):
     old, new = pair(world, {})
     alice, mallory = newcomer(old), newcomer(old)
