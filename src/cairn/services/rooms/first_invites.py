@@ -37,16 +37,24 @@ async def invite_all(
 ) -> None:
     """The room exists, so its creator must get its ID. A task sends what is stored and left."""
     try:
-        await _send(
+        left = await _send(
             front, room_id, inviter, invitees, set(invitees[INVITE.burst :]), are_stored=are_stored
         )
     except Unavailable:
         if not are_stored:
             raise
-        with suppress(Unavailable, TimeoutError):
-            async with asyncio.timeout(CALL_PATIENCE_S):
-                while await front.cluster.call(owed_invites, room_id):
-                    await asyncio.sleep(POLL_S)
+        left = set(invitees)
+    with suppress(Unavailable, TimeoutError):
+        await _wait_for_task(front, room_id, left.intersection(invitees[: INVITE.burst]))
+
+
+async def _wait_for_task(front: Front, room_id: str, awaited: set[str]) -> None:
+    """Times out only if no invite goes out for a while."""
+    while awaited:
+        async with asyncio.timeout(CALL_PATIENCE_S):
+            while awaited <= (owed := set(await front.cluster.call(owed_invites, room_id))):
+                await asyncio.sleep(POLL_S)
+        awaited = awaited & owed
 
 
 async def invite_before_leaving(front: Front, room_id: str, user_id: str) -> None:
@@ -67,7 +75,9 @@ async def _send(
     unpaid: set[str],
     *,
     are_stored: bool,
-) -> None:
+) -> set[str]:
+    """Gives the invitees whom it left to another front."""
+    left: set[str] = set()
     call, sender = front.cluster.call, inviter.user_id
     direct = {"is_direct": True} if inviter.is_direct else {}
     only_from = [""] if are_stored else []
@@ -103,8 +113,11 @@ async def _send(
                 if await call(begin_invite, room_id, invitee):
                     await invite(invitee)
                     await call(end_invites, room_id, [invitee])
+                else:
+                    left.add(invitee)
 
     await asyncio.gather(*map(invite_users_of, dict.fromkeys(map(server_of, invitees))))
+    return left
 
 
 @runs(FINISH_INVITES, in_order=False, is_slow=True, retries=Backoff(1.0, HEAD_START_S))
