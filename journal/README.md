@@ -172,6 +172,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [checks-of-0.7.0](checks-of-0.7.0.md) | What the first fixes of 0.7.0 cost, and how they were checked |
 | [runs-of-the-finds](runs-of-the-finds.md) | The scripts that showed 0.4.0's bugs, run on 0.5.0 |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | 0.4.0 beside 0.5.0, which only fixes bugs |
 | [open-graph-bugs](open-graph-bugs.md) | What was tried for the room graph's known bugs, and why some stay |

@@ -1,0 +1,36 @@
+# Checks of the first fixes of 0.7.0, and their cost
+
+## Cost
+
+0.6.0 and 58c13dbd ran in turn, three times each, on a quiet machine of 32 cores.
+
+```sh
+python -m sim run everyday --nodes 3 --budget 6GB --scale 0.001 --processes 6 --compact 10s --seconds 25 --warmup 2 --drain 3 --rate 1000
+python -m sim sends
+```
+
+| | 0.6.0 | 58c13dbd |
+|---|---|---|
+| `sends`, a second | 3,533, 3,562, 3,022 | 3,589, 3,253, 3,214 |
+| `everyday`: CPU for each event, ms | 6.7, 6.9, 6.8 | 6.7, 6.7, 6.2 |
+| Its 99th percentile to the reply, ms | 45, 35, 41 | 36, 36, 49 |
+| And to a remote server | 360, 320, 326 | 353, 386, 436 |
+| Both commands, s | 71, 71, 71 | 78, 78, 71 |
+
+The ranges overlap. Why two runs took 7 s longer was not traced.
+
+## Testers of the fixes
+
+Six testers, all models that wrote none of the code, each read some of the fixes and tried them on real servers for 20 to 30 minutes.
+Every one found a regression, over twenty in all, though each fix had passed its own script and test. Four of them came from the first rule for [overtaken extremities](overtaken-extremities.md) and the first [paths](paths-through-a-cut.md), and were holes in security. Most of the repairs had no further tester.
+
+A real cluster of 0.6.0 went forward one node at a time under load, back, forward again and was finalized, at 58c13dbd among other commits. Nothing acknowledged was lost. That check would miss a field that 0.6.0 drops in silence.
+
+## Tests that changed
+
+A model that wrote none of the changes read each. Three were first judged weaker, and mended: `test_room_twin.py`, `test_state_beside_open_gaps.py` and `test_what_a_round_pushes.py`. These doubts remain:
+
+- At level 7 the twin test lets the room pick what is overtaken, and its check of each pick partly mirrors the rule.
+- `LocalCluster` starts at the newest level, so most tests no longer cover level 6.
+- The simulator's servers call themselves Conduit, to be trusted as they were. So trials do not take the path for unknown software.
+- `test_readme.py` lets a suspected bug go without a test if it gives its evidence, even one that was once reproduced. The reader judged that looser.
