@@ -19,6 +19,10 @@ python -m sim sends
 
 The ranges overlap. Why two runs took 7 s longer was not traced.
 
+## The scripts
+
+Of the 163 scripts that show bugs of 0.6.0, 139 passed at ed5297cd, in one run without their controls. Of the 217 for 0.4.0 and 0.5.0, 215 passed at 2c17e709. One shows a stated limit. The other found its port taken before it began, and passed when run again.
+
 ## Testers of the fixes
 
 Six testers, all models that wrote none of the code, each read some of the fixes and tried them on real servers for 20 to 30 minutes.

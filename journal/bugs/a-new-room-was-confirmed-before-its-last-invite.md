@@ -10,6 +10,8 @@
 
 **Wrong guess.** The fixed wait after a fault was blamed first. It now follows progress too, but that alone changed nothing.
 
+**Still open,** as `first-invite-follows-reply`: the script still fails. A trace shows that the invite which is under way at the cutover counts as sent once we have signed it, while its handshake is retried later. Checking first whether another front has begun it did not help in three runs of four, and was dropped. The expected failure showed it in one run of three.
+
 **Cost.** The reply can wait 50 s for an invite that the task cannot send.
 
 **Test.** `tests/actions/test_waiting_for_first_invites.py`. All three cases fail without the fix.
