@@ -90,13 +90,10 @@ async def test_a_closing_shard_leaves_no_error_unread(tmp_path, caplog, kind):
         started.add_done_callback(lambda _: has_ended.set())
         shard.call.effects.append(started) if kind == "effect" else shard.wait(started)
 
-    def start(shard):
-        operation = Call(partial(work, shard), lambda *_: None)
-        asyncio.get_running_loop().call_soon(shard.start, operation)
-
     is_closed, has_ended = asyncio.Event(), asyncio.Event()
     async with LocalCluster(tmp_path, shards=1) as local:
-        await local.on_shard(0, start)
+        shard = await local.on_shard(0, lambda shard: shard)
+        shard.start(Call(partial(work, shard), lambda *_: None))
         await has_ended.wait()
     gc.collect()
     assert "never retrieved" not in caplog.text
