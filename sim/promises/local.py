@@ -115,6 +115,7 @@ class _Stage:
             settings={
                 **_WORKERS,
                 "push.allow_networks": "127.0.0.0/8",
+                "federation.notaries": "[]",  # Only its room has the key of a dead server.
                 "history.min_age": f"{trial.load.min_age_seconds}s",
                 **(expiry.SETTINGS if trial.expire else {}),
                 **trial.settings,

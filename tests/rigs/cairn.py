@@ -13,6 +13,7 @@ def running_cairn(directory, authority, *, nodes=1, settings=None, **options):
     """Few workers, since many clusters run at once, yet always more than one of each kind."""
     each = "2" if nodes == 1 else "1"
     settings = {"processes.fronts": each, "processes.shard_workers": each, **(settings or {})}
+    settings.setdefault("federation.notaries", "[]")  # Many tests' rooms have vanished servers.
     server = Cairn(directory, authority, nodes=nodes, settings=settings, **options)
     try:
         with server:

@@ -77,5 +77,10 @@ class FederationSettings(Section, frozen=True):
         is_domain = re.search(r"\.[a-z][a-z0-9-]*$", host)
         return [DEFAULT_NOTARY] if is_domain and not f".{host}".endswith(_RESERVED) else []
 
+    @property
+    def takes_keys_from_rooms(self) -> bool:
+        """That lets the server through which we join forge state, so it is never the default."""
+        return self.notaries == []
+
     def allowed_networks(self) -> list[Network]:
         return parse_networks(self.allow_networks)

@@ -1,9 +1,9 @@
 """Taking a room's own servers' word for a key that its owner no longer supplies.
 
-Whoever can name a key can sign as its owner. So a server that has a notary takes no such key.
-Others take it only for an event in the state at our join, whose sender decides that state anyway,
-and never against the word of its owner. It proves that state and the history before it, and nothing
-that reaches us in any other way.
+Whoever can name a key can sign as its owner. So such a key is taken only if the operator has
+chosen to have no notary, only for an event in the state at our join, whose sender decides that
+state anyway, and never against the word of its owner. It proves that state and the history before
+it, and nothing that reaches us in any other way.
 `journal/keys-of-dead-servers.md` says what this trusts.
 """
 
@@ -25,6 +25,7 @@ from cairn.federation.key_store import (
 )
 from cairn.federation.keyring import QUERY_URI, SERVER_KEYS, KeyAnswer, Keyring, key_query
 from cairn.federation.outside import remote
+from cairn.federation.settings import FederationSettings
 from cairn.federation.verify.front.inquiry import Inquiry
 from cairn.federation.verify.shard.room_keys import (
     MAX_WITNESSES,
@@ -103,7 +104,7 @@ class Witnesses:
         patience_s: float | None,
     ) -> bool:
         """Look for the keys of these events. False if the search is unfinished, or is resting."""
-        if self._keyring.notaries:
+        if not self._front.settings.of(FederationSettings).takes_keys_from_rooms:
             return True
         standing = await self._front.cluster.call(standing_in, room_id)
         control_id = provenance.join.event_id if provenance.join else standing.create_id
