@@ -1,11 +1,9 @@
 """A front that forwards to the other cluster answers `/ready` for itself."""
 
+import asyncio
+
 import aiohttp
 
-from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.home import Home
-from cairn.cluster.directory import DRAINED_KEY, encode
-from cairn.storage.log import Change
 from tests.move.moving_rig import move, start_pair
 from tests.rigs.waiting import eventually
 
@@ -13,15 +11,20 @@ from tests.rigs.waiting import eventually
 async def test_only_the_drained_node_of_a_standby_is_not_ready(start_cairn):
     old, new = await start_pair(start_cairn, {"shards": 1}, {"nodes": 3})
     await move(old, "start", "--to", new.data)
-    access = Access(Home(new.data))
-    nodes = access.charter.roster.nodes
-    await access.log.commit([Change(put=[(DRAINED_KEY, encode({nodes[0].name: "mark"}))])])
-    await access.close()
-    seen = set()
+    nodes = (await asyncio.to_thread(new.status))["nodes"]
 
-    async def has_seen_both():
-        async with aiohttp.request("GET", f"{new.client_url}/ready") as reply:
-            seen.add(reply.status)
-        return seen == {200, 503}
+    async def is_drained():
+        """A drain is refused until the other nodes can spare this one."""
+        ran = await asyncio.to_thread(new.run, "node", "drain", nodes[0]["name"], check=False)
+        return ran.returncode == 0
 
-    await eventually(has_seen_both, 60)
+    async def readiness(node):
+        async with aiohttp.request("GET", f"{node['client_url']}/ready") as reply:
+            return reply.status
+
+    async def answers(*statuses):
+        return await asyncio.gather(*map(readiness, nodes)) == list(statuses)
+
+    await eventually(lambda: answers(200, 200, 200), 60)
+    await eventually(is_drained, 120)
+    await eventually(lambda: answers(503, 200, 200), 60)
