@@ -4,14 +4,15 @@
 
 **How it showed.** At the reply, the room had 39 of its 40 slow invites, in four runs of four. The last came within 2 s.
 
-**Cause.** After 10 s a task shares the invites with the request. The request skipped one that the task had begun, and replied.
+**Cause.** After 10 s a task shares the invites with the request. The request skipped one that the task had begun, and replied. An invite also stops being owed once we have signed it, though its server has yet to answer.
 
-**Fix.** It waits for those that it skipped, for as long as they keep going out.
+**Fix.** The request waits for those that it skipped, until none is owed or is signed and unanswered, for 50 s in all.
 
-**Wrong guess.** The fixed wait after a fault was blamed first. It now follows progress too, but that alone changed nothing.
+**Wrong guesses.**
+- The fixed wait after a fault was blamed first, and made to follow progress. That changed nothing, and it lifted the wait's cap: with mocks, a request waited 2,000 s. The cap is back, and the test that asked for the longer wait now asks for the cap.
+- Waiting only for owed invites left the script failing.
+- The cutover was blamed for the rest. Two tests that held an invite across one passed without the fix. It only made the request last for over 10 s.
 
-**Still open,** as `first-invite-follows-reply`: the script still fails. A trace shows that the invite which is under way at the cutover counts as sent once we have signed it, while its handshake is retried later. Checking first whether another front has begun it did not help in three runs of four, and was dropped. The expected failure showed it in one run of three.
+**Cost.** The reply can wait 50 s for an invite that the task cannot send. Invites that take longer follow the reply.
 
-**Cost.** The reply can wait 50 s for an invite that the task cannot send.
-
-**Test.** `tests/actions/test_waiting_for_first_invites.py`. All three cases fail without the fix.
+**Tests.** `tests/actions/test_first_invites_to_a_slow_server.py` failed in three runs of three without the fix. `test_waiting_for_first_invites.py` has the cap. The script now passes.

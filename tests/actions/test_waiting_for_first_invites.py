@@ -1,4 +1,4 @@
-"""After a fault, `/createRoom` waits for its invites for as long as a task gets on with them."""
+"""After a fault, `/createRoom` waits for the invites that a task sends, but not for ever."""
 
 import asyncio
 from types import SimpleNamespace
@@ -9,10 +9,10 @@ from cairn.runtime.errors import Unavailable
 from cairn.services.rooms import first_invites
 
 
-@pytest.mark.parametrize("stuck", [0, 3])
-async def test_the_reply_waits_while_invites_go_out(monkeypatch, stuck):
-    invitees = [f"@guest{number}:far.test" for number in range(10)]
-    owed, loop = dict.fromkeys(invitees), asyncio.get_running_loop()
+@pytest.mark.parametrize(("count", "left"), [(3, 0), (10, 6)])
+async def test_the_wait_has_one_deadline(monkeypatch, count, left):
+    invitees = [f"@guest{number}:far.test" for number in range(count)]
+    owed, loop = list(invitees), asyncio.get_running_loop()
     now = loop.time()
 
     async def fail(*_, **__):
@@ -20,10 +20,11 @@ async def test_the_reply_waits_while_invites_go_out(monkeypatch, stuck):
 
     async def call(*_):
         nonlocal now
-        now += first_invites.CALL_PATIENCE_S / 3
-        if len(owed) > stuck:
-            owed.popitem()
-        return owed
+        for _ in range(3):  # A timeout that is due takes these turns of the loop to arrive.
+            await asyncio.sleep(0)
+        now += first_invites.CALL_PATIENCE_S * 0.3
+        owed.pop()
+        return bool(owed)
 
     front = SimpleNamespace(cluster=SimpleNamespace(call=call))
     with monkeypatch.context() as patch:
@@ -31,17 +32,17 @@ async def test_the_reply_waits_while_invites_go_out(monkeypatch, stuck):
         patch.setattr(first_invites, "_send", fail)
         patch.setattr(first_invites, "POLL_S", 0)
         await first_invites.invite_all(front, "!a:home.test", None, invitees, are_stored=True)
-    assert len(owed) == stuck
+    assert len(owed) == left
 
 
 async def test_the_reply_waits_for_an_invite_that_the_task_has_begun(monkeypatch):
     guest = "@guest:far.test"
-    polls = [{guest: None}, {}]
+    polls = [True, False]
 
     async def call(operation, *_):
         if operation is first_invites.read_account:
             return SimpleNamespace(is_deactivated=False, sanctions=first_invites.Sanctions())
-        return polls.pop(0) if operation is first_invites.owed_invites else False
+        return polls.pop(0) if operation is first_invites.awaits_invites else False
 
     monkeypatch.setattr(first_invites, "POLL_S", 0)
     front = SimpleNamespace(cluster=SimpleNamespace(call=call))

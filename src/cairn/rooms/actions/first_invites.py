@@ -56,6 +56,15 @@ def owed_invites(shard: Shard, room_id: str) -> dict[str, Inviter]:
     return {parts_of(key, str)[0]: inviter for key, inviter in OWED.under(shard, room_id)}
 
 
+@operation("rooms.awaits_invites")
+def awaits_invites(shard: Shard, room_id: str, invitees: list[str]) -> bool:
+    """Whether any of these is still owed, or is signed and has no answer from its server."""
+    return any(
+        OWED.get(shard, room_id, invitee) or rows.read(shard, room_id, invitee).signed
+        for invitee in invitees
+    )
+
+
 @operation("rooms.begin_invite")
 def begin_invite(shard: Shard, room_id: str, invitee: str) -> bool:
     """False if another front is at it, or the user has had any membership, which must stand."""

@@ -16,6 +16,7 @@ from cairn.rooms.actions.first_invites import (
     FINISH_INVITES,
     HEAD_START_S,
     Inviter,
+    awaits_invites,
     begin_invite,
     end_invites,
     owed_invites,
@@ -49,12 +50,9 @@ async def invite_all(
 
 
 async def _wait_for_task(front: Front, room_id: str, awaited: set[str]) -> None:
-    """Times out only if no invite goes out for a while."""
-    while awaited:
-        async with asyncio.timeout(CALL_PATIENCE_S):
-            while awaited <= (owed := set(await front.cluster.call(owed_invites, room_id))):
-                await asyncio.sleep(POLL_S)
-        awaited = awaited & owed
+    async with asyncio.timeout(CALL_PATIENCE_S):
+        while awaited and await front.cluster.call(awaits_invites, room_id, sorted(awaited)):
+            await asyncio.sleep(POLL_S)
 
 
 async def invite_before_leaving(front: Front, room_id: str, user_id: str) -> None:
