@@ -12,6 +12,7 @@ pytest_plugins = [
     "tests.rigs.synapse",
     "tests.runner.failures",
     "tests.runner.plugin",
+    "tests.runner.skips",
 ]
 
 load_features()

@@ -25,8 +25,8 @@ class Ballast:
         self._porter = porter
         self._world = world
         self._token = token
-        self._rooms: dict[str, int] = {}
-        """How many of their messages were acknowledged."""
+        self._rooms: dict[str, list[float]] = {}
+        """When each of their messages was acknowledged."""
         self._lanes: dict[int, tuple[str, int]] = {}
         """The room that each is filling, and how many messages that has."""
 
@@ -59,9 +59,8 @@ class Ballast:
     async def note_what_is_left(self) -> None:
         for room, sent in self._rooms.items():
             chain = await readers.chain_of(self._world, self._porter, room)
-            cut = chain[-1]["counts"]["events"] if chain else 0
-            left_bytes = max(0, sent - cut) * _MESSAGE_BYTES
-            self._world.note("ballast", room=room, left_bytes=left_bytes, cut=cut)
+            cuts = [(each["created_ts"] / 1000, each["counts"]["events"]) for each in chain]
+            self._world.note("ballast", room=room, sent=sent, cuts=cuts, size=_MESSAGE_BYTES)
 
     async def _share_in_use(self) -> float:
         used, space = await self._measure()
@@ -78,13 +77,13 @@ class Ballast:
         room, sent = self._lanes.get(lane, ("", ROOM_MESSAGES))
         if sent + count > ROOM_MESSAGES:
             room, sent = (await world.ask(who, "POST", "/createRoom", {})).json["room_id"], 0
-            self._rooms[room] = 0
+            self._rooms[room] = []
         self._lanes[lane] = (room, sent + count)
 
         async def send() -> None:
             text = base64.b64encode(world.rng.randbytes(_MESSAGE_BYTES)).decode()
             path = path_of("rooms", room, "send", "m.room.message", world.fresh_name())
             await world.ask(who, "PUT", path, {"msgtype": "m.text", "body": text})
-            self._rooms[room] += 1
+            self._rooms[room].append(now())
 
         await asyncio.gather(*(send() for _ in range(count)))

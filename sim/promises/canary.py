@@ -6,6 +6,7 @@ from functools import partial
 
 from sim.promises import readers
 from sim.promises.doors import ADMIN_API, path_of
+from sim.promises.record import now
 from sim.promises.world import Member, World
 
 _MESSAGES, _MESSAGE_BYTES = 4, 30_000
@@ -29,10 +30,11 @@ async def _look(
 ) -> None:
     shown = {event_id for event_id, _ in (await readers.page_back(world, who, room))["events"]}
     report = (await world.doors.client(token(), "GET", f"{ADMIN_API}/budget")).json
-    layers = report["layers"]
+    layers, chain = report["layers"], await readers.chain_of(world, who, room)
     world.note(
         "canary",
         missing=[event_id for event_id in sent if event_id not in shown],
+        cut_at=chain[0]["created_ts"] / 1000 if chain else now(),
         size=_MESSAGES * _MESSAGE_BYTES,
         lasting=report["floor_bytes"] - layers["logs"] + layers["messages"],
         room_bytes=report["room_bytes"],

@@ -6,13 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 from sim.promises.faults import FAULTS, Fault
 from sim.promises.record import now
-from sim.promises.rig import Rig, node_urls
+from sim.promises.rig import WAIT_SECONDS, Rig, node_urls
 from sim.promises.session import Session
 from sim.servers.cairn import Cairn
 from sim.servers.processes import LaunchError
 
-CUTOVER_SECONDS = 60
-"""The longest that the brief lets a cutover keep sends waiting."""
 _ATTEMPTS = 10
 _USUAL_FAULTS = ("kill-minority", "pause-minority")
 
@@ -26,14 +24,16 @@ def move(rig: Rig, session: Session, new: Cairn, fault: Fault | None) -> None:
         for (cluster, age), step in zip(sides, ("copy", "cutover"), strict=True)
     ]
     fault = fault or FAULTS[rig.rng.choice(_USUAL_FAULTS)]
+    began = now()
     _under_fire(old, hit[0], fault, "move", "start", "--to", str(new.data))
     rig.wait_healed(new)
+    rig.note("fault", name="copy", began=began, ended=now(), limit_s=WAIT_SECONDS)
     session.doors.lead_to_two_clusters = True
     session.turn_to([*node_urls(old), *node_urls(new)])
     began = now()
     _under_fire(old, hit[1], fault, "move", "cutover")
     rig.wait_healed(new)
-    rig.note("fault", name="cutover", began=began, ended=now(), limit_s=CUTOVER_SECONDS)
+    rig.note("fault", name="cutover", began=began, ended=now(), limit_s=WAIT_SECONDS)
     rig.cluster = new
     rig.linger(2, 4)
     session.turn_to(node_urls(new))

@@ -22,6 +22,8 @@ from sim.servers.processes import LaunchError, environment, files_under, find_pr
 NODE_BUDGET_BYTES = 400_000_000
 """The least that a node may have, which makes the budget as hard to keep as it can be."""
 HEALING_SECONDS = 240.0
+WAIT_SECONDS = 60
+"""The longest that a request may wait while a majority runs. It is the brief's for a cutover."""
 _COMPACTION_SECONDS = 120.0
 _ETCD_OPTIONS = {
     "--endpoints": "--advertise-client-urls",
@@ -79,16 +81,20 @@ class Rig:
     def fault(self, name: str, victims: Sequence[Node] = ()) -> Iterator[None]:
         """Do the harm and undo it inside. This then waits until the cluster has healed."""
         began, name = now(), name + self._label
+        nodes = [node.name for node in victims]
+        spares_majority = 0 < 2 * len(nodes) < len(self.cluster.nodes())
         try:
             yield
             undone = now()
             self.wait_healed(self.cluster)
         except BaseException:
-            self.note("fault", name=name, began=began, nodes=[node.name for node in victims])
+            self.note("fault", name=name, began=began, nodes=nodes)
             raise
-        healing = round(now() - undone, 1)
-        nodes = [node.name for node in victims]
-        self.note("fault", name=name, began=began, nodes=nodes, healthy_after_s=healing)
+        times = {
+            "healthy_after_s": round(now() - undone, 1),
+            "limit_s": WAIT_SECONDS + (0 if spares_majority else round(undone - began)),
+        }
+        self.note("fault", name=name, began=began, nodes=nodes, **times)
 
     def wait_healed(self, cluster: Cairn) -> None:
         deadline, complaints, is_ready = now() + HEALING_SECONDS, None, False

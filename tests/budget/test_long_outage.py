@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from sim.clients import Client
 from sim.scenarios.abusers import junk
 from sim.target import Target
-from tests.budget.test_shares import SMALL, is_kept, is_served, upload
+from tests.budget.test_shares import MB, SMALL, is_kept, is_served, upload
 from tests.node.notes import says, status_when
 from tests.rigs.basics import count, q
 from tests.rigs.machines import Machines, Visitor
@@ -53,13 +53,13 @@ async def test_so_they_do_on_a_full_cluster_of_three_which_cannot_evict(start_ca
             async with asyncio.timeout(90):
                 await asyncio.gather(*map(lambda who, room: who.send(room, junk()), others, busy))
 
-    await talk(40)
+    await talk(150)
     server.kill(dead := server.nodes()[-1])
     await status_when(server, lambda status: status["ready"] and says("is down")(status))
     await status_when(server, says("old messages may be dropped"))
     for each in others * 7:
-        files.append(await upload(server, each, 3_800_000))
-    await talk(300)
+        files.append(await upload(server, each, 4 * MB))
+    await talk(250)
     assert {reply.status for reply in files} == {200}
     status = await status_when(server, says(f"{dead.name} no longer counts"))
     assert status["disk_bytes"] < status["budget_bytes"]

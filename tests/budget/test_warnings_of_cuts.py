@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+import sysconfig
 
 import pytest
 
@@ -39,7 +40,10 @@ async def test_only_a_cut_for_space_ends_the_warning_and_dates_the_history(start
     assert "will soon be dropped" not in "".join(report()["warnings"])
 
 
-@pytest.mark.skipif(not shutil.which("promtool"), reason="needs Prometheus")
+PROMTOOL = shutil.which("promtool", path=sysconfig.get_path("scripts")) or shutil.which("promtool")
+
+
+@pytest.mark.skipif(not PROMTOOL, reason="needs scripts/install-test-tools")
 @pytest.mark.parametrize(
     ("cut_days", "expected"),
     [((), "Near"), ((1, 1), "Near"), ((1, 20), "Started"), ((19, 20), None)],
@@ -60,4 +64,4 @@ def test_the_alerts_follow_cuts_for_space_alone(tmp_path, cut_days, expected):
     tests = [{"interval": "5m", "input_series": inputs, "promql_expr_test": [case]}]
     plan = {"rule_files": [str(ALERTS)], "evaluation_interval": "1h", "tests": tests}
     (path := tmp_path / "test.yml").write_text(json.dumps(plan))
-    subprocess.run(["promtool", "test", "rules", path], check=True)
+    subprocess.run([PROMTOOL, "test", "rules", path], check=True)

@@ -293,21 +293,21 @@ def expired_with(**fields):
     return doctor
 
 
-def cut_deeply(*, ballast_cut=None, min_age_seconds=0):
-    """No room has as many events as were to be kept. The ballast had 500 large messages."""
+def cut_deeply(*, ballast_cut=None, min_age_seconds=0, cut_at=0, size=45_000):
+    """No room has as many events as were to be kept. The ballast had 500 messages."""
 
     def doctor(record):
         first(record, "load_began").update(keep_newest=10**6, min_age_seconds=min_age_seconds)
         if ballast_cut is not None:
-            left_bytes = (500 - ballast_cut) * 45_000
-            record["ballast"].append({"left_bytes": left_bytes, "cut": ballast_cut})
+            cuts = [(cut_at, ballast_cut)] if ballast_cut else []
+            record["ballast"].append({"sent": [0] * 500, "cuts": cuts, "size": size})
 
-    doctor.__name__ = f"cut deeply with {ballast_cut=} and {min_age_seconds=}"
+    doctor.__name__ = f"cut deeply with {ballast_cut=}, {cut_at=} and {min_age_seconds=}"
     return doctor
 
 
 def lose_an_event_behind_the_governors_cut(record):
-    cut_deeply(ballast_cut=500)(record)
+    cut_deeply(ballast_cut=499, size=1000)(record)
     lost = first(record, "looked_up", lambda e: e["compacted"] and e["id"] in ids_sent(record))
     record["looked_up"] = [entry for entry in record["looked_up"] if entry["id"] != lost["id"]]
 
@@ -332,7 +332,7 @@ def cut_with_room_to_spare_under_pressure(record):
 
 def cut_a_light_room_for_the_ballast(record):
     first(record, "canary").update(missing=["$oldest"], lasting=10**12)
-    record["ballast"].append({"left_bytes": 10**6, "cut": 1})
+    record["ballast"].append({"sent": [0, 0], "cuts": [(0, 1)], "size": 10**6})
 
 
 DOCTORINGS = {
@@ -340,7 +340,9 @@ DOCTORINGS = {
         cut_deeply(),
         cut_deeply(ballast_cut=0),
         cut_deeply(ballast_cut=400),
-        cut_deeply(ballast_cut=500, min_age_seconds=3600),
+        cut_deeply(ballast_cut=500),
+        cut_deeply(ballast_cut=499, size=1000, cut_at=10**12),
+        cut_deeply(ballast_cut=499, size=1000, min_age_seconds=3600),
         lose_an_event_behind_the_governors_cut,
         hide_an_invite("saved"),
         expired_with(history=[]),
@@ -432,7 +434,7 @@ def test_the_judge_passes_an_honest_record_and_no_doctored_one(honest):
     verdict = judge(honest)
     assert verdict["passed"], verdict["examples"]
     expired_with()(extended := copy.deepcopy(honest))
-    cut_deeply(ballast_cut=500)(extended)
+    cut_deeply(ballast_cut=499, size=1000)(extended)
     assert judge(extended)["passed"]
     for promise, doctorings in DOCTORINGS.items():
         for doctor in doctorings:

@@ -162,6 +162,6 @@ def test_a_synapse_that_was_only_cut_off_from_its_database_acknowledges_nothing(
     assert ada.ask("POST", "/logout", {})[0] == 500
     began = time.time()
     pat.say(room)
-    assert until(lambda: synapse.gate.sends(began), 120)
+    assert until(lambda: synapse.gate.sends(began))
     assert {each.status for each in synapse.gate.sends(began)} == {500}
     assert "Synapse is running" in refusal(cairn, "cutover")

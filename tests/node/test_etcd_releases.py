@@ -1,4 +1,4 @@
-"""Which etcd runs. Set CAIRN_TEST_ETCDS to programs, oldest first, to try real upgrades."""
+"""Which etcd runs. Set CAIRN_TEST_ETCDS to programs, oldest first, to try other upgrades."""
 
 import asyncio
 import itertools
@@ -20,6 +20,9 @@ from cairn.storage.logs.etcd import EtcdLog
 from tests.node.notes import Notes, healthy, says, status_when
 
 UPGRADES = list(filter(None, os.environ.get("CAIRN_TEST_ETCDS", "").split(os.pathsep)))
+TOOLS = Path(__file__).parents[2] / ".tools"
+if not UPGRADES and (TOOLS / "newer-etcd/usr/bin/etcd").exists():
+    UPGRADES = [TOOLS / each / "usr/bin/etcd" for each in ("etcd", "newer-etcd")]
 
 
 def pretend(directory, version):
@@ -99,7 +102,7 @@ def _tls(server):
     return "--federation-port", str(server.federation_port)
 
 
-@pytest.mark.skipif(not UPGRADES, reason="needs several releases of etcd")
+@pytest.mark.skipif(not UPGRADES, reason="needs scripts/install-test-tools")
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("is_rolling", [True, False])
 async def test_a_cluster_is_upgraded_in_place(start_cairn, programs, is_rolling):

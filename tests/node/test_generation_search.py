@@ -14,6 +14,7 @@ SCENARIOS = {
     "overlapping": (Scenario(3, foundings=1, crashes=0, has_slow_founder=True), {"1 silent"}),
     "outdated": (Scenario(3, 1, 1, is_all_suspect=True, has_slow_founder=True), {"0 silent"}),
     "even": (Scenario(4, foundings=1, crashes=1, is_all_suspect=True), {"1 silent"}),
+    "two old disks": (Scenario(5, 1, 2, may_force=True), {"2 silent", "given up"}),
 }
 
 

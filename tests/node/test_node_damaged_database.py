@@ -1,6 +1,7 @@
 """A flipped bit in one member's database of etcd is never believed, and never spreads."""
 
 import asyncio
+import contextlib
 import mmap
 import os
 
@@ -9,9 +10,12 @@ import pytest
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
 from cairn.node.etcd.audit import INTERVAL_S
+from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
-from cairn.storage.log import Change, read_key
+from cairn.storage.log import Change, read_key, single
+from cairn.storage.logs.corroboration import NOW
 from cairn.storage.logs.etcd import is_leader
+from tests.move.moving_rig import patched_program
 from tests.node.notes import healthy
 from tests.node.test_node_log_restarts import supervisors_paused
 from tests.node.test_node_old_disks import control_of
@@ -90,35 +94,78 @@ def keep_raising(path, counter, is_done):
                     content[at + len(counter) + 4] = 1
 
 
-@pytest.mark.parametrize("counter", [b"consistent_index", b"finishedCompactRev"])
-async def test_a_member_whose_revision_freezes_or_leaps_copies_the_log_afresh(start_cairn, counter):
-    """etcd reads those counters only from a database that the leader has sent."""
-    server = start_cairn(nodes=3, shards=3)
-    await outrun_followers(server, server.nodes()[0])
+async def hand_lead_to(server, node):
+    while not is_leader(heir := await status_of(server, node)):
+        for control in (control_of(server, each) for each in server.nodes()):
+            with contextlib.suppress(Unavailable):
+                await control.hand_over(heir.header.member_id)
+            await control.close()
+    return True
 
-    def has_stepped_aside():
-        return "copying the log afresh" in server.log.read_text()
+
+LATE_AUDIT = """
+import os
+from cairn.node.etcd.audit import Auditor
+
+async def require_sound(self, audit=Auditor.require_sound):
+    if os.path.exists({!r}):
+        await audit(self)
+
+Auditor.require_sound = require_sound
+"""
+
+
+@pytest.mark.parametrize("counter", [b"consistent_index", b"finishedCompactRev"])
+@pytest.mark.parametrize("leads", [True, False])
+async def test_a_member_whose_revision_freezes_or_leaps_copies_the_log_afresh(
+    start_cairn, tmp_path, counter, leads
+):
+    """etcd reads those counters only from a database that the leader has sent.
+
+    The audit starts only once the damage has arrived, and the damaged member has its role.
+    """
+    may_audit = tmp_path / "may-audit"
+    program = patched_program(tmp_path / "program", LATE_AUDIT.format(str(may_audit)))
+    server = start_cairn(nodes=3, shards=3, program=program)
+    await outrun_followers(server, server.nodes()[0])
 
     async def send_damage():
         """The leader may send its database before the bit is set, and the joiner is then sound."""
+        await healthy(server)
         roles = {is_leader(await status_of(server, node)): node for node in server.nodes()}
         if len(roles) < 2:
-            return False
+            return None
         sent, received = (roles[leads].directory / "log/etcd/member" for leads in (True, False))
         server.erase(roles[False])
         server.restart(roles[False])
         await asyncio.to_thread(keep_raising, sent / "snap/db", counter, (received / "base").exists)
+        await value_on(server, roles[False])
         await store_row(server)
-        await eventually(lambda: is_sound(server, roles[False]), 120)
-        await eventually(lambda: are_in_step(server), 120)
-        await healthy(server)
-        return has_stepped_aside()
+        return None if await are_in_step(server) else roles[False]
 
-    await eventually(send_damage, 400)
+    damaged = await eventually(send_damage, 400)
+    if leads:
+        await eventually(lambda: hand_lead_to(server, damaged), 120)
+    may_audit.touch()
+    await eventually(lambda: "copying the log afresh" in server.log.read_text(), 120)
+    await store_row(server)
+    await eventually(lambda: is_sound(server, damaged), 120)
+    await eventually(lambda: are_in_step(server), 120)
+    await healthy(server)
+
+
+async def revision_of(server, node):
+    """By a linearizable read, so a sound member that lags still gives the newest."""
+    control = control_of(server, node)
+    try:
+        reply = await persist(lambda: control.read_spans([single(KEY)], NOW), 0.1, 120)
+        return reply.header.revision
+    finally:
+        await control.close()
 
 
 async def are_in_step(server):
-    revisions = [(await status_of(server, node)).header.revision for node in server.nodes() * 2]
+    revisions = [await revision_of(server, node) for node in server.nodes() * 2]
     return revisions == sorted(revisions)
 
 

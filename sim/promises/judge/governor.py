@@ -1,5 +1,6 @@
 """What the governor may cut: only for lack of room, the heaviest rooms first, nothing under age."""
 
+from collections import Counter
 from collections.abc import Iterable
 
 import orjson
@@ -11,6 +12,8 @@ from sim.promises.record import Record
 
 _ROOMY = 0.5
 """With less than this share of their room in use, messages and the floor gave no cause to cut."""
+_ROUND_SECONDS = 10.0
+"""The governor plans a round's cuts together, by sizes that it measured a little before."""
 
 
 def judge_governor(record: Record, findings: Findings) -> None:
@@ -24,20 +27,21 @@ def judge_governor(record: Record, findings: Findings) -> None:
         findings.require("isolated", is_lawful, "history was cut with room to spare", look)
         # The canary and the ballast each have one member, who is in no other room.
         if look["missing"] and record["ballast"]:
-            is_heavier = look["size"] >= _ballast_left(record)
+            is_heavier = look["size"] >= _ballast_left(record, look["cut_at"])
             findings.require("isolated", is_heavier, "a light room paid for the ballast", look)
 
 
 def is_governors_cut(record: Record, graph: Graph, cut: Iterable[str], checkpoint: Json) -> bool:
     """Whether these events were of age, in a room with as much for its weight as the ballast."""
-    if not any(room["cut"] for room in record["ballast"]):
+    if not any(room["cuts"] for room in record["ballast"]):
         return False
     events = (graph.entries[event_id] for event_id in cut)
     arrived = max(map(_made_at, events))
-    of_age = checkpoint["created_ts"] / 1000 - record["load_began"][0]["min_age_seconds"]
-    size = _size_before(record, graph, checkpoint)
+    at = checkpoint["created_ts"] / 1000
+    of_age = at - record["load_began"][0]["min_age_seconds"]
+    share = _weight(record, graph.room, at) * _ballast_left(record, at)
     # The server keeps times of arrival to the second.
-    return arrived <= of_age + 1 and size >= _weight(record, graph.room) * _ballast_left(record)
+    return arrived <= of_age + 1 and 0 < share <= _size_before(record, graph, checkpoint)
 
 
 def _made_at(event: Json) -> float:
@@ -58,12 +62,27 @@ def _size_before(record: Record, graph: Graph, checkpoint: Json) -> int:
     )
 
 
-def _ballast_left(record: Record) -> int:
+def _ballast_left(record: Record, at: float) -> int:
     """Its rooms weigh one unit together, so one of them has at least this much for its weight."""
-    return sum(room["left_bytes"] for room in record["ballast"])
+
+    def left(room: Json) -> int:
+        sent = sum(each <= at - _ROUND_SECONDS for each in room["sent"])
+        cut = max((count for when, count in room["cuts"] if when <= at + _ROUND_SECONDS), default=0)
+        return int(max(0, sent - cut) * room["size"])
+
+    return sum(map(left, record["ballast"]))
 
 
-def _weight(record: Record, room: str) -> float:
-    """Each member's unit is split among their rooms. Only those who sync are known."""
-    views = (entry for entry in record["caught_up"] if not entry["reader"].endswith("sliding"))
-    return sum(1 / len(view["state"]) for view in views if room in view["state"])
+def _weight(record: Record, room: str, at: float) -> float:
+    """Each local member's unit is split among the rooms that they were in then."""
+    suffix, memberships = f":{record['world'][0]['server_name']}", {}
+    events = (each for each in record["event"] if each["pdu"]["type"] == "m.room.member")
+    for event in sorted(events, key=_made_at):
+        if (member := event["pdu"]["state_key"]).endswith(suffix) and _made_at(event) <= at:
+            memberships[member, event["room"]] = event["pdu"]["content"]["membership"]
+    joined = {key for key, membership in memberships.items() if membership == "join"}
+    # Readers are also in rooms whose events the record lacks.
+    members = {member for member, each in joined if each == room}
+    joined |= {(view["reader"], each) for view in record["caught_up"] for each in view["state"]}
+    rooms = Counter(member for member, _ in joined)
+    return sum(1 / rooms[member] for member in members)

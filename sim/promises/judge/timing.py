@@ -38,6 +38,8 @@ def time_faults(record: Record) -> list[Json]:
             spans += [(entry["began"], entry["ended"]) for entry in record["sent"]]
             spans += [(entry["due"], entry["at"]) for entry in record["pushed"] if entry["due"]]
             spans += [(entry["began"], entry["ended"]) for entry in record["waited"]]
+            if "ended" not in fault and "limit_s" in following:  # Which judges the whole wait.
+                spans = [(first, min(last, end)) for first, last in spans]
             gaps = [_longest_overlap(spans, start, end)]
         else:
             gaps = [_longest_gap(each, start, end) for each in acknowledged]

@@ -50,8 +50,10 @@ async def invite_all(
 
 
 async def _wait_for_task(front: Front, room_id: str, awaited: set[str]) -> None:
+    if not awaited:
+        return
     async with asyncio.timeout(CALL_PATIENCE_S):
-        while awaited and await front.cluster.call(awaits_invites, room_id, sorted(awaited)):
+        while await front.cluster.call(awaits_invites, room_id, sorted(awaited)):
             await asyncio.sleep(POLL_S)
 
 
