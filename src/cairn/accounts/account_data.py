@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from cairn.accounts.pool import Kind
 from cairn.accounts.quotas import Quota
 from cairn.accounts.stream import announce
 from cairn.accounts.users import refuse_if_deactivated
@@ -17,7 +18,6 @@ GLOBAL = ""
 TAGS = "m.tag"
 MAX_CONTENT_BYTES = 512 << 10
 ROW_OVERHEAD_BYTES = 32
-QUOTA = Quota("account data", 16 << 20, share=0.01)
 
 Entry = tuple[str, str, bytes]
 """Room ID, type and JSON content."""
@@ -26,6 +26,7 @@ _RETENTION = Retention(Keep.FLOOR, "The latest of each type, up to 16 MiB a user
 POSITIONS = Records(93, "account data index", int, _RETENTION)
 ENTRIES = Records(94, "account data", tuple[str, str, bytes], _RETENTION)
 """By user and position, so that a sync reads only what changed."""
+QUOTA = Quota.in_pool(Kind("account data", POSITIONS.table, ENTRIES.table), 16 << 20, share=0.01)
 
 
 @operation("accounts.read_account_data")

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from cairn.accounts.pool import Kind
 from cairn.accounts.purging import purge
 from cairn.accounts.quotas import Quota, limit_reached
 from cairn.accounts.users import refuse_if_deactivated
@@ -19,7 +20,6 @@ MAX_VERSIONS = 20
 PAGE_BYTES = 256 << 10
 """Small enough for the allocator to reuse the buffers of a page."""
 ROW_OVERHEAD_BYTES = 128
-QUOTA = Quota("key backups", 512 << 20, share=0.04)
 
 
 class Backup(msgspec.Struct, array_like=True):
@@ -51,6 +51,8 @@ DISCARDED = Records(
     110, "deleted key backups", bool, Retention(Keep.QUEUE, "Until emptied.", (WORKING,))
 )
 LAST_VERSIONS = Records(111, "key backup numbers", int, Retention(Keep.FLOOR, "A row a user."))
+KIND = Kind("key backups", BACKUPS.table, ROOM_KEYS.table)
+QUOTA = Quota.in_pool(KIND, 512 << 20, share=0.04)
 
 
 @command("accounts.create_backup")
@@ -61,6 +63,7 @@ def create_backup(shard: Shard, user_id: str, algorithm: str, auth_data: bytes) 
             f"This account has {MAX_VERSIONS} key backups, which is the most. "
             f"Delete one first: the oldest is version {held[0].version}"
         )
+    KIND.admit(shard, user_id, len(algorithm.encode()) + len(auth_data) + ROW_OVERHEAD_BYTES)
     version = max(LAST_VERSIONS.get(shard, user_id) or 0, unused_from(shard)) + 1
     LAST_VERSIONS.put(shard, user_id, value=version)
     BACKUPS.put(shard, user_id, version, value=Backup(version, algorithm, auth_data))
@@ -83,6 +86,7 @@ def update_backup(shard: Shard, user_id: str, version: int, algorithm: str, auth
     backup = read_backup(shard, user_id, version)
     if algorithm != backup.algorithm:
         raise invalid_param("A backup's algorithm cannot change")
+    KIND.admit(shard, user_id, len(auth) - len(backup.auth_data))
     backup.auth_data = auth
     BACKUPS.put(shard, user_id, backup.version, value=backup)
 

@@ -12,6 +12,7 @@ from cairn.accounts.device_keys import (
     put_device_keys,
 )
 from cairn.accounts.device_lists import SIGNING_UPDATE, Change, publish_change, tell_own_devices
+from cairn.accounts.pool import Kind
 from cairn.accounts.quotas import Quota
 from cairn.accounts.sessions import DEVICES
 from cairn.accounts.users import refuse_if_deactivated
@@ -31,11 +32,11 @@ from cairn.protocol.signing import (
 )
 
 MASTER, SELF_SIGNING, USER_SIGNING = USAGES = ("master", "self_signing", "user_signing")
-TRUST_QUOTA = Quota("signatures on other users", 4 << 20, share=0.005)
 
 SIGNING_KEYS = Records(106, "cross-signing keys", bytes, Retention(Keep.FLOOR, "Three a user."))
 TRUSTED = Records(107, "signed users", bytes, Retention(Keep.FLOOR, "Up to 4 MiB a signer."))
 """By signer and signed user: that user's master key with only this signature."""
+TRUST_QUOTA = Quota.in_pool(Kind("signatures on other users", TRUSTED.table), 4 << 20, share=0.005)
 
 
 def invalid_signature(message: str) -> MatrixError:

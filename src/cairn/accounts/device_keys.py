@@ -4,7 +4,8 @@ from typing import ClassVar
 
 from cairn.accounts.device_lists import device_changed
 from cairn.accounts.one_time_keys import CLAIMED, KEYS, STOCKS, Keys, add_keys
-from cairn.accounts.quotas import ROW_BYTES, MeasuredQuota, Quota
+from cairn.accounts.pool import Kind
+from cairn.accounts.quotas import ROW_BYTES, MeasuredQuota
 from cairn.accounts.sessions import DEVICES, require_device
 from cairn.cluster.restores import last_restore
 from cairn.cluster.settings import Section
@@ -33,10 +34,8 @@ HIDDEN_KEYS = Records(
 )
 """A client uploads its keys only once, so those of a suspended device must be kept."""
 TELL_KEYLESS = "tell a member of a device without keys"
-KEY_QUOTA = MeasuredQuota(
-    Quota("keys of signed-in devices", 16 << 20, share=0.04),
-    tuple(each.table for each in (DEVICE_KEYS, HIDDEN_KEYS, STOCKS, KEYS, CLAIMED)),
-)
+_TABLES = (each.table for each in (DEVICE_KEYS, HIDDEN_KEYS, STOCKS, KEYS, CLAIMED))
+KEY_QUOTA = MeasuredQuota.of(Kind("keys of signed-in devices", *_TABLES), 16 << 20, share=0.04)
 
 
 @command("accounts.upload_keys")

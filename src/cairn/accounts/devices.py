@@ -17,6 +17,7 @@ from cairn.accounts.device_keys import (
 )
 from cairn.accounts.device_lists import device_changed
 from cairn.accounts.one_time_keys import forget_keys
+from cairn.accounts.pool import Kind
 from cairn.accounts.quotas import limit_reached
 from cairn.accounts.sessions import (
     DEVICES,
@@ -45,6 +46,7 @@ ON_SIGN_OUT: list[Callable[[Shard, str], None]] = []
 SIGNED_OUT = Records(
     210, "signed-out devices", bool, Retention(Keep.QUEUE, "Until cleared.", (WORKING,))
 )
+KIND = Kind("devices", DEVICES.table)
 
 
 class NewDevice(msgspec.Struct, array_like=True):
@@ -74,6 +76,8 @@ def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | Non
                 f"This account has {MAX_DEVICES} devices, which is the most. Sign some out from "
                 "one of them, sign in with the ID of one, or ask an admin to remove some"
             )
+        if old is None:
+            KIND.admit(shard, user_id, len(user_id) + len(msgspec.msgpack.encode(new)))
         name = old.name if old else new.name
         generation = session_generation(shard)
         device = Device(new.token_hash, name, now_ms(), new.address, new.renewal, generation)
@@ -161,6 +165,7 @@ def read_device(shard: Shard, user_id: str, device_id: str) -> Device:
 def rename_device(shard: Shard, user_id: str, device_id: str, name: str | None) -> None:
     device = read_device(shard, user_id, device_id)
     if name is not None and name != device.name:
+        KIND.admit(shard, user_id, len(name.encode()) - len((device.name or "").encode()))
         device.name = name
         DEVICES.put(shard, user_id, device_id, value=device)
         device_changed(shard, user_id, device_id, device_details(shard, user_id, device_id))

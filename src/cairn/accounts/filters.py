@@ -2,6 +2,7 @@
 
 from hashlib import sha256
 
+from cairn.accounts.pool import Kind
 from cairn.accounts.quotas import limit_reached
 from cairn.accounts.users import refuse_if_deactivated
 from cairn.cluster.shard.operations import operation
@@ -19,6 +20,7 @@ FILTERS = Records(
     tuple[int, bytes],
     Retention(Keep.FLOOR, "Up to 512 KiB a user."),
 )
+KIND = Kind("filters", FILTERS.table)
 
 
 @operation("accounts.store_filter")
@@ -33,6 +35,7 @@ def store_filter(shard: Shard, user_id: str, definition: bytes) -> str:
                 f"This account's filters are at their limit of {MAX_FILTER_BYTES} bytes. "
                 "Use one that it has, or give the filter itself in each request"
             )
+        KIND.admit(shard, user_id, ROW_BYTES + len(definition))
         FILTERS.put(shard, user_id, filter_id, value=(now_ms(), definition))
     return filter_id
 

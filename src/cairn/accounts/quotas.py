@@ -3,10 +3,11 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+from cairn.accounts.pool import Kind
 from cairn.cluster.shard.budget_classes import ROW_COST
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, Table, key_of, parts_of
+from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
 from cairn.protocol.errors import MatrixError
 
 LEAST_LIMIT_BYTES = 1 << 20
@@ -30,6 +31,12 @@ class Quota:
     share: float | None = None
     """The most of the space for data that one user's rows may take. They are floor, so this is
     how much of everyone's history one user can displace."""
+    kind: Kind | None = None
+
+    @classmethod
+    def in_pool(cls, kind: Kind, limit_bytes: int, share: float) -> "Quota":
+        """One whose rows must also fit beside those of all other members."""
+        return cls(kind.name, limit_bytes, share, kind)
 
     def limit(self, shard: Shard) -> int:
         if self.share is None or not shard.host.budget_bytes:
@@ -60,7 +67,10 @@ class Quota:
     def charge(self, shard: Shard, user_id: str, size: int) -> None:
         """Count `size` more bytes or refuse them, so call it before writing. Negative refunds."""
         if size:
-            USED.put(shard, user_id, self.name, value=max(0, self.check(shard, user_id, size)))
+            used = self.check(shard, user_id, size)
+            if self.kind:
+                self.kind.admit(shard, user_id, size)
+            USED.put(shard, user_id, self.name, value=max(0, used))
 
 
 class _UpperBounds(dict[tuple[str, str], int]):
@@ -78,7 +88,11 @@ class MeasuredQuota:
     """
 
     quota: Quota
-    tables: tuple[Table, ...]
+    kind: Kind
+
+    @classmethod
+    def of(cls, kind: Kind, limit_bytes: int, share: float) -> "MeasuredQuota":
+        return cls(Quota(kind.name, limit_bytes, share), kind)
 
     def has_room(self, shard: Shard, user_id: str, size: int, overdraft: bool = False) -> bool:
         """`size` is the most that the write adds. An overdraft allows as much again."""
@@ -96,10 +110,11 @@ class MeasuredQuota:
     def admit(self, shard: Shard, user_id: str, size: int, overdraft: bool = False) -> None:
         if size and not (is_importing(shard) or self.has_room(shard, user_id, size, overdraft)):
             raise self.quota.refusal(shard)
+        self.kind.admit(shard, user_id, size, overdraft)
 
     def _measure(self, shard: Shard, user_id: str, enough: int) -> int:
         used = 0
-        for table in self.tables:
+        for table in self.kind.tables:
             for key, value in table.under(shard, key_of(user_id), page_rows=4):
                 if (used := used + ROW_BYTES + len(key) + len(value)) > enough:
                     return used

@@ -1,16 +1,18 @@
 """Members' reports of events, rooms and users. They are few, so one shard holds them all."""
 
+from collections import Counter
 from itertools import islice
 
 from msgspec import Raw, Struct, json
 from msgspec.structs import replace
 
 from cairn.cluster.shard.ages import stamp_ms
-from cairn.cluster.shard.budget_classes import HISTORY, WORKING
+from cairn.cluster.shard.budget_classes import HISTORY, ROW_COST, WORKING
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Age, Keep, Lifetime, Records, Retention
 from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import forbidden
 from cairn.rooms.actions.founding import CANONICAL_ALIAS
 from cairn.rooms.model import Found
 from cairn.rooms.registry import find_event, open_room
@@ -21,6 +23,8 @@ from cairn.runtime.clock import now_ms
 REPORTS_SHARD = 0
 MAX_REPORTS = 5000
 MAX_EVIDENCE_BYTES = 4096
+SHARE, LEAST_BYTES = 0.01, 256 << 10
+"""Of the space for data: the most that all reports may take, with their evidence."""
 
 
 class Report(Struct):
@@ -57,12 +61,35 @@ EVIDENCE = Records(
 _LAST = Records(201, "report count", int, Retention(Keep.FLOOR, "One row."))
 
 
+class _Filed(Counter[str]):
+    """By reporter: the last measurement, and all that they have filed since."""
+
+    def __init__(self, shard: Shard) -> None:
+        super().__init__()
+
+
+def _admit(shard: Shard, report: Report, event: bytes) -> None:
+    """A member may hold no more than is left, so whoever has filed most is refused first."""
+    filed, size = shard.local(_Filed), len(json.encode(report)) + len(event)
+    most = max(LEAST_BYTES, SHARE * shard.host.budget_bytes / ROW_COST) - size
+    if not filed or filed[report.user_id] + filed.total() > most:
+        filed.clear()
+        for each in all_reports(shard, REPORTS_SHARD):
+            evidence = read_evidence(shard, REPORTS_SHARD, each.id)
+            filed[each.user_id] += len(json.encode(each)) + len(evidence)
+        if filed[report.user_id] + filed.total() > most:
+            raise forbidden("This server has no space for your reports until an admin deletes some")
+    filed[report.user_id] += size
+
+
 @command("rooms.file_report", subject=None)
 def file_report(shard: Shard, index: int, report: Report, event: bytes = b"") -> None:
+    event = event if len(event) <= MAX_EVIDENCE_BYTES else b""
+    _admit(shard, report, event)
     number = (_LAST.get(shard) or 0) + 1
     _LAST.put(shard, value=number)
     REPORTS.put(shard, number, value=replace(report, id=number, received_ts=now_ms()))
-    if 0 < len(event) <= MAX_EVIDENCE_BYTES:
+    if event:
         EVIDENCE.put(shard, number, value=(stamp_ms(shard), event))
     if number > MAX_REPORTS:
         delete_report(shard, index, number - MAX_REPORTS)

@@ -7,12 +7,14 @@ from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from cairn.cluster.sealed.groups import sealed_by_group
+from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.compaction.growth import (
     BASELINES,
     ENVELOPE_BYTES,
+    SMALL_FLOOR_BYTES,
     Baseline,
     Measurement,
     Measurements,
@@ -21,18 +23,9 @@ from cairn.rooms.compaction.growth import (
     guessed_size,
     packed_size,
 )
-from cairn.rooms.ephemeral.companions import DEVICE_CHANGES
 from cairn.rooms.store import schema
-from cairn.rooms.store.head import load_head
-from cairn.rooms.views.gists import GISTS
+from cairn.rooms.store.head import Head, load_head
 
-ROOM_TABLES = frozenset(
-    {
-        *(schema.CURRENT, schema.MEMBERS, schema.SERVERS, schema.CITATIONS, schema.CITED_ACROSS),
-        *(schema.PINNED, schema.WANTED, schema.PARKED, GISTS, DEVICE_CHANGES.table),
-    }
-)
-"""Unsealed, keyed by a room's prefix, and not freed by a cut."""
 _BODIES = schema.AUTH_EVENTS, schema.OTHER_STATE, schema.LAPSED
 _INDEXES = schema.NODES, schema.SUPERSEDED, schema.CHANGES, schema.LINES
 
@@ -57,7 +50,7 @@ OLD_SIZES = Records(
 
 
 class FloorSurvey:
-    """Make it before counting the rows of `ROOM_TABLES`. Both steps pause."""
+    """Make it before counting the rooms' unsealed rows. Both steps pause."""
 
     def __init__(self, shard: Shard) -> None:
         self._shard = shard
@@ -66,7 +59,7 @@ class FloorSurvey:
             (room_id,) = parts_of(key, str)
             if prefix := schema.ROOM_PREFIXES.get(shard, room_id.encode()):
                 head = load_head(shard, prefix)
-                if head.importing is None and head.target is None:
+                if _has_arrived(head):
                     self._rooms[prefix] = room_id, old, baseline_of(head)
             shard.pause()
 
@@ -89,6 +82,18 @@ class FloorSurvey:
                 old, price(known[1]), now, total, total - size.sealed
             )
             shard.pause()
+        for prefix, size in rows.items():
+            if size.plain >= SMALL_FLOOR_BYTES and prefix not in self._rooms:
+                self._begin_counting(prefix)
+            shard.pause()
+
+    def _begin_counting(self, prefix: bytes) -> None:
+        """A room with little state can have many other rows, such as receipts."""
+        shard = self._shard
+        if schema.HEADS.get(shard, prefix) and not is_importing(shard):
+            head = load_head(shard, prefix)
+            if _has_arrived(head) and BASELINES.get(shard, head.room_id) is None:
+                BASELINES.put(shard, head.room_id, value=baseline_of(head))
 
     def _sealed_bytes(self) -> Counter[bytes]:
         shard, sizes, width = self._shard, Counter[bytes](), schema.PREFIX_BYTES
@@ -107,3 +112,7 @@ class FloorSurvey:
         now = self._rooms[prefix][2] if prefix in self._rooms else Baseline(0, 0, 0, 0)
         usual = now.state_bytes // max(1, now.state_events, now.members)
         return packed_size(max(usual, ENVELOPE_BYTES), 1)
+
+
+def _has_arrived(head: Head) -> bool:
+    return head.importing is None and head.target is None

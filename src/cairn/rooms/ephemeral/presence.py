@@ -16,6 +16,7 @@ from typing import ClassVar
 from msgspec import Struct
 from msgspec.structs import replace
 
+from cairn.accounts.pool import assured
 from cairn.cluster.outbox import OutboxSender
 from cairn.cluster.settings import Section
 from cairn.cluster.shard.budget_classes import FLOOR
@@ -56,6 +57,7 @@ REPEAT_S = 20 * 60.0
 LAST_WORD_S = 60.0
 """After this long `offline` is said once more, as a hint can be lost and nothing follows it."""
 MAX_STATUS_CHARS = 1024
+SHORT_STATUS_BYTES = 128
 MAX_PER_ROOM = 200
 MAX_ASKED = 2000
 """Members of one room whose presence is fetched again, and about as many at a time."""
@@ -119,6 +121,8 @@ class _Memory:
         self.unfetched: dict[str, set[str]] = {}
         """Each room with the servers that have joined it, and wait for its members' presence."""
         self.is_fetching = False
+        self.wordy: set[str] = set()
+        """The remote users whose rows may have a long status."""
 
     def copies_in(self, room_id: str) -> _Copies:
         if (copies := self.rooms.get(room_id)) is None:
@@ -223,12 +227,24 @@ def _update(shard: Shard, known: _Known, said: Presence) -> None:
     devices = {device: state for device, (state, _) in known.devices.items()}
     new = known.presence = replace(said, state=_most_present(devices))
     shard.local(_Memory).users[user_id] = known
-    stored = PRESENT.get(shard, user_id)
-    if stored is None or (stored.devices, stored.status) != (devices, new.status):
-        PRESENT.put(shard, user_id, value=_Stored(devices, new.active_ms, new.status))
+    stored, status = PRESENT.get(shard, user_id), _status_to_store(shard, new)
+    if stored is None or (stored.devices, stored.status) != (devices, status):
+        PRESENT.put(shard, user_id, value=_Stored(devices, new.active_ms, status))
     is_changed = (old.state, old.status) != (new.state, new.status)
     if is_changed or monotonic_s() >= known.spread_at + REPEAT_S:
         _spread(shard, known)
+
+
+def _status_to_store(shard: Shard, presence: Presence) -> str | None:
+    """No room is charged for a remote user's row, so only so many long ones outlast a failover."""
+    user_id, status, wordy = presence.user_id, presence.status, shard.local(_Memory).wordy
+    wordy.discard(user_id)
+    is_long = len((status or "").encode()) > SHORT_STATUS_BYTES
+    if is_long and server_of(user_id) != shard.server_name:
+        if len(wordy) >= assured(shard) // MAX_STATUS_CHARS:
+            return None
+        wordy.add(user_id)
+    return status
 
 
 def _spread(shard: Shard, known: _Known) -> None:
@@ -255,6 +271,7 @@ def _expire(shard: Shard, user_id: str, known: _Known) -> None:
         _update(shard, known, known.presence)
     elif not heard and now >= known.spread_at + LAST_WORD_S:
         PRESENT.delete(shard, user_id)
+        shard.local(_Memory).wordy.discard(user_id)
         _spread(shard, known)
 
 

@@ -11,18 +11,21 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.subjects import Subject
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, key_of_texts, parts_of
 from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import forbidden
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.ephemeral import early_receipts
 from cairn.rooms.ephemeral.latest import Latest
 from cairn.rooms.ephemeral.sender_order import LONGEST_DELAY_MS
 from cairn.rooms.ephemeral.speakers import require_speaker, speakers_among
 from cairn.rooms.hooks import Hook
+from cairn.rooms.intake.freezing import FROZEN
 from cairn.rooms.membership.intents import join_under_way
 from cairn.rooms.model import Compacted, Found, StateChange
 from cairn.rooms.outbox.outbound import broadcast_edu
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import is_allowed
+from cairn.rooms.store.frozen import is_frozen
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.notices import NOTICE_PREFIX, cut_notice_id, position_of_stand_in
 from cairn.rooms.views.updates import MAIN_THREAD, ROOM, Receipt
@@ -148,6 +151,8 @@ def add_receipt(
     receipt.read_position = (old.read_position if old else 0) if position is None else position
     if old and (old.event_id == event_id or receipt.read_position < old.read_position):
         return
+    if _is_frozen_out(room, receipt):
+        raise forbidden(FROZEN)
     _store(room, receipt)
     if thread_id and not old:
         threads = [r for r in own_receipts(room, user_id) if r.thread_id not in ("", MAIN_THREAD)]
@@ -224,6 +229,8 @@ def apply_early_receipts(room: Room, changes: list[StateChange]) -> None:
 
 def _take(room: Room, receipts: list[Receipt]) -> None:
     shard, growth = room.shard, room.shard.local(_Growth)
+    if is_frozen(shard, room.room_id):
+        receipts = [each for each in receipts if not _is_frozen_out(room, each)]
     if not (receipts := [each for each in receipts if not _is_stale(room, growth, each)]):
         return
     count = growth.added.get(room.room_id, 0)
@@ -239,6 +246,13 @@ def _take(room: Room, receipts: list[Receipt]) -> None:
         ROOM.add(shard, room.room_id, receipt)
     FLOODS.put(shard, room.room_id, receipts[-1].position, value=receipts)
     growth.flood_in(room.room_id).note(receipts)
+
+
+def _is_frozen_out(room: Room, receipt: Receipt) -> bool:
+    """Each new thread takes rows, and a reader can name any number of them."""
+    if receipt.thread_id in ("", MAIN_THREAD) or not is_frozen(room.shard, room.room_id):
+        return False
+    return RECEIPTS.get(room, _subject(receipt)) is None
 
 
 def _is_stale(room: Room, growth: _Growth, receipt: Receipt) -> bool:

@@ -6,7 +6,8 @@ connection, since a reply may be lost, and a request that was given up may still
 
 import msgspec
 
-from cairn.accounts.quotas import MeasuredQuota, Quota
+from cairn.accounts.pool import Kind, assured
+from cairn.accounts.quotas import MeasuredQuota
 from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.budget_classes import FLOOR
 from cairn.cluster.shard.eras import era_of
@@ -46,7 +47,7 @@ WINDOWS = Records(
         Lifetime(LIFETIME_MS, lambda row: row.stored_ms),
     ),
 )
-QUOTA = MeasuredQuota(Quota("sliding sync windows", 32 << 20, share=0.02), (WINDOWS.table,))
+QUOTA = MeasuredQuota.of(Kind("sliding sync windows", WINDOWS.table), 32 << 20, share=0.02)
 _decode = msgspec.msgpack.Decoder(Window).decode
 
 
@@ -67,8 +68,14 @@ def store_window(
     has_room = QUOTA.has_room(shard, user_id, len(encoded))
     row = WINDOWS.get(shard, user_id, connection)
     windows = row.windows if row else {}
+    before = sum(map(len, windows.values()))
     kept = {base, *sorted(windows)[-SPARE_WINDOWS:]}
     windows = {number: stored for number, stored in windows.items() if number in kept}
+    growth = sum(map(len, windows.values())) + len(encoded) - before
+    if not QUOTA.kind.has_room(shard, user_id, growth):
+        has_room, limit = False, assured(shard)
+        if len(encoded) > limit:
+            raise QUOTA.kind.refusal()
     number = shard.next_position()
     windows[number] = msgspec.Raw(encoded)
     WINDOWS.put(shard, user_id, connection, value=_Row(stamp_ms(shard), windows))

@@ -4,8 +4,10 @@ from collections import Counter
 
 from msgspec import Struct
 
+from cairn.accounts.pool import Holdings, Pool, members_holdings
 from cairn.cluster.budget.lending import LENDER, capacity
 from cairn.cluster.budget.reservations import DELETERS, held, holders
+from cairn.cluster.client import Cluster
 from cairn.cluster.front import Front
 from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.budget_classes import (
@@ -21,6 +23,8 @@ from cairn.protocol.errors import invalid_param
 
 LISTED_OWNERS = 10
 OWNERS_PER_SHARD = 100
+ACCOUNTS = "accounts"
+"""What members' own rows are listed as, beside the classes."""
 
 
 class ClassReport(Struct):
@@ -76,6 +80,10 @@ async def free_owner(front: Front, owner: str, names: list[str], dry_run: bool) 
     }
 
 
+async def read_holdings(cluster: Cluster, named: int) -> list[Holdings]:
+    return await cluster.call_all(members_holdings, named, None) if cluster.view.level >= 7 else []
+
+
 async def class_reports(front: Front, limit: int = LISTED_OWNERS) -> dict[str, ClassReport]:
     shards = await front.cluster.call_all(heaviest_owners, limit)
     reports = {}
@@ -84,4 +92,9 @@ async def class_reports(front: Front, limit: int = LISTED_OWNERS) -> dict[str, C
         total = sum(shard[name].held_bytes for shard in shards)
         reports[name] = ClassReport(total, first.capacity_bytes, dict(owners.most_common(limit)))
     del reports[SCRATCH.name]
+    if holdings := await read_holdings(front.cluster, limit):
+        pool = Pool.of(holdings[0].space_bytes, holdings)
+        owners = sum((Counter(each.heaviest) for each in holdings), Counter[str]())
+        heaviest = dict(owners.most_common(limit))
+        reports[ACCOUNTS] = ClassReport(pool.total, pool.capacity(), heaviest)
     return reports

@@ -16,6 +16,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from cairn.accounts.media.files import MEDIA_CACHE
+from cairn.accounts.pool import Holdings, Pool
 from cairn.cluster import directory
 from cairn.cluster.budget.agreed import agreed
 from cairn.cluster.budget.terms import RECKONING, Entitlement, Terms, staying_nodes
@@ -43,6 +44,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.surveying import Ages, Stored, message_ages, stored_layers
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.declaring import own_shares, share_setting
+from cairn.services.budget.holdings import read_holdings
 from cairn.services.budget.owned import Rows, Survey, survey
 from cairn.services.budget.policy import (
     OUTAGE_WRITES,
@@ -70,6 +72,7 @@ class Meter:
         self._up: set[str] = set()
         self._absences = Absences()
         self.surveys: list[Survey] = []
+        self.holdings: list[Holdings] = []
         self.logged_record: bytes | None = None
         """As last read from the log. A worker of 0.6.0 gives views without it."""
         self._supposed: Charter | None = None
@@ -198,7 +201,18 @@ class Meter:
                     self._disks[node] = await cluster.dialer.call(address, own_disk)
 
     async def survey(self) -> None:
-        self.surveys = await self._cluster.call_all(survey)
+        """Holdings come second, so that they include whatever the surveys have counted."""
+        surveys = await self._cluster.call_all(survey)
+        self.surveys, self.holdings = surveys, await read_holdings(self._cluster, 0)
+
+    def pool(self) -> Pool:
+        charter = self.charter()
+        return Pool.of(max(0, charter.budget_bytes - least_log_reserve(charter)), self.holdings)
+
+    def _lent_to_members(self) -> int:
+        pool = self.pool()
+        packing = sum(each.total * each.packing for each in self.holdings) / max(1, pool.total)
+        return self._cost_of(Rows(pool.lent(), int(packing * pool.lent())))
 
     async def save(self) -> None:
         await self._access.log.commit([Change(put=[(DISKS_KEY, directory.encode(self._disks))])])
@@ -216,7 +230,7 @@ class Meter:
         (space, swelling), parity, nodes = self._space(), self.parity_cost(), self._nodes()
         reserved = self.reserved()
         # Lost engines are made again, and snapshots and segments are replaced by narrow stripes.
-        lost, (engine, archive) = spares(nodes) / nodes, self._row_sizes()
+        lost, (engine, archive) = spares(nodes) / nodes, self._sizes_of(self._rows())
         remade = engine * self._engine_copies() * lost
         narrowing = archive * (self._narrow_cost() - parity * (1 - lost))
         shares = {name: int(share * space) for name, share in self.shares().items()}
@@ -234,6 +248,7 @@ class Meter:
             stranded=int(reserved[MEDIA_CACHE.name] * lost),
             largest_snapshot=int(max([0, *(s.rows.compressed for s in self.surveys)]) * parity),
             swollen_snapshot=int(max([0, *(s.snapshot_bytes for s in self.surveys)]) * parity),
+            lent_to_members=self._lent_to_members(),
         )
 
     def has_room_to_divide(self) -> bool:
@@ -320,14 +335,19 @@ class Meter:
         blocks = sum(each.parts for each in self.surveys) * self._nodes()
         return int(size * self.parity_cost()) + blocks * DISK_BLOCK_BYTES // 2
 
-    def _row_sizes(self) -> tuple[int, int]:
-        """Of the tables that are never sealed: in one engine, and in snapshots and segments."""
+    def _rows(self) -> Rows:
+        """Of the tables that are never sealed."""
         plain = sum(each.rows.plain for each in self.surveys)
-        compressed = sum(each.rows.compressed for each in self.surveys)
-        return Rows(plain, compressed).stored(self._access.charter.engine == "rocksdb")
+        return Rows(plain, sum(each.rows.compressed for each in self.surveys))
+
+    def _sizes_of(self, rows: Rows) -> tuple[int, int]:
+        return rows.stored(self._access.charter.engine == "rocksdb")
 
     def row_cost(self) -> int:
-        engine, archive = self._row_sizes()
+        return self._cost_of(self._rows())
+
+    def _cost_of(self, rows: Rows) -> int:
+        engine, archive = self._sizes_of(rows)
         return int(engine * self._engine_copies() + archive * self.parity_cost())
 
     def _usual_hot_bytes(self) -> int:

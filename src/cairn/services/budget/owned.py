@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from msgspec import Struct
 
+from cairn.accounts.pool import MEASURERS, Tally
 from cairn.cluster.commit.archiver import Archived
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.sealed import SealedTable, usage
@@ -18,11 +19,11 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.overlay import Writes
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import TABLES, Keep, Records, Retention, Table
-from cairn.rooms.compaction.measuring import ROOM_TABLES, FloorSurvey, Size
-from cairn.rooms.store.schema import PREFIX_BYTES
+from cairn.rooms.compaction.measuring import FloorSurvey, Size
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.holdings import held_by_class
 from cairn.services.budget.recounting import recounted
+from cairn.services.budget.row_owners import Owner, by_room, charge_members, owner_of
 from cairn.storage.vault import BlobMissing
 
 BATCH_BYTES = 64 << 10
@@ -65,27 +66,32 @@ class Survey(Struct, array_like=True):
 def count_rows(shard: Shard) -> Rows:
     """Keeping a count at each write would cost a read of the row that the write replaces.
 
-    The same pass measures the rooms' floors.
+    The same pass measures the rooms' floors, and what each member holds.
     """
     floors, engine, parity = FloorSurvey(shard), shard.store.engine, shard.host.vault.parity_cost()
-    copies, by_room = min(shard.host.storage_nodes, 2), defaultdict[bytes, Size](Size)
+    copies, sizes = min(shard.host.storage_nodes, 2), defaultdict[Owner, Size](Size)
 
     def price(size: Size) -> int:
         in_engine, in_archive = Rows(size.plain, size.compressed).stored(engine.COMPRESSES)
         return size.sealed + int(in_engine * copies / parity) + in_archive
 
     plain = compressed = padding = 0
-    for size, rows, of_rooms in _batches(shard):
-        padding += sum(engine.padding(len(key) + len(value or b"")) for key, value in rows.items())
-        packed = len(encode_record(rows))
-        plain, compressed = plain + size, compressed + packed
-        for prefix, part in of_rooms.items():
-            by_room[prefix].plain += part
-            by_room[prefix].compressed += packed * part // size
+    shard.local(Tally).begin_measuring()
+    for size, rows, owned in _batches(shard):
+        padded, packed = owned.total(), len(encode_record(rows))
+        plain, compressed, padding = plain + size, compressed + packed, padding + padded - size
+        for owner, part in owned.items():
+            if owner:
+                sizes[owner].plain += part
+                sizes[owner].compressed += packed * part // padded
+    charge_members(shard, sizes)
     # One unreadable part must not blind the governor. The last measurements stand meanwhile.
     with suppress(Unavailable, BlobMissing, CorruptBlock):
-        floors.finish(by_room, price)
+        floors.finish(by_room(shard, sizes), price)
     return Rows(plain + _new_padding(shard, padding), compressed)
+
+
+MEASURERS.append(count_rows)
 
 
 def _new_padding(shard: Shard, padding: int) -> int:
@@ -102,23 +108,21 @@ def _new_padding(shard: Shard, padding: int) -> int:
     return padding - old
 
 
-def _batches(shard: Shard) -> Iterator[tuple[int, Writes, Counter[bytes]]]:
-    """Each with its bytes: in all, and by room."""
+def _batches(shard: Shard) -> Iterator[tuple[int, Writes, Counter[Owner | None]]]:
+    """Each with its bytes: in all, and by owner with the engine's padding."""
     rows: Writes = {}
-    size, of_rooms = 0, Counter[bytes]()
+    size, owned, padding = 0, Counter[Owner | None](), shard.store.engine.padding
     for table in list(filter(_is_counted, TABLES.values())):
-        is_by_room = table in ROOM_TABLES
         for key, value in table.under(shard):
             rows[table.prefix + key] = value
             size += (length := len(table.prefix) + len(key) + len(value))
-            if is_by_room:
-                of_rooms[key[:PREFIX_BYTES]] += length
+            owned[owner_of(shard, table, key)] += length + padding(length)
             if size > BATCH_BYTES:
-                yield size, rows, of_rooms
-                rows, size, of_rooms = {}, 0, Counter()
+                yield size, rows, owned
+                rows, size, owned = {}, 0, Counter()
                 shard.pause()
         shard.pause()
-    yield size, rows, of_rooms
+    yield size, rows, owned
 
 
 def _is_counted(table: Table) -> bool:

@@ -66,6 +66,8 @@ class Gauge:
     """History lies in space that the shares would have, so whatever they gain it must lose."""
     kept_room: int = 0
     """What history keeps of an earlier, larger room, as nobody has agreed to its loss."""
+    lent_to_members: int = 0
+    """The part of `normal` that members' own rows take beyond their shares."""
 
     def lasting(self) -> int:
         """History and the floor. Nothing else can cause a cut."""

@@ -125,6 +125,12 @@ async def budget_report(front: Front) -> BudgetReport:
             f"being dropped: {sum(each.count for each in drops)} so far. Those devices may lack "
             "room keys. Raise that share, or sign out devices that are no longer used."
         )
+    heaviest = max((size for each in meter.holdings for size in each.sizes), default=0)
+    if heaviest > max(0, NEARLY_FULL * meter.pool().ceiling()):
+        report.warnings.append(
+            "Members' key backups, keys and account data have nearly filled their space, so those "
+            "who hold most may be refused more. Raise the budget, or see cairn budget owners."
+        )
     report.warnings += disagreements(view)
     report.warnings += _waiting_shares(meter)
     if gauge.kept_room:

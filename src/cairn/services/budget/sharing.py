@@ -78,7 +78,8 @@ class Sharing:
         per_floor = floor_bytes / max(1, sum(room.floor_bytes for room in rooms))
         deserted = sum(room.room_id not in weights for room in rooms)
         self._gauge, self._rooms = gauge, list[_Room]()
-        self._capacity = max(0, gauge.room() - gauge.lasting() + message_bytes + floor_bytes)
+        self._lasting = gauge.lasting() - min(gauge.lent_to_members, gauge.excusable())
+        self._capacity = max(0, gauge.room() - self._lasting + message_bytes + floor_bytes)
         fixed = 0.0
         for room in rooms:
             messages, new_floor = room.packed_bytes * per_message, room.floor_growth * per_floor
@@ -105,7 +106,7 @@ class Sharing:
     def excused(self) -> int:
         overdrawn = list(filter(self._overdraft, self._rooms))
         unpaid = max(0, sum(map(self._overdraft, overdrawn)) - self._spare_of_peers(overdrawn))
-        return int(min(unpaid, self._gauge.excusable()))
+        return int(min(unpaid + self._gauge.lent_to_members, self._gauge.excusable()))
 
     def cut(self) -> Cut:
         """The oldest messages of the rooms with most for their weight. The largest come first."""
@@ -141,7 +142,8 @@ class Sharing:
     def _beyond_one_loan(self, rooms: list[_Room]) -> Iterator[_Room]:
         """The largest go first. Each leaves less for the rest, so that the sum has a bound."""
         gauge, left = self._gauge, sum(map(self._floor_overdraft, rooms))
-        lendable = max(EXCUSED_UP_TO * gauge.idle(), LEAST_LENDABLE * gauge.space)
+        unused = EXCUSED_UP_TO * gauge.idle() - gauge.lent_to_members
+        lendable = max(unused, LEAST_LENDABLE * gauge.space)
         for room in sorted(rooms, key=self._floor_overdraft, reverse=True):
             if left <= LENT_TO_ONE * lendable * (THAW_AT if room.is_frozen else 1):
                 return
@@ -170,7 +172,7 @@ class Sharing:
         new_floor = sum(map(self._floor_overdraft, rooms))
         gauge, overdrafts = self._gauge, sum(map(self._overdraft, rooms))
         payable = sum(room.cuttable for room in rooms) + self._spare_of_peers(rooms)
-        short = gauge.lasting() - payable - gauge.room()
+        short = self._lasting - payable - gauge.room()
         is_full = short > FREEZE_AT * strictness * gauge.idle()
         return new_floor > TOLERATED_FLOOR * others or (is_full and overdrafts > TOLERATED * others)
 

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import msgspec
 
 from cairn.accounts.devices import ON_SIGN_OUT
+from cairn.accounts.pool import Kind
 from cairn.accounts.sessions import is_signed_in, require_device
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.operations import command, operation
@@ -13,6 +14,7 @@ from cairn.cluster.shard.subjects import Subject
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import PagedTopic, key_on_shard
 from cairn.protocol.errors import MatrixError, too_large
+from cairn.runtime.errors import Unavailable
 
 MAX_PUSHERS = 20
 
@@ -44,6 +46,7 @@ BADGES = Records(224, "badges", int, _RETENTION)
 """By user, app and push key: the highest unread count that the phone may be showing."""
 OWNERS = Records(83, "push keys", list[str], _RETENTION)
 """On the shard of the push key: the users who have a pusher with it."""
+KIND = Kind("pushers", PUSHERS.table, PROGRESS.table, BADGES.table)
 
 
 def _pushed_users(shard: Shard, _: str, after: str) -> Iterator[tuple[str, list[PusherId], int]]:
@@ -65,20 +68,25 @@ def read_pushers(shard: Shard, user_id: str) -> list[Pusher]:
 def add_pusher(shard: Shard, user_id: str, pusher: Pusher, progress: str) -> None:
     pushers = read_pushers(shard, user_id)
     others = [p for p in pushers if p.id != pusher.id]
+    growth = len(msgspec.msgpack.encode([*others, pusher])) - len(msgspec.msgpack.encode(pushers))
     if len(others) < len(pushers):
         require_device(shard, user_id, pusher.device_id)
+        KIND.admit(shard, user_id, growth)
     else:
-        _admit(shard, user_id, pusher, len(others))
+        _admit(shard, user_id, pusher, len(others), growth)
         PROGRESS.put(shard, user_id, *pusher.id, value=progress)
     _store(shard, user_id, [*others, pusher])
 
 
-def _admit(shard: Shard, user_id: str, pusher: Pusher, count: int) -> None:
+def _admit(shard: Shard, user_id: str, pusher: Pusher, count: int, growth: int) -> None:
     """A refusal gives back the push key that was claimed for it."""
     try:
         require_device(shard, user_id, pusher.device_id)
         if count >= MAX_PUSHERS:
             raise too_large(f"An account may have at most {MAX_PUSHERS} pushers")
+        KIND.admit(shard, user_id, growth)
+    except Unavailable:
+        raise  # The call is repeated.
     except MatrixError:
         post(shard, release_pushkey, pusher.pushkey, pusher.app_id, user_id)
         raise

@@ -1,0 +1,60 @@
+"""Whom a lasting row is charged to. Its key says so, which leaves no list of tables to keep."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+
+from cairn.accounts.pool import KIND_OF, ByMember, Tally
+from cairn.accounts.users import ACCOUNTS
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Table, key_of, parts_of
+from cairn.rooms.compaction.measuring import Size
+from cairn.rooms.store.schema import PREFIX_BYTES, ROOM_PREFIXES
+
+_PREFIX, _ROOM_ID, _USER_ID = b"\0", key_of("!")[:1], key_of("@")[:1]
+_ACCOUNT = "account"
+
+Owner = tuple[bytes, str]
+"""The start of a key, and for a member the kind of row."""
+
+
+def owner_of(shard: Shard, table: Table, key: bytes) -> Owner | None:
+    """A room, by its prefix or its ID, or else a member."""
+    if (first := key[:1]) == _PREFIX:
+        return (key[:PREFIX_BYTES], "") if any(key[:PREFIX_BYTES]) else None
+    name = key[: key.find(0) + 1]
+    if first == _ROOM_ID and name:
+        return name, ""
+    if first == _USER_ID and name.endswith(shard.local(_own_suffix)):
+        return name, _ACCOUNT if table is ACCOUNTS.table else KIND_OF.get(table, "")
+    return None
+
+
+def _own_suffix(shard: Shard) -> bytes:
+    return key_of(f":{shard.server_name}")
+
+
+def by_room(shard: Shard, sizes: Mapping[Owner, Size]) -> dict[bytes, Size]:
+    """By prefix. Pauses."""
+    rooms = defaultdict[bytes, Size](Size)
+    for (name, _), size in sizes.items():
+        prefix = name if name[:1] == _PREFIX else None
+        if name[:1] == _ROOM_ID:
+            prefix = ROOM_PREFIXES.get(shard, parts_of(name, str)[0].encode())
+        if prefix:
+            rooms[prefix].plain += size.plain
+            rooms[prefix].compressed += size.compressed
+        shard.pause()
+    return rooms
+
+
+def charge_members(shard: Shard, sizes: Mapping[Owner, Size]) -> None:
+    """Pauses."""
+    held, total, accounts = ByMember(Counter), Size(), 0
+    for (name, kind), size in sizes.items():
+        if name[:1] == _USER_ID:
+            held[parts_of(name, str)[0]][kind] = size.plain
+            total.plain += size.plain
+            total.compressed += size.compressed
+            accounts += kind == _ACCOUNT
+        shard.pause()
+    shard.local(Tally).end_measuring(held, accounts, total.compressed / max(1, total.plain))

@@ -1,0 +1,168 @@
+"""Floods of lasting rows, each with the numbers of the tables that it must grow."""
+
+import random
+from base64 import b64encode
+
+from cairn.accounts import backups
+from cairn.accounts.account_data import write_account_data
+from cairn.accounts.device_keys import upload_keys
+from cairn.accounts.devices import NewDevice, sign_in
+from cairn.accounts.filters import store_filter
+from cairn.rooms.actions.aliases import list_alias
+from cairn.rooms.actions.reports import Report, file_report
+from cairn.rooms.ephemeral.receipts import add_receipt, receive_receipts
+from cairn.rooms.sync.windows import Window, store_window
+from cairn.rooms.views.news import View
+from cairn.rooms.views.updates import Receipt
+from cairn.services.push.pushers import Pusher, add_pusher
+from tests.rigs.members import text
+from tests.rooms.room_rig import ADA, Branch, receive, say
+
+BY_MEMBERS, IN_ROOMS = {}, {}
+"""A member's flood makes one request. A room's takes one step on its shard."""
+BOB = "@bob:far.test"
+RANDOM = random.Random(0)
+
+
+def noise(size):
+    return b64encode(RANDOM.randbytes(size), b"-_").decode()[:size]
+
+
+def blob(size):
+    return b'{"a":"%s"}' % noise(size).encode()
+
+
+def grows(floods, *tables):
+    def register(flood):
+        floods[flood] = set(tables)
+        return flood
+
+    return register
+
+
+@grows(BY_MEMBERS, 92, 109, 111)
+async def backed_up_keys(call, user, step):
+    if not step:
+        await call(backups.create_backup, user, "x", b"{}")
+    keys = [backups.RoomKey("!a", noise(20), (False, 0, 0), blob(2100)) for _ in range(20)]
+    await call(backups.add_room_keys, user, 1, keys)
+
+
+@grows(BY_MEMBERS, 108)
+async def backup_descriptions(call, user, step):
+    await call(backups.create_backup, user, "x", blob(60_000))
+
+
+@grows(BY_MEMBERS, 93, 94)
+async def account_data(call, user, step):
+    await call(write_account_data, user, "", noise(200), blob(40_000))
+
+
+@grows(BY_MEMBERS, 91, 98, 99, 105)
+async def devices_and_keys(call, user, step):
+    await call(sign_in, user, NewDevice(name := noise(10), name.encode(), noise(100), ""), None)
+    keys = {f"signed_curve25519:{number}": blob(2100) for number in range(20)}
+    await call(upload_keys, user, name, blob(4000), keys, {})
+
+
+@grows(BY_MEMBERS, 104)
+async def filters(call, user, step):
+    await call(store_filter, user, blob(40_000))
+
+
+@grows(BY_MEMBERS, 81, 82)
+async def pushers(call, user, step):
+    await call(add_pusher, user, Pusher("a", noise(500), "D", 0, noise(7000), blob(8000)), "s")
+
+
+@grows(BY_MEMBERS, 78)
+async def windows(call, user, step):
+    view = View(1, keys=frozenset((noise(200), noise(200)) for _ in range(100 + 10 * step)))
+    await call(store_window, user, str(step), 0, Window([view]))
+
+
+@grows(BY_MEMBERS, 200, 810)
+async def reports(call, user, step):
+    await call(file_report, 0, Report(user, noise(1000)), blob(4000))
+
+
+def stranger():
+    return f"@{RANDOM.randbytes(50).hex()}:{RANDOM.randbytes(30).hex()}.test"
+
+
+@grows(IN_ROOMS, 26, 36, 39, 41, 44, 45, 235)
+def joins(room):
+    join = (branch := Branch(room)).member(user := stranger())
+    receive(room, join, branch.say(user))
+
+
+@grows(IN_ROOMS, 40, 74, 128, 130, 1207)
+def joins_and_kicks(room):
+    receive(room, Branch(room).member(user := stranger()))
+    with room.writing():
+        room.send(ADA, "m.room.member", {"membership": "leave"}, user)
+
+
+@grows(IN_ROOMS, 23, 24, 27)
+def state(room):
+    with room.writing():
+        room.send(ADA, noise(200), {"a": noise(1000)}, noise(200))
+
+
+@grows(IN_ROOMS, 46, 246)
+def redactions(room):
+    message = (branch := Branch(room)).say(BOB)
+    receive(room, message, branch.event(BOB, "m.room.redaction", {"redacts": message.event_id}))
+
+
+@grows(IN_ROOMS, 52)
+def redacted_rules(room):
+    content = {"join_rule": "public", "more": noise(5000)}
+    rule = (branch := Branch(room)).event(ADA, "m.room.join_rules", content, "")
+    receive(room, rule, branch.event(ADA, "m.room.redaction", {"redacts": rule.event_id}))
+
+
+@grows(IN_ROOMS, 47)
+def redactions_of_nothing(room):
+    receive(room, Branch(room).event(BOB, "m.room.redaction", {"redacts": f"${noise(43)}"}))
+
+
+@grows(IN_ROOMS, 31, 32, 165, 512, 781)
+def gaps(room):
+    missing, branch = [f"${noise(43)}" for _ in range(9)], Branch(room)
+    with room.writing():
+        states = dict.fromkeys(missing, room.state_from_ids(branch.state.values()))
+        room.receive(branch.say(BOB, also=missing), states)
+
+
+@grows(IN_ROOMS, 29, 34, 57)
+def forks(room):
+    join = room.lookup(room.state_event(("m.room.member", BOB)).event_id).entry
+    receive(room, *(Branch(room, join).say(BOB, noise(10)) for _ in range(3)))
+
+
+@grows(IN_ROOMS, 73)
+def remote_receipts(room):
+    receipt = Receipt(0, BOB, "m.read", noise(250), f"${noise(250)}", 1)
+    receive_receipts(room.shard, {room.room_id: [receipt]})
+
+
+@grows(IN_ROOMS, 196, 197, 198, 222, 552, 553)
+def threads(room):
+    for _ in range(3):
+        root = say(room).event.event_id
+        content = text("hi") | {"m.relates_to": {"rel_type": "m.thread", "event_id": root}}
+        with room.writing():
+            reply = room.send(ADA, "m.room.message", content).event.event_id
+        add_receipt(room.shard, room.room_id, ADA, "m.read.private", reply, root)
+
+
+@grows(IN_ROOMS, 25, 59, 79, 225, 250, 361)
+def mentions(room):
+    content = {"body": "hi", "m.mentions": {"user_ids": [ADA]}}
+    receive(room, Branch(room).event(BOB, "m.room.message", content))
+
+
+@grows(IN_ROOMS, 193)
+def aliases(room):
+    list_alias(room.shard, room.room_id, f"#{noise(200)}:cairn.test", True)
