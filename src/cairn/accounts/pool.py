@@ -36,6 +36,8 @@ ASSURED, LEAST_ASSURED_BYTES, MOST_ASSURED_BYTES = 1 / 2000, 64 << 10, 1 << 20
 UNREPORTED = 1 / 8
 """Of the pool: the most that all shards together let in before they hear from each other."""
 FRESH_S = 2.0
+LEAST_SPACE_BYTES = 20_000_000
+"""The pool is never smaller than for this, so that it holds one member's least limit."""
 
 KIND_OF: dict[Table, str] = {}
 MEASURERS: list[Callable[[Shard], object]] = []
@@ -69,7 +71,7 @@ class Pool:
 
     @classmethod
     def of(cls, space_bytes: int, shards: Sequence[Holdings]) -> "Pool":
-        space = space_bytes / ROW_COST
+        space = max(space_bytes, LEAST_SPACE_BYTES) / ROW_COST
         share = SHARED * space / max(1, sum(each.members for each in shards))
         overdrafts = sum(max(0, size - share) for each in shards for size in each.sizes)
         return cls(space, share, sum(each.total for each in shards), overdrafts)
@@ -148,7 +150,7 @@ class Tally:
             self._wanted = 0
 
     def fits(self, held: int, size: int) -> bool:
-        if self._pool.space != self._shard.host.budget_bytes / ROW_COST:
+        if self._pool.space != Pool.of(self._shard.host.budget_bytes, []).space:
             self._pool = Pool.of(self._shard.host.budget_bytes, self._heard)
         slack = UNREPORTED * self._pool.capacity() / self._shard.host.shard_count
         growth = self._let_in - self._reported
