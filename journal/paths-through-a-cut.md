@@ -18,4 +18,4 @@
 
 **A wrong guess.** At first a silent room copied all that it cut, and only then learned that nobody was away. The density scenario measured 1,028 bytes for each compacted event, against a limit of 40. A cut of over 1,000 such events now waits up to 8 s for the mark's delivery first.
 
-**What is left.** A path that outgrows the share or 30 days is dropped, and a Synapse can then still reset the room (`full-share-resets-synapse`). A Cairn [does not](overtaken-extremities.md). One idea is untried: lead Synapse from its old extremity to ours by a few dummy events, each citing the last and a state event so near that resolving the two changes nothing. Those would be signed forks of our own from old history, and could not be taken back if they were wrong.
+**What is left.** A path that outgrows the share or 30 days is dropped. A [bridge](bridges-over-a-cut.md) then takes its place.

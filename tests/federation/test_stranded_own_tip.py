@@ -39,6 +39,7 @@ async def test_if_nobody_can_send_that_the_answer_is_sent_again(cairn, peers, ne
     assert await scene.link.send([late := scene.say("late", [old])]) == {}
     answer = await scene.alice_says("answer")
     assert late.id in answer.parents and late.id not in await pulled(scene, answer.id)
+    assert answer.id in await pulled(scene, answer.id)
     await eventually(lambda: scene.heard().count("answer") > 1, 90)
 
 

@@ -79,3 +79,25 @@ def test_a_cut_changes_no_servers_state(world, software):
     bob.ask("GET", f"/profile/{q(alice.id)}")  # Any request says that it is back.
     outcomes = dict(zip(cases, parallel(Story.resume, stories), strict=True))
     assert outcomes == {case: [True, True] for case in cases}
+
+
+class Wordy(Member):
+    def say(self, room, body="x" * 60_000, txn=None, **more):
+        return super().say(room, body, txn, **more)
+
+
+@pytest.mark.parametrize("software", ["synapse", "cairn"])
+def test_nor_does_one_that_has_no_space_for_the_path(world, software):
+    home = world.cairn({"shares.outbound": "0.0003"}, shards=1, budget="1GB")
+    third, away = world.cairn(), getattr(world, software)()
+    world.start()
+    names = {"alice": home, "dave": home, "bob": away, "admin": third}
+    alice, _, bob, _ = members = [Member(server, name) for name, server in names.items()]
+    members.append(Wordy(third, "moderator"))
+    stories = [Story(members, seed, is_cut=True) for seed in range(4)]
+    away.stop()
+    parallel(Story.play, stories, 4)
+    third.stop()
+    away.start()
+    bob.ask("GET", f"/profile/{q(alice.id)}")
+    assert list(parallel(Story.resume, stories)) == [[True, True]] * len(stories)

@@ -14,7 +14,7 @@ from cairn.cluster.shard.tables import parts_of
 from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError
-from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
+from cairn.protocol.names import JOIN_AUTHORISER, MEMBER, MERGE_EVENT
 from cairn.rooms.gaps.long_corrections import CORRECTIONS, advance
 from cairn.rooms.intake.importing import clear_some_staged
 from cairn.rooms.intake.settling import settle
@@ -25,8 +25,6 @@ from cairn.rooms.store.schema import ORIGINALS, PREFIX_BYTES, STAGED
 from cairn.rooms.write import failures, overtaking, parking
 from cairn.storage.engine import prefix_end
 
-MERGE_EVENT = "org.matrix.dummy_event"
-"""What Synapse sends for the same purpose, so clients already ignore it."""
 MAX_FORKED_S = 60
 MAX_MOVABLE = 100
 """Events in a row that a gap may yet move. Each costs a write for every device that syncs it."""
@@ -67,7 +65,7 @@ def _speak_after_gap(room: Room) -> None:
     Where no member may send an empty event, one repeats their join.
     """
     with room.writing():
-        senders = [] if overtaking.may_merge_reset(room) else _senders(room)
+        senders = [] if overtaking.may_merge_reset(room) else possible_senders(room)
         for type, (user_id, number) in product((MERGE_EVENT, MEMBER), senders):
             if room.head.movable_count is None:
                 break
@@ -84,7 +82,7 @@ def _speak_after_gap(room: Room) -> None:
 def follow_up(room: Room, event_ids: Collection[str]) -> bool:
     """Send an empty event, unless something follows these already. False if no member may."""
     with room.writing():
-        for user_id, _ in _senders(room):
+        for user_id, _ in possible_senders(room):
             with suppress(MatrixError):
                 if any(tip in event_ids for tip in room.extremities):
                     room.send(user_id, MERGE_EVENT, {})
@@ -97,7 +95,7 @@ def _same_join(room: Room, number: int) -> JsonObject:
     return {key: value for key, value in content.items() if key != JOIN_AUTHORISER}
 
 
-def _senders(room: Room) -> list[tuple[str, int]]:
+def possible_senders(room: Room) -> list[tuple[str, int]]:
     return list(islice(room.members("join", room.shard.server_name), MAX_SENDERS_TRIED))
 
 
@@ -117,7 +115,7 @@ def _is_costly(room: Room) -> bool:
 
 
 def _try_senders(room: Room) -> None:
-    members = _senders(room)
+    members = possible_senders(room)
     if any(_cite_all(room, user_id, MERGE_EVENT, {}, None) for user_id, _ in members):
         return
     if _is_costly(room) and len(parking.citable(room, MAX_CITED_PARENTS)) == MAX_CITED_PARENTS:

@@ -15,7 +15,8 @@ from cairn.cluster.sealed import SealedTable
 from cairn.cluster.shard.budget_classes import OUTBOUND
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention
-from cairn.rooms.model import Entry
+from cairn.protocol.names import MERGE_EVENT
+from cairn.rooms.model import ACCEPTED, Entry
 from cairn.rooms.outbox.debts import DEBTS, DOUBTS, RETURNS
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.store import schema
@@ -44,6 +45,7 @@ class Copy(Struct, array_like=True):
 
 class _Sent(Struct, gc=False):
     sender: str
+    type: str
 
 
 WHILE_OWED = Retention(Keep.EXPIRES, "Until no server is owed it, or for 30 days.", (OUTBOUND,))
@@ -97,7 +99,10 @@ def firsts_lacked(shard: Shard, room_id: str) -> list[int]:
 
 
 def senders(room: StoredRoom, first: int, last: int) -> Iterator[tuple[int, str]]:
-    """The number and the server of each event in a range, in order. Pauses."""
+    """The number and the server of each event in a range, in order. Pauses.
+
+    It leaves out the spans of `bridges`, which are sent to nobody.
+    """
 
     def among(table: SealedTable) -> Iterator[tuple[int, str]]:
         start, end = room.events.key(first), room.events.key(last + 1)
@@ -105,8 +110,10 @@ def senders(room: StoredRoom, first: int, last: int) -> Iterator[tuple[int, str]
             rows, start = table.leading(room.shard, start, end, PAGE_ROWS)
             for key, body in sorted(rows.items()):
                 if body:
-                    sender = _decode_sent(body[2 + body[1] :]).sender
-                    yield int.from_bytes(key[-8:]), sender.partition(":")[2]
+                    number, sent = int.from_bytes(key[-8:]), _decode_sent(body[2 + body[1] :])
+                    record = room.events.record(number) if sent.type == MERGE_EVENT else None
+                    if record is None or record.verdict is ACCEPTED:
+                        yield number, sent.sender.partition(":")[2]
             room.shard.pause()
 
     return merge(*map(among, (schema.MESSAGES, schema.AUTH_EVENTS, schema.OTHER_STATE)))

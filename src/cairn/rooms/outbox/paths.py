@@ -3,6 +3,7 @@
 A server that cannot walk that path takes its old extremity for a fork. Resolving that old state
 with the new can void joins and bans, and its next event brings the result to every server. The
 messages' own servers may have gone, so a cut copies them. See `journal/paths-through-a-cut.md`.
+Where it cannot, `bridges` take the path's place.
 
 A *mark* is an event that we sent to every server. One that has taken a mark has its ancestors, so
 a message is kept while any server lacks the next mark. Where our members have said nothing since,
@@ -233,7 +234,7 @@ def _note_break(shard: Shard, room_id: str, number: int) -> None:
 
 def _warn(room_id: str) -> None:
     logger.warning(
-        "Absent servers will find a gap in %s, after which they can reset its state. "
+        "Absent servers will find a gap in %s. "
         "Raise shares.outbound to keep more of other servers' compacted events for them",
         room_id,
     )

@@ -21,12 +21,14 @@ from cairn.federation.send.shard.catch_up import (
     PAGE_EVENTS,
     PULLED_EVENTS,
     ancestors_of,
+    is_cut_off,
     who_is_out,
     within_one_pull,
 )
 from cairn.federation.send.shard.doubts import note_doubts
 from cairn.federation.send.shard.pulls import order_pulls
 from cairn.rooms.outbox.outbound_rows import Pdu
+from cairn.rooms.outbox.paths import FROM_LEVEL
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
 
@@ -41,8 +43,8 @@ LATE_POLL = 8
 """The step from which a poll also asks whether the event was rejected, which is rare."""
 RESEND_S = 10.0
 TRIES, FEW_TRIES = 12, 2
-"""Few do if the server refuses all questions, has stored a later event and so is not stuck, or
-has had all its tries of these events before."""
+"""Few do if the server refuses all questions, has stored a later event and so is not stuck, has
+had all its tries of these events before, or may need parents that we have dropped."""
 MAX_ANCESTORS = 512
 """In memory at once."""
 
@@ -195,6 +197,10 @@ class Window:
     async def _may_be_stuck(self, unshown: list[Pdu]) -> bool:
         newest = self.parcels[self._sent - 1].row
         if self._is_retry() or not isinstance(newest, Pdu):
+            return False
+        if self._context.front.cluster.view.level >= FROM_LEVEL and await self._context.call(
+            is_cut_off, newest.event.room_id, unshown[0].number
+        ):
             return False
         return newest in unshown or not await self._questions.has_judged(newest.event)
 

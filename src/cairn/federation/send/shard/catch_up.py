@@ -17,6 +17,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Entry, Found
 from cairn.rooms.outbox import debts, undelivered
+from cairn.rooms.outbox.copies import COPIES
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu, SentRow
 from cairn.rooms.registry import open_room, require_room
@@ -139,6 +140,13 @@ def within_one_pull(shard: Shard, room_id: str, server: str, numbers: list[int])
             if set(earlier) <= {event.event_id for event in pull.events}:
                 return chosen[last]
     return 0
+
+
+@operation("federation.is_cut_off")
+def is_cut_off(shard: Shard, room_id: str, number: int) -> bool:
+    """Whether an event of ours is compacted with no copy, so that its parents may have gone."""
+    room = open_room(shard, room_id)
+    return bool(room and 0 < number <= room.head.cut and not COPIES.get(shard, room_id, number))
 
 
 @operation("federation.who_is_out")

@@ -14,7 +14,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.federation.send.shard.catch_up import MAX_SCANNED
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Compacted, Entry, Found
-from cairn.rooms.outbox import debts, undelivered
+from cairn.rooms.outbox import bridges, debts, undelivered
 from cairn.rooms.outbox.debts import DEBTS, OFFERS, Offer
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
@@ -46,12 +46,22 @@ def answer_pull(
 ) -> Reading:
     """If our older events crowd out a parent, Synapse drops its child, which is still owed."""
     reading = read_missing(shard, room_id, server, earliest, latest, limit, min_depth)
-    # What Synapse drops as a push it takes as a parent, for which the state there is enough.
-    if reading.strands_own_tip and follow_up(require_room(shard, room_id), latest):
+    room = require_room(shard, room_id)
+    if spans := bridges.spans_for(room, server, earliest, latest, reading.events)[:limit]:
+        reading.events = spans + reading.events[::-1][: limit - len(spans)][::-1]
         reading.strands_own_tip = False
+        return reading
+    # What Synapse drops as a push it takes as a parent, for which the state there is enough.
+    if reading.strands_own_tip and follow_up(room, latest):
+        reading.strands_own_tip = False
+    elif reading.strands_own_tip:  # It also takes an event that is listed as its own ancestor.
+        found = (room.lookup(tip) for tip in latest if tip in room.extremities)
+        tips = [Viewer(room, server).show(each.entry) for each in found if isinstance(each, Found)]
+        reading.events = (reading.events + tips)[-limit:]
+        return reading
     if len(reading.events) != limit or (offer := OFFERS.get(shard, room_id, server)) is None:
         return reading
-    line = _OwnEvents(room := require_room(shard, room_id), server)
+    line = _OwnEvents(room, server)
     with shard.in_background():
         after = max(offer.after, (DEBTS.get(shard, room_id, server) or 0) - 1)
         after, parents = line.newest_under(earliest, after), line.parents_of(latest)

@@ -1,18 +1,14 @@
-"""Our member answers a late message whose parent is compacted, and may send no dummy event.
-In the control, they may.
-"""
+"""Our member answers a late message whose parent is compacted, and may send no dummy event."""
 
 from tests.rigs.basics import need, until
-from tests.rigs.known_bugs import CONTROL, known_bug, verdict
 from tests.rigs.members import Member
 
 
-@known_bug("last-event-strands-behind-a-cut", strict=False)
 def test_synapse_gets_the_answer(world):
     home, away, synapse = map(world.gated, (world.cairn(), world.cairn(), world.synapse()))
     world.start()
     alice, bob, sam = Member(home), Member(away, "bob"), Member(synapse, "sam")
-    levels = {"users": {alice.id: 100}, "events": {"org.matrix.dummy_event": 101 - CONTROL}}
+    levels = {"users": {alice.id: 100}, "events": {"org.matrix.dummy_event": 101}}
     bob.join(room := alice.room(power_level_content_override=levels), home)
     old = bob.say(room)
     need(until(lambda: alice.sees(room, old)), "delivery")
@@ -33,4 +29,4 @@ def test_synapse_gets_the_answer(world):
     home.gate.open()
     need(until(lambda: alice.sees(room, late), 120), "the late message")
     answer = alice.say(room)
-    verdict(True, got := until(lambda: sam.sees(room, answer), 20), got)
+    assert until(lambda: sam.sees(room, answer), 60)

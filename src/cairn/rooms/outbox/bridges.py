@@ -1,0 +1,241 @@
+"""Leading a returning server's extremities into ours, once a cut has broken its `paths`.
+
+Left alone, it takes them for forks. One resolution of an old state with the newest applies a later
+demotion or join rule first, voids the bans and joins before it, and is signed by its next event.
+
+A *bridge* is a chain of empty events of ours, its *spans*, which cite those extremities. An
+ordinary event then cites the last. If that changes no state, the spans follow our own extremities.
+Otherwise they begin at the server's, and each cites a later state event, so near that resolution
+gives just that event's state. State events outlast every cut, so this takes no share, and the whole
+chain is resolved here before any of it is made.
+
+Spans are stored as soft-failed, so none is shown, pushed or an extremity, and half a bridge has no
+effect. See `journal/bridges-over-a-cut.md`.
+"""
+
+import logging
+from bisect import bisect_left
+from collections.abc import Collection, Iterable, Sequence
+from contextlib import suppress
+from operator import attrgetter
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from cairn.cluster.shard.import_phase import is_importing
+from cairn.cluster.shard.level import level_of
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.protocol.building import MAX_CITED_PARENTS
+from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import Event
+from cairn.protocol.names import MERGE_EVENT
+from cairn.rooms.gaps.disputes import are_equal
+from cairn.rooms.intake import local_events
+from cairn.rooms.model import ACCEPTED, StateVersion
+from cairn.rooms.outbox.copies import copy_of
+from cairn.rooms.outbox.paths import FROM_LEVEL
+from cairn.rooms.outbox.undelivered import entry_or_copy
+from cairn.rooms.past.amended_states import amended_after
+from cairn.rooms.room import Room
+from cairn.rooms.store.head import Tip
+from cairn.rooms.store.record import KIND, PLACED, VERDICT
+from cairn.rooms.store.schema import AUTH_EVENTS, OTHER_STATE
+from cairn.rooms.upkeep import possible_senders
+from cairn.rooms.write.arrival import state_before
+
+logger = logging.getLogger(__name__)
+
+MAX_SPANS = 256
+MAX_ENDS = MAX_CITED_PARENTS - 2
+"""Of the server's extremities, in one span."""
+
+
+class Bridge(Struct, array_like=True):
+    cut: int
+    """A server gets at most one for each cut, however it asks."""
+    spans: list[int] = []
+    """Those that it must take before the events that it asks about."""
+
+
+BRIDGES = Records(
+    1300, "bridges", Bridge, Retention(Keep.FLOOR, "A row for each server whose path was broken.")
+)
+"""By room and server."""
+
+
+class _Span(NamedTuple):
+    parents: list[Tip]
+    """Beside the span before it."""
+    state: StateVersion
+
+
+def spans_for(
+    room: Room, server: str, earliest: list[str], latest: list[str], listed: Iterable[Event]
+) -> list[Event]:
+    """For a server that asks for the way from `earliest` to `latest`, and is given `listed`.
+
+    Gives the spans that it must take first, oldest first. Pauses.
+    """
+    shard = room.shard
+    if not room.head.cut or level_of(shard) < FROM_LEVEL or is_importing(shard):
+        return []
+    if (known := BRIDGES.get(shard, room.room_id, server)) and known.cut == room.head.cut:
+        spans = _events_of(room, known)
+        taken = [count for count, span in enumerate(spans, 1) if span.event_id in earliest]
+        return spans[taken[-1] :] if taken else []  # One that takes none must not be held up.
+    if server not in room.joined_servers or not (goals := _as_tips(room, latest)):
+        return []
+    children = [entry.event for goal in goals if (entry := entry_or_copy(room, goal.number))]
+    linked = {parent for event in (*children, *listed) for parent in event.prev_events}
+    ends, goal = _as_tips(room, earliest[: MAX_SPANS * MAX_ENDS]), goals[-1].number
+    loose = next((end.number for end in ends if end.event_id not in linked), goal)
+    # A later break leaves it another extremity, and makes it ask again.
+    if not _has_lost(room, loose, goal) or _has_lost(room, goal, room.head.cut):
+        return []
+    with room.writing():
+        if BRIDGES.get(shard, room.room_id, server) != known:
+            return []
+        direct = _on_our_line(room, ends)
+        built = _build(room, direct or _Planner(room, ends).plan(goal))
+        bridge = Bridge(room.head.cut, [] if direct else [tip.number for tip in built])
+        BRIDGES.put(shard, room.room_id, server, value=bridge)
+    if not built:
+        logger.warning(
+            "%s has missed compacted events of %s, and may reset its state. Check its bans",
+            server,
+            room.room_id,
+        )
+    return _events_of(room, bridge)
+
+
+def _events_of(room: Room, bridge: Bridge) -> list[Event]:
+    return [entry.event for entry in map(room.entry, bridge.spans) if entry]
+
+
+def _as_tips(room: Room, event_ids: Collection[str]) -> list[Tip]:
+    """The accepted ones, oldest first. A compacted event's depth is unknown, and given as 0."""
+    tips = []
+    for event_id in set(event_ids):
+        record = room.events.find(event_id)
+        entry = entry_or_copy(room, record.number) if record else copy_of(room, event_id)
+        depth = entry.event.depth if entry else 0
+        if record and record.flags & (PLACED | VERDICT) == PLACED:
+            tips.append(Tip(record.number, event_id, depth, amended_after(room, record)))
+        elif not record and entry and entry.verdict is ACCEPTED and entry.state_after:
+            tips.append(Tip(entry.number, event_id, depth, entry.state_after))
+        room.shard.pause()
+    return sorted(tips, key=attrgetter("number"))
+
+
+def _has_lost(room: Room, after: int, through: int) -> bool:
+    """Whether an accepted message in this range of numbers has neither a body nor a copy."""
+    for number in range(after + 1, min(through, room.head.cut) + 1):
+        record = room.events.record(number)
+        is_message = record is None or record.flags & (KIND | PLACED | VERDICT) == PLACED
+        if is_message and entry_or_copy(room, number) is None:
+            return True
+        room.shard.pause()
+    return False
+
+
+def _on_our_line(room: Room, ends: list[Tip]) -> list[_Span]:
+    """Spans that follow our extremities, if those leave the state as it is. Pauses."""
+    ours, spans = local_events.choose_parents(room.head), list[_Span]()
+    state = state_before(room, {tip.state for tip in ours})
+    ends = [end for end in ends if all(tip.number != end.number for tip in ours)]
+    for start in range(0, len(ends), MAX_ENDS):
+        parents = [*([] if spans else ours), *ends[start : start + MAX_ENDS]]
+        spans.append(span := _next_span(room, spans, parents))
+        if not are_equal(room, span.state, state):
+            return []
+    return spans if _is_harmless(room, state) else []
+
+
+def _next_span(room: Room, earlier: list[_Span], parents: list[Tip]) -> _Span:
+    states = {tip.state for tip in parents} | {span.state for span in earlier[-1:]}
+    return _Span(parents, state_before(room, states))
+
+
+def _is_harmless(room: Room, state: StateVersion) -> bool:
+    ours = {tip.state for tip in local_events.choose_parents(room.head)}
+    return are_equal(room, state_before(room, ours), state_before(room, {*ours, state}))
+
+
+class _Planner:
+    def __init__(self, room: Room, ends: list[Tip]) -> None:
+        self._room, self._ends, self._spans = room, ends, list[_Span]()
+        self._reached = ends[0].number - 1
+
+    def plan(self, goal: int) -> list[_Span]:
+        """Empty if no bridge is found that leaves the state as it is. Pauses.
+
+        It goes no further than it must: a state from beyond the `goal`, which the server has yet
+        to reach, would make it soft-fail the messages of those who have left since.
+        """
+        limits = self._ends[-1].number, goal, self._room.head.last
+        for _ in range(MAX_SPANS):
+            if not (limit := next((each for each in limits if each > self._reached), 0)):
+                break
+            self._advance(min([limit, *(end.number - 1 for end in self._ends[MAX_ENDS:])]))
+            if not self._ends and _is_harmless(self._room, self._spans[-1].state):
+                return self._spans
+        return []
+
+    def _advance(self, limit: int) -> None:
+        if not self._is_exact(limit):
+            numbers = range(self._reached + 1, limit)
+            limit = self._reached + bisect_left(numbers, True, key=lambda n: not self._is_exact(n))
+        if (span := self._span_to(limit)) is None:
+            # The very next is on another fork. Only an extremity has to be cited even so.
+            limit += 1
+            span = self._span_to(limit) if self._ends and self._ends[0].number == limit else None
+        self._spans += [span] if span else []
+        self._reached, self._ends = limit, [end for end in self._ends if end.number > limit]
+
+    def _span_to(self, number: int) -> _Span | None:
+        parents = [end for end in self._ends if end.number <= number]
+        after = parents[-1].number if parents else self._reached
+        if not (parents := parents + _last_state_event(self._room, after, number)):
+            return None
+        return _next_span(self._room, self._spans, parents)
+
+    def _is_exact(self, number: int) -> bool:
+        span = self._span_to(number)
+        return span is None or are_equal(self._room, span.state, span.parents[-1].state)
+
+
+def _last_state_event(room: Room, after: int, through: int) -> list[Tip]:
+    """The newest accepted one in this range of numbers, if there is any. Pauses."""
+    while through > after:
+        start, end = room.events.key(after + 1), room.events.key(through + 1)
+        found = [
+            table.scan(room.shard, start, end, 1, True) for table in (AUTH_EVENTS, OTHER_STATE)
+        ]
+        if not (number := max((int.from_bytes(r[0][0][-8:]) for r in found if r), default=0)):
+            break
+        if tips := _as_tips(room, [room.event_id(number)]):
+            return tips
+        through = number - 1
+    return []
+
+
+def _build(room: Room, plan: Sequence[_Span]) -> list[Tip]:
+    """Gives the spans, or nothing if none of our members may send one of the events. Pauses."""
+    built = list[Tip]()
+    for span in plan:
+        first = span.parents[0]
+        for earlier in [] if first.depth else _last_state_event(room, 0, first.number):
+            first.depth = earlier.depth + 1
+        if (tip := _send(room, [*built[-1:], *span.parents], is_aside=True)) is None:
+            return []
+        built.append(tip)
+        room.shard.pause()
+    parents = [*local_events.choose_parents(room.head), *built[-1:]]
+    return built if built and _send(room, parents, is_aside=False) else []
+
+
+def _send(room: Room, parents: list[Tip], is_aside: bool) -> Tip | None:
+    for user_id, _ in possible_senders(room):
+        with suppress(MatrixError):
+            return local_events.send_empty(room, user_id, MERGE_EVENT, parents, is_aside)
+    return None

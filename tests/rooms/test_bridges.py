@@ -1,0 +1,115 @@
+"""A server whose path a cut has broken is led to our extremities, and no state changes."""
+
+import pytest
+
+from cairn.cluster.shard.level import LEVEL
+from cairn.federation.send.shard.pulls import answer_pull
+from cairn.rooms.compaction.operations import compact_room, verify_room
+from cairn.rooms.model import Verdict
+from cairn.rooms.outbox import copies
+from tests.rooms.room_rig import ADA, crash_at_pause, facts, receive
+from tests.rooms.test_state_beside_open_gaps import ADMIN, LEVELS, MODERATOR, play
+
+
+def go_on(scene, stages):
+    """In each, the moderator bans someone and is demoted. Gives a message from each."""
+    line, said = scene.line, []
+    receive(scene.room, *scene.missed)
+    for stage in range(stages):
+        receive(
+            scene.room,
+            line.event(ADMIN, LEVELS, {"users": {ADMIN: 100, MODERATOR: 50}}, ""),
+            line.event(ADMIN, "m.room.join_rules", {"join_rule": "public"}, ""),
+            line.member(f"@new{stage}:b.test"),
+            line.member(f"@spam{stage}:b.test", "ban", MODERATOR),
+            message := line.say(ADMIN),
+            line.event(ADMIN, "m.room.join_rules", {"join_rule": "invite"}, ""),
+            line.event(ADMIN, LEVELS, {"users": {ADMIN: 100}}, ""),
+        )
+        said.append(message.event_id)
+    receive(scene.room, *(line.say(ADMIN) for _ in range(8)))
+    compact_room(scene.room.shard, scene.room.room_id)
+    return said
+
+
+def pull(scene, earliest, limit=10):
+    """The spans in the answer."""
+    room = scene.room
+    given = answer_pull(room.shard, room.room_id, "b.test", earliest, scene.line.parents, limit, 0)
+    assert len(given.events) <= limit
+    return [event for event in given.events if event.sender == ADA]
+
+
+def cited_by_ours(room):
+    """All that our new events cite, from the only extremity back."""
+    [tip], found = room.extremities, set()
+    pending = [tip]
+    while pending:
+        entry = getattr(room.lookup(pending.pop()), "entry", None)
+        if entry and entry.number > room.head.cut:
+            found.update(entry.event.prev_events)
+            pending += entry.event.prev_events
+    return found
+
+
+def is_sound(scene, ends):
+    problems = verify_room(scene.room.shard, scene.room.room_id, every_digest=True).problems
+    return scene.is_right() and set(ends) <= cited_by_ours(scene.room) and not problems
+
+
+@pytest.mark.parametrize("stages", [1, 4, 20])
+@pytest.mark.parametrize("has_many", [False, True])
+async def test_its_extremities_are_cited_and_the_state_stays(tmp_path, stages, has_many):
+    def story(scene):
+        said = go_on(scene, stages)
+        ends, spans = [scene.old, *(said if has_many else ())], []
+        while more := pull(scene, [spans[-1].event_id] if spans else ends, 2):
+            spans += more
+        assert set(ends) <= {parent for span in spans for parent in span.prev_events}
+        assert {facts(scene.room, span.event_id)[0] for span in spans} == {Verdict.SOFT_FAILED}
+        assert is_sound(scene, ends)
+        head = scene.room.head
+        assert list(copies.own_events(scene.room, head.cut + 1, head.last)) == [head.last]
+
+    await play(tmp_path, story)
+
+
+async def test_we_leave_our_own_line_only_to_avoid_a_reset(tmp_path):
+    def story(scene):
+        go_on(scene, 0)
+        assert pull(scene, [scene.old]) == [] and is_sound(scene, [scene.old])
+        span = scene.room.entry(scene.room.head.cut + 1).event
+        assert set(span.prev_events) == {scene.old, *scene.line.parents}
+
+    await play(tmp_path, story)
+
+
+async def test_a_server_gets_one_for_each_cut_however_it_asks(tmp_path):
+    def story(scene):
+        said = go_on(scene, 3)
+        pull(scene, [scene.old])
+        last = scene.room.head.last
+        assert not any(pull(scene, [each]) for each in (scene.old, *said))
+        assert scene.room.head.last == last
+
+    await play(tmp_path, story)
+
+
+async def test_none_is_made_before_the_upgrade_is_final(tmp_path):
+    def story(scene):
+        go_on(scene, 1)
+        LEVEL.put(scene.room.shard, value=6)
+        assert not pull(scene, [scene.old]) and scene.room.extremities == scene.line.parents
+
+    await play(tmp_path, story)
+
+
+async def test_one_that_is_cut_short_has_no_effect(tmp_path):
+    def story(scene):
+        ends, pause = [scene.old, *go_on(scene, 2)], 0
+        while not crash_at_pause(pause, lambda _: pull(scene, ends), scene.room.shard):
+            assert scene.is_right()
+            pause += 1
+        assert pause and is_sound(scene, ends)
+
+    await play(tmp_path, story)
