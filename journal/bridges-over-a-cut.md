@@ -2,7 +2,7 @@
 
 **The problem.** A bounded disk must at last drop an absent server's [path](paths-through-a-cut.md). A Synapse that returns then keeps its old extremity, resolves it with the newest state, and signs the result: bans and joins are void on every server. Its source shows that an extremity goes only when a stored event cites it, or when resolution changes nothing and the extremity is not its own.
 
-**The choice.** We cite it ourselves (`rooms/outbox/bridges.py`). Synapse names its extremities in `/get_missing_events`, and takes no pushed event across a gap without asking that. At the last break, we plan a chain of dummy events, resolve every step, and make it only if the room's state stays the same.
+**The choice.** We cite it ourselves (`federation/send/shard/bridges.py`). Synapse names its extremities in `/get_missing_events`, and takes no pushed event across a gap without asking that. At the last break, we plan a chain of dummy events, resolve every step, and make it only if the room's state stays the same.
 
 | Question | Answer | Why not otherwise |
 |---|---|---|

@@ -11,10 +11,11 @@ from itertools import chain, count, islice, takewhile
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.federation.send.shard import bridges
 from cairn.federation.send.shard.catch_up import MAX_SCANNED
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Compacted, Entry, Found
-from cairn.rooms.outbox import bridges, debts, undelivered
+from cairn.rooms.outbox import debts, undelivered
 from cairn.rooms.outbox.debts import DEBTS, OFFERS, Offer
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
