@@ -9,6 +9,9 @@ from sim.target import Target
 from sim.wire.client import Response
 from tests.backup.backup_rig import back_up, restored, say
 from tests.move.moving_rig import in_thread, tracebacks
+from tests.rigs.basics import until
+from tests.rigs.members import Member
+from tests.rigs.web import call
 
 
 async def test_a_new_direct_chat_catches_up_before_anyone_speaks(start_cairn, tmp_path):
@@ -57,3 +60,15 @@ async def test_a_server_that_has_only_knocked_is_told_of_no_member(start_cairn, 
         async with restored(old, tmp_path / "backups", tmp_path / "new"):
             await say(ada, room_id, "sent once the room has caught up")
     assert not [path for path in asked if "/make_join/" in path]
+
+
+def test_an_invited_server_that_has_gone_does_not_close_registration(world):
+    far = world.cairn()
+    world.start()
+    home = world.blank().create()
+    Member(home).room("private_chat", invite=[Member(far, "bob").id])
+    home.must("backup", "--to", world.backups)
+    far.stop()
+    (new := world.restored(home)).must("user", "reopen-registration")
+    wish = {"username": "newcomer", "auth": {"type": "m.login.dummy"}}
+    assert until(lambda: call(new.port, "POST", "/register", wish)[0] == 200, 25, 2)

@@ -195,6 +195,46 @@ async def test_an_unfinished_commit_is_no_damage(tmp_path, torn_frame):
     assert await rows_in(path.parent) == set(ROWS[:-1] if torn_frame else ROWS)
 
 
+@pytest.mark.parametrize("damage", ["page", "commit mark", "sector"])
+async def test_damage_to_the_last_commit_but_one_is_noticed_wherever_it_lies(tmp_path, damage):
+    """The power cut has also lost the count of commits. Frames have 64 places in a sector."""
+    log, places = await filled(running := tmp_path / "running"), set()
+    for number in count():
+        frame = (running / "log.sqlite-wal").stat().st_size - WAL_FRAME_BYTES
+        await log.commit([Change(put=[(b"key %d" % (number // 2), b"%d" % number)])])
+        directory = shutil.copytree(running, tmp_path / "cut", dirs_exist_ok=True)
+        (directory / "commit-count").unlink()
+        at, junk = {
+            "page": (frame + 2000, b"junk"),
+            "commit mark": (frame + 4, bytes(4)),
+            "sector": (frame // 512 * 512, bytes(512)),
+        }[damage]
+        with (directory / "log.sqlite-wal").open("r+b") as file:
+            os.pwrite(file.fileno(), junk, at)
+        with pytest.raises(Unavailable, match="is damaged"):
+            await rows_in(directory)
+        places.add(frame % 512)
+        if len(places) == 64:
+            break
+    await log.close()
+
+
+async def test_no_choice_of_unwritten_sectors_in_the_last_commit_is_damage(tmp_path):
+    """The file is in its second round, so each such sector holds part of an older frame."""
+    log, chance = EmbeddedLog(running := tmp_path / "running", 1 << 20), random.Random(1)
+    await log.commit([Change(put=[(b"key", b"0")])])
+    for number in range(1, 200):
+        directory = shutil.copytree(running, tmp_path / "cut", dirs_exist_ok=True)
+        await log.commit([Change(put=[(b"key", b"%d" % number)])])
+        old, new = ((each / "log.sqlite-wal").read_bytes() for each in (directory, running))
+        old = old.ljust(len(new), b"\0")
+        torn = b"".join(chance.choice((old, new, new))[at:][:512] for at in range(0, len(new), 512))
+        (directory / "log.sqlite-wal").write_bytes(new[:WAL_HEADER_BYTES] + torn[WAL_HEADER_BYTES:])
+        [(_, value)] = await rows_in(directory)
+        assert int(value) in (number - 1, number)
+    await log.close()
+
+
 def test_the_node_says_that_its_log_is_damaged(start_cairn):
     server = start_cairn(shards=1)
     (node,) = server.nodes()

@@ -62,6 +62,7 @@ class Copier:
 
     def want_only(self, names: set[str]) -> None:
         """Call it while nothing is being copied."""
+        self.files.forget_audits(self.wanted - names)
         self.held &= names
         self.lost &= names
         self.wanted = names
@@ -89,7 +90,7 @@ class Copier:
 
     async def _is_already_copied(self, name: str) -> bool:
         try:
-            data = await self.files.read(name)
+            data = await self.files.read_audited(name)
         except (BlobMissing, Damaged):
             if may_recur(name) and name in self._needed_earlier:
                 # A new file would make that backup look whole, perhaps with the wrong bytes.

@@ -24,8 +24,9 @@ from cairn.backup.points import Growth, Increment, Point, ShardCopy
 from cairn.backup.presence import Presence
 from cairn.backup.retention import series_after_break
 from cairn.backup.shards import Tell
-from cairn.backup.store import Store, increment_path
+from cairn.backup.store import Store, increment_path, is_file_of
 from cairn.backup.taking import describe_server, read_settings, with_losses
+from cairn.backup.touches import Touches
 from cairn.cluster.directory import Head, Manifest
 from cairn.cluster.shard.blobs import catalogue_of, folder_of, may_recur, shard_of_blob
 from cairn.move import source
@@ -71,6 +72,10 @@ class Replicator:
         self._has_broken = False
         """One of them has been copied afresh since the last point."""
         self._presence = Presence(store.root)
+        self._touches = Touches(store.root)
+        self._own_files = store.own_files()
+        self._unwatched_since_ns = 0
+        """An earlier run vouches for blobs that are older, until `scrub` reads them."""
         self._retry_lost_at = 0.0
         self._spoilt: Point | None = None
         """A point whose own file, or one of whose increments, is gone or damaged."""
@@ -102,9 +107,11 @@ class Replicator:
                 self._series = point.series or self._series
                 self._level = point.data_format
                 self._uncompared = set(self._copies)
+                self._unwatched_since_ns = self._store.written_ns(point)
         return bool(self._copies)
 
     async def stop(self) -> None:
+        self._touches.close()
         if self._upkeep:
             self._upkeep.cancel()
             await asyncio.gather(self._upkeep, return_exceptions=True)
@@ -135,7 +142,7 @@ class Replicator:
             await self._write(instant)
         self._is_untidy |= is_renewing
         # Before tidying too, as a point that lacks files must not replace an earlier one.
-        await self._require_present()
+        await self._require_whole()
         if self._is_untidy and self._upkeep is None:
             self._is_untidy = False
             self._copier.want_only(self._needed_blobs())
@@ -173,7 +180,7 @@ class Replicator:
         copies = ((name, self._copies.get(shard_of_blob(name))) for name in self._copier.lost)
         return sorted(name for name, copy in copies if copy and name in copy.catalogue)
 
-    async def _require_present(self) -> None:
+    async def _require_whole(self) -> None:
         if (point := self._point) is None:
             return
         blobs, presence = f"blobs/{self._copier.branch}/", self._presence
@@ -194,10 +201,21 @@ class Replicator:
                     self._damaged.add(path.removeprefix(blobs))
                 else:
                     self._spoilt = point
+        await self._read_touched(point, folders, blobs)
         await asyncio.to_thread(self._store.require_in_place)
         if self._damaged or point is self._spoilt:
             self._tell("Files of the backup are damaged or missing. Replacing them.")
             raise Unavailable("files of the backup are being replaced")
+
+    async def _read_touched(self, point: Point, folders: list[str], blobs: str) -> None:
+        touched = await asyncio.to_thread(self._touches.in_folders, folders)
+        held = {path.removeprefix(blobs) for path in touched} & self._copier.held
+        own = {path for path in touched if is_file_of(point, path)}
+        if own and await asyncio.to_thread(self._own_files.damaged_among, own, 0):
+            self._spoilt = point
+        if held:
+            check = self._copier.files.damaged_among
+            self._damaged.update(await asyncio.to_thread(check, held, self._unwatched_since_ns))
 
     async def _reach(self, instant: Instant) -> None:
         while self._damaged:
@@ -302,7 +320,7 @@ class Replicator:
         point = replace(point, series=self._series)
         await asyncio.to_thread(self._store.add, point)
         self._point, self._has_broken = point, False
-        self._presence = Presence(self._store.root)
+        self._presence, self._own_files = Presence(self._store.root), self._store.own_files()
         for warning in point.warnings():
             self._tell(warning)
         self._size = point.archived_bytes() + point.catalogued_bytes()

@@ -20,7 +20,7 @@ import os
 import re
 import secrets
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from hashlib import blake2b
 from itertools import islice
 from pathlib import Path
@@ -61,6 +61,12 @@ def increment_path(point: Point, number: int) -> str:
     return f"increments/{point.name}/{number:06}"
 
 
+def is_file_of(point: Point, path: str) -> bool:
+    folder, _, name = path.rpartition("/")
+    is_increment = folder == f"increments/{point.name}" and _is_increment(name)
+    return bool(is_increment) or path == f"points/{point.name}"
+
+
 class _Label(msgspec.Struct, frozen=True):
     format: int
     server_name: str = ""
@@ -76,6 +82,8 @@ class BlobFiles(Vault):
     def __init__(self, path: Path, cipher: Aead | None) -> None:
         self._path = path
         self._cipher = cipher
+        self._audited: dict[str, int] = {}
+        """A hash of each file's inode, size and time of writing, when it was last found sound."""
 
     def parity_cost(self) -> float:
         return 1.0
@@ -101,8 +109,42 @@ class BlobFiles(Vault):
         return len(set(names) - await self.names(folder))
 
     async def audit(self, name: str) -> int:
-        await self.read(name)
+        await self.read_audited(name)
         return 0
+
+    async def read_audited(self, name: str) -> bytes:
+        status = await asyncio.to_thread(self._status_of, name)
+        data = await self.read(name)
+        if status:
+            self._audited[name] = _version_of(status)
+        return data
+
+    def damaged_among(self, names: Iterable[str], since_ns: int) -> set[str]:
+        """It blocks, to read those that have changed since their audit, or else since that time."""
+        damaged = set()
+        for name in names:
+            try:
+                status, audited = (self._path / name).stat(), self._audited.get(name)
+                version = _version_of(status)
+                if status.st_ctime_ns >= since_ns if audited is None else audited != version:
+                    read_checked(self._path / name, self._cipher)
+                self._audited[name] = version
+            except (Damaged, OSError):
+                damaged.add(name)
+        return damaged
+
+    def forget_audits(self, names: Iterable[str]) -> None:
+        for name in names:
+            self._audited.pop(name, None)
+
+    def _status_of(self, name: str) -> os.stat_result | None:
+        with contextlib.suppress(OSError):
+            return (self._path / name).stat()
+        return None
+
+
+def _version_of(status: os.stat_result) -> int:
+    return hash((status.st_ino, status.st_size, status.st_mtime_ns))
 
 
 class UnwrittenBlobs(BlobFiles):
@@ -161,6 +203,14 @@ class Store:
 
     def blobs_of(self, cluster_id: str) -> BlobFiles:
         return BlobFiles(self._blobs / cluster_id, self._cipher)
+
+    def own_files(self) -> BlobFiles:
+        """Points and increments, by their paths."""
+        return BlobFiles(self.root, self._cipher)
+
+    def written_ns(self, point: Point) -> int:
+        """By the storage's clock."""
+        return (self._points / point.name).stat().st_mtime_ns
 
     def blobs_for_reading(self, point: Point) -> UnwrittenBlobs:
         path = self._blobs / point.cluster_id

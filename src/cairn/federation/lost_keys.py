@@ -86,25 +86,26 @@ class LostKeys:
     def seen(self) -> Keys:
         """Each under its short ID too, which says nothing by itself."""
         # Anyone can ask for these, and each takes a while to check.
-        if (basis := (tuple(self._seen), self._restored_ms())) != self._published[0]:
+        if (basis := (tuple(self._seen), self.restored_ms())) != self._published[0]:
             keys = self._keys(self._seen)
             self._published = basis, keys | {short_key_id(name): k for name, k in keys.items()}
         return self._published[1]
 
     def _keys(self, key_ids: list[str]) -> Keys:
         """None was in use after the last restore, and without one, none is lost."""
-        if not (restored_ms := self._restored_ms()):
+        if not (restored_ms := self.restored_ms()):
             return {}
         first = self._signer.all_keys()[0].key
         named = {key_id: public_key_in(key_id, first) for key_id in key_ids}
         return {name: PublicKey(k, restored_ms + OVERLAP_MS) for name, k in named.items() if k}
 
-    def _restored_ms(self) -> int:
+    def restored_ms(self) -> int:
+        """When the server first served after its last restore, or 0."""
         restores = (own.began_ms or 0 for own in self._signer.all_keys() if own.follows_restore)
         return max(restores, default=0)
 
     async def _share(self) -> None:
-        if self._restored_ms():
+        if self.restored_ms():
             front = self._front
             shared = await front.cluster.call(add_lost_keys, front.server_name, list(self._seen))
             self._seen = _joined(shared, self._seen)

@@ -15,6 +15,7 @@ FEATURES = {
         "api.client.membership",
         "api.client.relations",
         "api.client.sending",
+        "services.history.later_servers",
         "services.history.restore_notices",
         "services.history.restored",
     ),

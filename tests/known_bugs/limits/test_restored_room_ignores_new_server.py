@@ -1,4 +1,4 @@
-"""Another server's user joins after the backup. Ours is restored, and our member speaks.
+"""A user of an unknown server joins after the backup. Ours is restored, and our member speaks.
 In the control, they join before the backup.
 """
 

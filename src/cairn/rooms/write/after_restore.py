@@ -20,6 +20,7 @@ from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.signing import short_key_id, signatures_by
 from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.unwitnessed import note_unwitnessed
 
 CATCH_UP = "catch up after a restore"
 HOLD_MS = 60_000
@@ -51,6 +52,7 @@ def mark(room: StoredRoom) -> None:
         is_shared = room.is_joined and (len(room.joined_servers) > 1 or expected_servers(room))
         if last := room.events.last_at_time(restore.restored_ms // 1000):
             room.order.mark_loss(room.order.boundary_after(last))
+        note_unwitnessed(room)
         if is_shared:
             BEHIND.put(shard, room_id, value=aged_ms(shard))
             add_task(shard, Task(CATCH_UP, room_id))

@@ -7,8 +7,10 @@ from cairn.cluster.front import Front
 from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.tasks.queue import TASKS, Task
 from cairn.protocol.errors import retry_later
-from cairn.rooms.write.after_restore import BEHIND, unsettled_restore
+from cairn.rooms.registry import open_room
+from cairn.rooms.write.after_restore import BEHIND, CATCH_UP, unsettled_restore
 from cairn.runtime.clock import monotonic_s
 
 PATIENCE_S, POLL_S = 10.0, 0.5
@@ -35,8 +37,18 @@ async def refuse_lost_name(front: Front, user_id: str) -> None:
 def has_rooms_behind(shard: Shard, index: int) -> bool:
     if unsettled_restore(shard) is not None:
         return True
-    for _, since_ms in BEHIND.under(shard):
-        if aged_ms(shard) < since_ms + CLOSED_MS:
-            return True
-        shard.pause()
+    if next(BEHIND.under(shard), None):
+        for _, task in TASKS.under(shard):
+            if task.kind == CATCH_UP and _is_awaited(shard, task):
+                return True
+            shard.pause()
     return False
+
+
+def _is_awaited(shard: Shard, catch_up: Task) -> bool:
+    """A server that was only invited gets one chance: nothing shows that it ever came."""
+    since_ms = BEHIND.get(shard, catch_up.subject)
+    if since_ms is None or aged_ms(shard) >= since_ms + CLOSED_MS:
+        return False
+    room = open_room(shard, catch_up.subject)
+    return room is not None and (not catch_up.failures or len(room.joined_servers) > 1)

@@ -42,6 +42,7 @@ from cairn.rooms.room import Room
 from cairn.rooms.servers import is_allowed
 from cairn.rooms.store.frozen import AFTER_THAW
 from cairn.rooms.unconfirmed import UNCONFIRMED, note_unconfirmed
+from cairn.rooms.unwitnessed import UNWITNESSED, ask_known_servers
 from cairn.rooms.write.after_restore import (
     BEHIND,
     CATCH_UP,
@@ -90,6 +91,7 @@ def settle_restore(shard: Shard) -> None:
         if room := open_room(shard, room_id):
             _settle_room(room)
         shard.pause()
+    ask_known_servers(shard)
     SETTLED.put(shard, value=restore)
 
 
@@ -128,40 +130,49 @@ async def _ask_peers(front: Front, room_id: str, thawed_ms: int | None) -> bool:
     It raises `Unavailable` while none has answered.
     """
     members, servers = await front.cluster.call(members_and_peers, room_id, thawed_ms)
-    answers = await asyncio.gather(*(_take_tips(front, each, room_id, members) for each in servers))
+    answers = await asyncio.gather(*(take_tips(front, each, room_id, members) for each in servers))
     tips = [tip for answer in answers if isinstance(answer, list) for tip in answer]
-    if not tips and any(isinstance(each, RemoteError) and not _is_final(each) for each in answers):
+    if not tips and any(isinstance(each, RemoteError) and not is_final(each) for each in answers):
         raise Unavailable("no peer has answered")
+    await await_tips(front, room_id, tips)
+    return bool(tips)
+
+
+async def await_tips(front: Front, room_id: str, tips: list[str]) -> None:
     deadline = monotonic_s() + PATIENCE_S
     while unknown := await front.cluster.call(unknown_tips, room_id, tips):
         if monotonic_s() > deadline:
             raise Unavailable(f"{unknown[0]} has yet to be stored")
         await asyncio.sleep(POLL_S)
-    return bool(tips)
 
 
-def _is_final(error: RemoteError) -> bool:
+def is_final(error: RemoteError) -> bool:
     """Not a 401, which a peer gives until it can fetch our key."""
     return isinstance(error, Refused) and error.remote_status in (400, 403, 404)
 
 
-async def _take_tips(
+async def take_tips(
     front: Front, server: str, room_id: str, members: list[str]
 ) -> list[str] | RemoteError:
     """Gives the peer's tips, once those that we lack are on their way into the room."""
-    ask = remote(front).call
     try:
         tips, pdus = await _tips_at(front, server, room_id, members), []
         if unknown := await front.cluster.call(unknown_tips, room_id, tips):
             await front.service(LostKeys).ask(server)
         for event_id in unknown:
-            pdus += (await ask(server, "GET", endpoint("v1/event/{}", event_id), _Events)).pdus[:1]
+            pdus += await event_at(front, server, event_id)
     except RemoteError as error:
         logger.info("%s did not say what %s has missed: %s", server, room_id, error.message)
         return error
     results = await front.service(Receiver).receive(server, {"pdus": pdus}) if pdus else {}
     is_taken = {event_id: "error" not in result for event_id, result in results.items()}
     return [tip for tip in tips if is_taken.get(tip, True)]
+
+
+async def event_at(front: Front, server: str, event_id: str) -> list[JsonObject]:
+    """At most one, unverified."""
+    uri = endpoint("v1/event/{}", event_id)
+    return (await remote(front).call(server, "GET", uri, _Events)).pdus[:1]
 
 
 async def _tips_at(front: Front, server: str, room_id: str, members: list[str]) -> list[str]:
@@ -192,12 +203,15 @@ def members_and_peers(
     room, since_ms = require_room(shard, room_id), thawed_ms or BEHIND.get(shard, room_id)
     if since_ms is None or aged_ms(shard) > since_ms + DAY_S * 1000:
         return [], []
-    joined = islice(room.members("join", server=shard.server_name), MAX_MEMBERS)
-    members = [member[0] for member in joined]
-    if not members:
+    if not (members := own_members(room)):
         return [], []
     expected = [server for server in expected_servers(room) if is_allowed(room, server)]
     return members, survey_of(room).sources + expected
+
+
+def own_members(room: Room) -> list[str]:
+    joined = islice(room.members("join", server=room.shard.server_name), MAX_MEMBERS)
+    return [member[0] for member in joined]
 
 
 @operation("history.end_catch_up")
@@ -206,6 +220,8 @@ def end_catch_up(shard: Shard, room_id: str, is_confirmed: bool) -> None:
     with room.writing():
         if is_confirmed:
             UNCONFIRMED.delete(shard, room_id)
+            if UNWITNESSED.get(shard, room_id):
+                UNWITNESSED.delete(shard, room_id)
         elif BEHIND.get(shard, room_id) is not None:
             note_unconfirmed(room)
         BEHIND.delete(shard, room_id)

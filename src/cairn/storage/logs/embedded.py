@@ -46,6 +46,7 @@ WIPE_WHEN_QUIET_S, WIPE_ANYWAY_S = 5.0, 3600.0
 _ROWS = "SELECT ifnull(CAST(key AS BLOB), x''), ifnull(CAST(value AS BLOB), x'') FROM log"
 """Damage can change the type of a value."""
 _COMMITS = "SELECT ifnull(max(CAST(commits AS INTEGER)), 0) FROM digest"
+_DIGEST_PAGE = "SELECT rootpage FROM sqlite_schema WHERE name = 'digest'"
 _MISSING_COMMITS = (
     f"Its newest commits are missing. Put back {FILE_NAME}-wal, or restore a backup into a new "
     f"--dir. To go on without those commits, delete {commit_count.FILE_NAME} there, start the "
@@ -228,9 +229,11 @@ def _open(
     directory: Path, wal_bytes: int, checksums: RowChecksums, check_old: CheckOld | None
 ) -> apsw.Connection:
     directory.mkdir(parents=True, exist_ok=True)
+    wal = b""
     with suppress(FileNotFoundError):
-        if has_damaged_commit((directory / f"{FILE_NAME}-wal").read_bytes()):
-            raise DamagedLog(directory)
+        wal = (directory / f"{FILE_NAME}-wal").read_bytes()
+    if has_damaged_commit(wal):
+        raise DamagedLog(directory)
     with suppress(FileNotFoundError):
         fill_in_blank_checksums(directory / FILE_NAME, PAGE_BYTES)
     with ExitStack() as on_failure:
@@ -256,6 +259,9 @@ def _open(
             commits = db.execute(_COMMITS).get if version == FORMAT_VERSION else 0
             if commits < commit_count.read_count(directory):
                 raise DamagedLog(directory, _MISSING_COMMITS)
+            page = db.execute(_DIGEST_PAGE).get
+            if page and commits < commit_count.count_in_frames(wal, page):
+                raise DamagedLog(directory)
             if version == 1:
                 if db.execute("PRAGMA integrity_check(1)").get != "ok":
                     raise DamagedLog(directory)

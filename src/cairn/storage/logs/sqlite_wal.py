@@ -5,6 +5,7 @@ The format: https://www.sqlite.org/fileformat2.html#walformat
 """
 
 import struct
+from collections.abc import Iterator
 
 from cairn.storage.checked_sqlite import extend_checksum
 
@@ -37,3 +38,14 @@ def has_damaged_commit(content: bytes) -> bool:
         is_mark_true = is_sound or at % _SECTOR_BYTES + _FRAME.size <= _SECTOR_BYTES
         previous, follows_commit = tuple(stored), bool(commits) and is_mark_true
     return False
+
+
+def versions_of_page(content: bytes, number: int) -> Iterator[bytes]:
+    """Every frame of the file's present round that claims to hold that page, even past damage."""
+    if len(content) > _HEADER.size:
+        _, _, page_bytes, _, salt, *_ = _HEADER.unpack_from(content)
+        size = _FRAME.size + page_bytes
+        for at in range(_HEADER.size, len(content) - size + 1, size):
+            own_number, _, own_salt, *_ = _FRAME.unpack_from(content, at)
+            if (own_number, own_salt) == (number, salt):
+                yield content[at + _FRAME.size : at + size]

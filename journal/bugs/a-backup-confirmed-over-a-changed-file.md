@@ -1,0 +1,22 @@
+# A continuous backup confirmed over a file that had been written to
+
+**Found by** a developer, a model, as what [an earlier fix](../confirming-a-restore.md) left.
+
+**How it showed.** A blob of a running backup was overwritten. The next change of a secret got a 200, and a restore refused the directory.
+
+**Cause.** Before it confirmed, the backup looked only at folders' times, which a write inside a file leaves alone.
+
+**Fix.** It watches its folders with inotify (`backup/touches.py`). Before each confirmation it reads every needed file that was touched, unless its inode, size and time are those of its last reading. A folder that was not watched all the while, as after an overflow, counts as wholly touched.
+At a start it first reads the blobs that have changed since the newest point was written, so a write while it was down is found too.
+
+| Option that lost, all reasoned | Why |
+|---|---|
+| `stat` every file at every instant | There is a file for each upload, and up to 20 instants a second |
+| Confirm nothing after a start until all is read | Every restart would refuse new devices' keys for as long as the whole backup takes to read |
+| A library that watches files | Those deliver events from another thread, so no call can say that none is pending |
+
+**Cost.** A watch for each shard, about 100 bytes of memory a file, and a `stat` of each at a start. After `chown -R` or `cp -al`, the next start reads everything before it confirms.
+
+**What stays** is `backup-confirms-over-unread-damage`: damage of which the kernel knows nothing. Another machine's write to a network mount could be found sooner by `stat`. A bad sector cannot: only reading shows it, and it may come just after any reading.
+
+**Test.** `tests/backup/test_files_changed_in_place.py`. The expected failure that it replaces passed with the fix. The new one writes through a mapped page.
