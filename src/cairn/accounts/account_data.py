@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from cairn.accounts.pool import Kind
-from cairn.accounts.quotas import Quota
+from cairn.accounts.quotas import USED, Quota
 from cairn.accounts.stream import announce
 from cairn.accounts.users import refuse_if_deactivated
 from cairn.cluster.shard.operations import command, operation
@@ -16,6 +16,8 @@ from cairn.protocol.errors import too_large
 GLOBAL = ""
 """The room ID of data that belongs to no room."""
 TAGS = "m.tag"
+SECRET_TYPES = ("m.secret_storage.", "m.cross_signing.", "m.megolm_backup.")
+"""How the types of secret storage begin."""
 MAX_CONTENT_BYTES = 512 << 10
 ROW_OVERHEAD_BYTES = 32
 
@@ -44,11 +46,16 @@ def write_account_data(shard: Shard, user_id: str, room_id: str, kind: str, cont
     store_account_data(shard, user_id, (room_id, kind, content))
 
 
-def store_account_data(shard: Shard, user_id: str, entry: Entry) -> None:
+def store_account_data(shard: Shard, user_id: str, entry: Entry, is_owed: bool = False) -> None:
+    """One that `is_owed` was confirmed earlier, so no quota refuses it."""
     room_id, kind, _ = entry
     replaced = POSITIONS.get(shard, user_id, room_id, kind)
     old = None if replaced is None else ENTRIES.get(shard, user_id, replaced)
-    QUOTA.charge(shard, user_id, _size_of(entry) - (_size_of(old) if old else 0))
+    growth = _size_of(entry) - (_size_of(old) if old else 0)
+    if is_owed:
+        USED.put(shard, user_id, QUOTA.name, value=max(0, QUOTA.used(shard, user_id) + growth))
+    else:
+        QUOTA.charge(shard, user_id, growth)
     if replaced is not None:
         ENTRIES.delete(shard, user_id, replaced)
     position = announce(shard, user_id)

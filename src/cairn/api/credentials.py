@@ -4,14 +4,14 @@ The change itself takes effect at once. Signing in does not wait: a session that
 gets a soft logout, and a new device's first upload of keys does wait.
 """
 
-from cairn.backup.waiting import BackupSettings, BackupWatch
+from cairn.accounts.account_data import SECRET_TYPES
+from cairn.backup.waiting import BackupWatch
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError
 from cairn.services.signon.settings import PAGES
 
 _CLIENT, _ADMIN = "/_matrix/client/v3", "/_synapse/admin"
 _ACCOUNT_DATA = f"{_CLIENT}/user/{{user_id}}/account_data/{{kind}}"
-_SECRETS = ("m.secret_storage.", "m.cross_signing.", "m.megolm_backup.")
 SIGN_OUTS = frozenset({f"{_CLIENT}/logout", f"{_CLIENT}/logout/all"})
 """Their refusals wait too, since a client that repeats one takes a 401 for success."""
 CREDENTIAL_ROUTES = SIGN_OUTS | {
@@ -57,17 +57,14 @@ def changes_credentials(method: str, template: str, arguments: dict[str, str]) -
     return (
         template in CREDENTIAL_ROUTES
         and method not in ("GET", "HEAD")
-        and (template != _ACCOUNT_DATA or arguments["kind"].startswith(_SECRETS))
+        and (template != _ACCOUNT_DATA or arguments["kind"].startswith(SECRET_TYPES))
     )
 
 
 async def await_backup(front: Front, template: str, status: int) -> MatrixError | None:
     """Call it once such a request has its answer. Returns any error to give in its place."""
     is_confirmed = status < 400 or (status == 401 and template in SIGN_OUTS)
-    is_unsaved = is_confirmed and not await front.service(BackupWatch).has_saved()
-    if is_unsaved and (
-        front.settings.of(BackupSettings).required or await front.service(BackupWatch).is_running()
-    ):
+    if is_confirmed and not await front.service(BackupWatch).may_confirm():
         reason = "The change was made, but is in no backup yet"
         return MatrixError(503, "M_UNKNOWN", reason)
     return None

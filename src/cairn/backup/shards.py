@@ -1,7 +1,8 @@
 """What taking and restoring a backup both do with the copy of a shard."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -81,23 +82,38 @@ async def rebuild(
 ) -> list[ShardCopy]:
     """Open each shard from the files as a node would, and give it the catalogue that it has."""
     rebuilt = []
+    async with opening_shards(files, scratch_parent) as opened:
+        for index, copy in enumerate(copies):
+            tell(f"Checking the shards: {index * 10 // len(copies) * 10}%")
+            async with opened(index, copy) as replica:
+                rebuilt.append(replace(copy, catalogue=await read_catalogue(replica)))
+    return rebuilt
+
+
+@asynccontextmanager
+async def opening_shards(
+    files: Vault, scratch_parent: Path | None
+) -> AsyncIterator[Callable[[int, ShardCopy], AbstractAsyncContextManager[Replica]]]:
+    """Gives a way to open a shard from the files, which raises `Damaged` if it is not whole."""
+
+    @asynccontextmanager
+    async def opened(index: int, copy: ShardCopy) -> AsyncIterator[Replica]:
+        await log.commit([Change(put=log_rows(index, copy))])
+        replica = Replica(index, engine, log, files)
+        try:
+            await replica.catch_up()
+        except Unavailable as error:
+            raise Damaged(f"The backup is incomplete. {error}.") from error
+        if (replica.sequence, replica.digest) != (copy.head.sequence, copy.head.digest):
+            raise Damaged(f"The records of shard {index} do not give its digest.")
+        yield replica
+        replica.erase()
+
     with scratch_folder(scratch_parent) as scratch:
         log = EmbeddedLog(scratch / "log", SCRATCH_ALLOWANCE_BYTES)
         engine = open_engine("rocksdb", scratch / "engine", SCRATCH_ALLOWANCE_BYTES)
         try:
-            for index, copy in enumerate(copies):
-                tell(f"Checking the shards: {index * 10 // len(copies) * 10}%")
-                await log.commit([Change(put=log_rows(index, copy))])
-                replica = Replica(index, engine, log, files)
-                try:
-                    await replica.catch_up()
-                except Unavailable as error:
-                    raise Damaged(f"The backup is incomplete. {error}.") from error
-                if (replica.sequence, replica.digest) != (copy.head.sequence, copy.head.digest):
-                    raise Damaged(f"The records of shard {index} do not give its digest.")
-                rebuilt.append(replace(copy, catalogue=await read_catalogue(replica)))
-                replica.erase()
+            yield opened
         finally:
             engine.close()
             await log.close()
-    return rebuilt

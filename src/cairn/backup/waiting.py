@@ -8,13 +8,17 @@ import asyncio
 import contextlib
 import secrets
 
-from cairn.backup.report import SILENCE_S
+from cairn.backup.report import SILENCE_S, backup_status
 from cairn.cluster.front import Front, standing
+from cairn.cluster.outbox import OutboxSender
 from cairn.cluster.ownership.viewing import FRONT_TIMEOUT_S
 from cairn.cluster.settings import Section
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.move.cutover import Phase
 from cairn.move.state import Standing
 from cairn.net.rpc.peers import remote
+from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.randomness import chance
@@ -78,6 +82,13 @@ async def is_heard(waiters: Waiters) -> bool:
     return monotonic_s() < waiters.heard_at + SILENCE_S / 2
 
 
+@operation("backup.promises_backup")
+def promises_backup(shard: Shard, index: int) -> bool:
+    """Only for a cluster that has handed over. Both clusters of a move run the same release."""
+    status = backup_status(shard.local(OutboxSender).cluster.view)
+    return shard.settings.of(BackupSettings).required or bool(status and status.has_saved)
+
+
 @standing
 class BackupWatch:
     """A front's side."""
@@ -85,8 +96,22 @@ class BackupWatch:
     def __init__(self, front: Front) -> None:
         self._cluster = front.cluster
         self._report, self._viewed_at = front.cluster.view.backup, monotonic_s()
+        self._settings = front.settings
         self._silent_s = 0.0
+        self._waits: set[asyncio.Timeout] = set()
         front.cluster.on_view.append(self._note_view)
+
+    async def may_confirm(self) -> bool:
+        """For a change of credentials that is committed. It waits for the backup, if there is one.
+
+        That ends at a handover. The new cluster then has the change, and so its rule applies.
+        """
+        if await self.has_saved():
+            return True
+        if self._has_moved():
+            with contextlib.suppress(Unavailable, MatrixError):
+                return not await self._cluster.call(promises_backup, 0)
+        return not (self._settings.of(BackupSettings).required or await self.is_running())
 
     async def has_saved(self) -> bool:
         """Wait for it to save all that is committed now. False if there is none, or it is down."""
@@ -95,9 +120,8 @@ class BackupWatch:
             if (left_s := min(deadline - monotonic_s(), SILENCE_S - self._silent_s)) <= 0:
                 break
             with contextlib.suppress(Unavailable, TimeoutError):
-                async with asyncio.timeout(left_s):
-                    if await self._cluster.dialer.call(self._any_worker(), await_saved):
-                        return True
+                if await self._wait_at_a_worker(left_s):
+                    return True
             await asyncio.sleep(RETRY_S)
         return False
 
@@ -113,10 +137,19 @@ class BackupWatch:
                 return await self._cluster.dialer.call(self._any_worker(), is_heard)
         return True
 
+    async def _wait_at_a_worker(self, patience_s: float) -> bool:
+        async with asyncio.timeout(patience_s) as wait:
+            self._waits.add(wait)
+            try:
+                return await self._cluster.dialer.call(self._any_worker(), await_saved)
+            finally:
+                self._waits.discard(wait)
+
     def _is_expected(self) -> bool:
-        view = self._cluster.view
-        has_moved = Standing.parse(view.departure, None).phase is Phase.HANDED_OVER
-        return view.backup is not None and not has_moved
+        return self._cluster.view.backup is not None and not self._has_moved()
+
+    def _has_moved(self) -> bool:
+        return Standing.parse(self._cluster.view.departure, None).phase is Phase.HANDED_OVER
 
     def _any_worker(self) -> str:
         if not (workers := self._cluster.view.workers):
@@ -131,3 +164,6 @@ class BackupWatch:
         elif view.backup and view.seal is None and view.is_served():
             self._silent_s += min(monotonic_s() - self._viewed_at, FRONT_TIMEOUT_S)
         self._viewed_at = monotonic_s()
+        while self._waits and self._has_moved():
+            if not (wait := self._waits.pop()).expired():
+                wait.reschedule(0)

@@ -20,6 +20,7 @@ FEATURES = {
         "services.history.restored",
     ),
     "accounts": (
+        "accounts.carried",
         "api.client.account",
         "api.client.account_data",
         "api.client.devices",

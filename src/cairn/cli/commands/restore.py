@@ -8,6 +8,7 @@ import click
 import uvloop
 from msgspec.structs import replace
 
+from cairn.backup.carrying import CARRYING_LEVEL, Carrying, carry_credentials
 from cairn.backup.files import KEY_VARIABLE, recovery_key
 from cairn.backup.fitting import loss_on_restore
 from cairn.backup.growing import open_backup
@@ -49,6 +50,10 @@ FOLLOWED = (
     "admin rights. Start cairn backup --follow on the new cluster first: with backup.required, "
     "such changes and new accounts get an error until it is up to date."
 )
+CARRIED = (
+    "Accounts, passwords, rights, devices and keys are those of the newer backup {}. To undo "
+    "changes to those too, restore into a new --dir with --old-credentials before you start this."
+)
 ENDED = "Every session has ended. Members sign in again, and keep their encryption keys."
 KEPT = "The backup's sessions are valid, even those that were signed out since."
 REGISTRATION = (
@@ -73,6 +78,11 @@ REGISTRATION = (
     is_flag=True,
     help="Keep the backup's access tokens valid, even those that were revoked since.",
 )
+@click.option(
+    "--old-credentials",
+    is_flag=True,
+    help="With --at, also take back the accounts, passwords, rights and keys of that time.",
+)
 @click.option("--nodes", type=click.IntRange(1, MAX_STORAGE_NODES), show_default="1")
 @options.engine_option
 @options.budget_option
@@ -84,6 +94,7 @@ def command(
     at: str | None,
     dry_run: bool,
     keep_sessions: bool,
+    old_credentials: bool,
     nodes: int | None,
     engine: str | None,
     budget: str | None,
@@ -111,8 +122,11 @@ def command(
             _check_empty(home, nodes, engine)
         with show_progress() as tell:
             uvloop.run(check_backup(point, files, None, tell))
-        instant = f"{datetime.fromtimestamp(point.instant_ms // 1000, UTC):%Y-%m-%d %H:%M:%S} UTC"
-        reach = f" It runs until {instant}." if point.extended_ms else ""
+            carrying = Carrying(point, None, [])
+            if not (dry_run or old_credentials):
+                carrying = uvloop.run(carry_credentials(store, at, point, files, tell))
+        point = carrying.point
+        reach = f" It runs until {_instant_of(point)}." if point.extended_ms else ""
         summary = f"Backup {point.name} of {point.server_name} is whole.{reach}"
         if not dry_run:
             if not home.charter_file.exists():
@@ -123,11 +137,11 @@ def command(
             remedy = "Run this again with a larger --budget"
             confirm_side_effect(yes, lambda: loss_on_restore(point, charter), remedy)
             with show_progress() as tell, explaining_a_full_disk(home.path):
-                next_step = uvloop.run(_fill(home, point, files, budget_bytes, keep_sessions, tell))
+                filling = _fill(home, carrying, files, budget_bytes, keep_sessions, tell)
+                next_step = uvloop.run(filling)
             summary = f"Restored backup {point.name}.{reach} {next_step}"
         kept = store.point_names()
-    undone = FOLLOWED.format(instant) if point.series and point.name == kept[-1] else PASSWORDS
-    warnings = [] if dry_run else [undone, KEPT if keep_sessions else ENDED, REGISTRATION]
+    warnings = [] if dry_run else _advice(carrying, kept[-1], keep_sessions)
     warnings += point.warnings()
     if as_json:
         facts = {
@@ -139,6 +153,22 @@ def command(
         options.print_json({**facts, "server_name": point.server_name, "restored": not dry_run})
     else:
         click.echo("\n".join([summary, *warnings]))
+
+
+def _instant_of(point: Point) -> str:
+    return f"{datetime.fromtimestamp(point.instant_ms // 1000, UTC):%Y-%m-%d %H:%M:%S} UTC"
+
+
+def _advice(carrying: Carrying, newest: str, keep_sessions: bool) -> list[str]:
+    source = carrying.source or carrying.point
+    is_followed = source.series and source.name == newest
+    return [
+        *([CARRIED.format(source.name)] if carrying.source else []),
+        FOLLOWED.format(_instant_of(source)) if is_followed else PASSWORDS,
+        KEPT if keep_sessions else ENDED,
+        REGISTRATION,
+        *carrying.warnings,
+    ]
 
 
 def _was_interrupted(home: Home, point: Point) -> bool:
@@ -181,13 +211,14 @@ def _create(home: Home, point: Point, nodes: int, engine: str, budget_bytes: int
 
 async def _fill(
     home: Home,
-    point: Point,
+    carrying: Carrying,
     files: BlobFiles,
     budget_bytes: int | None,
     keep_sessions: bool,
     tell: Tell,
 ) -> str:
     """Gives what the operator does next."""
+    point, level = carrying.point, CARRYING_LEVEL if carrying.source else 0
     note = home.path / UNFINISHED
     is_stopped = home.read_charter().is_local and not RunDirectory(home.path).holder()
 
@@ -209,7 +240,7 @@ async def _fill(
                 click.echo("The interrupted attempt had copied everything.", err=True)
             else:
                 write_whole(note, point.name.encode())
-                await restore_backup(access, point, files, tell, budget_bytes, keep_sessions)
+                await restore_backup(access, point, files, tell, budget_bytes, keep_sessions, level)
             if not is_stopped:
                 tell("Waiting for the shards to open")
                 await _await_service(access)

@@ -90,8 +90,14 @@ class Replica:
         self._engine.write([(self._mark_key, None)])
         self._engine.clear(self.prefix, prefix_end(self.prefix))
 
-    def page(self, start: bytes, end: bytes = END_KEY) -> list[Row]:
-        rows = self._engine.scan(self.prefix + start, self.prefix + end, ROWS_PER_SLICE)
+    def get(self, key: bytes) -> bytes | None:
+        return self._engine.get(self.prefix + key)
+
+    def page(
+        self, start: bytes, end: bytes = END_KEY, limit: int = 0, reverse: bool = False
+    ) -> list[Row]:
+        start, end = self.prefix + start, self.prefix + end
+        rows = self._engine.scan(start, end, limit or ROWS_PER_SLICE, reverse)
         return [(key[1:], value) for key, value in rows]
 
     async def pages(

@@ -74,6 +74,12 @@ class Eras:
         return self.surviving(era, position) == position
 
 
+def follows_from(later: Shard, earlier: Shard) -> bool:
+    """Whether one stored copy of a shard is known to have all of another's history."""
+    row, era = ERAS.get(later) or _Row(), (ERAS.get(earlier) or _Row()).current
+    return earlier.position <= (later.position if era == row.current else row.ends.get(era, -1))
+
+
 def era_of(shard: Shard) -> int:
     return shard.local(Eras).current
 

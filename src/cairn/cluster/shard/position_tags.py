@@ -93,6 +93,12 @@ def _lacks(shard: Shard, tag: Tag) -> bool:
     return tag[0] > shard.position or bool(TAGS.scan(shard, b"", key, 1))
 
 
+def lacks_last_tag_of(later: Shard, earlier: Shard) -> bool:
+    """For two stored copies of a shard."""
+    rows = TAGS.scan(earlier, b"", None, 1, reverse=True)
+    return any(_lacks(later, (int.from_bytes(key), int.from_bytes(drawn))) for key, drawn in rows)
+
+
 @operation("cluster.are_tags_lost")
 def are_tags_lost(shard: Shard, index: int, tags: list[Tag]) -> list[bool]:
     return [_lacks(shard, tag) for tag in tags]

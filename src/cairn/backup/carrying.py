@@ -1,0 +1,177 @@
+"""Giving an earlier backup the credentials of the newest one that follows from it.
+
+Going back a day must not revive a stolen password or free a new member's name. So each shard gets
+further records, which make its accounts, devices and keys those of the newer backup.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import cast
+
+import msgspec
+from msgspec.structs import replace
+
+from cairn.accounts import backups
+from cairn.accounts.account_data import GLOBAL, POSITIONS, SECRET_TYPES, read_account_data
+from cairn.accounts.carried import CARRIED, Carried
+from cairn.accounts.cross_signing import SIGNING_KEYS, TRUST_QUOTA, TRUSTED
+from cairn.accounts.device_keys import DEVICE_KEYS, HIDDEN_KEYS
+from cairn.accounts.devices import SIGNED_OUT
+from cairn.accounts.identities import CLAIMS, LINKS
+from cairn.accounts.lost_names import LOCKED_OUT, LOST_NAMES
+from cairn.accounts.one_time_keys import CLAIMED, KEYS, STOCKS
+from cairn.accounts.profiles import PROFILES
+from cairn.accounts.quotas import USED
+from cairn.accounts.registration_tokens import TOKENS
+from cairn.accounts.sessions import DEVICES
+from cairn.accounts.users import ACCOUNTS, Account
+from cairn.backup.files import Damaged
+from cairn.backup.growing import GrowingCopy, open_backup
+from cairn.backup.points import Point
+from cairn.backup.shards import Tell, opening_shards
+from cairn.backup.store import BlobFiles, Store
+from cairn.cluster.commit.records import encode_record
+from cairn.cluster.commit.replica import Replica
+from cairn.cluster.levels import NEWEST_LEVEL
+from cairn.cluster.restores import RESTORES
+from cairn.cluster.shard.eras import follows_from
+from cairn.cluster.shard.overlay import Writes
+from cairn.cluster.shard.position_tags import lacks_last_tag_of
+from cairn.cluster.shard.shard import POSITION_KEY, Shard
+from cairn.cluster.shard.tables import Table, key_of, parts_of
+from cairn.federation.lost_keys import LOST_KEYS
+from cairn.rooms.store.schema import KNOWN_SERVERS
+from cairn.storage.engine import Row
+
+CARRYING_LEVEL = 7
+RECORD_BYTES = 256 << 10
+
+_REPLACED = [
+    records.table
+    for records in (
+        *(ACCOUNTS, LOST_NAMES, LOCKED_OUT, CLAIMS, LINKS, TOKENS),
+        *(DEVICES, RESTORES, LOST_KEYS),  # A device's session counts the restores before it.
+        *(DEVICE_KEYS, HIDDEN_KEYS, STOCKS, KEYS, CLAIMED, SIGNING_KEYS, TRUSTED),
+        *(backups.BACKUPS, backups.ROOM_KEYS, backups.DISCARDED, backups.LAST_VERSIONS),
+    )
+]
+
+_Change = tuple[Table, bytes, bytes | None]
+
+
+@dataclass(frozen=True, slots=True)
+class Carrying:
+    point: Point
+    """What to restore."""
+    source: Point | None
+    """Whose credentials it has, if not its own."""
+    warnings: list[str]
+
+
+class _Unusable(Exception):
+    pass
+
+
+async def carry_credentials(
+    store: Store, wanted: str | None, point: Point, files: BlobFiles, tell: Tell
+) -> Carrying:
+    """`point` and `files` are what `open_backup` gave for `wanted`."""
+    names, chosen, warnings = store.point_names(), store.choose(wanted), list[str]()
+    is_whole = point.series == chosen.series  # A continuous backup may have been cut short.
+    for name in reversed(names[names.index(chosen.name) + is_whole :]):
+        tell(f"Reading the credentials of {name}")
+        try:
+            if store.choose(name).data_format > NEWEST_LEVEL:
+                raise _Unusable("A later release made it.")
+            newer, newer_files = await open_backup(store, name)
+            return Carrying(await _carry(point, files, newer, newer_files), newer, warnings)
+        except (Damaged, _Unusable) as error:
+            warnings.append(f"The credentials of the newer backup {name} were not used. {error}")
+    return Carrying(point, None, warnings)
+
+
+async def _carry(point: Point, files: BlobFiles, newer: Point, newer_files: BlobFiles) -> Point:
+    unrelated = _Unusable("It may not follow from this one, as after another restore.")
+    if len(newer.shards) != len(point.shards):
+        raise unrelated
+    shards = []
+    async with opening_shards(files, None) as old_ones, opening_shards(newer_files, None) as others:
+        for index, (copy, later) in enumerate(zip(point.shards, newer.shards, strict=True)):
+            async with old_ones(index, copy) as old_replica, others(index, later) as new_replica:
+                old, new = _readable(old_replica), _readable(new_replica)
+                if later.head.sequence < copy.head.sequence or not _follows(new, old, point):
+                    raise unrelated
+                records = list(_records_of(_changes(old, new)))
+            growing = GrowingCopy(index, copy)
+            growing.grow(growing.growth_by(records, copy.head.epoch))
+            await growing.store_records(files)
+            shards.append(growing.stored())
+    last_epoch = max(point.last_epoch, newer.last_epoch)
+    return replace(point, shards=shards, rotations=newer.rotations, last_epoch=last_epoch)
+
+
+def _follows(new: Shard, old: Shard, point: Point) -> bool:
+    """A new password takes no position, so eras alone would miss a restore to just before one."""
+    since = (each for key, each in RESTORES.under(new) if RESTORES.table.get(old, key) is None)
+    has_gone_back = any(restore.backup_ms < point.instant_ms for restore in since)
+    return follows_from(new, old) and not (has_gone_back or lacks_last_tag_of(new, old))
+
+
+def _changes(old: Shard, new: Shard) -> Iterator[_Change]:
+    for table in (*_REPLACED, KNOWN_SERVERS):
+        for key, value in table.under(new):
+            if table.get(old, key) != value:
+                yield table, key, value
+    for table in _REPLACED:
+        for key, _ in table.under(old):
+            if table.get(new, key) is None:
+                yield table, key, None
+                if table is DEVICES.table:
+                    yield SIGNED_OUT.table, key, msgspec.msgpack.encode(True)
+    for key, account in ACCOUNTS.under(new):
+        yield from _changes_of(old, new, parts_of(key, str)[0], account)
+
+
+def _changes_of(old: Shard, new: Shard, user_id: str, account: Account) -> Iterator[_Change]:
+    for quota in backups.QUOTA, TRUST_QUOTA:
+        if quota.used(old, user_id) != quota.used(new, user_id):
+            key = key_of(user_id, quota.name)
+            yield USED.table, key, USED.table.get(new, key)
+    secrets = {}
+    for key, _ in POSITIONS.under(new, user_id, GLOBAL):
+        if (kind := parts_of(key, str)[0]).startswith(SECRET_TYPES):
+            before, after = (read_account_data(each, user_id, GLOBAL, kind) for each in (old, new))
+            if after is not None and after != before:
+                secrets[kind] = before, after
+    was, key = ACCOUNTS.get(old, user_id), key_of(user_id)
+    if was is None:
+        yield PROFILES.table, key, PROFILES.table.get(new, key)
+    if secrets or was != account:
+        yield CARRIED.table, key, msgspec.msgpack.encode(Carried(was or Account(0), secrets))
+
+
+def _records_of(changes: Iterator[_Change]) -> Iterator[bytes]:
+    writes: Writes = {}
+    size = 0
+    for table, key, value in changes:
+        writes[table.prefix + key] = value
+        if (size := size + len(key) + len(value or b"")) > RECORD_BYTES:
+            yield encode_record(writes)
+            writes, size = {}, 0
+    if writes:
+        yield encode_record(writes)
+
+
+class _Reader:
+    """As much of a shard and its store as reading a plain table needs."""
+
+    def __init__(self, replica: Replica) -> None:
+        self.store, self.get, self._replica = self, replica.get, replica
+        self.position = int.from_bytes(self.get(POSITION_KEY) or b"")
+
+    def scan(self, start: bytes, end: bytes, limit: int, reverse: bool) -> list[Row]:
+        return self._replica.page(start, end, limit, reverse)
+
+
+def _readable(replica: Replica) -> Shard:
+    return cast(Shard, _Reader(replica))
