@@ -6,7 +6,7 @@
 
 **Cause.** That the backup named no other server in the room was taken to mean that there was none.
 
-**Fix.** Each restored room that federates is *unwitnessed* until a peer names its tips (`rooms/unwitnessed.py`). Every server that any room of the backup has known is asked about those rooms, and so is any that sends a transaction in the next 30 days (`services/history/later_servers.py`).
+**Fix.** Each restored room that federates is *unwitnessed* until a peer names its tips (`rooms/write/unwitnessed.py`). Every server that any room of the backup has known is asked about those rooms, and so is any that sends a transaction in the next 30 days (`services/history/later_servers.py`).
 The question is `/event` for the ID of a member's join, which whoever joined later holds. Only a server whose answer has the room's ID is then asked for its tips. The fork with what was sent meanwhile is merged at once, which makes that server fetch it.
 
 | Option that lost, all reasoned | Why |

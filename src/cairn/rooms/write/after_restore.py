@@ -20,7 +20,7 @@ from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.signing import short_key_id, signatures_by
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.unwitnessed import note_unwitnessed
+from cairn.rooms.write.unwitnessed import note_unwitnessed
 
 CATCH_UP = "catch up after a restore"
 HOLD_MS = 60_000

@@ -18,9 +18,9 @@ from cairn.federation.errors import Refused, RemoteError
 from cairn.federation.lost_keys import LostKeys
 from cairn.rooms.registry import open_room
 from cairn.rooms.servers import is_allowed
-from cairn.rooms.unwitnessed import ASK_SERVER, UNWITNESSED, Unwitnessed, ask_server
 from cairn.rooms.upkeep import MAX_FORKED_S
 from cairn.rooms.write.after_restore import unsettled_restore
+from cairn.rooms.write.unwitnessed import ASK_SERVER, UNWITNESSED, Unwitnessed, ask_server
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable

@@ -42,7 +42,6 @@ from cairn.rooms.room import Room
 from cairn.rooms.servers import is_allowed
 from cairn.rooms.store.frozen import AFTER_THAW
 from cairn.rooms.unconfirmed import UNCONFIRMED, note_unconfirmed
-from cairn.rooms.unwitnessed import UNWITNESSED, ask_known_servers
 from cairn.rooms.write.after_restore import (
     BEHIND,
     CATCH_UP,
@@ -50,6 +49,7 @@ from cairn.rooms.write.after_restore import (
     expected_servers,
     unsettled_restore,
 )
+from cairn.rooms.write.unwitnessed import UNWITNESSED, ask_known_servers
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 
