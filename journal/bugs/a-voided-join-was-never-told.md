@@ -10,6 +10,6 @@
 
 For the mirror case, `crossed_kick_strands_joined_member`, judging an unban in a room that we had left was tried, and failed: the unban is never sent to us, so it would have to be fetched. That stays open.
 
-**Cost.** It needs level 7, and the voiding event must be a Cairn's kick or ban. A new join rule is the known issue `join-crosses-new-rule`.
+**Cost.** It needs level 7, and the voiding event must be a Cairn's kick or ban. [Roll calls](../roll-calls.md) later covered the other cases, and the mirror case.
 
 **Test.** `tests/membership/test_joins_that_cross_a_sanction.py`, which failed without the fix.

@@ -10,7 +10,7 @@ from cairn.rooms.compaction import lapsing
 from cairn.rooms.ephemeral import companions, presence, receipts, typists
 from cairn.rooms.history import handed, leaves, listing, spans, trails
 from cairn.rooms.inbox import ordering
-from cairn.rooms.membership import withdrawals
+from cairn.rooms.membership import roll_calls, withdrawals
 from cairn.rooms.notifications import (
     earlier_marks,
     loud,
@@ -45,6 +45,7 @@ _indexers.state_changed.indexers[:0] = [
     publishing.track_servers,
     withdrawals.note_ended_invites,
     withdrawals.doubt_knocks,
+    roll_calls.follow_members,
     cancelled_invites.watch_kicks,
     sizes.note_size,
 ]

@@ -10,6 +10,7 @@ from cairn.protocol.identifiers import is_server_name, server_of
 from cairn.rooms import pins
 from cairn.rooms.descent import Descents
 from cairn.rooms.membership.intents import is_being_joined_by
+from cairn.rooms.membership.outdated_joins import is_unannounced
 from cairn.rooms.model import Entry, StateChange
 from cairn.rooms.outbox import undelivered
 from cairn.rooms.outbox.debts import ESSENTIALS, OWED_FOR_MS, Essential, essentials_owed
@@ -39,7 +40,7 @@ def publish(room: Room, entry: Entry, skip: str = "") -> None:
 
 def publish_own_event(room: Room, entry: Entry) -> None:
     is_own = server_of(entry.event.sender) == room.shard.server_name
-    if is_own and not _is_relayed(room, entry.event):
+    if is_own and not _is_relayed(room, entry.event) and not is_unannounced(room, entry.event):
         publish(room, entry)
 
 

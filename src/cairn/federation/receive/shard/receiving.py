@@ -28,6 +28,7 @@ from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.inbox.ordering import follow_links
 from cairn.rooms.intake import freezing
 from cairn.rooms.membership.intents import join_under_way
+from cairn.rooms.membership.roll_calls import is_contested
 from cairn.rooms.membership.rows import suggest_server
 from cairn.rooms.membership.withdrawals import pass_on_withdrawal
 from cairn.rooms.model import Missing
@@ -218,16 +219,17 @@ def _receive(
 ) -> str | None:
     inbox = shard.local(Inbox)
     if room is None or not room.is_joined:
-        if not join_under_way(shard, event.room_id):
-            pass_on_withdrawal(shard, event)
+        if join_under_way(shard, event.room_id):
+            if not is_acknowledged and (
+                refusal := inbox.refusal(event.room_id, origin, len(event.json))
+            ):
+                return refusal
+            inbox.store(origin, event)
+            inbox.ask_to_sort(event.room_id)
+            return None
+        pass_on_withdrawal(shard, event)
+        if not (room and origin in room.joined_servers and is_contested(room)):
             return NOT_IN_ROOM
-        if not is_acknowledged and (
-            refusal := inbox.refusal(event.room_id, origin, len(event.json))
-        ):
-            return refusal
-        inbox.store(origin, event)
-        inbox.ask_to_sort(event.room_id)
-        return None
     if event.type == SERVER_ACL:
         blank_copies.offer(room, event)  # An empty copy shuts out the server that has the true one.
     if not is_allowed(room, origin):

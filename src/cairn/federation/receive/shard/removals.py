@@ -17,6 +17,7 @@ from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import MEMBER
 from cairn.rooms.inbox.built_on import MOST_HEIRS, copy_of
 from cairn.rooms.inbox.inbox import Inbox
+from cairn.rooms.membership.roll_calls import call_roll
 from cairn.rooms.model import Found
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
@@ -28,6 +29,8 @@ def take_removal(shard: Shard, room_id: str, event_id: str) -> bool:
     """For an event for which every server has refused the state. Whether it was such a removal."""
     room = require_room(shard, room_id)
     with room.writing():
+        if room.is_joined:
+            call_roll(room)  # The removal may be an earlier event, which nobody will send.
         backlog = shard.local(Inbox).backlogs.get(room_id)
         waiter = backlog.waiters.get(event_id) if backlog else None
         copy = copy_of(room, waiter) if waiter else None

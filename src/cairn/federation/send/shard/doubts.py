@@ -13,6 +13,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.federation.send.shard.absences import FIRST_REST_MS
 from cairn.federation.send.shard.catch_up import PAGE_EVENTS
 from cairn.federation.send.shard.refusals import set_aside
+from cairn.rooms.membership.roll_calls import call_roll
 from cairn.rooms.outbox.debts import DOUBTS, OWED_FOR_MS, RETURNS, Doubt, doubts_of
 from cairn.rooms.outbox.outbound_rows import Pdu
 from cairn.rooms.outbox.undelivered import entry_or_copy
@@ -29,6 +30,8 @@ def note_doubts(shard: Shard, room_id: str, server: str, numbers: list[int]) -> 
             doubt = DOUBTS.get(shard, room_id, number, server) or Doubt(stamp_ms(shard))
             doubt.due_ms = now_ms + max(now_ms - doubt.since_ms, FIRST_REST_MS)
             DOUBTS.put(shard, room_id, number, server, value=doubt)
+    if room and room.is_joined:
+        call_roll(room)  # A server that has no member of ours refuses most questions.
     post(shard, set_aside, server, [room_id], [])
 
 

@@ -69,6 +69,10 @@ class Inquiry:
         """Whether it has answered that it is not in the room. Silence and faults say nothing."""
         return server in self._outsiders
 
+    async def is_resident(self, server: str) -> bool:
+        """Whether it answers as one that is in the room, and has its whole state."""
+        return await self._probe(server) is not None
+
     async def backs(self, server: str, event: UnverifiedEvent, signer: str) -> bool | None:
         """Whether it has verified `signer`'s signature on the event. None if it cannot know.
 

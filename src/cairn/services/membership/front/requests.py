@@ -67,7 +67,7 @@ async def cited_by(front: Front, server: str, room_id: str, user_id: str) -> Seq
     try:
         leave = await draft(front, server, room_id, user_id, {"membership": "leave"})
     except Refused as refusal:
-        if refusal.is_passing:
+        if refusal.is_passing or refusal.remote_status == 401:  # It could not fetch our key.
             raise
         return None if (refusal.remote_status, refusal.errcode) == (403, "M_FORBIDDEN") else ()
     return leave.event.auth_events

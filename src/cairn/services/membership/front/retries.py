@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 
@@ -15,10 +17,12 @@ from cairn.federation.errors import RemoteError
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.membership.machine import UNKNOWN_ID, Doubted, Row, Standing
+from cairn.rooms.membership.roll_calls import CALL_ROLL
 from cairn.runtime.clock import now_ms
 from cairn.services.membership.front import requests
 from cairn.services.membership.front.driver import Driver
 from cairn.services.membership.front.invites import finish_invite
+from cairn.services.membership.front.roll_calls import take_roll
 from cairn.services.membership.shard import store
 from cairn.services.membership.shard.admission import is_member
 from cairn.services.membership.shard.joining import is_owed
@@ -30,26 +34,41 @@ def _under_way(front: Front) -> set[tuple[str, str]]:
     return set()
 
 
-@runs(RETRY_HANDSHAKE, in_order=False, is_slow=True)
-async def retry_handshake(front: Front, pending: Task) -> None:
-    """One try. The room's shard offers the next."""
-    room_id, member = key = pending.subject, pending.details.decode()
-    if key in (under_way := front.service(_under_way)):
+async def _try_once(
+    front: Front, room_id: str, whom: str, work: Callable[[], Awaitable[None]]
+) -> None:
+    """The room's shard offers the next try."""
+    if (key := (room_id, whom)) in (under_way := front.service(_under_way)):
         return
     under_way.add(key)
     try:
-        if not front.is_local(member):
-            await finish_invite(front, room_id, member)
-            return
-        await Driver(front, room_id, member).retry()
-        row, _ = await front.cluster.call(store.look, room_id, member)
-        await look_for_watched(front, room_id, member, row)
-        if row.doubt and row.is_settled:
-            await _ask_about(front, member, row.doubt)
+        await work()
     except MatrixError as error:
-        logger.info("The handshake of %s in %s is not settled: %s", member, room_id, error.message)
+        logger.info("The membership of %s in %s is not settled: %s", whom, room_id, error.message)
     finally:
         under_way.remove(key)
+
+
+@runs(CALL_ROLL, in_order=False, is_slow=True)
+async def retry_roll_call(front: Front, pending: Task) -> None:
+    await _try_once(front, pending.subject, "our users", partial(take_roll, front, pending.subject))
+
+
+@runs(RETRY_HANDSHAKE, in_order=False, is_slow=True)
+async def retry_handshake(front: Front, pending: Task) -> None:
+    room_id, member = pending.subject, pending.details.decode()
+    await _try_once(front, room_id, member, partial(_settle, front, room_id, member))
+
+
+async def _settle(front: Front, room_id: str, member: str) -> None:
+    if not front.is_local(member):
+        await finish_invite(front, room_id, member)
+        return
+    await Driver(front, room_id, member).retry()
+    row, _ = await front.cluster.call(store.look, room_id, member)
+    await look_for_watched(front, room_id, member, row)
+    if row.doubt and row.is_settled:
+        await _ask_about(front, member, row.doubt)
 
 
 async def hasten_invite(front: Front, room_id: str, invitee: str) -> None:

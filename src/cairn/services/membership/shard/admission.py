@@ -12,17 +12,19 @@ from cairn.protocol import names
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.building import build_event
 from cairn.protocol.canonical import JsonObject
-from cairn.protocol.errors import MatrixError, forbidden, not_found
+from cairn.protocol.errors import MatrixError, forbidden, not_found, retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.membership import join_rule_of
 from cairn.protocol.versions import reads_alike, room_version
 from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.actions.restricted import admitting_rooms, local_authoriser
+from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.intake import freezing
 from cairn.rooms.membership import outsiders, rows
 from cairn.rooms.membership.expected_invites import expect, is_judged
 from cairn.rooms.membership.machine import Failed
+from cairn.rooms.membership.roll_calls import call_roll
 from cairn.rooms.model import Entry, Found, Missing, StateVersion, Verdict
 from cairn.rooms.outbox.publishing import publish
 from cairn.rooms.registry import open_room
@@ -96,12 +98,20 @@ def make_template(
             # They decline an invite that the room lacks, unless this request is an old one.
             withdrawal = withdrawal_of(room, invite)
             rows.advance(shard, room_id, user_id, Failed(invite.event_id, withdrawal))
+        if membership == "leave" and _may_be_joining(room, user_id):
+            raise retry_later("This server has yet to judge some of your server's events", 5000)
         content: JsonObject = {"membership": membership}
         if authorise:
             if (authoriser := local_authoriser(room)) is None:
                 raise MatrixError(400, "M_UNABLE_TO_GRANT_JOIN", "No user of ours may invite")
             content[names.JOIN_AUTHORISER] = authoriser
         return room.build(user_id, names.MEMBER, content, user_id)
+
+
+def _may_be_joining(room: Room, user_id: str) -> bool:
+    """A refusal would tell their server that they are out, though we only lack their join."""
+    waiting = room.shard.local(Inbox).origins(room.room_id)
+    return room.membership(user_id) in (None, "leave") and server_of(user_id) in waiting
 
 
 @operation("federation.admit_join")
@@ -144,6 +154,8 @@ def consider_invite(shard: Shard, room_id: str, invite: Event, membership: Membe
     if room is not None and room.is_joined:
         check_acl(room, server_of(invite.sender))
         is_expected = expect(room, invite, membership)
+        if not is_judged(room, invite):
+            call_roll(room)  # Its sender may think that we have left, and never send it.
     if room is not None and not is_expected:
         shard.await_effects()  # The user's shard may not have heard yet that they left.
     shard.next_position()  # Any commit will do: a sealed cluster or a deposed owner must not sign.

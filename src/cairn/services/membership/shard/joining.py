@@ -62,17 +62,17 @@ def lag_of(shard: Shard, room_id: str, resident: str, join: Event) -> Lag:
     rule = join_rule_of({key: entry.event for key, entry in cited.items()}.get)
     bars = is_stale and is_restricted(rule, room.version) and JOIN_AUTHORISER not in join.content
     may_replace = not room.is_joined and not set(room.extremities) <= set(join.auth_events)
-    if (bars or may_replace) and _is_unsent(shard, room_id, resident):
+    if (bars or may_replace) and is_unsent(shard, room_id, resident):
         return Lag.UNDELIVERED
     return Lag.UNJUDGED_AND_BARRING if bars else Lag.UNJUDGED if is_stale else Lag.NONE
 
 
 @operation("membership.is_owed")
 def is_owed(shard: Shard, room_id: str, resident: str) -> bool:
-    return DEBTS.get(shard, room_id, resident) is not None or _is_unsent(shard, room_id, resident)
+    return DEBTS.get(shard, room_id, resident) is not None or is_unsent(shard, room_id, resident)
 
 
-def _is_unsent(shard: Shard, room_id: str, resident: str) -> bool:
+def is_unsent(shard: Shard, room_id: str, resident: str) -> bool:
     """Events that were set aside do not count, as the server may never take them."""
     is_to_be_replayed = replay_start(shard, room_id, resident) > 0
     return is_to_be_replayed or shard.local(OutboundLog).is_owed(room_id, resident)

@@ -19,7 +19,8 @@ from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.membership import machine, rows
 from cairn.rooms.membership.intents import LOCK, joins_under_way, take_lock
 from cairn.rooms.membership.machine import Drafted, Heard, Observation, Outcome, Row, Wish
-from cairn.rooms.registry import OpenRooms
+from cairn.rooms.membership.roll_calls import call_roll
+from cairn.rooms.registry import OpenRooms, require_room
 from cairn.rooms.room import Room
 from cairn.runtime.clock import now_ms
 from cairn.services.membership.shard import joining
@@ -153,6 +154,7 @@ def store_join(shard: Shard, room_id: str, join: Event, ancestors: list[str] | N
             shard.await_effects()
         elif ancestors is not None:
             joining.finish_import(shard, room_id, signed.version, join, ancestors)
+            call_roll(require_room(shard, room_id), signed.server)
             rows.retry_now(shard, room_id)
         elif not joining.add_own_event(shard, signed.version, join, signed.server):
             return False
