@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.cluster.site import Site
+from cairn.runtime.parties import act_for
 from cairn.services.media.transfer import CHUNK_BYTES, read
 
 DATA, CROWD = random.Random(1).randbytes(CHUNK_BYTES), 100
@@ -24,10 +25,15 @@ class Vault:
         return DATA[offset : offset + length]
 
 
+def front_with(vault):
+    site = SimpleNamespace(access=SimpleNamespace(vault=vault))
+    front = SimpleNamespace(service=cache(lambda kind: site if kind is Site else kind(front)))
+    return front
+
+
 @pytest.mark.parametrize("files", [1, CROWD])
 async def test_equal_reads_are_shared_and_others_take_turns(files):
-    site = SimpleNamespace(access=SimpleNamespace(vault=(vault := Vault())))
-    front = SimpleNamespace(service=cache(lambda kind: site if kind is Site else kind(front)))
+    front = front_with(vault := Vault())
 
     async def download(number):
         file, at = SimpleNamespace(chunks=[(f"blob{number % files}", len(DATA))]), 7
@@ -38,3 +44,17 @@ async def test_equal_reads_are_shared_and_others_take_turns(files):
 
     await asyncio.gather(*map(download, range(CROWD)))
     assert vault.reads == 1 if files == 1 else vault.most_busy <= 16
+
+
+@pytest.mark.parametrize("wanted", [CROWD, CROWD - 1], ids=["their own", "the last of the many"])
+async def test_another_members_download_does_not_wait_for_one_members_many(wanted):
+    front = front_with(vault := Vault())
+
+    async def download(member, number):
+        act_for(member)
+        await read(front, SimpleNamespace(chunks=[(f"blob{number}", 9)]), range(9))
+        return vault.reads
+
+    many = [download("@ada", number) for number in range(CROWD)]
+    *_, reads_by_then = await asyncio.gather(*many, download("@bob", wanted))
+    assert reads_by_then < CROWD

@@ -3,27 +3,32 @@
 import asyncio
 from unittest.mock import AsyncMock, MagicMock
 
+import pytest
+
 from cairn.accounts.media.files import Absent
 from cairn.federation.errors import Unreachable
+from cairn.runtime.parties import act_for
 from cairn.services.media import library
 from cairn.services.media.names import Medium
 from cairn.services.rooms import spaces
 
 
-async def test_another_servers_file_is_fetched(monkeypatch):
+@pytest.mark.parametrize(("silent", "asker"), [(1, "@ada"), (4, "@ada"), (40, "@bob")])
+async def test_another_servers_file_is_fetched(monkeypatch, silent, asker):
     async def fetch(front, medium, wait_ms):
-        if medium.server == "silent.test":
+        if medium.server != "well.test":
             await answered.wait()
         return medium.server
+
+    async def ask(number, server):
+        act_for(member := asker if server == "well.test" else "@ada")
+        await files.original(Medium(server, str(number), 0), 0, member)
 
     monkeypatch.setattr(library, "fetch", fetch)
     (front := MagicMock()).cluster.call = AsyncMock(return_value=(None, Absent.UNKNOWN))
     files, answered = library.Library(front), asyncio.Event()
-    servers = ["silent.test"] * 100 + ["well.test"]
-    *stuck, last = (
-        asyncio.create_task(files.original(Medium(server, str(n), 0), 0, "@ada"))
-        for n, server in enumerate(servers)
-    )
+    servers = [f"silent{n}.test" for n in range(silent)] * 100 + ["well.test"]
+    *stuck, last = (asyncio.create_task(ask(n, server)) for n, server in enumerate(servers))
     done, _ = await asyncio.wait([last], timeout=10)
     answered.set()
     await asyncio.gather(*stuck, last)

@@ -1,6 +1,7 @@
 """How a front shares its time and its memory among requests, on real sockets."""
 
 import asyncio
+import math
 import socket
 from types import SimpleNamespace
 
@@ -8,13 +9,15 @@ import pytest
 
 from cairn.api import http
 from cairn.api.http import Response
-from cairn.net.http import admission_queue, connection, request, server
+from cairn.net.http import admission_queue, body_window, connection, request, server
 from cairn.net.http.connection import CONNECTIONS, INPUT, OUTPUT
 from cairn.runtime.memory import MIB
+from cairn.services.signon.settings import TOKEN_PATH
 from tests.rigs.http import bare_server
 from tests.rigs.waiting import eventually
 
-SHARE = admission_queue.WINDOW_BYTES // 4
+SHARE = body_window.WINDOW_BYTES // 4
+KEY_QUERY = "/_matrix/client/v3/keys/query"
 
 
 @pytest.fixture
@@ -25,8 +28,8 @@ async def serve():
     def start(endpoint):
         routes = [
             (method, path, endpoint)
-            for method in ("GET", "PUT")
-            for path in ("/x", "/_matrix/client/v3/sync")
+            for method in ("GET", "PUT", "POST")
+            for path in ("/x", "/_matrix/client/v3/sync", KEY_QUERY, TOKEN_PATH)
         ]
         listener = socket.create_server(("127.0.0.1", 0), backlog=1000)
         address = listener.getsockname()
@@ -131,7 +134,7 @@ async def test_idle_connections_give_way_to_another_party(serve, monkeypatch):
     assert len(connect.server.connections) == 10
 
 
-async def test_bodies_past_the_window_wait_and_one_sender_cannot_take_it_all(serve):
+async def test_bodies_past_the_window_wait_and_one_sender_cannot_take_it_all(serve, monkeypatch):
     async def work(request):
         name = request.param("name")
         request.sender, arrived[name] = name[0], request
@@ -140,6 +143,7 @@ async def test_bodies_past_the_window_wait_and_one_sender_cannot_take_it_all(ser
         await inside[name].wait()
         return {}
 
+    monkeypatch.setattr(body_window, "STALLED_AFTER_S", math.inf)
     connect, inside, arrived = serve(work), {}, {}
     for name in ["a1", "a2", "b", "c", "d", "e", "f"]:
         (await connect())[1].write(put(3 * SHARE, target=b"/x?name=" + name.encode()))
@@ -152,6 +156,47 @@ async def test_bodies_past_the_window_wait_and_one_sender_cannot_take_it_all(ser
         assert set(inside) - before == {entering}
     for event in inside.values():
         event.set()
+
+
+async def test_a_heavy_read_gives_way_when_waiting_bodies_fill_all_the_room(serve, monkeypatch):
+    async def work(request):
+        await request.body()
+        if request.path == KEY_QUERY:
+            inside.append(request)
+            await asyncio.Event().wait()
+        return {}
+
+    monkeypatch.setattr(body_window, "STALLED_AFTER_S", 0)
+    connect, inside = serve(work), []
+    room = body_window.WINDOW_BYTES + body_window.BYPASS_BYTES
+    hoarders = [await connect(2 + number) for number in range(room // MIB)]
+    for _, writer in hoarders:
+        writer.write(put(MIB, target=KEY_QUERY.encode()).replace(b"PUT", b"POST"))
+    await eventually(lambda: len(inside) == len(hoarders))
+    reader, writer = await connect()
+    writer.write(put(9000))
+    assert await status_of(reader) == 200
+    await eventually(lambda: any(reader._buffer for reader, _ in hoarders))
+    assert [await status_of(reader) for reader, _ in hoarders if reader._buffer] == [429]
+    for _, writer in hoarders:
+        writer.close()
+    await eventually(lambda: not inside[0].lane.inside)
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        b"Cookie: %b" % (b"a" * 20_000),
+        b"Cookie: %b\r\n\r\n" % (b"a" * 20_000),
+        b"Content-Length: 20000\r\n\r\n",
+    ],
+    ids=["unfinished head", "large head", "large body"],
+)
+async def test_a_refresh_that_finds_no_room_gets_no_4xx(serve, monkeypatch, rest):
+    shrink(monkeypatch, INPUT, 1)
+    reader, writer = await serve(measure)()
+    writer.write(b"POST %b HTTP/1.1\r\n%b" % (TOKEN_PATH.encode(), rest))
+    assert await status_of(reader) == 503
 
 
 async def test_a_body_is_refused_only_at_its_deadline(serve, monkeypatch):

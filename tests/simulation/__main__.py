@@ -16,10 +16,10 @@ def main(seed, *changes):
     # Only now, as these keep the clocks that they find.
     from cairn.cluster.commit import ledger_links, ledger_writer
     from cairn.cluster.ownership import load_report
-    from cairn.cluster.sealed.packer import Packer
     from cairn.net.rpc.connection import Connection
     from cairn.node.features import load_features
     from cairn.runtime import load
+    from cairn.runtime.child_pool import ChildPool
     from cairn.runtime.randomness import chance
     from cairn.storage import ledger
     from tests.simulation import mutations
@@ -29,7 +29,7 @@ def main(seed, *changes):
     load.load.__init__(time.thread_time)
     chance.seed(int(seed))
     Connection.__hash__ = world.numbered
-    Packer.run = lambda _, work: asyncio.to_thread(work)
+    ChildPool.run = lambda _, work: asyncio.to_thread(work)
     load_report._machine_times = lambda: (0.0, 0.0)
     load_report.wanted_cpu_s, load_report.cores_mark = load_report.cpu_s, int
     for mutation in changes:

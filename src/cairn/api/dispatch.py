@@ -11,10 +11,12 @@ from cairn.api.credentials import await_backup, changes_credentials
 from cairn.api.http import Reply, Request, Response
 from cairn.api.router import Router
 from cairn.monitoring.activity import COUNTS
+from cairn.net.http.connection import party_of
 from cairn.net.http.responses import Answer
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.parties import act_for
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +41,7 @@ async def dispatch(router: Router, request: Request) -> Answer:
             return 204, _PREFLIGHT, b""
         method = "GET"
     kind, began, needs_backup = "other", monotonic_s(), False
+    act_for(party_of(request.peer_address()))
     try:
         route, arguments = router.find(method, request.path)
         kind = route.kind

@@ -6,6 +6,7 @@ These are the calls whose number follows the load that is offered, and not what 
 from collections.abc import Callable
 from typing import Any
 
+from cairn.accounts.key_queries import published_keys
 from cairn.cluster.admission_queue import HELD, INGEST, READS, Kind, Policy, Stage, Ticket
 from cairn.cluster.shard.operations import Operation
 from cairn.federation.receive.shard.receiving import receive_events
@@ -19,6 +20,7 @@ from cairn.rooms.notifications.unread import list_notifications, read_notificati
 from cairn.rooms.sync.catch_up import Question, catch_up, count_unread
 from cairn.rooms.sync.key_changes import tracked_changes
 from cairn.rooms.views.news import Viewer
+from cairn.runtime.parties import party
 
 CLIENT_PATIENCE_S = 10.0
 """Clients give up at 30 s, and take a 429 well."""
@@ -51,6 +53,10 @@ def _by_page(room_id: str, user_id: str, selection: object, place: object) -> Ti
     return Ticket(user_id, Stage.OPENING if place is None else Stage.FOLLOW_UP)
 
 
+def _by_party(*_: object) -> Ticket:
+    return Ticket(party())
+
+
 def _hold(
     kind: Kind, patience_s: float, ticket_of: Callable[..., Ticket], *held: Operation[Any, Any]
 ) -> None:
@@ -65,4 +71,5 @@ _hold(READS, CLIENT_PATIENCE_S, _by_viewer, read_relations, read_threads)
 _hold(READS, CLIENT_PATIENCE_S, _by_viewer, count_unread, read_notifications, list_notifications)
 _hold(READS, CLIENT_PATIENCE_S, _by_user, find_by_date, tracked_changes)
 _hold(READS, CLIENT_PATIENCE_S, _by_page, read_state)
+_hold(READS, CLIENT_PATIENCE_S, _by_party, published_keys)
 HELD[read_listed.name] = Policy(READS, CLIENT_PATIENCE_S, _by_page, read_state.name)

@@ -2,10 +2,10 @@
 
 import re
 from collections.abc import Awaitable, Callable
-from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from typing import Any
 
+from cairn.api.dispatch import refusal
 from cairn.api.http import Request
 from cairn.cluster.front import Front
 from cairn.federation.errors import is_passing_status
@@ -14,8 +14,11 @@ from cairn.net.http.admission_queue import Lane
 from cairn.net.http.request import HttpRequest
 from cairn.net.http.responses import Answer
 from cairn.net.http.server import HttpServer
+from cairn.protocol.errors import MatrixError
 from cairn.runtime.abandonment import abandoned_if
 from cairn.runtime.clock import monotonic_s
+from cairn.runtime.holding import evictable
+from cairn.runtime.memory import MIB
 from cairn.services.signon.settings import TOKEN_PATH
 
 LONG_POLL = "/sync"
@@ -24,10 +27,14 @@ _FEDERATION = "/_matrix/federation/"
 _USUAL_SYNC = "/_matrix/client/v3/sync"
 _SYNC = re.compile(r"/_matrix/client/(unstable/)?[^/]+/sync")
 """A write's path can end the same way, as with a transaction ID of "sync"."""
-_LONG_READ = re.compile(
-    r"/_matrix/client/[^/]+/(notifications|keys/changes|rooms/[^/]+/"
-    r"(messages|context|relations|threads|members|joined_members|timestamp_to_event|state$))"
+_READ = re.compile(
+    r"(GET|HEAD) /_matrix/(client/[^/]+/(?!login/|auth/)|media/|federation/v1/media/)"
+    r"|POST /_matrix/(client/[^/]+/(keys/query|publicRooms|user_directory/search)"
+    r"|federation/v1/user/keys/query)$"
 )
+"""Stopping one of these at any step leaves nothing half done."""
+TRANSACTIONS_BYPASS_BYTES = 16 * MIB
+"""With their window, less than a shard worker lets wait before it refuses."""
 
 
 def http_server(
@@ -40,7 +47,12 @@ def http_server(
     class FrontRequest(HttpRequest, Request):
         front = owner
 
-    sends, transactions, reads = Lane("sends", 2), Lane("transactions", 2), Lane("reads", 1)
+        def takes_429(self) -> bool:
+            """The specification has a client sign out when a refresh gets any 4xx."""
+            return self.path != TOKEN_PATH
+
+    sends, reads = Lane("sends", 2), Lane("reads", 1)
+    transactions = Lane("transactions", 2, bypass_bytes=TRANSACTIONS_BYPASS_BYTES)
     syncs = Lane("syncs", 2, gives_way=True)
 
     def lane_of(request: FrontRequest) -> Lane:
@@ -59,28 +71,30 @@ def http_server(
         return answer(request) if request.is_dispensable else serve_watching(request)
 
     async def serve_watching(request: FrontRequest) -> Answer:
-        is_get, has_hung_up = request.method == "GET", request.connection.has_hung_up
-        if is_get and not _LONG_READ.match(request.path):
+        is_read = request.lane is syncs or _READ.match(f"{request.method} {request.path}")
+        has_hung_up = request.connection.has_hung_up
+        if request.method == "GET" and not is_read:
             reply = await answer(request)
         elif has_hung_up():  # As after a pause of this process.
             reply = 408, (), b""
         else:
-            # Only syncs and long reads are cancelled, so that no write is left half done.
-            if (is_get or request.lane is syncs) and request.task is not None:
-                watch: AbstractContextManager[Any] = nullcontext(request.task.cancel)
-            else:
-                watch = abandoned_if(has_hung_up, lambda: request.sender)
             try:
-                with watch as request.on_hang_up:
-                    reply = await answer(request)
+                if is_read:
+                    with evictable() as request.evict:
+                        request.on_hang_up = request.evict
+                        reply = await answer(request)
+                else:
+                    with abandoned_if(has_hung_up, lambda: request.sender) as request.on_hang_up:
+                        reply = await answer(request)
+            except MatrixError as error:
+                reply = refusal(error)
             finally:
                 request.on_hang_up = None  # Else a cycle would keep the request in memory.
         if request.path.startswith(_FEDERATION):
             is_late = monotonic_s() - request.arrived_s >= SHORTEST_PATIENCE_S
             if is_passing_status(reply[0]) or is_late or has_hung_up():
                 on_failure(request.header("authorization"))
-        elif reply[0] == _RETRY_LATER and request.path == TOKEN_PATH:
-            # The specification has a client sign out when a refresh gets any 4xx.
+        elif reply[0] == _RETRY_LATER and not request.takes_429():
             return _UNAVAILABLE, reply[1], reply[2]
         return reply
 

@@ -22,6 +22,7 @@ from cairn.protocol.signing import SigningKey
 from cairn.runtime.abandonment import see_through, stop_if_abandoned
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s, now_ms
+from cairn.runtime.places import Places
 from cairn.runtime.shared_work import SharedWork
 
 T = TypeVar("T")
@@ -57,9 +58,9 @@ class FederationClient:
         self.discovery = discovery
         self._key = key
         self._web = web
-        self._slots: WeakValueDictionary[tuple[str, bool], asyncio.Semaphore]
+        self._slots: WeakValueDictionary[tuple[str, bool], Places]
         self._slots = WeakValueDictionary()
-        self._unsent = SharedWork[bytes]()
+        self._unsent = SharedWork[bytes](is_dispensable=True)
 
     async def call(
         self,
@@ -156,10 +157,10 @@ class FederationClient:
         timeout_s: float,
         is_download: bool = False,
     ) -> T:
-        slots = self._slots.setdefault((server, is_download), asyncio.Semaphore(REQUESTS_AT_ONCE))
+        slots = self._slots.setdefault((server, is_download), Places(REQUESTS_AT_ONCE))
         last_retry_at = monotonic_s() + min(timeout_s, RATE_LIMIT_PATIENCE_S)
         try:
-            async with asyncio.timeout(timeout_s + GRACE_S), slots:
+            async with asyncio.timeout(timeout_s + GRACE_S), slots.take():
                 for failures in count(1):
                     try:
                         return await self.discovery.connect(server, attempt)

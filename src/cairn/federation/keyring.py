@@ -4,7 +4,6 @@ These keys prove requests and events alike. For keys that count in one room only
 `front.witnesses`.
 """
 
-import asyncio
 import logging
 from collections.abc import Collection, Mapping
 
@@ -37,6 +36,7 @@ from cairn.runtime.cache import Cache
 from cairn.runtime.clock import now_ms
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.runtime.paced_work import PacedWork
+from cairn.runtime.places import Places
 from cairn.runtime.shared_work import SharedWork
 
 logger = logging.getLogger(__name__)
@@ -82,7 +82,7 @@ class Keyring:
         self._loads = SharedWork[None]()
         self._fetches = PacedWork(BETWEEN_FETCHES)
         self._notary_queries = PacedWork(BETWEEN_FETCHES)
-        self._fetch_slots = asyncio.Semaphore(MAX_FETCHES)
+        self._fetch_slots = Places(MAX_FETCHES, spare=MAX_FETCHES)
 
     @property
     def _signer(self) -> Signer:
@@ -238,7 +238,7 @@ class Keyring:
         return any(key and verify_json(document, notary, name, key) for name, key in keys.items())
 
     async def _ask(self, server: str, method: str, uri: str, body: JsonObject | None) -> JsonObject:
-        async with self._fetch_slots:
+        async with self._fetch_slots.take():
             return await remote(self._front).call(
                 server,
                 method,

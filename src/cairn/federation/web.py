@@ -43,6 +43,25 @@ class _Request(aiohttp.ClientRequest):
         return await super().send(conn)
 
 
+class _Response(aiohttp.ClientResponse):
+    async def start(self, connection: Connection) -> aiohttp.ClientResponse:
+        """End the limit on silence with the answer.
+
+        If the reader was pausing then, aiohttp starts that timer again on the idle connection,
+        whose next request fails.
+        """
+        protocol = connection.protocol
+
+        def end_limit() -> None:
+            if protocol is not None:
+                protocol.read_timeout = None
+                protocol.start_timeout()
+
+        await super().start(connection)
+        self.content.on_eof(end_limit)
+        return self
+
+
 class WebClient:
     """Any status is an answer. Anything else, a refused address too, raises `Unreachable`."""
 
@@ -79,6 +98,7 @@ class WebClient:
         return aiohttp.ClientSession(
             connector=connector,
             request_class=_Request,
+            response_class=_Response,
             cookie_jar=aiohttp.DummyCookieJar(),
             headers={"User-Agent": USER_AGENT},
             # A small compressed answer could otherwise swell past every limit.

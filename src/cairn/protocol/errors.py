@@ -15,6 +15,9 @@ class MatrixError(Exception):
         self.message = message
         self.extra = extra or {}
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return MatrixError, (self.status, self.errcode, self.message, self.extra)
+
 
 def forbidden(message: str) -> MatrixError:
     return MatrixError(403, "M_FORBIDDEN", message)

@@ -6,6 +6,7 @@ from cairn.accounts.users import account_locked, account_suspended
 from cairn.api.http import Guard, Request
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.runtime.clock import wall_s
+from cairn.runtime.parties import act_for
 from cairn.services.accounts.allowance import Allowances
 from cairn.services.accounts.authenticator import (
     SEEN_INTERVAL_S,
@@ -52,6 +53,7 @@ async def authenticate(
     if now_s > session.seen_s + SEEN_INTERVAL_S:
         authenticator.note_seen(session, request.peer_address())
     request.sender = request.proven_sender = session.requester.user_id
+    act_for(request.sender)
     if as_admin and not session.requester.is_admin:
         raise not_an_admin()
     request.recheck = partial(authenticator.confirm, session, as_admin, reaches_others)

@@ -2,8 +2,9 @@
 
 import re
 from collections.abc import AsyncIterator
+from functools import partial
 
-from cairn.accounts.media.files import ORIGINAL, File, find_file
+from cairn.accounts.media.files import ORIGINAL, find_file
 from cairn.accounts.media.settings import MediaSettings
 from cairn.accounts.media.writing import check_reservation, reserve
 from cairn.api.client.auth import (
@@ -17,7 +18,7 @@ from cairn.protocol.errors import MatrixError, not_found
 from cairn.services.accounts.limits import UPLOAD
 from cairn.services.media.names import Medium, medium_named, new_medium
 from cairn.services.media.previews import Previews
-from cairn.services.media.transfer import check_size, described, read, store
+from cairn.services.media.transfer import Finder, check_size, described, read, store
 
 CURRENT, LEGACY = "/_matrix/client/v1/media", "/_matrix/media/v3"
 
@@ -84,15 +85,15 @@ async def put_upload(request: Request, who: Requester, server: str, media_id: st
 async def get_download(
     request: Request, who: str | None, server: str, media_id: str, name: str = ""
 ) -> Reply:
-    file = await requested_file(request, await _downloadable(request, server, media_id), who)
-    return await _response(request, file, name)
+    medium = await _downloadable(request, server, media_id)
+    return await _response(request, partial(requested_file, request, medium, who), name)
 
 
 @route("GET", CURRENT + "/thumbnail/{server}/{media_id}", _for_downloaders)
 @route("GET", LEGACY + "/thumbnail/{server}/{media_id}", _for_downloaders)
 async def get_thumbnail(request: Request, who: str | None, server: str, media_id: str) -> Reply:
     medium = await _downloadable(request, server, media_id)
-    return await _response(request, await requested_thumbnail(request, medium, who))
+    return await _response(request, partial(requested_thumbnail, request, medium, who))
 
 
 @route("GET", CURRENT + "/preview_url", for_members())
@@ -113,16 +114,18 @@ async def _receive(request: Request, medium: Medium, user_id: str) -> None:
 async def _pieces(request: Request) -> AsyncIterator[bytes]:
     async for piece in request.chunks():
         yield piece
+        del piece  # The next may be long in coming.
     await request.confirm_sender()
 
 
-async def _response(request: Request, file: File, name: str = "") -> Response:
+async def _response(request: Request, find: Finder, name: str = "") -> Response:
+    file = await find()
     headers = [*_HEADERS, ("content-disposition", disposition(file, name))]
     span = _span(request.header("range") or "", file.size)
     headers.append(("content-length", str(file.size if span is None else len(span))))
     if span is not None:
         headers.append(("content-range", f"bytes {span.start}-{span.stop - 1}/{file.size}"))
-    body = b"" if request.method == "HEAD" else await read(request.front, file, span)
+    body = b"" if request.method == "HEAD" else await read(request.front, file, span, find)
     return Response(body, 200 if span is None else 206, file.content_type, headers)
 
 

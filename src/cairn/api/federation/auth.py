@@ -14,6 +14,7 @@ from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError, bad_json
 from cairn.protocol.signing import verify_signature
 from cairn.runtime.clock import now_ms
+from cairn.runtime.parties import act_for
 
 T = TypeVar("T")
 
@@ -74,5 +75,6 @@ async def check_signature(request: Request, claim: Claim, key: bytes, body: byte
     )
     if not verify_signature(key, signed, claim.signature):
         raise unauthorised("The request's signature is wrong")
+    act_for(claim.origin)
     front.service(Sightings).note(claim.origin)
     return Signed(claim.origin, content)

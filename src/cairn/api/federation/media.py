@@ -2,30 +2,30 @@
 
 import secrets
 from collections.abc import AsyncIterator
+from functools import partial
 
-from cairn.accounts.media.files import File
 from cairn.api.federation.auth import for_servers
 from cairn.api.http import Reply, Request, Response, route
 from cairn.api.media import disposition, requested_file, requested_thumbnail
 from cairn.cluster.front import Front
 from cairn.services.media.names import medium_named
-from cairn.services.media.transfer import read
+from cairn.services.media.transfer import Finder, read
 
 
 @route("GET", "/_matrix/federation/v1/media/download/{media_id}", for_servers)
 async def get_download(request: Request, media_id: str) -> Reply:
     medium = medium_named(request.front, request.front.server_name, media_id)
-    return await _multipart(request.front, await requested_file(request, medium, None))
+    return await _multipart(request.front, partial(requested_file, request, medium, None))
 
 
 @route("GET", "/_matrix/federation/v1/media/thumbnail/{media_id}", for_servers)
 async def get_thumbnail(request: Request, media_id: str) -> Reply:
     medium = medium_named(request.front, request.front.server_name, media_id)
-    return await _multipart(request.front, await requested_thumbnail(request, medium, None))
+    return await _multipart(request.front, partial(requested_thumbnail, request, medium, None))
 
 
-async def _multipart(front: Front, file: File) -> Response:
-    chunks = await read(front, file)
+async def _multipart(front: Front, find: Finder) -> Response:
+    chunks = await read(front, file := await find(), again=find)
     boundary = secrets.token_hex(16)
     head = (
         f"--{boundary}\r\nContent-Type: application/json\r\n\r\n{{}}\r\n"

@@ -5,9 +5,7 @@ replies and pushes each cross the loop several times, so they would wait for sec
 work. Here a turn starts only a few milliseconds of it. Lanes share the time that their handlers
 are measured to take, and within a lane so do addresses and senders (`turns`).
 
-Bytes: a parsed body takes about ten times its size, so each lane has a window for the large bodies
-that are being worked on. The rest wait unparsed. Another server has one transaction in flight, so
-waiting slows it down and loses nothing, where a refusal would make it back off for minutes.
+Bytes: see `body_window`.
 """
 
 import asyncio
@@ -15,11 +13,10 @@ from collections.abc import Callable, Sequence
 from operator import attrgetter
 from typing import Generic, TypeVar
 
-from cairn.net.http.connection import busy, party_of
-from cairn.net.http.request import HttpRequest, Window
+from cairn.net.http.body_window import BYPASS_BYTES, BodyWindow
+from cairn.net.http.request import HttpRequest
 from cairn.net.http.turns import Turns
 from cairn.runtime.clock import monotonic_s
-from cairn.runtime.memory import MIB, MemoryClass, Reservation
 
 R = TypeVar("R", bound=HttpRequest)
 
@@ -34,13 +31,14 @@ MOST_MARKUP, MARKUP_AFTER_S = 8.0, 1.0
 """A lane that gives way pays up to this many times its cost, as others' wait nears that time."""
 LONGEST_DEFERRAL_S = 15.0
 """A request that has waited this long no longer gives way."""
-WINDOW_BYTES = 8 * MIB
 _SERVED = attrgetter("served_s")
 
 
-class Lane(Window):
-    def __init__(self, name: str, share: int, gives_way: bool = False) -> None:
-        super().__init__()
+class Lane(BodyWindow):
+    def __init__(
+        self, name: str, share: int, gives_way: bool = False, bypass_bytes: int = BYPASS_BYTES
+    ) -> None:
+        super().__init__(name, bypass_bytes)
         self.share = share
         self.gives_way = gives_way
         """For long-polls. One that starts later brings more news in its reply, so that work is
@@ -49,9 +47,6 @@ class Lane(Window):
         """What it has been charged, over its share. The lane with the least goes next."""
         self._typical_s = 0.0
         self.waiting = Turns()
-        self.inside: dict[HttpRequest, Reservation] = {}
-        self._window = MemoryClass(f"bodies of {name}", WINDOW_BYTES)
-        self._at_window: dict[HttpRequest, asyncio.Future[None]] = {}
 
     def charge(self, size: int, markup: float) -> float:
         """A request's cost is known only once it ends, so it pays the lane's recent average."""
@@ -61,39 +56,6 @@ class Lane(Window):
         cost_s = max(self._typical_s, LEAST_COST_S, by_size_s)
         self.served_s += cost_s * markup / self.share
         return cost_s
-
-    async def enter_window(self, request: HttpRequest) -> None:
-        """Wait until this body may be parsed, or fail at the request's deadline."""
-        self._at_window[request] = turn = asyncio.get_running_loop().create_future()
-        try:
-            self._let_in()
-            if not turn.done():
-                await asyncio.wait([turn], timeout=request.deadline_s - monotonic_s())
-            if not turn.done():
-                raise busy()
-        finally:
-            if self._at_window.pop(request, None):
-                self._let_in()
-
-    def leave_window(self, request: HttpRequest) -> None:
-        self.inside.pop(request).release()
-        self._let_in()
-
-    def _let_in(self) -> None:
-        """First come, first served, but a sender that has its share is passed over."""
-        window, entered = self._window, []
-        for request, turn in self._at_window.items():
-            # No body counts for more than a share, so none shuts all the others out.
-            size = min(request.unread_bytes, window.owner_bytes)
-            owner = (party_of(request.peer_address()), request.sender)
-            if window.held_by(owner) + size <= window.owner_bytes:
-                if (reservation := window.try_reserve(owner, size)) is None:
-                    break
-                self.inside[request] = reservation
-                entered.append(request)
-                turn.set_result(None)
-        for request in entered:
-            del self._at_window[request]
 
 
 class AdmissionQueue(Generic[R]):

@@ -39,7 +39,8 @@ FAREWELL_S = 5.0
 
 _REFUSAL = b"HTTP/1.1 %b\r\ncontent-length: 0\r\nconnection: close\r\n\r\n"
 _MALFORMED, _HUGE = b"400 Bad Request", b"431 Request Header Fields Too Large"
-_CROWDED = b"429 Too Many Requests\r\nretry-after: %d" % (RETRY_AFTER_MS // 1000)
+_RETRY = b"\r\nretry-after: %d" % (RETRY_AFTER_MS // 1000)
+_CROWDED, _UNAVAILABLE = b"429 Too Many Requests" + _RETRY, b"503 Service Unavailable" + _RETRY
 
 
 class Host(Protocol):
@@ -312,13 +313,18 @@ class Connection(asyncio.Protocol):
     def _drop_input(self) -> None:
         """There is no room for it. What has not been read is refused, with a retry."""
         self._release_input()
-        del self.requests[1 if self._is_begun else 0 :]
+        kept = 1 if self._is_begun else 0
+        if dropped := self.requests[kept:]:
+            takes_429 = dropped[0].takes_429()
+        else:  # Of an unfinished head, only the method is known.
+            takes_429 = self._is_deaf or self._reader.parser.get_method() != b"POST"
+        del self.requests[kept:]
         for request in self.requests:
             request.fail(busy)
             if request.is_dispensable and request.task is not None:
                 self.transport.abort()  # A long-poll would keep its large head.
         if not self._is_deaf:
-            self._refuse(_CROWDED)
+            self._refuse(_CROWDED if takes_429 else _UNAVAILABLE)
             asyncio.get_running_loop().call_soon(self._go_on)
 
     def _release_input(self) -> None:

@@ -55,7 +55,8 @@ class Meter:
 class Window(Meter, ABC):
     """What a request needs of its lane in the admission queue."""
 
-    inside: dict["HttpRequest", Reservation]
+    inside: dict["HttpRequest", tuple[Reservation, float]]
+    """Each with the time at which it entered."""
 
     @abstractmethod
     async def enter_window(self, request: "HttpRequest") -> None: ...
@@ -90,6 +91,8 @@ class HttpRequest:
         self.is_dispensable = False
         """Its handler is cancelled if the client leaves."""
         self.on_hang_up: Callable[[], object] | None = None
+        self.evict: Callable[[], None] | None = None
+        """Set for a read. It ends the handler with a refusal and a retry."""
         self.on_dismissal: Callable[[], None] | None = None
         self.is_whole = self.is_answered = False
         self.failure: Callable[[], MatrixError] | None = None
@@ -115,6 +118,10 @@ class HttpRequest:
         if is_proxied and (forwarded := self.header("x-forwarded-for")):
             return forwarded.rpartition(",")[2].strip()
         return host
+
+    def takes_429(self) -> bool:
+        """If not, it is asked to retry with a 503."""
+        return True
 
     async def gather_body(self, limit: int) -> bytes:
         if self._body is None:

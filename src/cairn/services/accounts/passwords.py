@@ -18,7 +18,7 @@ MAX_PASSWORD_LENGTH = 512
 
 # OWASP's Argon2id profile. Each hash records its own costs, so these can rise later.
 _HASHER = PasswordHasher(time_cost=2, memory_cost=19 << 10, parallelism=1)
-_THREADS = Threads("passwords", count=2, max_waiting=200)
+_THREADS = Threads("passwords", count=2)
 
 
 async def hash_password(password: str) -> str:

@@ -1,25 +1,20 @@
-"""Running slow native code beside the event loop, with a bounded queue."""
+"""Running slow native code beside the event loop. Parties take turns."""
 
 import asyncio
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
-from cairn.protocol.errors import retry_later
+from cairn.runtime.places import CLIENT_PATIENCE_S, Places
 
 T = TypeVar("T")
 
 
 class Threads:
-    def __init__(self, name: str, count: int, max_waiting: int) -> None:
+    def __init__(self, name: str, count: int) -> None:
         self._pool = ThreadPoolExecutor(count, name)
-        self._room = count + max_waiting
+        self._places = Places(2 * count)  # So that no thread idles while the loop is busy.
 
     async def run(self, work: Callable[[], T]) -> T:
-        if self._room == 0:
-            raise retry_later("The server is busy", 1000)
-        self._room -= 1
-        try:
+        async with self._places.take(CLIENT_PATIENCE_S):
             return await asyncio.get_running_loop().run_in_executor(self._pool, work)
-        finally:
-            self._room += 1

@@ -5,6 +5,7 @@ when told of a change, which is just when a copy here would have been out of dat
 """
 
 import asyncio
+from contextlib import nullcontext
 
 import msgspec
 from msgspec import Raw
@@ -16,10 +17,13 @@ from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import too_large
 from cairn.protocol.signing import signatures_by, signed_bytes, with_signature
+from cairn.runtime.places import CLIENT_PATIENCE_S, Places
 from cairn.services.accounts.scatter import scatter
 from cairn.services.keys.peers import ask_peers, by_server
 
 MAX_ANSWER_BYTES = 64 << 20
+FEW_USERS, LARGE_AT_ONCE = 100, 4
+"""A large query needs every shard. If a crowd's all began, each would be refused by some shard."""
 
 Wanted = dict[str, list[str]]
 """Device IDs by user. None listed means all."""
@@ -71,8 +75,14 @@ async def local_keys(front: Front, wanted: Wanted, requester: str | None = None)
             user_ids = user_ids[len(page) :]
 
     by_shard = front.cluster.by_shard(filter(front.is_local, wanted))
-    await asyncio.gather(*[read(*each) for each in by_shard.items()])
+    is_large = len(wanted) > FEW_USERS
+    async with front.service(_large_queries).take(CLIENT_PATIENCE_S) if is_large else nullcontext():
+        await asyncio.gather(*[read(*each) for each in by_shard.items()])
     return found
+
+
+def _large_queries(front: Front) -> Places:
+    return Places(LARGE_AT_ONCE)
 
 
 async def device_list(front: Front, user_id: str) -> JsonObject:

@@ -1,41 +1,39 @@
 """Finding a file or a thumbnail, fetching or making it if need be."""
 
 import asyncio
+from functools import partial
 from weakref import WeakValueDictionary
 
 from cairn.accounts.media.files import ORIGINAL, Absent, File, find_file
-from cairn.accounts.media.settings import MediaSettings
 from cairn.cluster.front import Front
 from cairn.federation.client import REQUESTS_AT_ONCE
+from cairn.net.http.request import PATIENCE_S
 from cairn.protocol.errors import MatrixError, not_found
 from cairn.runtime.clock import monotonic_s
+from cairn.runtime.places import Places
 from cairn.runtime.shared_work import SharedWork
 from cairn.services.accounts.limits import Rate, limit_rate
-from cairn.services.accounts.threads import Threads
 from cairn.services.media.names import Medium
 from cairn.services.media.remote import fetch
-from cairn.services.media.thumbnails import Shape, make_thumbnail, no_thumbnail
-from cairn.services.media.transfer import once, read, store
+from cairn.services.media.thumbnailer import Thumbnailer
+from cairn.services.media.thumbnails import Shape, no_thumbnail
+from cairn.services.media.transfer import Finder, once, read, store
 
 DEFAULT_WAIT_MS, MAX_WAIT_MS = 20_000, 50_000
 POLL_S = 0.25
 SHARED_WAIT_MS = 1000
 """The longest that one request asks another server to wait for an upload. Callers share the
 request, so this is the most by which one of them can overrun its own timeout."""
-MAX_FETCHES = 64
-THUMBNAILERS = 2
+MAX_FETCHES = 256
 FETCH = Rate(10, 500)
-
-_THREADS = Threads("thumbnails", THUMBNAILERS, max_waiting=0)
 
 
 class Library:
     def __init__(self, front: Front) -> None:
         self._front = front
-        self._shared: SharedWork[File] = SharedWork()
-        self._fetches = asyncio.Semaphore(MAX_FETCHES)
-        self._turns: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
-        self._thumbnailers = asyncio.Semaphore(THUMBNAILERS)
+        self._shared: SharedWork[File] = SharedWork(is_dispensable=True)
+        self._fetches = Places(MAX_FETCHES, share=MAX_FETCHES // 2, spare=MAX_FETCHES)
+        self._turns: WeakValueDictionary[str, Places] = WeakValueDictionary()
 
     async def original(self, medium: Medium, wait_ms: int, caller: str | None) -> File:
         """A fetch from another server counts against `caller`'s rate. With none there is none."""
@@ -64,7 +62,9 @@ class Library:
         original = await self.original(medium, wait_ms, caller)
         if not original.content_type.lower().startswith("image/"):
             raise no_thumbnail(f"it was uploaded as {original.content_type}, and not as an image")
-        return await self._shared.run((medium, shape), lambda: self._make(medium, shape, original))
+        again = partial(self.original, medium, 0, caller)
+        make = partial(self._make, medium, shape, original, again)
+        return await self._shared.run((medium, shape), make)
 
     async def _stored(self, medium: Medium, variant: str, wait_ms: int) -> File | None:
         deadline = monotonic_s() + wait_ms / 1000
@@ -80,22 +80,19 @@ class Library:
 
     async def _fetch(self, medium: Medium, deadline: float) -> File:
         # Its server's turn comes first, so that a silent one holds few of the common places.
-        turns = self._turns.setdefault(medium.server, asyncio.Semaphore(REQUESTS_AT_ONCE))
-        async with turns, self._fetches:
+        turns = self._turns.setdefault(
+            medium.server, Places(REQUESTS_AT_ONCE, spare=REQUESTS_AT_ONCE)
+        )
+        async with turns.take(PATIENCE_S), self._fetches.take(PATIENCE_S):
             wait_ms = max(0, min(int((deadline - monotonic_s()) * 1000), SHARED_WAIT_MS))
             file = await fetch(self._front, medium, wait_ms)
         await self._stored(medium, ORIGINAL, 0)  # Its bytes may be in quarantine.
         return file
 
-    async def _make(self, medium: Medium, shape: Shape, original: File) -> File:
-        max_pixels = self._front.settings.of(MediaSettings).max_pixels
-        # Taken before the read, so that only the images being worked on are in memory.
-        async with self._thumbnailers:
-            chunks = [chunk async for chunk in await read(self._front, original)]
-            data, content_type = await _THREADS.run(
-                lambda: make_thumbnail(b"".join(chunks), shape, max_pixels)
-            )
+    async def _make(self, medium: Medium, shape: Shape, original: File, again: Finder) -> File:
+        opener = partial(read, self._front, original, again=again)
+        data, content_type = await self._front.service(Thumbnailer).make(original, opener, shape)
         file = File(
             content_type, f"thumbnail.{content_type.partition('/')[2]}", digest=original.digest
         )
-        return await store(self._front, medium, shape.variant, file, once(data))
+        return await store(self._front, medium, shape.variant, file, once(data), len(data))

@@ -11,10 +11,11 @@ from cairn.accounts.media.files import ORIGINAL, File
 from cairn.cluster.front import Front
 from cairn.federation.errors import Unreachable
 from cairn.protocol.canonical import JsonObject
-from cairn.protocol.errors import MatrixError, invalid_param, retry_later
+from cairn.protocol.errors import MatrixError, invalid_param
 from cairn.runtime.cache import Cache, deep_size
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass
+from cairn.runtime.places import Places
 from cairn.runtime.shared_work import SharedWork
 from cairn.services.accounts.limits import Rate, limit_rate
 from cairn.services.accounts.threads import Threads
@@ -32,17 +33,17 @@ LIFETIME_S = 3600.0
 PATIENCE_S = 15.0
 PREVIEW = Rate(1, 60)
 
-_THREADS = Threads("previews", 1, max_waiting=MAX_FETCHES)
+_THREADS = Threads("previews", 1)
 
 
 class Previews:
     def __init__(self, front: Front) -> None:
         self._front = front
-        self._shared: SharedWork[JsonObject] = SharedWork()
+        self._shared: SharedWork[JsonObject] = SharedWork(is_dispensable=True)
         self._known: Cache[URL, tuple[float, JsonObject]] = Cache(
             PREVIEWS, lambda url, known: 3 * len(str(url)) + deep_size(known)
         )
-        self._fetches = asyncio.Semaphore(MAX_FETCHES)
+        self._fetches = Places(MAX_FETCHES // 2, spare=MAX_FETCHES // 2)
 
     async def of(self, address: str, user_id: str) -> JsonObject:
         url = _web_url(address)
@@ -52,10 +53,8 @@ class Previews:
         return await self._shared.run(url, lambda: self._make(url))
 
     async def _make(self, url: URL) -> JsonObject:
-        if self._fetches.locked():
-            raise retry_later("Too many previews are being made", 1000)
         try:
-            async with self._fetches, asyncio.timeout(PATIENCE_S):
+            async with self._fetches.take(PATIENCE_S), asyncio.timeout(PATIENCE_S):
                 preview = await self._describe(url)
         except TimeoutError:
             raise Unreachable(url.host or "", "The page took too long") from None

@@ -6,6 +6,7 @@ from cairn.cluster.front import Front
 from cairn.cluster.site import Site
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import KIB, MIB, MemoryClass
+from cairn.runtime.places import Places
 from cairn.runtime.shared_work import SharedWork
 
 CHUNKS = MemoryClass("chunks of downloads", 64 * MIB)
@@ -21,8 +22,8 @@ Part = tuple[str, int, int]
 class Reads:
     def __init__(self, front: Front) -> None:
         self._vault = front.service(Site).access.vault
-        self._turns = asyncio.Semaphore(MAX_READS)
-        self._shared: SharedWork[bytes] = SharedWork()
+        self._turns = Places(MAX_READS)
+        self._shared: SharedWork[bytes] = SharedWork(is_dispensable=True)
         self._begun: Cache[Part, bytes] = Cache(CHUNKS, lambda _, data: len(data))
 
     async def piece(self, part: Part, at: int) -> bytes:
@@ -38,7 +39,7 @@ class Reads:
 
     async def _read(self, part: Part) -> bytes:
         async def in_turn() -> bytes:
-            async with self._turns:
+            async with self._turns.take():
                 return await self._vault.read(*part)
 
         return await self._shared.run(part, in_turn)

@@ -1,4 +1,4 @@
-"""Making thumbnails. These functions are slow, and run in threads."""
+"""Making thumbnails. These functions are slow, and run beside the event loop."""
 
 import io
 import struct

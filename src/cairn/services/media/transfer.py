@@ -4,7 +4,9 @@ import hashlib
 import os.path
 import re
 import secrets
-from collections.abc import AsyncIterator
+from collections import defaultdict
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
+from contextlib import aclosing, nullcontext
 from typing import cast
 
 from cairn.accounts.media.files import File, charge_for
@@ -13,12 +15,20 @@ from cairn.accounts.media.writing import Draft, abandon_draft, write_chunk
 from cairn.cluster.budget.pacing import Lane, Pacing
 from cairn.cluster.front import Front
 from cairn.cluster.site import Site
+from cairn.net.http.request import PATIENCE_S
 from cairn.protocol.errors import MatrixError, not_found, too_large
+from cairn.runtime.holding import holding
+from cairn.runtime.memory import MIB, MemoryClass
+from cairn.runtime.places import Places
 from cairn.services.media.names import Medium
-from cairn.services.media.reads import PIECE_BYTES, Reads
+from cairn.services.media.reads import PIECE_BYTES, Part, Reads
 from cairn.storage.vault import BlobMissing
 
 CHUNK_BYTES = 2 << 20
+UNFINISHED = MemoryClass("unfinished files", 256 * MIB)
+"""The chunk that each upload or fetch is gathering."""
+MAX_WRITES = 16
+"""A chunk is copied several times on its way to the vault."""
 UNKNOWN_TYPE = "application/octet-stream"
 MAX_TYPE_LENGTH = 400
 MAX_NAME_LENGTH = 255
@@ -29,6 +39,8 @@ _ESSENCE = re.compile(rf"{_TOKEN}/{_TOKEN}", re.ASCII)
 _PARAMETER = re.compile(r"[ -+\--~]+")
 """No commas, since a browser would take what follows one for the real type."""
 _SECOND_TYPE = re.compile(rf",\s*+{_TOKEN}/", re.ASCII)
+
+Finder = Callable[[], Awaitable[File]]
 
 
 def described(content_type: str | None, name: str | None, uploader: str = "") -> File:
@@ -61,6 +73,11 @@ def check_size(front: Front, size: int) -> None:
         raise too_large(f"A file may be at most {limit} bytes")
 
 
+def _writes(front: Front) -> defaultdict[int, Places]:
+    """By shard, so that one which has no owner holds up no other."""
+    return defaultdict(lambda: Places(max(2, MAX_WRITES // front.cluster.shard_count)))
+
+
 async def store(
     front: Front,
     medium: Medium,
@@ -73,30 +90,39 @@ async def store(
     draft = Draft(secrets.token_hex(12), medium.key, variant, file, size)
     buffer, number, digest = bytearray(), 0, hashlib.sha256()
 
-    async def write(chunk: bytes, is_last: bool) -> File | None:
-        bucket, cost = front.service(Pacing).lanes[Lane.MEDIA], charge_for(len(chunk))
+    async def write(is_last: bool) -> File | None:
+        length = min(len(buffer), CHUNK_BYTES)
+        bucket, cost = front.service(Pacing).lanes[Lane.MEDIA], charge_for(length)
         await bucket.take(file.uploader, cost, cost)
+        turns = front.service(_writes)[medium.shard]
         try:
-            return await front.cluster.call(
-                write_chunk, medium.shard, draft, number, chunk, is_last
-            )
+            async with turns.take(PATIENCE_S) if length > PIECE_BYTES else nullcontext():
+                if is_last:
+                    reservation.pin()
+                chunk = bytes(buffer[:length])
+                del buffer[:length]
+                return await front.cluster.call(
+                    write_chunk, medium.shard, draft, number, chunk, is_last
+                )
         except MatrixError:
             bucket.give_back(cost)
             raise
 
     try:
-        async for piece in pieces:
-            buffer += piece
-            digest.update(piece)
-            check_size(front, number * CHUNK_BYTES + len(buffer))
-            while len(buffer) > CHUNK_BYTES:
-                chunk = bytes(buffer[:CHUNK_BYTES])
-                del buffer[:CHUNK_BYTES]
-                await write(chunk, is_last=False)
-                number += 1
-        file.digest = file.digest or digest.digest()
-        return cast(File, await write(bytes(buffer), is_last=True))
+        held_bytes = min(size or CHUNK_BYTES, CHUNK_BYTES)
+        async with holding(UNFINISHED, held_bytes, PATIENCE_S) as reservation:
+            async for piece in pieces:
+                buffer += piece
+                digest.update(piece)
+                del piece
+                check_size(front, number * CHUNK_BYTES + len(buffer))
+                while len(buffer) > CHUNK_BYTES:
+                    await write(is_last=False)
+                    number += 1
+            file.digest = file.digest or digest.digest()
+            return cast(File, await write(is_last=True))
     except Exception:
+        buffer.clear()
         if number or size > CHUNK_BYTES:
             await front.cluster.call(abandon_draft, medium.shard, draft.draft_id)
         raise
@@ -106,30 +132,56 @@ async def once(data: bytes) -> AsyncIterator[bytes]:
     yield data
 
 
-async def read(front: Front, file: File, span: range | None = None) -> AsyncIterator[bytes]:
+async def read(
+    front: Front, file: File, span: range | None = None, again: Finder | None = None
+) -> AsyncIterator[bytes]:
     """Straight from the vault, so that a download costs the shard's owner nothing.
 
     A file that is lost fails here, while the reply can still say so. A reply that is broken off
     looks like a fault of the network, and would be asked for again and again.
+
+    A slow reader keeps nothing in the cache. If its file is evicted, `again` brings that back.
     """
+    pieces = _pieces(front, file, range(file.size) if span is None else span, again)
+    ready = [await anext(pieces, b"")]
+
+    async def chunks() -> AsyncIterator[bytes]:
+        async with aclosing(pieces):
+            yield ready.pop()
+            async for piece in pieces:
+                yield piece
+
+    return chunks()
+
+
+async def _pieces(
+    front: Front, file: File, span: range, again: Finder | None
+) -> AsyncGenerator[bytes, None]:
     vault, reads = front.service(Site).access.vault, front.service(Reads)
-    span = range(file.size) if span is None else span
+    failed_at = None
+    while span:
+        try:
+            parts = _parts(file, span)
+            for blob, start, _ in parts[1:]:
+                await vault.read(blob, start, 0)
+            for part in parts:
+                for at in range(0, part[2], PIECE_BYTES):
+                    yield await reads.piece(part, at)
+                    span = span[min(PIECE_BYTES, part[2] - at) :]
+            return
+        except BlobMissing as error:
+            may_return = not file.uploader and file.digest and failed_at != span.start
+            copy = await again() if again and may_return else None
+            if copy is None or (copy.digest, copy.size) != (file.digest, file.size):
+                raise not_found("This server's copy of the file is lost") from error
+            file, failed_at = copy, span.start
+
+
+def _parts(file: File, span: range) -> list[Part]:
     parts, offset = [], 0
     for blob, size in file.chunks:
         start, stop = max(span.start - offset, 0), min(span.stop - offset, size)
         if start < stop:
             parts.append((blob, start, stop - start))
         offset += size
-    try:
-        ready = [await reads.piece(part, 0) for part in parts[:1]]
-        for blob, start, _ in parts[1:]:
-            await vault.read(blob, start, 0)
-    except BlobMissing as error:
-        raise not_found("This server's copy of the file is lost") from error
-
-    async def chunks() -> AsyncIterator[bytes]:
-        for part in parts:
-            for at in range(0, part[2], PIECE_BYTES):
-                yield ready.pop() if ready else await reads.piece(part, at)
-
-    return chunks()
+    return parts

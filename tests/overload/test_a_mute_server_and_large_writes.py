@@ -1,14 +1,14 @@
 """Eight key queries with bodies of 1 MiB wait for servers that never answer. Another member sends
-a message of 9 kB. In the control, those servers answer.
+a message of 9 kB.
 """
 
 import json
+import select
 import threading
 
 from tests.known_bugs.steps import begin
 from tests.moderation.moderating import newcomer
 from tests.rigs.basics import need, q
-from tests.rigs.known_bugs import CONTROL, known_bug, verdict
 from tests.rigs.members import text
 from tests.rigs.web import JSON, V3, Listener
 
@@ -21,19 +21,21 @@ class Mute(Listener):
 
     def respond(self, request):
         self.is_asked.set()
-        self.is_over.wait(0 if CONTROL else 120)
+        self.is_over.wait(120)
         return 200, b"{}", JSON
 
 
-@known_bug("waiting-bodies-shut-out-others")
-def test_the_message_is_taken_at_once(world):
+def test_the_message_is_taken_while_they_wait(world):
     home = world.cairn()
     world.start()
     writer, *askers = (newcomer(home) for _ in range(5))
     room, servers = writer.room(), [Mute(world) for _ in range(8)]
+    queries = []
     for asker, server in zip(askers * 2, servers, strict=True):
         wish = json.dumps({"timeout": 30_000, "device_keys": {f"@a:{server.name}": []}})
-        begin(world, asker, "POST", f"{V3}/keys/query", wish.encode().ljust(1 << 20))
+        query = begin(world, asker, "POST", f"{V3}/keys/query", wish.encode().ljust(1 << 20))
+        queries.append(query.sock)
     need(all(server.is_asked.wait(60) for server in servers), "the queries")
     path = f"/rooms/{q(room)}/send/m.room.message/1"
-    verdict(200, got := writer.once("PUT", path, text("x" * 9000), timeout=8), got[0] == 200)
+    assert writer.ask("PUT", path, text("x" * 9000))[0] == 200
+    assert select.select(queries, [], [], 0)[0] == []
