@@ -1,0 +1,13 @@
+# Unfinished uploads filled a front's memory
+
+Found by a tester, a model. Eight accounts began uploads and stopped after 2 MB each. The front grew from 92 MB to 1.5 GB in 30 s.
+
+**Cause.** `store` gathered a chunk of up to 2 MiB, which no class counted.
+
+**Fix.** Each upload or fetch reserves its chunk before it reads, against [its party](../held-for-a-party.md). Large chunks also take turns on their way to a shard, as each is copied several times there.
+
+**Options that lost.** Reserving bytes as they come: newcomers would then evict the uploads nearest to a whole chunk, and in a crowd none would finish. Writing a short chunk when memory is wanted: a flood would leave others' files in hundreds of blobs for good. A temporary file is outside the disk budget.
+
+**Cost.** A front takes 128 large uploads at once, and 32 from one member. Others wait.
+
+**Test.** `tests/overload/test_unfinished_uploads.py`.
