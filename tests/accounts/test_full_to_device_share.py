@@ -11,7 +11,7 @@ from cairn.cluster.budget.lending import LENDER, set_loans
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.shard.budget_classes import TO_DEVICE
 from cairn.protocol.errors import MatrixError
-from cairn.services.accounts.to_device import deliver_each
+from cairn.services.accounts.to_device import deliver_each, deliver_edus
 from sim.clients import Client
 from sim.remote.federation import Federation
 from sim.target import Target
@@ -89,6 +89,41 @@ async def test_the_heavy_server_leaves_room_for_one_that_it_has_kept_out(local):
     with pytest.raises(MatrixError, match="no more space"):
         for number in range(10, 17):
             await send(local, "far.test", "HERE", number)
+
+
+@pytest.mark.parametrize(("flooder", "target"), [("eve", "HERE"), ("bob", "AWAY")])
+async def test_a_flood_pushes_out_no_key_that_its_server_sent_minutes_ago(
+    local, monkeypatch, flooder, target
+):
+    def event(sender, number):
+        return f'{{"content":{{"n":{number}}},"sender":"@{sender}:far.test","type":"x"}}'
+
+    await send(local, "far.test", "HERE", key := event("bob", -1), 1000)
+    pass_time(monkeypatch, 300)
+    for number in range(30):
+        await send(local, "far.test", target, event(flooder, number))
+    assert key in await sync(local, "HERE")
+
+
+async def test_a_transaction_that_was_refused_halfway_is_delivered_once(local):
+    payer, ben = Payer(TO_DEVICE.name, "far.test"), "@ben:cairn.test"
+    await local.call(create_account, ben, Account(0), "Ben", NewDevice("B", b"B", None, ""))
+    edus = [
+        [
+            (ADA, b"a%15d" % number, {"HERE": (b"%d" % number).ljust(10_000)}, payer),
+            (ben, b"b%15d" % number, {"B": b"{}"}, payer),
+        ]
+        for number in range(14)
+    ]
+    await sync(local, "HERE")
+    with pytest.raises(MatrixError, match="no more space"):
+        await local.call(deliver_edus, 0, edus)
+    got = await sync(local, "HERE", acknowledge=True)
+    for _ in range(2):
+        await local.reopen(0)
+        await local.call(deliver_edus, 0, edus)
+        got += await sync(local, "HERE", acknowledge=True)
+    assert got == [str(number) for number in range(14)]
 
 
 async def test_a_device_that_never_acknowledges_blocks_no_server(local, monkeypatch):

@@ -2,13 +2,16 @@
 
 Every message is paid for by its sender: a member, or another server. A member with no space is
 refused, and a member's message is never dropped for room. A server can be refused only with all
-that it sends, so in a full share the server that holds most loses its oldest messages instead.
+that it sends, so in a full share the server that holds most loses messages instead:
+those that are stale, and then the oldest of its user who has sent most.
 """
 
 import asyncio
 import logging
 import math
+from collections import Counter
 from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import partial
 
 import msgspec
@@ -62,6 +65,7 @@ or one that never acknowledges would block that server."""
 TELL_OF_LOSS = "tell a member of dropped to-device messages"
 FREED_AHEAD = 1 / 256
 """Of what a server holds, so that not every message has to look for space."""
+STALE_MS = DAY_MS
 ROW_BYTES = 48
 """About what a row takes besides its names and its event."""
 
@@ -109,6 +113,29 @@ UNTOLD = Table(
 _SYNCING = MemoryClass("syncing devices", 8 * MIB)
 
 
+Queue = tuple[bytes, tuple[str, str]]
+"""A sending user, and the device that they send to."""
+
+
+class _Queues:
+    """The bytes that one server could lose. Weighing them reads them all, so it is done seldom."""
+
+    def __init__(self, sizes: Counter[Queue]) -> None:
+        self.sizes, self._outdated_at = sizes, sizes.total() * 7 // 8
+
+    def longest(self, wanted: int) -> set[Queue]:
+        """Enough, first of the user who has sent most. None if they must be weighed again."""
+        senders, chosen = Counter[bytes](), set[Queue]()
+        for (sender, _), size in self.sizes.items():
+            senders[sender] += size
+        ranked = sorted(self.sizes, key=lambda queue: (-senders[queue[0]], -self.sizes[queue]))
+        for queue in ranked if senders.total() > self._outdated_at else ():
+            chosen.add(queue)
+            if (wanted := wanted - self.sizes[queue]) <= 0:
+                break
+        return chosen
+
+
 class _Syncs:
     """When each device last asked this owner of the shard for its messages."""
 
@@ -116,6 +143,10 @@ class _Syncs:
         self._shard, self._began_ms, self._began_at = shard, stamp_ms(shard), shard.position
         self.held_back: dict[str, tuple[int, int]] = {}
         """The server that last kept a lighter sender out: the most it may refill, and till when."""
+        self.transaction_ms: dict[str, int] = {}
+        """By server, while one of its transactions is being delivered: the stamp for its IDs."""
+        self.queues: dict[str, _Queues] = {}
+        """Of the server that last had to lose young messages."""
         self.last_ms: Cache[tuple[str, str], int] = Cache(
             _SYNCING, lambda device, _: 250 + sum(map(len, device))
         )
@@ -152,6 +183,8 @@ def deliver_messages(
         for name, event in known.items():
             _deliver(shard, user_id, transaction + name.encode(), {name: event}, payer, deadline_s)
             shard.pause()
+        if not is_user_id(payer.owner):
+            remember_as_one(shard, transaction, [transaction], payer)
     elif known:
         _deliver(shard, user_id, transaction, known, payer, deadline_s)
 
@@ -176,9 +209,36 @@ def is_repeat(shard: Shard, transaction: bytes) -> bool:
 
 
 def remember(shard: Shard, transaction: bytes, payer: Payer) -> None:
-    row = stamp_ms(shard).to_bytes(8) + msgspec.msgpack.encode(payer)
+    at_ms = shard.local(_Syncs).transaction_ms.get(payer.owner) or stamp_ms(shard)
+    row = at_ms.to_bytes(8) + msgspec.msgpack.encode(payer)
     DELIVERED.put(shard, transaction, row)
     payer.charge(shard, len(transaction) + len(row))
+
+
+def remember_as_one(shard: Shard, whole: bytes, parts: list[bytes], payer: Payer) -> None:
+    """One ID takes the place of all that begin with any of `parts`. It pauses."""
+    for part in parts:
+        for key, _ in DELIVERED.under(shard, part):
+            if not is_repeat(shard, whole):
+                remember(shard, whole, payer)
+            if key != whole:
+                _forget(shard, key)
+        shard.pause()
+
+
+@contextmanager
+def newest_transaction(shard: Shard, server: str, names: list[bytes]) -> Iterator[None]:
+    """A server repeats only its last. So its IDs all get one stamp, and the newest is kept."""
+    stamps, now_ms = shard.local(_Syncs).transaction_ms, stamp_ms(shard)
+    for name in names:
+        for key, row in list(DELIVERED.under(shard, name)):
+            DELIVERED.put(shard, key, now_ms.to_bytes(8) + row[8:])
+    stamps[server] = now_ms
+    try:
+        yield
+    finally:
+        if stamps.get(server) == now_ms:
+            del stamps[server]
 
 
 def read_messages(
@@ -282,9 +342,9 @@ def _has_room_for_member(shard: Shard, user_id: str, size: int, deadline_s: floa
 
 def _push_out(shard: Shard, sender: str, size: int, deadline_s: float) -> bool:
     """Whether there is room, if need be at the cost of the servers that hold most."""
-    freed, is_server = 0, not is_user_id(sender)
+    freed, is_server, spent = 0, not is_user_id(sender), set[str]()
     while freed < size and not reservations.make_room(shard, TO_DEVICE, sender, size):
-        servers = _held_by_servers(shard)
+        servers = {each: n for each, n in _held_by_servers(shard).items() if each not in spent}
         heaviest = max(servers, key=servers.__getitem__, default=sender)
         may_overdraw = is_server and size <= reservations.unused(shard, TO_DEVICE) + ORDINARY_BYTES
         if is_server and servers.get(sender, 0) + size >= servers.get(heaviest, 0):
@@ -292,7 +352,7 @@ def _push_out(shard: Shard, sender: str, size: int, deadline_s: float) -> bool:
                 heaviest = sender
             elif size > ORDINARY_BYTES:
                 raise too_large("The message is larger than the space that is left for its server")
-            elif may_overdraw or not servers:
+            elif may_overdraw or not (servers or spent - {sender}):
                 return True
         if not servers:
             return False
@@ -304,6 +364,9 @@ def _push_out(shard: Shard, sender: str, size: int, deadline_s: float) -> bool:
                 shard.pause()
                 shard.wait(asyncio.sleep(FETCHING_S / 10))
         elif not (released := _free_unfetched(shard, loser, wanted)):
+            if next(_sent_by(shard, loser), None) is None:
+                spent.add(heaviest)  # It holds only the IDs of its last transaction.
+                continue
             # All that it holds is on its way to syncing devices.
             if heaviest != sender and not may_overdraw:
                 cap = servers[heaviest] // 2, stamp_ms(shard) + SYNCING_MS
@@ -328,18 +391,46 @@ def _free_unfetched(shard: Shard, loser: Payer, wanted: int) -> int:
 def _drop_for_room(
     shard: Shard, loser: Payer, wanted: int, before_ms: float, syncing_before_ms: float
 ) -> int:
-    """A server's oldest messages, with an earlier limit for syncing devices. Gives the bytes."""
-    count = freed = 0
-    for device, position, message in _sent_by(shard, loser):
-        if message.sent_ms >= before_ms or freed >= wanted:
-            break
-        is_syncing = shard.local(_Syncs).may_fetch(device, position)
-        if not is_syncing or message.sent_ms < syncing_before_ms:
+    """A server's messages, with an earlier limit for syncing devices. Gives the bytes."""
+    syncs, stale_ms = shard.local(_Syncs), min(before_ms, ago_ms(shard, STALE_MS))
+
+    def droppable(until_ms: float) -> Iterator[tuple[Queue, int, Message]]:
+        for device, position, message in _sent_by(shard, loser):
+            if message.sent_ms >= until_ms:
+                return
+            if not syncs.may_fetch(device, position) or message.sent_ms < syncing_before_ms:
+                yield (_sender_of(message), device), position, message
+
+    def drop(messages: Iterator[tuple[Queue, int, Message]]) -> int:
+        count = freed = 0
+        for (_, device), position, message in messages:
             count, freed = count + 1, freed + _delete(shard, *device, position, message)
             UNTOLD.put(shard, key_of(*device), b"\1")
-    if count:
-        _count_drops(shard, loser.owner, count)
-    return freed
+            if freed >= wanted:
+                break
+        if count:
+            _count_drops(shard, loser.owner, count)
+        return freed
+
+    def of_longest(queues: _Queues | None) -> Iterator[tuple[Queue, int, Message]]:
+        if queues and (longest := queues.longest(wanted)):
+            for queue, position, message in droppable(before_ms):
+                if queue in longest:
+                    queues.sizes[queue] -= _cost(*queue[1], message.event, loser)
+                    yield queue, position, message
+
+    if freed := drop(droppable(stale_ms)) or drop(of_longest(syncs.queues.get(loser.owner))):
+        return freed
+    sizes = Counter[Queue]()
+    for queue, _, message in droppable(before_ms):
+        sizes[queue] += _cost(*queue[1], message.event, loser)
+    syncs.queues = {loser.owner: (queues := _Queues(sizes))}
+    return drop(of_longest(queues))
+
+
+def _sender_of(message: Message) -> bytes:
+    """Without parsing the content. In canonical JSON only the type follows it."""
+    return message.event.rpartition(b',"sender":"')[2].rpartition(b'","type":')[0]
 
 
 def _payer(owner: str) -> Payer:
@@ -365,13 +456,16 @@ def dropped_messages(shard: Shard, index: int) -> Dropped:
 
 
 def _forget_older_transactions(shard: Shard, payer: Payer) -> int:
-    """Half of a server's, which repeats only its last. Gives the bytes that this released."""
+    """Half of a server's IDs, but none of its last transaction. Gives the bytes."""
     stamps, encoded = [], msgspec.msgpack.encode(payer)
     for key, row in DELIVERED.under(shard):
         if row[8:] == encoded:
             stamps.append((row[:8], key))
         shard.pause()
-    return sum(_forget(shard, key) for _, key in sorted(stamps)[: (len(stamps) + 1) // 2])
+    stamps.sort()
+    older = [key for at, key in stamps[: (len(stamps) + 1) // 2] if at < stamps[-1][0]]
+    # A repeat may renew one during a pause.
+    return sum(_forget(shard, k) for k in older if (DELIVERED.get(shard, k) or b"") < stamps[-1][0])
 
 
 def _forget(shard: Shard, transaction: bytes) -> int:

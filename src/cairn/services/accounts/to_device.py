@@ -8,7 +8,14 @@ from typing import Any
 
 import msgspec
 
-from cairn.accounts.to_device import MAX_PAGE_BYTES, deliver_messages, is_repeat, remember
+from cairn.accounts.to_device import (
+    MAX_PAGE_BYTES,
+    deliver_messages,
+    is_repeat,
+    newest_transaction,
+    remember,
+    remember_as_one,
+)
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.budget.reservations import RETRY_MS
 from cairn.cluster.front import Front
@@ -110,7 +117,7 @@ def queue_messages(
 
 @edu_handler(EDU_TYPE, durable=True)
 async def receive_messages(front: Front, origin: str, contents: list[JsonObject]) -> None:
-    deliveries: list[Delivery] = []
+    edus: list[list[Delivery]] = []
     for content in contents:
         try:
             edu = msgspec.convert(content, Edu)
@@ -120,14 +127,54 @@ async def receive_messages(front: Front, origin: str, contents: list[JsonObject]
         if is_user_id(edu.sender) and server_of(edu.sender) == origin:
             payer = await front.service(Strangers).payer(edu.sender, TO_DEVICE)
             events = await _well_formed_events(edu)
-            deliveries += _deliveries(front, _digest(origin, edu.message_id), events, payer)
-    await _deliver(front, deliveries, tells_refusal=False)
+            edus.append(_deliveries(front, _digest(origin, edu.message_id), events, payer))
+    if front.cluster.view.level < 7:
+        await _deliver(front, [each for edu in edus for each in edu], tells_refusal=False)
+        return
+    by_shard: dict[int, list[list[Delivery]]] = defaultdict(list)
+    for deliveries in edus:
+        for index, part in _by_shard(front, deliveries).items():
+            by_shard[index].append(part)
+    await asyncio.gather(*[front.cluster.call(deliver_edus, *each) for each in by_shard.items()])
+
+
+@operation("accounts.deliver_edus", binds_request=True)
+def deliver_edus(shard: Shard, index: int, edus: list[list[Delivery]]) -> None:
+    """One transaction's. An EDU leaves one ID for all its recipients, so that they can be kept."""
+    server, began_s = edus[0][0][3].owner, monotonic_s()
+    # Two copies must not run side by side: one would miss the IDs that the other has merged.
+    with shard.lock(("to-device", server)):
+        _deliver_edus(shard, server, edus, began_s)
+
+
+def _deliver_edus(shard: Shard, server: str, edus: list[list[Delivery]], began_s: float) -> None:
+    names = list(map(_name_of, edus))
+    begun = next((e for e, name in zip(edus, names, strict=True) if not is_repeat(shard, name)), [])
+    known = [*names, *(each[1] for each in begun[:MAX_RECIPIENTS])]
+    with newest_transaction(shard, server, known):
+        for name, edu in zip(names, edus, strict=True):
+            if is_repeat(shard, name):
+                shard.await_effects()
+                continue
+            _deliver_in_order(shard, edu, False, began_s)
+            if len(edu) > 1:
+                remember_as_one(shard, name, [each[1] for each in edu], edu[0][3])
+
+
+def _name_of(edu: list[Delivery]) -> bytes:
+    return edu[0][1] if len(edu) == 1 else _digest(*sorted(each[1].hex() for each in edu))
 
 
 @operation("accounts.deliver_each", binds_request=True)
 def deliver_each(shard: Shard, index: int, deliveries: list[Delivery], tells_refusal: bool) -> None:
-    """In order. One that is refused holds up no other."""
-    refusals, began_s = [], monotonic_s()
+    _deliver_in_order(shard, deliveries, tells_refusal, monotonic_s())
+
+
+def _deliver_in_order(
+    shard: Shard, deliveries: list[Delivery], tells_refusal: bool, began_s: float
+) -> None:
+    """One that is refused holds up no other."""
+    refusals = []
     for delivery in deliveries:
         try:
             deliver_messages(shard, *delivery, began_s)
@@ -172,12 +219,17 @@ def _event(sender: str, kind: str, content: object, most_bytes: int) -> bytes:
 
 async def _deliver(front: Front, deliveries: list[Delivery], *, tells_refusal: bool) -> None:
     """With one call to each shard, so that the sender waits for one commit and not many."""
+    parts = _by_shard(front, deliveries).items()
+    await asyncio.gather(
+        *[front.cluster.call(deliver_each, *part, tells_refusal) for part in parts]
+    )
+
+
+def _by_shard(front: Front, deliveries: list[Delivery]) -> dict[int, list[Delivery]]:
     by_shard: dict[int, list[Delivery]] = defaultdict(list)
     for delivery in deliveries:
         by_shard[front.cluster.shard_of(delivery[0])].append(delivery)
-    await asyncio.gather(
-        *[front.cluster.call(deliver_each, *each, tells_refusal) for each in by_shard.items()]
-    )
+    return by_shard
 
 
 def delivery_name(origin: str, message_id: str, user_id: str) -> bytes:

@@ -1,5 +1,5 @@
 """A server repeats messages that were delivered, as after a lost answer. Meanwhile twelve others
-have filled `shares.to_device` for a device that is away. The control has no other senders.
+have filled `shares.to_device` for a device that is away.
 """
 
 import asyncio
@@ -9,7 +9,6 @@ from tests.federation.hosted import found_room, peers_of, set_membership
 from tests.federation.scenes import to_device_edu
 from tests.moderation.moderating import newcomer
 from tests.rigs.basics import count, need
-from tests.rigs.known_bugs import CONTROL, known_bug, verdict
 from tests.rigs.web import call
 
 
@@ -25,7 +24,6 @@ def edu(peer, readers, label, size=0):
     return to_device_edu(peer.user("u"), label, messages)
 
 
-@known_bug("to-device-message-comes-twice")
 async def test_no_message_comes_again(world):
     home = world.cairn({"shares.to_device": "0.001"}, shards=1, budget="2GB")
     world.start()
@@ -50,6 +48,6 @@ async def test_no_message_comes_again(world):
         edus = [edu(sender, readers, f"key{n}") for n in range(100)]
         need(await send_once(sender, edus) == 200, "the transaction")
         need(sum(map(fetch, readers)) == 1000, "the first delivery")
-        await asyncio.gather(*map(fill, [] if CONTROL else others))
-        await send_once(sender, edus)
-        verdict(0, twice := sum(map(fetch, readers)), not twice)
+        await asyncio.gather(*map(fill, others))
+        assert await send_once(sender, edus) == 200
+        assert sum(map(fetch, readers)) == 0
