@@ -6,8 +6,10 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
+from cairn.accounts.pool import members_holdings
 from cairn.cluster import directory
 from cairn.cluster.deployment.home import Charter
+from cairn.cluster.levels import NEWEST_LEVEL, encode_level
 from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
 from cairn.cluster.settings import Settings
 from cairn.node import changes
@@ -52,8 +54,10 @@ class Process:
     async def remember(self, roster, _):
         self.charter = replace(self.charter, roster=roster)
 
-    async def call_all(self, operation):
+    async def call_all(self, operation, *_):
         await asyncio.sleep(0)
+        if operation is members_holdings:
+            return []
         size = self._scripted.message_bytes
         if operation is stored_layers:
             return [{"messages": SimpleNamespace(sealed=size, hot=0)}]
@@ -145,6 +149,7 @@ async def scripted_cluster(path, monkeypatch, names="abcd", budget_bytes=2000 * 
         {
             ROSTER_KEY: directory.encode(cluster.charter.roster),
             directory.BUDGET_KEY: b"%d" % budget_bytes,
+            directory.LEVEL_KEY: encode_level(NEWEST_LEVEL),
             directory.DIVIDED_KEY: b"1",
         }
     )

@@ -2,27 +2,37 @@
 
 import asyncio
 import random
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
-from cairn.cluster.budget.terms import RECKONING
+from cairn.cluster.budget.terms import RECKONING, read_terms
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.deployment.roster_edits import edit_roster
 from cairn.cluster.deployment.total import set_budget
-from cairn.cluster.directory import BUDGET_KEY, SHARES_KEY, declaration_key, encode
+from cairn.cluster.directory import (
+    BUDGET_KEY,
+    LEVEL_KEY,
+    ROOM_KEY,
+    SHARES_KEY,
+    declaration_key,
+    encode,
+)
+from cairn.cluster.levels import encode_level
 from cairn.cluster.settings import Settings
-from cairn.move.space import adopt_shares
+from cairn.move.space import Holdings, adopt_shares, shortage
 from cairn.node.changes import add_node, remove_nodes, replace_node
 from cairn.node.consent import NO_CONSENT, Consent, CostsHistory
 from cairn.node.eviction import with_evictions
 from cairn.rooms.compaction.surveying import Ages
 from cairn.services.budget.declaring import own_shares
+from cairn.services.budget.loss import loss_at
 from cairn.services.budget.owned import Rows, Survey
 from cairn.services.budget.policy import Gauge
 from cairn.services.budget.sharing import Sharing
+from cairn.storage.log import Change
 from tests.budget.scripted_cluster import MB, Process, node_named, scripted_cluster
 
 SHARES = own_shares(Settings({}))
@@ -144,7 +154,7 @@ async def test_an_upgrade_from_a_release_that_reckoned_more_room_cuts_nothing(
 ):
     """The nodes of 0.5.0 declared no settings. What 0.6.0 has left over its room is growth."""
     async with scripted() as cluster:
-        await cluster.put({SHARES_KEY: encode(SHARES)})
+        await cluster.put({SHARES_KEY: encode(SHARES), LEVEL_KEY: encode_level(6)})
         for name in declared:
             await cluster.put({declaration_key(name): encode({})})
         await cluster.front.look()
@@ -178,7 +188,7 @@ async def test_a_move_to_a_smaller_budget_cuts_nothing(scripted, part):
 
 
 @pytest.mark.parametrize("seed", range(8))
-async def test_nothing_is_cut_without_growth_or_consent(scripted, seed):
+async def test_nothing_is_cut_without_growth_or_consent(scripted, tmp_path, monkeypatch, seed):
     """Two changes at once on a nearly full server, whose governor hears of each in any order."""
     rng, names = random.Random(seed), (f"n{number}" for number in range(1000))
 
@@ -192,6 +202,7 @@ async def test_nothing_is_cut_without_growth_or_consent(scripted, seed):
         steps = [
             lambda: add_node(desk, node_named(next(names), rng.random() < 0.7)),
             lambda: set_budget(desk, budget_bytes + rng.choice([0, 1, 100, 700]) * MB),
+            lambda: lower_budget(desk),
             lambda: end_evictions(cluster),
             lambda: call_off_evictions(cluster),
             Process(cluster, "b", {"shares": {"uploads": rng.choice([0.2, 0.21, 0.5])}}).declare,
@@ -210,9 +221,33 @@ async def test_nothing_is_cut_without_growth_or_consent(scripted, seed):
         for step in rng.choices([front.look, front.catch_up, front.tick], k=4):
             await step()
 
-    async with scripted("abcde", 2400 * MB) as cluster:
+    async def lower_budget(desk):
+        terms, _ = await read_terms(desk.log)
+        size = terms.budget_bytes - rng.choice([1, 5, 100]) * MB
+        if not await loss_at(desk, budget_bytes=size):
+            await set_budget(desk, size, judged=terms.digest())
+
+    async def move(clusters):
+        """To other nodes, and to about the smallest budget that the move does not refuse."""
+        path = tmp_path / next(names)
+        made = scripted_cluster(path, monkeypatch, "abcdef"[: rng.randint(3, 6)], 1000 * MB)
+        new = await clusters.enter_async_context(made)
+        await new.front.declare()
+        while await shortage(new.front, Holdings(cluster.front.meter.surveys)):
+            await new.put({BUDGET_KEY: b"%d" % (new.front.view.budget_bytes * 1.03)})
+            await new.front.look()
+        view = cluster.front.view
+        await adopt_shares(new.front, view.granted_shares, view.budget_bytes)
+        new.message_bytes = cluster.message_bytes
+        return new
+
+    async with AsyncExitStack() as clusters:
+        cluster = await clusters.enter_async_context(scripted("abcde", 2400 * MB))
         for _ in range(25):
             stored = await cluster.fill(rng.uniform(0.97, 0.999))
+            if rng.random() < 0.2:
+                await cluster.front.settle()
+                cluster = await move(clusters)
             for _ in range(3):
                 await asyncio.gather(change(), change(), govern())
             if rng.random() < 0.3:
@@ -221,10 +256,54 @@ async def test_nothing_is_cut_without_growth_or_consent(scripted, seed):
             assert cluster.message_bytes == stored
 
 
+async def test_a_budget_is_not_set_under_other_terms_than_were_judged(scripted):
+    async with scripted("abcd", 3000 * MB) as cluster:
+        stored, (terms, _) = await cluster.fill(0.6), await read_terms(cluster.log)
+        assert await loss_at(Process(cluster), budget_bytes=2500 * MB) is None
+        await add_node(Process(cluster), node_named("e"))
+        with pytest.raises(SetupError, match="changed meanwhile"):
+            await set_budget(Process(cluster), 2500 * MB, judged=terms.digest())
+        await cluster.front.settle()
+        assert cluster.message_bytes == stored
+        assert await loss_at(Process(cluster), budget_bytes=2500 * MB)
+
+
+@pytest.mark.parametrize("part", [0.98, 0.999, 1.0])
+async def test_added_fronts_cut_nothing(scripted, part):
+    async with scripted("abc", 1200 * MB) as cluster:
+        stored = await cluster.fill(part)
+        for name in "vwxyz":
+            await add_node(Process(cluster), node_named(name, is_storage=False))
+            await cluster.front.settle()
+        assert cluster.message_bytes == stored
+
+
+async def test_room_that_was_kept_can_be_filled_again_after_a_cut_by_hand(scripted):
+    async with scripted("abcd", 1600 * MB) as cluster:
+        await begin_eviction(cluster, "d")
+        stored = await cluster.fill(0.99)
+        await call_off_evictions(cluster)
+        for size in stored, stored // 2, stored:
+            cluster.message_bytes = size
+            await cluster.front.settle()
+        assert cluster.message_bytes == stored
+
+
+async def test_history_that_was_kept_outlasts_going_back_to_a_release_with_no_record(scripted):
+    async with scripted("abc", 1200 * MB) as cluster:
+        await cluster.put({LEVEL_KEY: encode_level(6)})
+        stored = await cluster.fill(1)
+        await add_node(Process(cluster), node_named("x", is_storage=False))
+        await cluster.front.settle()
+        await cluster.log.commit([Change(delete=[(ROOM_KEY, ROOM_KEY + b"\0")])])
+        await Process(cluster).settle()
+        assert cluster.message_bytes == stored
+
+
 async def test_a_budget_that_an_older_front_has_lowered_is_a_consent_too(scripted):
     async with scripted() as cluster:
         stored = await cluster.fill(0.9)
-        await cluster.put({BUDGET_KEY: b"%d" % (1700 * MB)})
+        await cluster.put({BUDGET_KEY: b"%d" % (1700 * MB), LEVEL_KEY: encode_level(6)})
         await cluster.front.settle()
         assert cluster.message_bytes < 0.8 * stored
 

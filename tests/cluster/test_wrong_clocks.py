@@ -1,22 +1,28 @@
 """One machine's clock expires nothing."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from cairn.accounts import to_device
 from cairn.accounts.changes import account_changes
 from cairn.accounts.lifecycle import create_account
+from cairn.accounts.media import expiry
 from cairn.accounts.users import Account
 from cairn.cluster.budget.reservations import charge
 from cairn.cluster.commit.archiver import Archived
 from cairn.cluster.directory import View, WorkerInfo
 from cairn.cluster.ownership.agreed_time import AgreedTime
 from cairn.cluster.shard import ages
-from cairn.cluster.shard.budget_classes import OUTBOUND, TO_DEVICE
+from cairn.cluster.shard.budget_classes import OUTBOUND, TO_DEVICE, UPLOADS
 from cairn.federation.send.shard import absences
 from cairn.rooms.actions import transactions
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.compaction.retention import RoomRule, apply_rules, set_rule
 from cairn.rooms.outbox.outbound_rows import DurableEdu
+from cairn.rooms.registry import require_room
 from cairn.runtime import clock
+from cairn.services.budget.freeing import time_ago
 from tests.accounts.test_account_retention import ADA, FAR, device
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import expire_all, pass_time, set_wall_clock
@@ -98,6 +104,38 @@ async def test_a_queue_ages_only_while_its_shard_runs(local, monkeypatch):
     for days, expected in (-0.1, [b"1", b"2"]), (0.1, [b"2"]), (2.1, []):
         await run_until(kept_days + days)
         assert (await kept(local, name))[0] == expected
+
+
+async def stay_ahead(local, monkeypatch, days):
+    """By 100 days, for so many."""
+    set_wall_clock(monkeypatch, 100 * DAY_S)
+    await local.on_shard(0, ages.save_clock)
+    pass_time(monkeypatch, days * DAY_S)
+    set_wall_clock(monkeypatch, (100 + days) * DAY_S)
+
+
+@pytest.mark.parametrize(("days", "is_cut"), [(2, False), (31, True)])
+async def test_a_clock_that_stays_ahead_cuts_no_message_early(local, monkeypatch, days, is_cut):
+    room, _ = await local.on_shard(0, lambda shard: chat(shard, 20))
+    await local.call(set_rule, room.room_id, RoomRule(max_age_ms=30_000 * DAY_S))
+    sent_ms = clock.now_ms()
+    await stay_ahead(local, monkeypatch, days)
+    await local.on_shard(0, apply_rules)
+    assert await local.on_shard(0, lambda s: require_room(s, room.room_id).head.cut > 0) is is_cut
+    front = SimpleNamespace(cluster=local.cluster)
+    assert (await time_ago(front, 30_000 * DAY_S) > sent_ms) is is_cut
+
+
+async def test_nor_does_it_delete_an_upload_early(tmp_path, monkeypatch):
+    limits = []
+    monkeypatch.setattr(expiry, "agreed", lambda cluster, name, own: own)
+    monkeypatch.setattr(expiry, "delete_uploads", lambda shard, user, ms: limits.append(ms))
+    async with LocalCluster(tmp_path, shards=1, settings={"media": {"max_age": "30d"}}) as local:
+        await local.on_shard(0, lambda shard: charge(shard, UPLOADS, ADA, 1))
+        uploaded_ms = await local.on_shard(0, ages.stamp_ms)
+        await stay_ahead(local, monkeypatch, 2)
+        await local.on_shard(0, expiry.expire_uploads)
+    assert max(limits) < uploaded_ms
 
 
 async def test_an_owner_whose_clock_is_behind_keeps_to_the_age_limit(local, monkeypatch):

@@ -62,6 +62,15 @@ def test_a_risky_layout_may_stay_or_improve_but_not_worsen(before, after, is_ref
         require_survivable(roster(after), roster(before))
 
 
+def test_a_leaving_node_counts_in_its_zone_unless_it_is_dead():
+    zones = dict(zip("abcdefg", "xxyyzzx", strict=True))
+    nodes = [NodeEntry(name, name, 1, 2, 3, is_leaving=name == "a") for name in zones]
+    zones["h"], more = "x", NodeEntry("h", "h", 1, 2, 3)
+    with pytest.raises(SetupError, match="Zone x would have 4 of the 8"):
+        require_survivable(Roster(2, [*nodes, more], zones=zones), Roster(1, nodes, zones=zones))
+    require_survivable(Roster(2, [*nodes, more], nodes[:1], zones=zones))
+
+
 def is_spread(status):
     zones = {node["name"]: node["zone"] for node in status["nodes"]}
     return status["healthy"] and all(

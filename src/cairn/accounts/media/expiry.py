@@ -8,7 +8,7 @@ from cairn.accounts.media.settings import MediaSettings
 from cairn.cluster.budget.agreed import agreed, cluster_of
 from cairn.cluster.budget.reservations import deletes, holders
 from cairn.cluster.shard import budget_classes
-from cairn.cluster.shard.ages import aged_ms
+from cairn.cluster.shard.ages import ago_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
@@ -38,5 +38,5 @@ def expire_uploads(shard: Shard) -> float:
         return 0.0
     with shard.in_background():
         for user_id in holders(shard, budget_classes.UPLOADS):
-            delete_uploads(shard, user_id, aged_ms(shard) - int(lifetime_s * 1000))
+            delete_uploads(shard, user_id, ago_ms(shard, int(lifetime_s * 1000)))
     return PASS_INTERVAL_S

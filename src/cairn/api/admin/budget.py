@@ -34,6 +34,7 @@ Count = Annotated[int, Meta(ge=0, le=2**62)]
 class _Budget(Struct, omit_defaults=True, forbid_unknown_fields=True):
     budget_bytes: Count
     set_aside: bool = False
+    judged: str = ""
 
 
 class _Freeing(Struct, forbid_unknown_fields=True):
@@ -60,7 +61,7 @@ async def put_budget(request: Request) -> Reply:
     wish = await request.json(_Budget)
     shares = Meter.of(request.front).configured_shares() if wish.set_aside else None
     try:
-        await set_budget(request.front.service(Site).access, wish.budget_bytes, shares)
+        await set_budget(request.front.service(Site).access, wish.budget_bytes, shares, wish.judged)
     except SetupError as error:
         raise invalid_param(str(error)) from None
     return wish

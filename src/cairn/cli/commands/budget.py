@@ -15,9 +15,10 @@ from cairn.cli.batches import ADMIN, room_path
 from cairn.cli.confirming import confirm_loss, yes_option
 from cairn.cli.connect import AdminClient, with_access
 from cairn.cli.quantities import duration_ms, format_time
+from cairn.cluster.budget.terms import read_terms
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.reports import gather_reports
-from cairn.cluster.deployment.total import present_budget, set_budget
+from cairn.cluster.deployment.total import set_budget
 from cairn.cluster.quantities import parse_size
 from cairn.monitoring.disk_room import disk_room_warnings
 from cairn.move.state import read_standing
@@ -50,8 +51,9 @@ def set_size(size: int, directory: Path, yes: bool) -> None:
     client = AdminClient(directory)
     # A standby passes HTTP requests on to the cluster that is moving into it.
     if not (client.charter.is_standby and with_access(directory, partial(_set_on_standby, size))):
-        confirm_loss(yes, lambda: with_access(directory, partial(_loss_at, size)))
-        client.call("PUT", f"{ADMIN}/budget", {"budget_bytes": size, "set_aside": yes})
+        wish = {"budget_bytes": size, "set_aside": yes}
+        confirm_loss(yes, lambda: with_access(directory, partial(_judge, wish)))
+        client.call("PUT", f"{ADMIN}/budget", wish)
     click.echo(f"The budget is {format_size(size)}.")
     for warning in disk_room_warnings(client.charter, with_access(directory, gather_reports), size):
         click.echo(warning, err=True)
@@ -170,8 +172,12 @@ async def _set_on_standby(size: int, access: Access) -> bool:
     return True
 
 
-async def _loss_at(size: int, access: Access) -> str | None:
-    return await loss_at(access, budget_bytes=size) if size < await present_budget(access) else None
+async def _judge(wish: dict[str, Any], access: Access) -> str | None:
+    """What the wish would cost. It then holds only for as long as the terms do."""
+    size, (terms, _) = wish["budget_bytes"], await read_terms(access.log)
+    if access.level >= 7:
+        wish["judged"] = terms.digest()
+    return await loss_at(access, budget_bytes=size) if size < terms.budget_bytes else None
 
 
 def _describe(rule: dict[str, Any]) -> str:

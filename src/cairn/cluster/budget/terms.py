@@ -4,6 +4,8 @@ That room shrinks only by consent. To consent is to put the new terms on record,
 makes the change. After any other change, history keeps the room that it had (`services.budget`).
 """
 
+from hashlib import sha256
+
 from msgspec import Struct
 
 from cairn.cluster.directory import BUDGET_KEY, DIVIDED_KEY, ROOM_KEY, SHARES_KEY, decode, encode
@@ -25,6 +27,9 @@ class Terms(Struct, frozen=True):
     is_divided: bool
     shares: dict[str, float]
     reckoning: int = RECKONING
+
+    def digest(self) -> str:
+        return sha256(encode(self)).hexdigest()[:16]
 
     def storage_count(self) -> int:
         return sum(node.is_storage for node in self.nodes)

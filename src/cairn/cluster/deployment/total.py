@@ -3,6 +3,7 @@
 from cairn.cluster.budget.terms import Entitlement, Terms, read_terms
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
+from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.directory import BUDGET_KEY, DIVIDED_KEY, SHARES_KEY, encode
 from cairn.storage.log import Change, read_key
 
@@ -12,13 +13,18 @@ async def present_budget(access: Access) -> int:
 
 
 async def set_budget(
-    access: Access, budget_bytes: int, set_aside: dict[str, float] | None = None
+    access: Access, budget_bytes: int, set_aside: dict[str, float] | None = None, judged: str = ""
 ) -> None:
     """A smaller size is a consent to whatever it costs in history. So is the same size, if
     `set_aside` gives the shares to put in force. Without those it may be a repeat of a raise, which
-    never costs history, and so leaves the governor to set the shares aside."""
+    never costs history, and so leaves the governor to set the shares aside.
+
+    `judged` is the digest of the terms under which the operator was told the cost.
+    """
     while True:
         terms, guards = await read_terms(access.log)
+        if judged not in ("", terms.digest()):
+            raise SetupError("The nodes, budget or shares have changed meanwhile. Run this again.")
         check_budget(budget_bytes, len(access.charter.roster.storage()), access.charter.has_etcd)
         rows = [(BUDGET_KEY, b"%d" % budget_bytes)]
         accepts_cut, shares = budget_bytes < terms.budget_bytes, terms.shares

@@ -37,7 +37,21 @@ def with_zones(roster: Roster, zones: Mapping[str, str]) -> Roster:
 
 
 def require_survivable(roster: Roster, before: Roster | None = None) -> None:
-    """A zone that was too large `before` may stay so, if the change makes it no worse."""
+    """A zone that was too large `before` may stay so, if the change makes it no worse.
+
+    A node that is being removed has its vote and its fragments until it has left, so both stages
+    are judged.
+    """
+    _require_survivable(roster, before)
+    _require_survivable(_before_departures(roster), before and _before_departures(before))
+
+
+def _before_departures(roster: Roster) -> Roster:
+    dead = roster.being_evicted()
+    return replace(roster, nodes=[replace(n, is_leaving=n.name in dead) for n in roster.nodes])
+
+
+def _require_survivable(roster: Roster, before: Roster | None) -> None:
     total = len(roster.staying())
     most, tolerated = spares(total), {}
     if before:

@@ -4,7 +4,7 @@ It is stored with the shard, and follows the time on which most nodes agree whil
 it. Across a jump, as after a long stop, it gains only the time that its owners see pass, and it
 accepts the new time once the difference has lasted a day.
 
-Stamp with `stamp_ms`. Compare what is queued with `ago_ms`, which leaves every such jump out, so
+Stamp with `stamp_ms`. Delete by `ago_ms`, which leaves every such jump out, so
 that even a clock that stays wrong drops nothing early. Compare deadlines and dates with `aged_ms`.
 """
 
@@ -90,6 +90,11 @@ def stamp_ms(shard: Shard) -> int:
 @operation("cluster.read_aged_ms")
 def read_aged_ms(shard: Shard, index: int) -> int:
     return aged_ms(shard)
+
+
+@operation("cluster.read_ago_ms")
+def read_ago_ms(shard: Shard, index: int, running_ms: int) -> int:
+    return ago_ms(shard, running_ms)
 
 
 @job(SAVE_IN_DOUBT_MS / 1000)

@@ -5,7 +5,7 @@ from contextlib import suppress
 from msgspec import Struct
 
 from cairn.cluster.budget.agreed import cluster_of
-from cairn.cluster.shard.ages import aged_ms
+from cairn.cluster.shard.ages import ago_ms
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -74,5 +74,5 @@ def apply_rules(shard: Shard) -> None:
             if last is None or now_ms() > last.created_ts + min(DAY_MS, rule.max_age_ms):
                 age_ms = max(rule.max_age_ms, grace_ms)
                 with suppress(MatrixError):  # A room that refuses must not hold up the rest.
-                    compact_one_room(shard, room_id, None, aged_ms(shard) - age_ms, False)
+                    compact_one_room(shard, room_id, None, ago_ms(shard, age_ms), False)
         shard.pause()

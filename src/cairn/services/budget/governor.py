@@ -195,6 +195,8 @@ class Governor:
         shares = wanted.shares()
         if not (takes_nothing or self._surely_has_room(wanted)):
             shares = {name: min(share, shares[name]) for name, share in meter.shares().items()}
+        if self._front.cluster.view.level < 7 and meter.recorded().kept_room:
+            shares = meter.fitting(shares)  # 0.6.0 may take over, and knows of no kept room.
         if shares != granted:
             key, old = directory.SHARES_KEY, directory.encode(granted) if granted else None
             change = Change([(key, old)], [(key, directory.encode(shares))])

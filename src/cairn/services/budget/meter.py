@@ -102,14 +102,14 @@ class Meter:
     def shares(self) -> dict[str, float]:
         """Those in force. A raise counts once the governor has granted it."""
         granted = self._cluster.view.granted_shares
-        return self._supposed_shares or granted or self._fitting_shares()
+        return self._supposed_shares or granted or self.fitting(self.configured_shares())
 
-    def _fitting_shares(self) -> dict[str, float]:
-        """With none on record, any may just have been raised, so each gets only what fits.
+    def fitting(self, wanted: dict[str, float]) -> dict[str, float]:
+        """As much of each share as fits beside history. With none on record, any may be a raise.
 
         None gets less than it holds, and a queue no less than its default.
         """
-        wanted, held = self.configured_shares(), self.reserved()
+        held = self.reserved()
         gauge = self.with_shares(wanted).supposing(self.charter()).divided_gauge()
         if not (self._cluster.view.is_divided and gauge.excess() and gauge.space):
             return wanted
@@ -169,6 +169,10 @@ class Meter:
         if recorded.terms and recorded.terms.reckoning == RECKONING:
             before = dataclasses.replace(self.at_rest(recorded.terms), kept_room=recorded.kept_room)
             earlier_room = repriced_room(before, now)
+            # Room that was once kept is not given up because a cut by hand has left it empty.
+            kept = min(earlier_room, recorded.kept_room)
+            if kept > max(now.room(), room_to_keep(now, earlier_room)):
+                return Entitlement(terms, kept)
         else:
             presumed = presumed_room(self.at_rest(replace(terms, is_divided=True)))
             earlier_room = max(presumed, recorded.kept_room)

@@ -133,7 +133,7 @@ async def budget_report(front: Front) -> BudgetReport:
         )
     report.warnings += disagreements(view)
     report.warnings += _waiting_shares(meter)
-    if gauge.kept_room:
+    if gauge.kept_room and meter.at_rest(meter.terms()).excess():
         report.warnings.append(_withheld_cut(meter))
     if left < 0:
         kept = format_size(floor)
