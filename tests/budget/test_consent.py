@@ -4,10 +4,12 @@ import asyncio
 import random
 from contextlib import AsyncExitStack, suppress
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from cairn.backup.fitting import restored_entitlement
 from cairn.cluster.budget.terms import RECKONING, read_terms
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.deployment.roster_edits import edit_roster
@@ -266,6 +268,18 @@ async def test_a_budget_is_not_set_under_other_terms_than_were_judged(scripted):
         await cluster.front.settle()
         assert cluster.message_bytes == stored
         assert await loss_at(Process(cluster), budget_bytes=2500 * MB)
+
+
+@pytest.mark.parametrize(("estimate", "is_cut"), [(100 * MB, False), (2000 * MB, True)])
+async def test_a_restore_cuts_only_if_its_estimate_said_so(scripted, estimate, is_cut):
+    point = SimpleNamespace(
+        archived_bytes=int, catalogued_bytes=lambda: estimate, blobs=list, archived_by_shard=list
+    )
+    async with scripted() as cluster:
+        stored = await cluster.fill(1.7)
+        await cluster.put(dict([(await restored_entitlement(cluster.front, point)).row()]))
+        await Process(cluster).settle()
+        assert (cluster.message_bytes < stored) is is_cut
 
 
 @pytest.mark.parametrize("part", [0.98, 0.999, 1.0])

@@ -7,11 +7,13 @@ from humanfriendly import format_size
 from msgspec.structs import replace
 
 from cairn.backup.points import Point
+from cairn.cluster.budget.terms import Entitlement
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, log_reserve
 from cairn.cluster.deployment.health import LOW_FREE_BYTES
 from cairn.cluster.deployment.home import Charter, SetupError
 from cairn.cluster.deployment.reports import gather_reports
+from cairn.cluster.deployment.total import present_budget
 from cairn.move.pairing import Size, data_bytes
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.loss import least_budget
@@ -41,6 +43,12 @@ def loss_on_restore(point: Point, charter: Charter) -> str | None:
         f"of the backup, so the oldest would be dropped. Keeping them takes "
         f"{least_budget(is_enough)}."
     )
+
+
+async def restored_entitlement(access: Access, point: Point) -> Entitlement:
+    """The governor goes by its own count. Unless a loss was announced, it must find none."""
+    charter = replace(access.charter, budget_bytes=await present_budget(access))
+    return Entitlement(kept_room=0 if loss_on_restore(point, charter) else charter.budget_bytes)
 
 
 async def refuse_small_disks(access: Access, point: Point) -> None:

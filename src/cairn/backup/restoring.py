@@ -10,7 +10,7 @@ from humanfriendly import format_size
 from msgspec.structs import replace
 
 from cairn.backup.files import Damaged
-from cairn.backup.fitting import explaining_full_disks, refuse_small_disks
+from cairn.backup.fitting import explaining_full_disks, refuse_small_disks, restored_entitlement
 from cairn.backup.points import Point, ShardCopy
 from cairn.backup.shards import Tell, add_segment, for_each, log_rows, patiently, rebuild
 from cairn.backup.store import BlobFiles, Store
@@ -116,7 +116,8 @@ async def restore_backup(
             heads.append(await _restore_shard(access, point, index, files, restore))
     # The governor sets the shares aside again, if this budget holds them without a cut.
     undivide = Change(delete=[(directory.DIVIDED_KEY, directory.DIVIDED_KEY + b"\0")])
-    await patiently(lambda: access.log.commit([undivide]))
+    room = await patiently(lambda: restored_entitlement(access, point))
+    await patiently(lambda: access.log.commit([undivide, Change(put=[room.row()])]))
     await _activate(access, point, heads)
     return restore
 
