@@ -14,7 +14,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.protocol.errors import invalid_param, not_found
 from cairn.protocol.names import StateKey
-from cairn.rooms.compaction import cutting, expiry, verifying
+from cairn.rooms.compaction import cutting, expiry, verifying, worth
 from cairn.rooms.compaction.expected_anchors import AwaitingAnchors, ExpectedAnchors
 from cairn.rooms.compaction.verifying import MAX_PROBLEMS
 from cairn.rooms.model import Checkpoint
@@ -71,6 +71,7 @@ def compact_room(
         cut = cutting.choose_cut(room, keep_newest, before_ms)
         report = Compaction(room_id, cut - room.head.cut, cutting.freed_bytes(room, cut), None)
         if report.events and not dry_run:
+            worth.require_worth(room, cut)
             with failures.guarded(shard, (room_id, "cut")):
                 report.checkpoint = cutting.make_cut(room, cut)
     return report

@@ -5,12 +5,14 @@ each with its latest edit.
 """
 
 from collections.abc import Iterable, Iterator
+from itertools import chain
 
 from cairn.protocol.identifiers import is_event_id
 from cairn.rooms import relations
 from cairn.rooms.model import END, Cursor
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import KEPT
+from cairn.rooms.store.schema import NUMBER_BYTES
 
 PINNED_EVENTS_KEY = ("m.room.pinned_events", "")
 
@@ -32,11 +34,24 @@ def thread_roots(room: Room, replied_since: Cursor) -> Iterator[str]:
 def keep(room: Room, event_ids: Iterable[str], cut: int) -> set[int]:
     """The numbers of the bodies to keep behind a cut. Their bundles are made to outlast it."""
     numbers = set()
+    for event_id, number in _behind(room, event_ids, cut):
+        numbers |= {number, relations.keep_bundle(room, event_id, cut)}
+    return {number for number in numbers if 0 < number <= cut}
+
+
+def would_keep(room: Room, cut: int) -> set[int]:
+    """The same for all that members rely on now, without writing."""
+    roots = thread_roots(room, (cut + 1).to_bytes(NUMBER_BYTES))
+    numbers = set()
+    for event_id, number in _behind(room, chain(pinned_events(room), roots), cut):
+        bundle = relations.bundle_of(room, event_id)
+        numbers |= {number, bundle.edit if bundle else 0}
+    return {number for number in numbers if 0 < number <= cut}
+
+
+def _behind(room: Room, event_ids: Iterable[str], cut: int) -> Iterator[tuple[str, int]]:
     for event_id in event_ids:
         record = room.events.find(event_id)
         if record is not None and record.number <= cut and not record.flags & KEPT:
-            numbers.add(record.number)
-            if edit := relations.keep_bundle(room, event_id, cut):
-                numbers.add(edit)
+            yield event_id, record.number
         room.shard.pause()
-    return {number for number in numbers if number <= cut}

@@ -1,5 +1,6 @@
 """The operator's rules for single rooms: keep only so long, or never compact for space."""
 
+import logging
 from contextlib import suppress
 
 from msgspec import Struct
@@ -13,8 +14,11 @@ from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.causes import SINGLED_OUT, compact_one_room
 from cairn.rooms.compaction.operations import Compaction, compact_room
 from cairn.rooms.compaction.settings import agreed_history
+from cairn.rooms.compaction.worth import NotWorthIt
 from cairn.rooms.registry import open_room, require_room
 from cairn.runtime.clock import now_ms
+
+logger = logging.getLogger(__name__)
 
 DAY_MS = 86_400_000
 
@@ -58,7 +62,11 @@ def compact_unless_exempt(
     """For those who go through a list of rooms, which may be long out of date."""
     if retention_of(shard, room_id).is_exempt:
         return Compaction(room_id, 0, 0, None)
-    done = compact_room(shard, room_id, keep_newest, before_ms, dry_run)
+    try:
+        done = compact_room(shard, room_id, keep_newest, before_ms, dry_run)
+    except NotWorthIt as refusal:
+        logger.warning("%s was passed over: %s", room_id, refusal.message)
+        return Compaction(room_id, 0, 0, None)
     if done.checkpoint:
         SINGLED_OUT.delete(shard, room_id)
     return done

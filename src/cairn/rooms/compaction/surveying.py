@@ -11,6 +11,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.rooms.compaction.causes import SINGLED_OUT
 from cairn.rooms.compaction.growth import floor_growth, floor_size, packed_size, rows_in_members
 from cairn.rooms.compaction.retention import retention_of
+from cairn.rooms.compaction.worth import least_cut
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
@@ -20,6 +21,7 @@ from cairn.runtime.cache import FixedCache, fixed_cache
 from cairn.runtime.memory import MIB, MemoryClass
 
 EVENTS_PER_SAMPLE = 16
+NEVER_MS = 1 << 53
 
 _arrivals: "FixedCache[int, int]" = fixed_cache(MemoryClass("times of arrival", 12 * MIB), 80)
 
@@ -50,7 +52,7 @@ class Ages(Struct, array_like=True):
     stretch_bytes: int
     """Of JSON, before packing."""
     ends_ms: list[int]
-    """When the last event of each stretch arrived."""
+    """When the last event of each stretch arrived, or a later one that a cut must reach."""
     oldest_anchor_ms: int | None
     packed_bytes: int = 0
     """Of all its messages. This and the next two are estimates."""
@@ -104,11 +106,15 @@ def _ages(room: Room) -> Ages:
     cut, count, size = head.cut, head.last - head.cut, head.message_bytes
     ends = _stretch_ends(cut, count)
     known_s = MILESTONES.get(room.shard, room.room_id) or {}
+    ends_ms = [1000 * known_s.get(end, 0) or _arrival_ms(room, end) for end in ends]
+    if (least := least_cut(room)) != 0:
+        first_ms = NEVER_MS if least is None else _arrival_ms(room, least)
+        ends_ms = [max(first_ms, end_ms) for end_ms in ends_ms]
     return Ages(
         room_id=room.room_id,
         is_exempt=retention_of(room.shard, room.room_id).is_exempt,
         stretch_bytes=size // max(1, len(ends)),
-        ends_ms=[1000 * known_s.get(end, 0) or _arrival_ms(room, end) for end in ends],
+        ends_ms=ends_ms,
         oldest_anchor_ms=_arrival_ms(room, head.horizon + 1) if cut > head.horizon else None,
         packed_bytes=packed_size(size, count),
         floor_bytes=floor_size(room),

@@ -1,0 +1,93 @@
+"""Whether a cut would free more than it takes.
+
+A cut copies the bodies that must stay into the engine, where each byte costs several. Senders
+choose those: pins, threads' roots and distant parents. A cut that would grow the disk is refused,
+and the governor is told that the room's messages cannot be cut before a point where it pays.
+"""
+
+from dataclasses import dataclass
+
+from cairn.cluster.sealed.groups import sealed_by_group
+from cairn.cluster.shard.budget_classes import ROW_COST
+from cairn.cluster.shard.shard import Shard
+from cairn.protocol.errors import MatrixError
+from cairn.rooms import pins
+from cairn.rooms.compaction import relied_on
+from cairn.rooms.room import Room
+from cairn.rooms.store import schema
+from cairn.rooms.store.record import KEPT
+from cairn.runtime.clock import monotonic_s
+
+HARMLESS, LEAST_HARMLESS_BYTES = 0.005, 256 << 10
+"""Of the space for data: what any cut may copy."""
+REVIEW_S = 10.0
+
+
+class NotWorthIt(MatrixError):
+    def __init__(self) -> None:
+        message = (
+            "This cut would take more disk than it frees, as so many of its messages must stay: "
+            "pins, and roots of threads. Cut further, unpin some, or raise the budget"
+        )
+        super().__init__(403, "M_FORBIDDEN", message)
+
+
+@dataclass(slots=True)
+class _Refusal:
+    paying_cut: int | None
+    reviewed_at: float
+    is_steady: bool = False
+    """That cut still paid at a review, so the room is not being kept just out of reach."""
+
+
+class _Refusals(dict[str, _Refusal]):
+    def __init__(self, shard: Shard) -> None:
+        super().__init__()
+
+
+def require_worth(room: Room, cut: int) -> None:
+    """Pauses."""
+    refusals = room.shard.local(_Refusals)
+    if not _pays(room, cut):
+        refusals[room.room_id] = _Refusal(_paying_cut(room, cut), monotonic_s())
+        raise NotWorthIt
+    refusals.pop(room.room_id, None)
+
+
+def least_cut(room: Room) -> int | None:
+    """How far the next cut must reach. None if none is known to pay. Pauses."""
+    if (refusal := room.shard.local(_Refusals).get(room.room_id)) is None:
+        return 0
+    if monotonic_s() > refusal.reviewed_at + REVIEW_S:
+        cut = refusal.paying_cut or room.head.last
+        refusal.is_steady = _pays(room, cut)
+        refusal.paying_cut = cut if refusal.is_steady else _paying_cut(room, cut)
+        refusal.reviewed_at = monotonic_s()
+    return refusal.paying_cut if refusal.is_steady else None
+
+
+def _paying_cut(room: Room, refused: int) -> int | None:
+    cut, first, last = refused, room.head.cut, room.head.last
+    while cut < last:
+        if _pays(room, cut := min(last, cut + max(1, cut - first))):
+            return cut
+    return None
+
+
+def _pays(room: Room, cut: int) -> bool:
+    most = max(LEAST_HARMLESS_BYTES, HARMLESS * room.shard.host.budget_bytes / ROW_COST)
+    kept, size, freed = relied_on.would_keep(room, cut) | pins.with_far_children(room, cut), 0, None
+    for record in filter(None, map(room.events.record, sorted(kept))):
+        if record.number > room.head.cut and not record.flags & KEPT:
+            size += len(room.events.stored_body(record) or b"")
+        if size > most and size * ROW_COST > (freed := freed or _sealed_bytes(room, cut)):
+            return False
+        room.shard.pause()
+    return True
+
+
+def _sealed_bytes(room: Room, cut: int) -> int:
+    """Measured, as messages that pack to nothing would pass for a large saving."""
+    tree, head = schema.MESSAGES.tree(room.shard), room.head
+    whole = sealed_by_group(tree, schema.PREFIX_BYTES, lambda _: 1)[room.prefix]
+    return whole * (cut - head.cut) // max(1, head.last - head.cut)
