@@ -1,6 +1,7 @@
 """A merge's parent never comes. Resolving the true state with the other parent again gives a wrong
 one, so that state is sought from a server whose word is taken as it is."""
 
+import asyncio
 import time
 from itertools import count
 from urllib.parse import unquote
@@ -89,3 +90,37 @@ async def test_an_admin_is_not_asked_where_resolving_again_changes_nothing(cairn
     await peers.link(peer).send(sent)
     await alice.wait_for_event(room.id, base.id, 90)
     assert asked == []
+
+
+async def test_one_that_hangs_is_not_asked_at_the_next_merge(cairn, peers, new_user):
+    admins, peer, alice = await peers.add_server(), await peers.add_server(), await new_user(cairn)
+    set_membership(room := found_room(peers, admins), peer, "bob")
+    await alice.join(room.id)
+    await peers.link(peer).send([base := say(room, peer, "bob", "hello")])
+    await alice.wait_for_event(room.id, base.id, 40)
+    bob, before, asked, is_back = peer.user("bob"), dict(room.state), set(), asyncio.Event()
+
+    async def hang(request):
+        if (event_id := unquote(request.path.partition("?event_id=")[2])) in room.events:
+            asked.add(event_id)
+            await is_back.wait()
+
+    before_answering(peers, admins, hang)
+    merges, joined = set(), {"membership": "join"}
+    try:
+        for number in range(2):
+            lost = say(room, peer, "bob", f"lost {number}", [base])
+            content = joined | {"displayname": str(number)}
+            side = room.build(
+                peer.signer, bob, "m.room.member", content, state_key=bob, parents=[base]
+            )
+            merges.add((base := say(room, peer, "bob", f"merge {number}", [side, lost])).id)
+            room._state_before[base.id] = before
+            withhold(room, lost)
+            await peers.link(peer).send([side, base])
+            await alice.wait_for_event(room.id, base.id, 90)
+        await eventually(lambda: asked)
+        assert len(asked) == 1
+    finally:
+        is_back.set()
+    await eventually(lambda: asked == merges, 90)

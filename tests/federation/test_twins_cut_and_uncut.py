@@ -15,7 +15,7 @@ LEVELS, RULES = "m.room.power_levels", "m.room.join_rules"
 
 
 class Story:
-    """It has no fork. No run of others' events is longer than the ten that Synapse fetches."""
+    """It has no fork. It begins with a `run` of messages, of which Synapse fetches up to ten."""
 
     def __init__(self, members, seed, is_cut):
         self.alice, self.dave, self.bob, self.admin, self.moderator = members
@@ -39,7 +39,7 @@ class Story:
         has_come = until(lambda: all(each.sees(self.room, event_id) for each in members), 120, 0.05)
         need(has_come, "delivery")
 
-    def play(self):
+    def play(self, run=(4, 6)):
         room, moderator, chance = self.room, self.moderator, self.chance
         spammer = f"@spammer:{moderator.server.server_name}"
         steps = [lambda: self.set_membership(moderator, spammer, "ban")]
@@ -52,7 +52,7 @@ class Story:
         ]
         chance.shuffle(steps)
         chance.shuffle(closing)
-        for step in [lambda: moderator.say(room)] * chance.randint(4, 6) + steps + closing:
+        for step in [lambda: moderator.say(room)] * chance.randint(*run) + steps + closing:
             self.reaches(step(), self.alice, self.admin)
         self.wanted = self.alice.state_ids(room)
         if self.is_cut:
@@ -79,6 +79,20 @@ def test_a_cut_changes_no_servers_state(world, software):
     bob.ask("GET", f"/profile/{q(alice.id)}")  # Any request says that it is back.
     outcomes = dict(zip(cases, parallel(Story.resume, stories), strict=True))
     assert outcomes == {case: [True, True] for case in cases}
+
+
+def test_nor_does_a_path_that_is_longer_than_synapse_fetches(world):
+    home, third, away = world.cairn(), world.cairn(), world.synapse()
+    world.start()
+    names = {"alice": home, "dave": home, "bob": away, "admin": third, "moderator": third}
+    alice, _, bob, *_ = members = [Member(server, name) for name, server in names.items()]
+    stories = [Story(members, seed, is_cut=seed > 1) for seed in range(4)]
+    away.stop()
+    parallel(lambda story: story.play(run=(14, 20)), stories, 4)
+    third.stop()
+    away.start()
+    bob.ask("GET", f"/profile/{q(alice.id)}")
+    assert list(parallel(Story.resume, stories)) == [[True, True]] * len(stories)
 
 
 class Wordy(Member):

@@ -10,6 +10,7 @@ from tests.federation.hosted import found_room, say, set_membership
 from tests.federation.scenes import bodies, text
 from tests.federation.test_history_behind_two_gaps import numbered
 from tests.federation.test_serving_history import compact
+from tests.rigs.waiting import eventually
 
 OLD = numbered("old", range(10))
 
@@ -44,6 +45,16 @@ async def test_a_small_server_is_asked_once_the_largest_have_failed(cairn, peers
     assert await bodies(alice, room.id) == OLD
 
 
+async def test_also_for_the_parent_of_a_new_event(cairn, peers, new_user):
+    room, larger, founder = await room_with_larger_servers(peers, 6)
+    await (alice := await new_user(cairn)).join(room.id)
+    for server in larger:
+        server.refused = {"backfill", "get_missing_events", "event", "state", "state_ids"}
+    parent = say(room, founder, "admin", "parent")
+    await peers.link(larger[0]).send([say(room, larger[0], "one", "child")])
+    await alice.wait_for_event(room.id, parent.id, 60)
+
+
 async def test_another_is_asked_if_one_gives_an_event_and_no_state(cairn, peers, new_user):
     room, [newcomer], _ = await room_with_larger_servers(peers, 1)
     say(room, newcomer, "one", "new")
@@ -53,13 +64,24 @@ async def test_another_is_asked_if_one_gives_an_event_and_no_state(cairn, peers,
     assert await bodies(alice, room.id) == [*OLD, "new"]
 
 
-async def test_the_sender_is_asked_for_what_a_third_server_has_emptied(cairn, peers, new_user):
+@pytest.mark.parametrize("is_away", [False, True])
+async def test_the_sender_is_asked_for_what_a_third_server_has_emptied(
+    cairn, peers, new_user, is_away
+):
     def empty(pdus):
         return [pdu | {"content": {}} if "body" in pdu["content"] else pdu for pdu in pdus]
 
-    room, [newcomer], _ = await room_with_larger_servers(peers, 1)
+    async def is_whole():
+        return await bodies(alice, room.id) == OLD
+
+    room, [newcomer], founder = await room_with_larger_servers(peers, 1)
     edit_history(peers, newcomer, empty)
     await (alice := await new_user(cairn)).join(room.id)
+    if is_away:
+        founder.refused = {"event"}
+        assert not await is_whole()
+        founder.refused = set()
+        await eventually(is_whole, 90)
     assert await bodies(alice, room.id) == OLD
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from cairn.rooms.compaction.operations import compact_room, verify_room
-from cairn.rooms.inbox import inbox
+from cairn.rooms.inbox import built_on, inbox
 from cairn.rooms.model import Verdict
 from tests.federation.test_inbox_trays import verdicts
 from tests.federation.test_stranded_messages import (  # noqa: F401
@@ -44,7 +44,11 @@ def is_rejected(scene, event):
     return eventually(look)
 
 
-async def test_an_acl_does_not_drop_the_waiting_events_that_its_verdict_needs(scene):
+@pytest.mark.parametrize("most", [built_on.MOST_HEIRS, 2])
+async def test_an_acl_does_not_drop_the_waiting_events_that_its_verdict_needs(
+    scene, monkeypatch, most
+):
+    monkeypatch.setattr(built_on, "MOST_HEIRS", most)
     ban, branch = await behind_a_ban(scene)
     allowed, names = dict(branch.state), [branch.member(CAROL, x=n) for n in range(3)]
     branch.state = allowed

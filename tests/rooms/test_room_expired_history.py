@@ -1,15 +1,18 @@
 """A late event from behind the anchor horizon brings no compacted message back."""
 
+from copy import copy
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from cairn.cluster.levels import NEWEST_LEVEL
+from cairn.cluster.shard.level import LEVEL, take_up_level
 from cairn.federation.fetch.front.forgotten_senders import note_sender, plan_sender_search
 from cairn.federation.receive.shard.receiving import receive_events
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
-from cairn.rooms.gaps import authorship, expired, last_heard
+from cairn.rooms.gaps import authorship, expired, last_heard, lately_heard
 from cairn.rooms.model import Compacted, Missing, Unknown, Verdict
 from tests.rooms.room_rig import (
     ADA,
@@ -154,6 +157,11 @@ def expire(room):
     expire_anchors(room.shard, room.room_id, 2**62)
 
 
+def drop_hashes(monkeypatch):
+    """As if many more had been compacted, so that an old message counts as having been here."""
+    monkeypatch.setattr(lately_heard, "is_new", lambda *_: False)
+
+
 def walk_back(room, fetched, late):
     with room.writing():
         room.note_fetched(fetched)
@@ -161,7 +169,10 @@ def walk_back(room, fetched, late):
 
 
 @pytest.mark.parametrize("oddity", ["dated tomorrow", "rejected state", "never seen"])
-def test_one_odd_ancestor_brings_no_other_back(on_shard, oddity):
+def test_one_odd_ancestor_brings_no_other_back(on_shard, monkeypatch, oddity):
+    if oddity == "never seen":
+        drop_hashes(monkeypatch)
+
     def check(shard):
         room, branch = shared_room(shard)
         state, clock, overtaker = dict(branch.state), branch.clock, Branch(room)
@@ -216,7 +227,9 @@ def test_fetched_messages_past_their_servers_reach_are_shown(on_shard):
     on_shard(check)
 
 
-def test_a_backdated_child_does_not_pull_the_timeline_behind_the_horizon(on_shard):
+def test_a_backdated_child_does_not_pull_the_timeline_behind_the_horizon(on_shard, monkeypatch):
+    drop_hashes(monkeypatch)
+
     def check(shard):
         room, branch = shared_room(shard)
         receive(room, branch.say(BOB), branch.say(BOB))
@@ -287,5 +300,30 @@ def test_a_message_on_top_of_a_newer_event_is_shown(on_shard, monkeypatch, doubt
         missed = [branch.say(BOB, f"missed {n}") for n in range(2)]
         walk_back(room, missed, branch.say(CAROL, "late"))
         assert bodies(room) == ["new", "missed 0", "missed 1", "late"]
+
+    on_shard(check)
+
+
+def shows_overtaken(shard, count, level=NEWEST_LEVEL, is_redacted=False):
+    """Whether a message is shown once so many later ones have expired. None of those may return."""
+    room, branch = shared_room(shard)
+    held = copy(branch).say(BOB, "held")
+    receive(room, *(later := [branch.say(BOB, str(n)) for n in range(count)]))
+    if is_redacted:
+        receive(room, branch.event(BOB, "m.room.redaction", {"redacts": held.event_id}))
+    LEVEL.put(shard, value=level)
+    expire(room)
+    take_up_level(shard)
+    receive(room, Branch(room).say(BOB))
+    expire(room)
+    receive_events(shard, 0, "far.test", [held, *later[:40]])
+    assert set(bodies(room)) <= {"new", "held"}
+    return "held" in bodies(room)
+
+
+@pytest.mark.parametrize("doubt", [{}, {"level": 6}, {"is_redacted": True}])
+def test_an_overtaken_message_is_shown_if_it_was_never_here(on_shard, doubt):
+    def check(shard):
+        assert shows_overtaken(shard, 100, **doubt) == (not doubt)
 
     on_shard(check)

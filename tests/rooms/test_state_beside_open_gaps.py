@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 
+from cairn.cluster.shard.budget_classes import DAY_MS
 from cairn.cluster.shard.level import LEVEL, take_up_level
 from cairn.rooms import upkeep
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
@@ -215,6 +216,57 @@ async def test_a_topic_from_a_fast_clock_voids_no_ban(tmp_path):
         assert scene.is_right()
 
     await play(tmp_path, story)
+
+
+@pytest.mark.parametrize(
+    ("kind", "old_ms", "new_ms"),
+    [
+        ("m.room.topic", 0, -DAY_MS),
+        ("org.example.widget", 0, -DAY_MS),
+        (RULES, 0, -DAY_MS),
+        ("m.room.server_acl", DAY_MS, DAY_MS // 2),
+    ],
+)
+async def test_nor_does_other_state_from_a_wrong_clock(tmp_path, kind, old_ms, new_ms):
+    def story(scene):
+        (first := Branch(scene.room)).clock += old_ms
+        receive(scene.room, first.event(ADMIN, kind, content := {"join_rule": "public"}, ""))
+        scene.begin()
+        scene.line.clock += new_ms - old_ms
+        scene.missed += [scene.line.event(ADMIN, kind, content, ""), *scene.fragile()]
+        scene.cross()
+        assert scene.is_right()
+
+    await play(tmp_path, story)
+
+
+async def test_an_acl_gives_way_to_none_that_may_be_older(tmp_path):
+    def story(scene):
+        scene.line.clock -= DAY_MS
+        scene.missed += [scene.line.event(ADMIN, "m.room.server_acl", {}, ""), *scene.fragile()]
+        receive(scene.room, held := Branch(scene.room).event(ADMIN, "m.room.server_acl", {}, ""))
+        scene.cross()
+        assert state_ids(scene.room)[held.key] == held.event_id
+
+    await play(tmp_path, story)
+
+
+@pytest.mark.parametrize("is_signed", [False, True])
+async def test_the_upgrade_names_those_whom_a_signed_reset_has_voided(tmp_path, caplog, is_signed):
+    def story(scene):
+        LEVEL.put(shard := scene.room.shard, value=6)
+        scene.missed += scene.fragile()
+        scene.cross()
+        if is_signed:
+            say(scene.room)
+        take_up_level(shard)
+        migrate_again(100)(shard)
+        caplog.clear()
+        migrate_again(152)(shard)
+
+    await play(tmp_path, story)
+    named = {user for user in (SPAMMER, DAVE, MODERATOR, ADMIN, ADA) if user in caplog.text}
+    assert named == ({SPAMMER, DAVE} if is_signed else set())
 
 
 async def test_a_false_depth_cannot_hand_the_room_to_an_old_fork(tmp_path):

@@ -136,6 +136,9 @@ FEATURES = {
         "migrations.m69_read_marks",
         "migrations.m61_gap_verdicts",
         "migrations.m100_stale_extremities",
+        "migrations.m150_redacted_edits",
+        "migrations.m151_emptied_history",
+        "migrations.m152_voided_members",
     ),
 }
 

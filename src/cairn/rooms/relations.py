@@ -15,6 +15,7 @@ from cairn.protocol.identifiers import fits_identifier, server_of
 from cairn.rooms.hooks import Hook
 from cairn.rooms.model import END, START, Checkpoint, Compacted, Cursor, Entry, Found
 from cairn.rooms.room import Room
+from cairn.rooms.store.record import REDACTED
 from cairn.rooms.store.schema import PREFIX_BYTES
 from cairn.rooms.write.redactions import has_effect
 
@@ -194,15 +195,21 @@ def remove_relation(room: Room, target: Entry, redaction: Entry) -> None:
         _store(room, relation.event_id, bundle, last_reply)
 
 
+def hide_edits(room: Room, event_id: str) -> None:
+    """For a redacted event. One whose body is held needs no mark, as its record says so."""
+    if (record := room.events.find(event_id)) is None or not record.flags & REDACTED:
+        bundle = bundle_of(room, event_id) or Bundle()
+        bundle.is_redacted = True
+        _store(room, event_id, bundle, bundle.last_reply)
+
+
 def note_cut(room: Room, checkpoint: Checkpoint) -> None:
     CUTS.put(room.shard, room.prefix, checkpoint.cut.to_bytes(_NUMBER_BYTES))
 
 
 def _note_redaction(room: Room, redaction: Entry, target_id: str) -> None:
     if isinstance(room.lookup(target_id), Compacted) and has_effect(room, redaction):
-        bundle = bundle_of(room, target_id) or Bundle()
-        bundle.is_redacted = True
-        _store(room, target_id, bundle, bundle.last_reply)
+        hide_edits(room, target_id)
 
 
 def _take_child(room: Room, entry: Entry, relation: Relation) -> bytes | None:

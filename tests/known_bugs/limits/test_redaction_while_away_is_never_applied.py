@@ -1,9 +1,8 @@
 """A message is redacted while no member of ours is in a room of version 10 with `joined` history.
-One returns, and pages back. The control's room has version 11.
+The redaction gives a reason. One returns, and pages back. The control's room has version 11.
 """
 
-from tests.known_bugs.steps import redact
-from tests.rigs.basics import need, until
+from tests.rigs.basics import need, q, until
 from tests.rigs.known_bugs import CONTROL, bug_unless, known_bug
 from tests.rigs.members import Member
 
@@ -20,7 +19,7 @@ def test_the_text_is_gone(world):
     need(until(lambda: alice.sees(room, secret), 60), "the message")
     alice.do(room, "leave")
     need(until(lambda: bob.membership(room, alice.id) == "leave", 60), "the leave")
-    redact(bob, room, secret)
+    bob.ok("PUT", f"/rooms/{q(room)}/redact/{q(secret)}/1", {"reason": "too private"})
     bob.say(room)
     alice.join(room, far)
     bug_unless(until(lambda: "a secret" not in str(alice.history(room)), 15, 2))

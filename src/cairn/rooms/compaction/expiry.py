@@ -1,13 +1,17 @@
 """Moving a room's anchor horizon. State events keep their anchors for ever."""
 
 from cairn.cluster.shard.ages import stamp_ms
+from cairn.cluster.shard.level import level_of
 from cairn.rooms import pins
+from cairn.rooms.gaps import lately_heard
+from cairn.rooms.gaps.last_heard import CLOCK_ERROR_MS
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.head import save_head
 from cairn.rooms.store.horizon import HORIZONS, spared_in
 from cairn.rooms.write import unjudged
 from cairn.rooms.write.redactions import decode_claims
+from cairn.runtime.clock import now_ms
 
 
 def choose_horizon(room: Room, before_ms: int) -> int:
@@ -51,6 +55,8 @@ def expire(room: Room, horizon: int) -> None:
     for key, _ in schema.WAITING_REDACTIONS.under(shard, prefix):
         claims = schema.WAITING_REDACTIONS.get(shard, key)
         if claims is not None and decode_claims(claims)[-1].number <= horizon:
+            if level_of(shard) >= lately_heard.FROM_LEVEL:
+                lately_heard.note_redacted(room, key[len(prefix) :], now_ms() + CLOCK_ERROR_MS)
             schema.WAITING_REDACTIONS.delete(shard, key)
             room.head.waiting_redactions -= 1
             save_head(shard, prefix, room.head)

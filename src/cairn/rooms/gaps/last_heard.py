@@ -1,7 +1,7 @@
 """How far each server's compacted messages reach, for when their anchors have expired.
 
 A message that is deeper or newer than all of them cannot have been among them. Any other has
-either been here before, or was overtaken by messages that are gone.
+either been here before, or was overtaken by messages that are gone. `lately_heard` may know which.
 
 Cuts before format 5 read only each remote server's last message, and those before format 4 none.
 For what is dated before the last such cut, the figures are only a guess.
@@ -12,10 +12,12 @@ from typing import NamedTuple
 
 import msgspec
 
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.gaps import authorship
+from cairn.rooms.gaps import authorship, lately_heard
+from cairn.rooms.gaps.lately_heard import LATELY, Lately
 from cairn.rooms.model import Checkpoint
 from cairn.rooms.store import checkpoints
 from cairn.rooms.store.schema import MESSAGES
@@ -69,7 +71,7 @@ def is_covered(room: StoredRoom, event: Event, is_from_sender: bool) -> bool:
     """
     server = server_of(event.sender)
     if (heard := HEARD.get(room.shard, room.room_id, server)) and heard.reach.covers(event):
-        return True
+        return not lately_heard.is_new(room, event)
     guessed_ms = _last_cut_before_format_5(room)
     if not guessed_ms or event.origin_server_ts > guessed_ms + CLOCK_ERROR_MS:
         return False
@@ -92,12 +94,19 @@ def note_cut(room: StoredRoom, cut: int) -> None:
     else must outlast them. Pauses."""
     shard, guessed = room.shard, Heard(Reach(0, _last_cut_before_format_5(room)))
     HEARD.put(shard, room.room_id, _EARLIER_CUTS, value=guessed)
-    found: dict[str, Heard] = {}
+    found, hashes = dict[str, Heard](), dict[str, Lately]()
     newest_ms = NEWEST_DATES.get(shard, room.room_id) or 0
     for event_id, message, is_ahead in _messages(room, cut):
         server, reach = server_of(message.sender), Reach(message.depth, message.origin_server_ts)
         if (heard := found.get(server)) is None:
-            heard = found[server] = HEARD.get(shard, room.room_id, server) or Heard(reach)
+            earlier = HEARD.get(shard, room.room_id, server)
+            if server != shard.server_name and level_of(shard) >= lately_heard.FROM_LEVEL:
+                hashes[server] = LATELY.get(shard, room.room_id, server) or _first_row(
+                    room, earlier
+                )
+            heard = found[server] = earlier or Heard(reach)
+        if server in hashes:
+            hashes[server].add(room.events.fingerprint(event_id.decode()), reach.origin_server_ts)
         heard.reach = reach.joined(heard.reach)
         if is_ahead:
             heard.ahead = reach.joined(heard.ahead)
@@ -109,7 +118,16 @@ def note_cut(room: StoredRoom, cut: int) -> None:
     found.pop(_EARLIER_CUTS, None)
     for server, heard in found.items():
         HEARD.put(shard, room.room_id, server, value=heard)
+        if server in hashes:
+            LATELY.put(shard, room.room_id, server, value=hashes[server])
         shard.pause()
+
+
+def _first_row(room: StoredRoom, earlier: Heard | None) -> Lately:
+    """It says nothing of the messages that earlier releases compacted."""
+    guessed_ms = _last_cut_before_format_5(room)
+    heard_ms = earlier.reach.origin_server_ts if earlier else 0
+    return Lately(max(heard_ms, guessed_ms and guessed_ms + CLOCK_ERROR_MS))
 
 
 def compacted_until_ms(room: StoredRoom, last: Checkpoint) -> int:

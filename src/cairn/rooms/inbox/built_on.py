@@ -32,13 +32,14 @@ def is_built_on(room: Room, event_ids: Iterable[str]) -> bool:
 
 
 def copy_to_judge(room: Room, waiter: Waiter) -> tuple[str, Event] | None:
-    """A later ACL drops no event that a shown message needs for its verdict. Pauses."""
+    """A later ACL drops no event that a shown message may need for its verdict. Pauses."""
     if (copy := copy_of(room, waiter)) or not (room.head.stranded_needs or room.head.gaps):
         return copy
     backlog = room.shard.local(Inbox).backlogs.get(room.room_id)
     heirs = backlog.heirs([waiter.event_id]) if backlog else ()
-    for each in islice(chain([waiter], heirs), MOST_HEIRS):
-        if unjudged.is_needed(room, each.event_id):
+    for count, each in enumerate(islice(chain([waiter], heirs), MOST_HEIRS + 1)):
+        may_be_further = count == MOST_HEIRS and room.head.stranded_needs
+        if may_be_further or unjudged.is_needed(room, each.event_id):
             return copy_of(room, waiter, heeds_acl=False)
         room.shard.pause()
     return None

@@ -5,7 +5,7 @@ may hold the target's text. So each redaction that applies leaves its target's I
 horizon, and a sync has a stand-in for each that it does not show.
 """
 
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from copy import copy
 
 import msgspec
@@ -13,6 +13,7 @@ import msgspec
 from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.tasks.queue import Task, schedule_task
 from cairn.protocol.identifiers import server_of
+from cairn.rooms import relations
 from cairn.rooms.model import Compacted, Entry, Found
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import NUMBER_BYTES, REDACTION_TARGETS
@@ -107,6 +108,13 @@ def add_missed(
         room.shard.pause()
 
 
+def targets_in(room: Room) -> Iterator[str]:
+    """Of the redactions that have applied since the anchor horizon. Pauses."""
+    for _, row in REDACTION_TARGETS.under(room.shard, room.prefix):
+        yield _decode(row)[1]
+        room.shard.pause()
+
+
 def _may_see(sight: Sight, event_id: str) -> bool:
     found = sight.room.lookup(event_id)
     if isinstance(found, Found):
@@ -130,6 +138,7 @@ def _effective_target(room: Room, entry: Entry) -> str | None:
 
 
 def _put(room: Room, position: int, number: int, came_at: int, target_id: str) -> None:
+    relations.hide_edits(room, target_id)
     row = msgspec.msgpack.encode((came_at, target_id))
     REDACTION_TARGETS.put(room.shard, _key(room, position) + number.to_bytes(8), row)
 

@@ -4,9 +4,19 @@ If so, it has lost nothing that the extremity holds, whoever gave it to us: each
 someone whom the extremity's state, or an earlier such change, allows to make it.
 """
 
+from functools import cached_property
+
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
-from cairn.protocol.names import MEMBER, POWER_LEVELS_KEY, StateKey
+from cairn.protocol.names import (
+    HISTORY_VISIBILITY,
+    JOIN_RULES,
+    MEMBER,
+    POWER_LEVELS_KEY,
+    SERVER_ACL,
+    THIRD_PARTY_INVITE,
+    StateKey,
+)
 from cairn.rooms.model import StateVersion
 from cairn.rooms.store.head import Tip
 from cairn.rooms.stored_room import StoredRoom
@@ -16,6 +26,10 @@ from cairn.runtime.memory import MIB, MemoryClass
 CLOCK_ERROR_MS = 3_600_000
 _LABELS = {f"m.room.{each}" for each in ("topic", "name", "avatar", "pinned_events")}
 """They allow and forbid nothing, so a wrong clock is a better guess than a fork that voids bans."""
+_GUARDS = {JOIN_RULES, SERVER_ACL, HISTORY_VISIBILITY, THIRD_PARTY_INVITE}
+_GUARDS |= {"m.room.encryption", "m.room.guest_access"}
+"""They keep people out. Any other value gives way to a newer one that is dated before it, if a ban
+or a join would be lost otherwise: that error ends when another server cites the extremity."""
 
 _answers: "FixedCache[tuple[int, ...], bool]" = fixed_cache(MemoryClass("continuations", MIB), 300)
 
@@ -93,5 +107,23 @@ class _Proof:
             may_be_skewed = is_news and event.type in _LABELS
             if ahead_ms > -CLOCK_ERROR_MS * may_be_skewed:
                 return True
+            if is_news and self._may_give_way(uncited, event) and self._voids_members:
+                return True
         both = room.resolvers.resolve({state, room.history.derive(state, {event.key: number})})
         return room.state_number(event.key, both) == number
+
+    def _may_give_way(self, old: Event, new: Event) -> bool:
+        """Whether the old value shuts nobody out, or had arrived before the new one's date."""
+        record = self._room.events.find(old.event_id)
+        if record and new.origin_server_ts > (record.received_s + 1) * 1000:
+            return True
+        return old.type not in _GUARDS or (
+            old.type == JOIN_RULES and old.content.get("join_rule") == "public"
+        )
+
+    @cached_property
+    def _voids_members(self) -> bool:
+        """Whether taking the extremity for a fork would undo a membership."""
+        room = self._room
+        both = room.resolvers.resolve({self._tip.state, self._state})
+        return any(kind == MEMBER for kind, _ in room.history.difference(self._state, both))

@@ -8,18 +8,29 @@ import asyncio
 from contextlib import suppress
 
 from cairn.cluster.front import Front
+from cairn.cluster.tasks.queue import Task
+from cairn.cluster.tasks.runner import runs
 from cairn.federation.errors import RemoteError
 from cairn.federation.fetch.front.source import Source
-from cairn.federation.fetch.shard.gaps import Survey
+from cairn.federation.fetch.shard.emptied import (
+    ASK_AGAIN,
+    end_asking_again,
+    list_emptied,
+    take_true_copies,
+)
+from cairn.federation.fetch.shard.gaps import Survey, plan_backfill
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.unverified.blank_copies import is_blank
+from cairn.runtime.backoff import Backoff
+from cairn.runtime.errors import Unavailable
 
 MAX_ASKED = 100
 PATIENCE_S = 2.0
 """The room waits meanwhile, and most such events have simply been redacted."""
 STATE_PATIENCE_S = 30.0
+BETWEEN_TRIES = Backoff(1.0, 86_400.0)
 
 
 async def with_true_copies(
@@ -43,6 +54,19 @@ async def with_true_copies(
         async with asyncio.timeout(PATIENCE_S):
             await asyncio.gather(*map(ask, blank[:MAX_ASKED]))
     return [found.get(event.event_id, event) for event in events]
+
+
+@runs(ASK_AGAIN, in_order=False, is_slow=True, retries=BETWEEN_TRIES)
+async def ask_again(front: Front, task: Task) -> None:
+    """For those that were stored as they came. See `emptied`."""
+    call, room_id, server, after = front.cluster.call, task.subject, task.details.decode(), 0
+    source = Source(front, server, room_id, (await call(plan_backfill, room_id))[0])
+    while wanted := await call(list_emptied, room_id, server, after):
+        copies = {wanted[copy.event_id]: copy for copy in await source.events(list(wanted))}
+        await call(take_true_copies, room_id, server, copies)
+        after = max(wanted.values())
+    if not await call(end_asking_again, room_id, server, task.number):
+        raise Unavailable(f"{server} has not given some of its messages")
 
 
 async def with_whole_settings(

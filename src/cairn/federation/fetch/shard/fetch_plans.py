@@ -6,7 +6,7 @@ from collections.abc import Iterable
 import msgspec
 
 from cairn.federation.fetch.shard import merges
-from cairn.federation.fetch.shard.gaps import Step, Survey, survey_of
+from cairn.federation.fetch.shard.gaps import Step, Survey, further_sources, survey_of
 from cairn.federation.fetch.shard.releasing import release_later
 from cairn.rooms.inbox.arrivals import arrival_in
 from cairn.rooms.inbox.backlog import FIRST_STRIDE, Backlog, Hole, Waiter
@@ -97,6 +97,9 @@ def plan_fetch(room: Room, server: str, holes: list[Hole]) -> Errand | None:
     others = [other for other in survey.sources if other != server] if own else []
     if others:  # Each try starts further down the list.
         others = _turn(others, own[0].failures, OTHER_SOURCES)
+        further = further_sources(room.shard, room.room_id) if own[0].failures else []
+        if further := [other for other in dict.fromkeys(further) if other != server]:
+            others += _turn(further, own[0].failures - 1, OTHER_SOURCES)
     step = Step(max(hole.stride for hole in holes), any(hole.is_stock for hole in own))
     return Errand(room.room_id, server, survey, list(blocked.values()), others, step)
 

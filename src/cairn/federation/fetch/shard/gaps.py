@@ -7,7 +7,7 @@ import msgspec
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.federation.fetch.shard import merges
+from cairn.federation.fetch.shard import emptied, merges
 from cairn.federation.fetch.shard.releasing import (
     absent_parents,
     judge,
@@ -232,9 +232,9 @@ def add_history(
     room = require_room(shard, room_id)
     with room.writing():
         outcomes = room.backfill(events, parent_states, unproven)
-        if any(
-            not isinstance(each, Missing) and not each.is_duplicate for each in outcomes.values()
-        ):
+        stored = [outcome for outcome in outcomes.values() if not isinstance(outcome, Missing)]
+        emptied.note(room, [each.number for each in stored if each.number])
+        if not all(each.is_duplicate for each in stored):
             edges.note(room, left_out, [*unproven, *(e for e in events if e.event_id in outcomes)])
         for event_id, outcome in outcomes.items():
             if not isinstance(outcome, Missing) and outcome.number:
@@ -242,7 +242,6 @@ def add_history(
         for event in events:
             note_placed(room, event)
         follow_links(room)
-    stored = [outcome for outcome in outcomes.values() if not isinstance(outcome, Missing)]
     orphans = {k: o.parents for k, o in outcomes.items() if isinstance(o, Missing) and o.parents}
     return sum(bool(new.number) and not new.is_duplicate for new in stored), orphans
 

@@ -1,4 +1,4 @@
-"""Leading a returning server's extremities into ours, once a cut has broken its `paths`.
+"""Leading a returning server's extremities into ours, where it cannot or will not walk its `paths`.
 
 Left alone, it takes them for forks. One resolution of an old state with the newest applies a later
 demotion or join rule first, voids the bans and joins before it, and is signed by its next event.
@@ -15,7 +15,7 @@ effect. See `journal/bridges-over-a-cut.md`.
 
 import logging
 from bisect import bisect_left
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from operator import attrgetter
 from typing import NamedTuple
@@ -25,9 +25,11 @@ from msgspec import Struct
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.federation.send.shard.catch_up import MAX_SCANNED, PULLED_EVENTS
 from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import MERGE_EVENT
 from cairn.rooms.gaps.disputes import are_equal
 from cairn.rooms.intake import local_events
@@ -37,9 +39,10 @@ from cairn.rooms.outbox.paths import FROM_LEVEL
 from cairn.rooms.outbox.undelivered import entry_or_copy
 from cairn.rooms.past.amended_states import amended_after
 from cairn.rooms.room import Room
+from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.head import Tip
 from cairn.rooms.store.record import KIND, PLACED, VERDICT
-from cairn.rooms.store.schema import AUTH_EVENTS, OTHER_STATE
+from cairn.rooms.store.schema import AUTH_EVENTS, NUMBER_BYTES, OTHER_STATE
 from cairn.rooms.upkeep import possible_senders
 from cairn.rooms.write.arrival import state_before
 
@@ -52,9 +55,10 @@ MAX_ENDS = MAX_CITED_PARENTS - 2
 
 class Bridge(Struct, array_like=True):
     cut: int
-    """A server gets at most one for each cut, however it asks."""
     spans: list[int] = []
     """Those that it must take before the events that it asks about."""
+    goal: int = 0
+    """The event that it asked about. Until the next cut, no older extremity gets another bridge."""
 
 
 BRIDGES = Records(
@@ -70,46 +74,91 @@ class _Span(NamedTuple):
 
 
 def spans_for(
-    room: Room, server: str, earliest: list[str], latest: list[str], listed: Iterable[Event]
+    room: Room, server: str, earliest: list[str], latest: list[str], listed: list[Event], limit: int
 ) -> list[Event]:
     """For a server that asks for the way from `earliest` to `latest`, and is given `listed`.
 
     Gives the spans that it must take first, oldest first. Pauses.
     """
-    shard = room.shard
-    if not room.head.cut or level_of(shard) < FROM_LEVEL or is_importing(shard):
+    shard, falls_short = room.shard, len(listed) == limit == PULLED_EVENTS
+    if not (room.head.cut or falls_short) or level_of(shard) < FROM_LEVEL or is_importing(shard):
         return []
-    if (known := BRIDGES.get(shard, room.room_id, server)) and known.cut == room.head.cut:
-        spans = _events_of(room, known)
-        taken = [count for count, span in enumerate(spans, 1) if span.event_id in earliest]
-        return spans[taken[-1] :] if taken else []  # One that takes none must not be held up.
+    known = BRIDGES.get(shard, room.room_id, server)
+    if known and (rest := _rest_of(room, known, earliest)):
+        return rest
     if server not in room.joined_servers or not (goals := _as_tips(room, latest)):
         return []
     children = [entry.event for goal in goals if (entry := entry_or_copy(room, goal.number))]
     linked = {parent for event in (*children, *listed) for parent in event.prev_events}
-    ends, goal = _as_tips(room, earliest[: MAX_SPANS * MAX_ENDS]), goals[-1].number
-    loose = next((end.number for end in ends if end.event_id not in linked), goal)
-    # A later break leaves it another extremity, and makes it ask again.
-    if not _has_lost(room, loose, goal) or _has_lost(room, goal, room.head.cut):
+    ends, goal = _as_tips(room, earliest[: MAX_SPANS * MAX_ENDS]), goals[-1]
+    first = known.goal if known and known.cut == room.head.cut else 0
+    loose = [
+        end for end in ends if end.event_id not in linked and first <= end.number < goal.number
+    ]
+    if not loose or not _is_due(room, loose[0], goal, falls_short):
         return []
     with room.writing():
         if BRIDGES.get(shard, room.room_id, server) != known:
             return []
         direct = _on_our_line(room, ends)
-        built = _build(room, direct or _Planner(room, ends).plan(goal))
-        bridge = Bridge(room.head.cut, [] if direct else [tip.number for tip in built])
+        built = _build(room, direct or _Planner(room, ends).plan(goal.number))
+        bridge = Bridge(room.head.cut, [] if direct else [tip.number for tip in built], goal.number)
         BRIDGES.put(shard, room.room_id, server, value=bridge)
     if not built:
         logger.warning(
-            "%s has missed compacted events of %s, and may reset its state. Check its bans",
+            "%s has missed events of %s, and may reset its state. Check its bans",
             server,
             room.room_id,
         )
-    return _events_of(room, bridge)
+    return _events_of(room, bridge.spans)
 
 
-def _events_of(room: Room, bridge: Bridge) -> list[Event]:
-    return [entry.event for entry in map(room.entry, bridge.spans) if entry]
+def _is_due(room: Room, loose: Tip, goal: Tip, falls_short: bool) -> bool:
+    """A later break leaves the server another extremity and makes it ask again, so that is awaited.
+
+    Synapse also leaves a gap in a path that is whole, if one pull `falls_short` of its extremity.
+    It does so with any peer, and often. So that gets a bridge only where the state is at stake.
+    """
+    if _has_lost(room, goal.number, room.head.cut):
+        return False
+    if _has_lost(room, loose.number, goal.number):
+        return True
+    if not falls_short or loose.state == room.current:
+        return False
+    with room.writing():
+        if _is_harmless(room, loose.state):
+            return False
+        if not are_equal(room, goal.state, state_before(room, {loose.state, goal.state})):
+            return True
+    return not _has_long_run(room, goal.number)
+
+
+def _has_long_run(room: Room, after: int) -> bool:
+    """Whether some later event follows more of other servers' than one pull brings."""
+    run = 0
+    for number in range(after + 1, min(after + MAX_SCANNED, room.head.last) + 1):
+        entry = entry_or_copy(room, number)
+        if (
+            entry
+            and entry.verdict is ACCEPTED
+            and entry.cursor == number.to_bytes(NUMBER_BYTES) + LIVE
+        ):
+            if run > PULLED_EVENTS:
+                return True
+            run = 0 if server_of(entry.event.sender) == room.shard.server_name else run + 1
+        room.shard.pause()
+    return False
+
+
+def _rest_of(room: Room, bridge: Bridge, earliest: list[str]) -> list[Event]:
+    """Nothing for a server that has taken no span, which must not be held up by them."""
+    records = filter(None, map(room.events.find, earliest[:MAX_SPANS] if bridge.spans else ()))
+    taken = max((each.number for each in records if each.number in bridge.spans), default=0)
+    return _events_of(room, [number for number in bridge.spans if 0 < taken < number])
+
+
+def _events_of(room: Room, numbers: list[int]) -> list[Event]:
+    return [entry.event for entry in map(room.entry, numbers) if entry]
 
 
 def _as_tips(room: Room, event_ids: Collection[str]) -> list[Tip]:

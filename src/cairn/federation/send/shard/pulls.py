@@ -48,7 +48,7 @@ def answer_pull(
     """If our older events crowd out a parent, Synapse drops its child, which is still owed."""
     reading = read_missing(shard, room_id, server, earliest, latest, limit, min_depth)
     room = require_room(shard, room_id)
-    if spans := bridges.spans_for(room, server, earliest, latest, reading.events)[:limit]:
+    if spans := bridges.spans_for(room, server, earliest, latest, reading.events, limit)[:limit]:
         reading.events = spans + reading.events[::-1][: limit - len(spans)][::-1]
         reading.strands_own_tip = False
         return reading

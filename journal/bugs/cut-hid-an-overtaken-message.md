@@ -1,0 +1,15 @@
+# A cut hid a message that later ones had overtaken
+
+**Found by** a tester, a model: `k33_cut_hides_overtaken_message`.
+
+**How it showed.** A message came after 15 later ones of its server were past the anchor horizon. It was refused as expired, and an uncut twin showed it.
+
+**Cause.** All that outlasted the horizon was each server's greatest depth and date.
+
+**Fix.** A cut also keeps three bytes of hash for each of a server's last 449 to 512 messages, and the newest date of those that have left that list (`rooms/gaps/lately_heard.py`). A message that is dated later and is not listed was never here. Redactions that expire while they wait for their targets are listed in the same way, so that no such target is shown whole. It needs level 7, and takes up to 1.7 kB for each server and room.
+
+**What lost.** Keeping each server's oldest date would pass the script, and help no message from the middle. Showing whatever a sender's own server pushes would repeat old messages and undo their redactions.
+
+**What is left, and why.** A message behind more than that is still refused (`cut-hides-overtaken-message`). Take n messages on one parent, of which any subset has been here. To show exactly the others, a room must tell all 2^n subsets apart, which takes n bits for an n that the sender chooses. So a bounded disk must repeat some or hide some.
+
+**Tests.** `tests/federation/test_overtaken_message_behind_a_cut.py`, which was the expected failure, and `test_an_overtaken_message_is_shown_if_it_was_never_here`.
