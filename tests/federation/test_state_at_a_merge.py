@@ -114,7 +114,9 @@ async def test_one_that_hangs_is_not_asked_at_the_next_merge(cairn, peers, new_u
             side = room.build(
                 peer.signer, bob, "m.room.member", content, state_key=bob, parents=[base]
             )
-            merges.add((base := say(room, peer, "bob", f"merge {number}", [side, lost])).id)
+            # Each later try begins with the least ID, which must be the first merge's.
+            drafts = (say(room, peer, "bob", f"merge {n}", [side, lost]) for n in count())
+            merges.add((base := next(e for e in drafts if (e.id > "$U") == bool(number))).id)
             room._state_before[base.id] = before
             withhold(room, lost)
             await peers.link(peer).send([side, base])
