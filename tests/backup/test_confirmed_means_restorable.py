@@ -23,9 +23,12 @@ from cairn.storage.logs.embedded import EmbeddedLog
 from cairn.storage.vault import BlobMissing
 from sim.servers.cairn import Cairn
 from sim.servers.processes import Programs
+from tests.accounts.members import operator
 from tests.backup.backup_rig import Follower
 from tests.move.moving_rig import download, in_thread, upload
 from tests.move.rollback_rig import keep_copy, member_of, put_back
+from tests.rigs.basics import count
+from tests.rigs.members import sign_in
 from tests.rigs.waiting import eventually
 from tests.rigs.web import call
 
@@ -48,11 +51,17 @@ class Scene:
         data, self.value = self.chance.randbytes(200_000), {"n": self.chance.randrange(1 << 30)}
         self.files[await upload(self.server, self.alice, data)] = data
 
+        self.password = f"a password {self.value['n']}"
+        reset = f"/_synapse/admin/v1/reset_password/{self.alice.user_id}"
+        wish = {"new_password": self.password, "logout_devices": False}
+
         async def is_confirmed():
             if self.follower.process.poll() is not None:
                 assert "Error: " in self.follower.said()
                 self.follower = Follower(self.machine, self.backups)
-            return (await self.ask(self.server, "PUT", self.value))[0] == 200
+            return (await self.ask(self.server, "PUT", self.value))[0] == 200 and (
+                await in_thread(operator(self.server).request, "POST", reset, wish)
+            ).status_code == 200
 
         await eventually(is_confirmed, 120)
 
@@ -72,6 +81,7 @@ class Scene:
         try:
             await in_thread(new.start)
             assert await self.ask(new, "GET") == (200, self.value)
+            assert (await in_thread(sign_in, new, self.alice.user_id, self.password))[0] == 200
             for media, data in self.files.items():
                 assert await download(new, self.alice, media) == data
         finally:
@@ -79,12 +89,15 @@ class Scene:
         shutil.rmtree(copy)
         shutil.rmtree(self.root / "new")
 
+    def spare_path(self):
+        return self.root / f"spare{next(count)}"
+
     def some_upload(self):
         paths = self.backups.glob("blobs/*/*/[!.]*")
         return self.chance.choice(sorted(path for path in paths if path.stat().st_size > 200_000))
 
     async def lose_the_storage(self):
-        self.backups.rename(self.root / "unmounted")
+        self.backups.rename(self.spare_path())
         await eventually(lambda: self.follower.process.poll() or self.backups.exists())
 
     async def empty_the_directory(self):
@@ -98,9 +111,13 @@ class Scene:
     async def delete_a_blob(self):
         self.some_upload().unlink()
 
+    async def write_over_a_blob(self):
+        with self.some_upload().open("r+b") as file:
+            file.write(b"damage")
+
     async def delete_the_increments(self):
         await self.confirm()
-        (self.backups / "increments").rename(self.root / "increments")
+        (self.backups / "increments").rename(self.spare_path())
 
     async def damage_the_label(self):
         (self.backups / "backup.json").write_text("{")
@@ -128,16 +145,17 @@ class Scene:
         await in_thread(self.server.start)
 
     async def roll_back(self):
-        await in_thread(keep_copy, self.server, self.root / "copy")
+        await in_thread(keep_copy, self.server, copy := self.spare_path())
         await self.alice.call("PUT", "user", self.alice.user_id, "account_data", "lost", body={})
         await self.ask(self.server, "PUT", {})
-        await in_thread(put_back, self.server, self.root / "copy")
+        await in_thread(put_back, self.server, copy)
 
 
 FAULTS = [
     [Scene.lose_the_storage, Scene.delete_a_blob, Scene.change_a_setting, Scene.roll_back],
     [Scene.empty_the_directory, Scene.damage_the_label, Scene.make_a_blob_unreadable],
     [Scene.delete_the_increments, Scene.fill_the_disk, Scene.replace_the_secrets],
+    [Scene.write_over_a_blob, Scene.roll_back, Scene.fill_the_disk, Scene.make_a_blob_unreadable],
 ]
 
 

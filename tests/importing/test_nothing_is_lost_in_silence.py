@@ -223,3 +223,14 @@ def test_the_pause_does_not_grow_with_what_an_active_member_has_stored(world, mo
     (world.root / "sitecustomize.py").write_text(LATE_CHANGES)
     monkeypatch.setenv("PYTHONPATH", str(world.root))
     cairn.must("move", "cutover")
+
+
+def test_an_accepted_loss_is_asked_about_again_only_if_it_has_changed(world):
+    odd = Member(synapse := OldServer(world).start(), "odd")
+    own, huge = f"/user/{q(odd.id)}/account_data", {"is": "x" * (4 << 20)}
+    odd.ok("PUT", f"{own}/test.huge", huge)
+    cairn = begin(synapse, "live", "--accept", "uncopied-data")
+    odd.ok("PUT", f"{own}/test.small", {"is": "copied"})
+    cairn.must("move", "cutover", "--rehearse", "--long-pause")
+    odd.ok("PUT", f"{own}/test.another", huge)
+    assert "--accept uncopied-data" in refusal(cairn, "cutover")

@@ -236,3 +236,12 @@ async def test_shards_take_writes_only_from_the_latest_command_and_none_after_th
         await local.cluster.call(begin_import, 0, 3, 0)
         with pytest.raises(MatrixError, match="No move"):
             await write(3)
+
+
+def test_the_reported_wait_includes_the_time_before_the_fence(world):
+    Member(synapse := OldServer(world).start(), "ada").room()
+    command = cutover_paused_before(synapse.begin_live_move(), "put_up_fence")
+    time.sleep(held_s := 3)  # A slow step, during which the fronts hold writes.
+    command.send_signal(signal.SIGCONT)
+    code, said = outcome_of(command, 120)
+    assert code == 0 and float(said.split("Writes waited for ")[1].split()[0]) >= held_s, said

@@ -2,11 +2,14 @@
 
 import json
 
+import pytest
+
 from cairn.accounts.erasures import ERASURES, Erasure
 from cairn.accounts.held_data import HELD_DATA
+from cairn.accounts.identities import Identity, Link, add_link
 from cairn.accounts.lifecycle import deactivate
 from cairn.accounts.memberships import Membership, record
-from cairn.accounts.sessions import Device, Renewal
+from cairn.accounts.sessions import DEVICES, Device, Renewal
 from cairn.accounts.users import Account, read_account
 from cairn.importing.shard.accounts import (
     AccountCopy,
@@ -54,6 +57,25 @@ async def test_bots_get_accounts_and_sanctioned_members_lose_their_pushers(tmp_p
         assert await call(read_account, "@newhire:a") is None
         pushed = [len(await call(read_pushers, f"@{n}:a")) for n in ("expired", "banned", "sso")]
         assert pushed == [0, 0, 1]
+
+
+@pytest.mark.parametrize("sign", ["a link", "a later visit", "a device with its token"])
+async def test_an_end_date_that_was_not_enforced_costs_no_pusher(tmp_path, sign):
+    def work(shard):
+        move_in_as_before(shard)
+        if sign == "a link":
+            add_link(shard, user_id, Link(user_id, Identity("https://a", "sub"), 0), False)
+        elif sign == "a later visit":
+            (device := DEVICES.get(shard, user_id, "PHONE")).seen_ms = 2
+            DEVICES.put(shard, user_id, "PHONE", value=device)
+        else:
+            DEVICES.put(shard, user_id, "LAPTOP", value=Device(b"another", None, 0, ""))
+        migrate_again(130)(shard)
+        assert read_pushers(shard, user_id)
+
+    user_id = "@expired:a"
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, work)
 
 
 async def test_closing_an_account_drops_what_was_held_for_it(tmp_path):

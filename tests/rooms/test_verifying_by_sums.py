@@ -75,6 +75,29 @@ def test_a_body_that_is_no_longer_json_is_named(on_shard):
     on_shard(work)
 
 
+def test_changed_content_is_named_though_the_id_does_not_cover_it(on_shard):
+    def work(shard):
+        room, said = talk(shard)
+        key = room.events.key(said[78].number)
+        MESSAGES.put(shard, key, MESSAGES.get(shard, key).replace(b'"body":"', b'"body":"not '))
+        (problem,) = verify_room(shard, room.room_id).problems
+        assert said[78].event.event_id in problem
+
+    on_shard(work)
+
+
+@pytest.mark.parametrize("wrong", [{"membership": "ban"}, {"origin_server_ts": 1}])
+def test_a_wrong_field_in_the_auth_graph_is_named(on_shard, wrong):
+    def work(shard):
+        room, said = talk(shard)
+        row = msgspec.msgpack.encode(replace(room.graph.node(number := said[5].number), **wrong))
+        NODES.put(shard, room.events.key(number), row)
+        problems = verify_room(shard, room.room_id, defers_anchors=True).problems
+        assert problems == [f"State event {number} is not what the auth graph says"]
+
+    on_shard(work)
+
+
 def test_a_wrong_link_in_the_auth_graph_is_named(on_shard):
     def work(shard):
         room, said = talk(shard)

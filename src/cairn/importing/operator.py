@@ -167,8 +167,8 @@ class ImportOperator:
         self._accepted = accepted
         async with self._takeover(progress, is_forced, fence_s, not seal.is_handed_over) as steps:
             has_moved = await cut_over(steps, is_rehearsal)
-        pause_s = monotonic_s() - steps.fenced_at
-        if not (has_moved or (is_rehearsal and pause_s < fence_s)):
+        pause_s = monotonic_s() - steps.held_at
+        if not (has_moved or (is_rehearsal and monotonic_s() < steps.fenced_at + fence_s)):
             raise SetupError(
                 f"The last changes were not copied within {fence_s} s, or the connection broke. "
                 "Nothing was handed over. Try again, perhaps with --long-pause."

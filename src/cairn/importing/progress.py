@@ -43,7 +43,8 @@ class ImportProgress(Struct):
     def note_losses(self, counted: Collection[str], found: list[Loss]) -> None:
         """Accepting one missing file or damaged room does not accept the next."""
         before = {loss.name: loss.count for loss in self.losses}
-        for loss in set(found) - set(self.losses):
+        known = {loss.identity() for loss in self.losses}
+        for loss in (each for each in found if each.identity() not in known):
             if loss.name in MEASURED and loss.count >= before.get(loss.name, 0):
                 self.accepted.discard(loss.name)
         self.losses = [loss for loss in self.losses if loss.name not in counted] + found

@@ -37,7 +37,7 @@ class Takeover:
         review: Callable[[], Awaitable[None]],
         is_forced: bool,
     ) -> None:
-        self.fenced_at = math.inf
+        self.held_at = self.fenced_at = math.inf
         self._access = access
         self._copier = copier
         self._comparison = comparison
@@ -58,6 +58,7 @@ class Takeover:
             await copying.catch_up(self._comparison.compare_changes)
 
     async def hold_writes(self) -> None:
+        self.held_at = monotonic_s()
         if not await patiently(lambda: route.hold_writes(self._access.log)) and not self._is_forced:
             raise SetupError(
                 f"Synapse has been working on a request, such as an upload or a join, for over "

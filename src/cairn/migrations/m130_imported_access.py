@@ -4,6 +4,7 @@ import logging
 
 from cairn.accounts.erasures import ERASURES, outdate_rendered
 from cairn.accounts.held_data import HELD_DATA
+from cairn.accounts.identities import list_links
 from cairn.accounts.memberships import MEMBERSHIPS
 from cairn.accounts.profiles import put_profile
 from cairn.accounts.sessions import DEVICES
@@ -85,7 +86,16 @@ def _was_barred(shard: Shard, user_id: str) -> bool:
     def rows(table: str) -> list[JsonObject]:
         return [decode_object(row) for _, row in HELD_DATA.under(shard, user_id, table)]
 
-    has_expired = any(row["expiration_ts_ms"] < now_ms() for row in rows("account_validity"))
+    ends = (row["expiration_ts_ms"] for row in rows("account_validity"))
+    has_expired = any(end < now_ms() and not _has_outlived(shard, user_id, end) for end in ends)
     return any(
         has_expired or row["shadow_banned"] or row["approved"] is False for row in rows("users")
+    )
+
+
+def _has_outlived(shard: Shard, user_id: str, end_ms: int) -> bool:
+    """The date may have passed since the move, or Synapse may not have enforced it."""
+    devices = [device for _, device in DEVICES.under(shard, user_id)]
+    return any(not link.is_barred for link in list_links(shard, user_id)) or any(
+        each.seen_ms > end_ms or each.renewal is None or each.renewal.token_hash for each in devices
     )

@@ -8,7 +8,9 @@ import click
 
 from cairn.cli import options
 from cairn.cli.batches import ADMIN, post_all, room_path
-from cairn.cli.connect import AdminClient
+from cairn.cli.connect import AdminClient, with_access
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.health import gather_reports
 
 
 @click.command("verify")
@@ -27,6 +29,7 @@ def command(room: str | None, against: str | None, directory: Path, as_json: boo
     checks = post_all(client, "Rooms", [room_path(each, action) for each in listed["rooms"]])
     paths = [f"{ADMIN}/fragments/verify?shard={index}" for index in range(listed["shards"])]
     shards = post_all(client, "Fragments", paths)
+    down = [] if room else with_access(directory, _storage_nodes_down)
     rooms = [check["verification"] for check in checks]
     problems = [f"{each['room_id']}: {problem}" for each in rooms for problem in each["problems"]]
     problems += [problem for shard in shards for problem in shard["problems"]]
@@ -42,11 +45,20 @@ def command(room: str | None, against: str | None, directory: Path, as_json: boo
         "compared": compared,
     }
     if as_json:
-        options.print_json({"ok": not problems, **counts, "problems": problems})
+        facts = {"ok": not problems, **counts, "problems": problems}
+        options.print_json(facts | ({"unchecked_nodes": down} if down else {}))
     else:
         summary = "Checked {rooms} rooms, {checkpoints} checkpoints and {blobs} blobs."
         click.echo(summary.format(**counts))
         if against:
             click.echo(f"Compared {compared} rooms with {against}.")
-        click.echo("\n".join(problems) or "Nothing is wrong.")
+        if down:
+            click.echo(f"The fragments on {', '.join(down)} were not checked, as no answer came.")
+        click.echo("\n".join(problems) or ("The rest is sound." if down else "Nothing is wrong."))
     raise SystemExit(1 if problems else 0)
+
+
+async def _storage_nodes_down(access: Access) -> list[str]:
+    await access.refresh()
+    roster, reports = access.charter.roster, await gather_reports(access)
+    return [node.name for node in roster.storage() if not reports.get(node.name)]

@@ -9,6 +9,8 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import NamedTuple
 
+from xxhash import xxh3_64_hexdigest
+
 from cairn.cluster.shard.operations import shard_of
 from cairn.importing.shard.inventory import Kind, Tally, take_inventory
 from cairn.importing.synapse.copier import Copier
@@ -65,7 +67,13 @@ class Comparison:
             for (subject, kind), found in self._differences.items()
             if kind is not Kind.UPLOAD
         ]
-        return missing_files(len(files), files) + uncopied_data(others)
+        lost = sorted(
+            (subject, kind.value, found.digest)
+            for (subject, kind), found in self._differences.items()
+            if kind is not Kind.UPLOAD
+        )
+        digest = xxh3_64_hexdigest(repr(lost).encode())
+        return missing_files(len(files), files) + uncopied_data(others, digest)
 
     @asynccontextmanager
     async def _caught_up(self) -> AsyncIterator[int]:

@@ -15,11 +15,16 @@ from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.runtime.clock import now_ms
 
 
-class Loss(Struct, frozen=True):
+class Loss(Struct, frozen=True, omit_defaults=True):
     name: str
     count: int
     text: str
     """Says what was counted, and what becomes of it."""
+    digest: str = ""
+    """Of what is lost, if the text can change while that does not."""
+
+    def identity(self) -> tuple[str, int, str]:
+        return self.name, self.count, self.digest or self.text
 
     def __str__(self) -> str:
         return f"{self.name}: {self.count:,} {self.text}."
@@ -159,10 +164,10 @@ def missing_files(count: int, media_ids: list[str]) -> list[Loss]:
     return [Loss(MISSING_FILES, count, text)] if count else []
 
 
-def uncopied_data(differences: list[str]) -> list[Loss]:
+def uncopied_data(differences: list[str], digest: str) -> list[Loss]:
     text = "differences that a second copy did not mend, as when an entry is too large for Cairn"
     text += _naming(differences)
-    return [Loss(UNCOPIED_DATA, len(differences), text)] if differences else []
+    return [Loss(UNCOPIED_DATA, len(differences), text, digest)] if differences else []
 
 
 def _naming(subjects: list[str]) -> str:

@@ -12,6 +12,7 @@ from cairn.cluster.shard.tables import PAGE_ROWS
 from cairn.protocol.auth import check_against_auth_events
 from cairn.protocol.events import Event, compute_event_id, load_event
 from cairn.protocol.names import MEMBER, StateKey
+from cairn.protocol.redaction import redact
 from cairn.protocol.versions import EventIds
 from cairn.rooms.compaction import folds
 from cairn.rooms.compaction.digest import digest_of
@@ -177,7 +178,8 @@ def _auth_graph(room: Room, expected: ExpectedAnchors, seen: _SeenNodes) -> Iter
         else:
             event = _checked_event(room, number, expected)
         seen.add(number, event.event_id, node)
-        if event.key != node.key:
+        noted = node.key, node.membership, node.origin_server_ts
+        if (event.key, event.membership, event.origin_server_ts) != noted:
             yield f"State event {number} is not what the auth graph says"
         elif not (
             seen.have_ids(node.auth, event.auth_events)
@@ -256,7 +258,16 @@ def _stored_event(room: Room, number: int) -> Event:
 
 
 def _parsed(room: Room, event_id: str, json: bytes) -> Event:
+    event = None
     with suppress(KeyError, ValueError):
         if event_id in ("", computed := compute_event_id(json, room.version)):
-            return load_event(json, computed, room.version)
-    raise MissingEventError(f"The body of {event_id} does not give that ID in the room's version")
+            event = load_event(json, computed, room.version)
+    if event is None:
+        raise MissingEventError(
+            f"The body of {event_id} does not give that ID in the room's version"
+        )
+    # In the first versions, two servers may hash the same number differently.
+    is_changed = room.version.strict_json and is_blank(event, room.version)
+    if is_changed and event.content != redact(event.pdu(), room.version)["content"]:
+        raise MissingEventError(f"The content of {event.event_id} does not match its hash")
+    return event
