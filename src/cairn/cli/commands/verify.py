@@ -10,7 +10,7 @@ from cairn.cli import options
 from cairn.cli.batches import ADMIN, post_all, room_path
 from cairn.cli.connect import AdminClient, with_access
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.health import gather_reports
+from cairn.cluster.deployment.reports import gather_reports
 
 
 @click.command("verify")
