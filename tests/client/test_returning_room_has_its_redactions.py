@@ -1,5 +1,7 @@
 """A room that sliding sync sends whole again brings the redactions that the device has missed."""
 
+from itertools import count
+
 import pytest
 
 from tests.client.readers import SLIDING
@@ -46,3 +48,42 @@ async def test_so_has_one_that_returns_to_a_list_after_a_cut(start_cairn, enrol)
     await ada.say(room, *"abc")
     cairn.run("compact", "--room", room, "--keep-newest", "0")
     assert [e["redacts"] for e in (await rooms())[room]["timeline"] if "redacts" in e] == [secret]
+
+
+@pytest.mark.parametrize("is_sliding", [False, True])
+@pytest.mark.parametrize("steps", ["out sync redact", "out sync redact sync in out", "redact out"])
+async def test_so_has_one_that_is_joined_again(start_cairn, enrol, is_sliding, steps):
+    ada, ben = await enrol(cairn := start_cairn(shards=1), "ada"), await enrol(cairn, "ben")
+    await ben.join(room := await ada.create_room(preset="public_chat"))
+    (secret,), other = await ada.say(room, "my address"), await ben.create_room()
+    token, told, limits = None, [], count(1)
+
+    async def sync(is_in_view=False):
+        nonlocal token
+        await ben.say(other, "hi")
+        if is_sliding:
+            view = {"timeline_limit": next(limits)}  # So that the window changes each time.
+            body = {"room_subscriptions": {room if is_in_view else other: view}}
+            reply = (await ben.ask("POST", SLIDING, body, pos=token)).ok()
+            token, events = reply["pos"], reply["rooms"].get(room, {}).get("timeline", [])
+        else:
+            reply = (await ben.ask("GET", "/_matrix/client/v3/sync", since=token)).ok()
+            parts = [part[room] for part in reply["rooms"].values() if room in part]
+            token, events = reply["next_batch"], [e for p in parts for e in p["timeline"]["events"]]
+        told.extend(event["redacts"] for event in events if "redacts" in event)
+
+    async def redact():
+        await ada.call("PUT", "rooms", room, "redact", secret, "1", body={})
+        await ada.say(room, *"abcdefghijklmnopqrstuvwxyz")
+
+    actions = {"sync": sync, "redact": redact, "in": lambda: ben.join(room)}
+    actions["out"] = lambda: ben.call("POST", "rooms", room, "leave", body={})
+    await sync(is_in_view=True)
+    await sync()
+    for step in steps.split():
+        await actions[step]()
+    if "in" not in steps:
+        await sync()
+    await ben.join(room)
+    await sync(is_in_view=True)
+    assert set(told) == {secret}

@@ -189,3 +189,17 @@ async def test_a_conversation_is_charged_once(rig):  # noqa: F811
         assert scene.owed() == count + 1
 
     await rig.local.on_shard(0, story)
+
+
+@pytest.mark.parametrize("is_behind", [False, True])
+async def test_it_is_served_to_one_that_has_spoken_from_behind_the_cut(rig, is_behind):  # noqa: F811
+    def story(shard):
+        behind = Branch(room := (scene := Scene(shard)).room)
+        scene.theirs(10)
+        last = say(room).event.event_id
+        scene.cut()
+        receive(room, spoken := (behind if is_behind else Branch(room)).say(f"@bob:{AWAY}"))
+        given = reading.read_missing(shard, room.room_id, AWAY, [spoken.event_id], [last], 100, 0)
+        assert (scene.path[3].event_id in {each.event_id for each in given.events}) == is_behind
+
+    await rig.local.on_shard(0, story)

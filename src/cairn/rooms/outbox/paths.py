@@ -25,6 +25,7 @@ from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of
 from cairn.protocol.building import MAX_PREV_EVENTS
+from cairn.protocol.identifiers import server_of
 from cairn.protocol.visibility import server_may_see
 from cairn.rooms.gaps.disputes import are_equal
 from cairn.rooms.model import Entry
@@ -100,10 +101,26 @@ def note_pull(room: StoredRoom, server: str, its_extremities: list[str]) -> None
     """A server that asks for the way from behind the cut is served the copies for a while."""
     shard, room_id = room.shard, room.room_id
     if RETURNS.get(shard, room_id, server) is None and _oldest_steps(shard, room_id):
-        records = map(room.events.find, its_extremities[:MAX_PREV_EVENTS])
-        if any(record is None or record.number <= room.head.cut for record in records):
+        its_extremities = its_extremities[:MAX_PREV_EVENTS]
+        if _may_lack_compacted(room, its_extremities):
             first, _ = RETURNS.get(shard, room_id, server) or (maxsize, 0)
             RETURNS.put(shard, room_id, server, value=(first, stamp_ms(shard)))
+
+
+def _may_lack_compacted(room: StoredRoom, its_extremities: list[str]) -> bool:
+    """Unless each leads back to an event of ours, or to the extremities at the cut. Pauses."""
+    pending = list(its_extremities)
+    seen = {*pending, *(room.checkpoint.extremities if room.checkpoint else ())}
+    while pending:
+        record = room.events.find(pending.pop())
+        entry = room.entry(record.number) if record and record.number > room.head.cut else None
+        if entry is None or len(seen) > FEW_EVENTS:
+            return True
+        if server_of(entry.event.sender) != room.shard.server_name:
+            pending += (parents := set(entry.event.prev_events) - seen)
+            seen |= parents
+        room.shard.pause()
+    return False
 
 
 def lately_lacked(shard: Shard, room_id: str) -> list[int]:

@@ -219,7 +219,7 @@ def _joined(
             news.summary = summary_of(room)
             stretch.add_heroes(news.summary)
         shown = stretch.shown_redactions()
-    if owed := _owed(question, want, start):
+    if owed := _owed(sight, question, want, start):
         end = news.stops_at[0] if news.stops_at else through
         add_missed(room, news, owed, end, shown, MAX_STAND_INS, sight)
         if news.redactions and start and not (news.timeline or news.is_limited):
@@ -235,11 +235,19 @@ def _joined(
     return news if has_news or news.redactions or news.typing is not None else None
 
 
-def _owed(question: Question, want: Want, start: int | None) -> Owed | None:
+def _owed(sight: Sight, question: Question, want: Want, start: int | None) -> Owed | None:
     holds_nothing = start is None and not (want.is_unsent or want.is_token_lost)
     if holds_nothing or not question.views[want.view].limit:
         return None
-    return want.owed or (None if start is None else Owed(start, start))
+    owed = want.owed or (None if start is None else Owed(start, start))
+    left_at, is_back = sight.standing.left_position, want.is_new or want.is_unsent
+    if owed and left_at and is_back and not _was_joined(sight, owed.after):
+        # Its token went on while it heard nothing of the room. Only the last departure is known.
+        is_last = left_at <= owed.after
+        held_to = left_at if is_last and not want.is_token_lost else owed.held_to
+        has_joined_since = sight.is_joined and sight.standing.position <= owed.held_to
+        return Owed(left_at if is_last else 0, owed.held_to if has_joined_since else held_to)
+    return owed
 
 
 def _held_before_joining(sight: Sight, question: Question, want: Want) -> tuple[int | None, bool]:
@@ -295,7 +303,7 @@ def _departure(sight: Sight, question: Question, want: Want) -> News:
     stretch.end_at_departure(was_in)
     stretch.add_timeline()
     news.is_limited |= is_whole and since is not None
-    if owed := _owed(question, want, since):
+    if owed := _owed(sight, question, want, since):
         through = min(want.moved_at, standing.left_position)
         add_missed(room, news, owed, through, stretch.shown_redactions(), MAX_AT_DEPARTURE, sight)
     stretch.add_state(full=question.full_state or is_whole)

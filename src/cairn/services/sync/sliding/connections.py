@@ -187,7 +187,8 @@ class _Connection(Session):
             sent = {room_id: view for room_id, view in sent.items() if room_id not in unsent}
         absent = self._rooms.absent
         if (sent is not self._stored and sent != self._stored) or absent != self._stored_absent:
-            for room_id in absent.keys() - self._reader.joined_rooms() - unsent:
+            # One that was left may be joined again, and the device may still have its messages.
+            for room_id in set(absent).difference(unsent, *self._reader.memberships.values()):
                 del absent[room_id]
             indexes = {view: index for index, view in enumerate(set(sent.values()))}
             window = Window(
