@@ -18,8 +18,10 @@ from tests.faults.trials import verdict_of
         (2, 3, "sqlite", ["lose-overlap", "corrupt-engine"], None),
         (3, 3, "rocksdb", ["flip", "move"], Everyday(rate=20)),
         (5, 3, "rocksdb", ["kill-in-sign-out", "contest-gap", "raise-and-restart"], None),
+        (4, 3, "rocksdb", ["rolling-restart", "kill-in-drain"], None),
+        (4, 3, "rocksdb", ["resize"], None),
     ],
-    ids=["leader-and-minority", "old-disks", "damage-and-move", "aimed"],
+    ids=["leader-and-minority", "old-disks", "damage-and-move", "aimed", "drains", "resize"],
 )
 def test_every_promise_holds(tmp_path, seed, nodes, engine, faults, everyday):
     verdict = verdict_of(tmp_path, faults, seed=seed, nodes=nodes, engine=engine, everyday=everyday)
@@ -34,6 +36,7 @@ def can_make_hosts():
     return subprocess.run(["unshare", "--net", "--mount", "true"]).returncode == 0
 
 
+@pytest.mark.timeout(1500)
 @pytest.mark.skipif(not can_make_hosts(), reason="needs root, namespaces and loop devices")
 @pytest.mark.parametrize(
     ("faults", "options"),
@@ -41,8 +44,12 @@ def can_make_hosts():
         (["partition-leader", "power-all"], ["--no-write-off", "--expire"]),
         # A replacement made from the operator's directory once kept the standby's placeholder name.
         (["move", "erase-twice"], []),
+        (
+            ["cut-links-both-ways", "write-across-cuts", "roll-back", "full-disks", "clocks"],
+            ["--press"],
+        ),
     ],
-    ids=["partition-and-power-cut", "replace-after-a-move"],
+    ids=["partition-and-power-cut", "replace-after-a-move", "under-pressure"],
 )
 def test_every_promise_holds_on_separate_hosts(tmp_path, faults, options):
     command = [sys.executable, "-m", "sim.promises", "local", "--hosts", "--nodes=3", "--seed=4"]
