@@ -35,11 +35,27 @@ async def test_another_servers_file_is_fetched(monkeypatch, silent, asker):
     assert done
 
 
-async def test_a_walk_asks_it_once(monkeypatch):
+async def test_a_walk_asks_it_about_one_room(monkeypatch):
     client = MagicMock(call=AsyncMock(side_effect=Unreachable("silent.test", "No answer")))
     monkeypatch.setattr(spaces, "remote", lambda _: client)
     monkeypatch.setattr(spaces, "read_summary", AsyncMock(return_value=None))
     walk = spaces.Walk("@ada:cairn.test", "!space", 9, False)
     walk.stack = [spaces._Step(f"!{n}", ["silent.test"]) for n in range(8)]
     await walk.take(MagicMock(), 50)
-    assert client.call.call_count == 1
+    asked = [each.args[2].split("/")[4] for each in client.call.call_args_list]
+    assert asked == ["hierarchy", "version"]
+
+
+async def test_one_bad_answer_hides_none_of_a_servers_other_rooms(monkeypatch):
+    async def call(server, method, uri, kind, timeout_s):
+        asked.append(uri)
+        if "/hierarchy/" in uri:
+            raise Unreachable(server, "It took too long")
+
+    asked = []
+    monkeypatch.setattr(spaces, "remote", lambda _: MagicMock(call=call))
+    monkeypatch.setattr(spaces, "read_summary", AsyncMock(return_value=None))
+    walk = spaces.Walk("@ada:cairn.test", "!space", 9, False)
+    walk.stack = [spaces._Step(f"!{n}", ["slow.test"]) for n in range(8)]
+    await walk.take(MagicMock(), 50)
+    assert sum("/hierarchy/" in uri for uri in asked) == 8

@@ -162,13 +162,24 @@ async def _describe(
                 server, "GET", uri, _RemoteAnswer, timeout_s=REMOTE_TIMEOUT_S
             )
         except RemoteError as error:
-            if isinstance(error, Unreachable):
+            if isinstance(error, Unreachable) and await _is_silent(front, server):
                 silent.add(server)
             continue
         if answer.room.room_id == step.room_id:
             answer.room.membership = None
             return answer
     return None
+
+
+async def _is_silent(front: Front, server: str) -> bool:
+    """One slow or malformed answer says nothing about a server's other rooms."""
+    try:
+        await remote(front).call(
+            server, "GET", endpoint("v1/version"), JsonObject, timeout_s=REMOTE_TIMEOUT_S
+        )
+    except RemoteError as error:
+        return isinstance(error, Unreachable)
+    return False
 
 
 async def _user_may_see(front: Front, user_id: str | None, room: Summary) -> bool:
