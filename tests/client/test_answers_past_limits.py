@@ -1,5 +1,6 @@
 """Counts and lists are right, whatever has happened around the event that decides them."""
 
+import pytest
 from tests.client.test_sliding_sync import Connection, window
 from tests.moderation.moderating import newcomer
 from tests.rigs.basics import parallel, q
@@ -36,7 +37,8 @@ def test_a_message_is_judged_by_the_size_of_its_room_at_the_time(cairn):
     assert unread(reader, room) == 1
 
 
-def test_a_receipt_for_a_stand_in_clears_what_came_before_its_redaction(cairn):
+@pytest.mark.parametrize(("is_shown_first", "left"), [(True, 1), (False, 2)])
+def test_a_receipt_for_a_stand_in_clears_what_is_shown_before_it(cairn, is_shown_first, left):
     (writer, reader, room), ignored = pair(cairn), newcomer(cairn)
     ignored.join(room)
     said = ignored.say(room)
@@ -44,11 +46,13 @@ def test_a_receipt_for_a_stand_in_clears_what_came_before_its_redaction(cairn):
     reader.ok("PUT", f"/user/{reader.id}/account_data/m.ignored_user_list", ignoring)
     reader.sync()
     writer.say(room)
+    if is_shown_first:
+        reader.sync()
     ignored.ok("PUT", f"/rooms/{q(room)}/redact/{q(said)}/1", {})
     stand_in = section(reader.sync(), "join", room)["timeline"]["events"][0]["event_id"]
     writer.say(room)
     reader.ok("POST", f"/rooms/{q(room)}/receipt/m.read/{q(stand_in)}", {})
-    assert stand_in.startswith("$notice-") and unread(reader, room) == 1
+    assert stand_in.startswith("$notice-") and unread(reader, room) == left
 
 
 def test_the_main_timelines_receipt_outlasts_those_of_many_threads(cairn):

@@ -59,12 +59,12 @@ def timeline_of(front: Front, news: News, wanted: EventFilter, has_notice: bool 
     notice = _cut_notice_for(front, news, wanted) if has_notice else b""
     events = [notice] if notice else news.timeline
     if has_stand_ins(front, news, wanted):
-        *earlier, last = news.redactions
-        if (
-            news.shown and not events
-        ):  # It ends the device's timeline, so it stands for all of that.
-            last = replace(last, position=max(last.position, news.shown[1]))
-        events = [*(_stand_in(front, news.room_id, each) for each in (*earlier, last)), *events]
+        missed = list(news.redactions)
+        if news.shown and news.timeline:  # A receipt for one must not cover what follows it.
+            missed = [replace(m, position=min(m.position, news.shown[0] - 1)) for m in missed]
+        elif news.shown and not events:  # It ends the device's timeline, and stands for all of it.
+            missed[-1] = replace(missed[-1], position=max(missed[-1].position, news.shown[1]))
+        events = [*(_stand_in(front, news.room_id, each) for each in missed), *events]
     return b",".join(events)
 
 
