@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.moderation.moderating import ADMIN, Operator, new_admin, newcomer, refusal
+from tests.rigs.members import proof
 from tests.rigs.basics import q
 from tests.rigs.members import PASSWORD, Member, sign_in, text
 
@@ -162,6 +163,16 @@ def test_sanctions_outlive_the_node_that_owned_the_account(world):
     operator.ok("PUT", f"{SPEC}/lock/{member.id}", {"locked": False}, at=others[0])
     for address in others:
         assert refusal(member.answered("POST", "/createRoom", {}, at=address)) == SUSPENDED
+
+
+def test_an_openid_token_does_not_return_with_its_devices_id(cairn):
+    member = newcomer(cairn)
+    device = member.ok("GET", "/account/whoami")["device_id"]
+    token = member.ok("POST", f"/user/{member.id}/openid/request_token", {})["access_token"]
+    member.ok("POST", "/logout", {})
+    member.ok("POST", "/login", proof(member.id) | {"device_id": device})
+    path = f"/_matrix/federation/v1/openid/userinfo?access_token={q(token)}"
+    assert member.ask("GET", path)[0] == 401
 
 
 @pytest.mark.parametrize("change", [{"locked": True}, {"password": "another long one"}])

@@ -10,17 +10,18 @@ LIFETIME_S = 3600
 
 
 def issue(front: Front, who: Requester) -> str:
-    device = f"\0{who.device_id}" if front.cluster.view.level >= 7 else ""
+    device = f"\0{who.incarnation}/{who.device_id}" if front.cluster.view.level >= 7 else ""
     return front.service(Seals).seal(b"openid", (who.user_id + device).encode())
 
 
 async def holder_of(front: Front, token: str) -> str:
     """A token ends with the session that asked for it."""
     if note := front.service(Seals).open(b"openid", token, LIFETIME_S):
-        user_id, _, device_id = note.decode().partition("\0")
+        user_id, _, session = note.decode().partition("\0")
+        incarnation, _, device_id = session.partition("/")
         account = await front.cluster.call(read_account, user_id)
         device = (await front.cluster.call(list_devices, user_id)).get(device_id)
-        has_session = not device_id or (device is not None and device.generation != ENDED)
+        has_session = not session or (device is not None and device.generation != ENDED and device.incarnation == incarnation)
         if account and has_session and not (account.is_deactivated or account.is_locked_by_admin):
             return user_id
     raise unknown_token()
