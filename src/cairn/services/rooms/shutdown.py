@@ -2,10 +2,14 @@
 
 import asyncio
 from http import HTTPStatus
+from itertools import chain
 
+from cairn.accounts.memberships import MEMBERSHIPS
+from cairn.accounts.users import ACCOUNTS
 from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import parts_of
 from cairn.cluster.tasks.queue import Task
 from cairn.cluster.tasks.runner import runs
 from cairn.protocol.errors import MatrixError
@@ -27,6 +31,11 @@ async def shut_down(front: Front, task: Task) -> None:
         while page := await call(next_to_leave, room_id, job_id, membership, after):
             await asyncio.gather(*(_remove(front, room_id, job_id, user_id) for user_id in page))
             after = page[-1]
+    if front.cluster.view.level >= 7:
+        # With no member joined, only the accounts know who is invited or has knocked.
+        for user_id in chain.from_iterable(await front.cluster.call_all(users_at_door, room_id)):
+            if await call(note_shutdown, room_id, job_id, Shutdown(0, members=[user_id])):
+                await _remove(front, room_id, job_id, user_id)
     aliases = await call(aliases_of, room_id, None)
     if not await call(note_shutdown, room_id, job_id, Shutdown(0, aliases=aliases)):
         return
@@ -45,6 +54,18 @@ async def _remove(front: Front, room_id: str, job_id: str, user_id: str) -> None
         if refusal.status == HTTPStatus.TOO_MANY_REQUESTS or refusal.status >= 500:
             raise
         await front.cluster.call(note_shutdown, room_id, job_id, Shutdown(0, staying=[user_id]))
+
+
+@operation("accounts.users_at_door")
+def users_at_door(shard: Shard, index: int, room_id: str) -> list[str]:
+    found = []
+    for key, _ in ACCOUNTS.table.under(shard):
+        [user_id] = parts_of(key, str)
+        held = MEMBERSHIPS.get(shard, user_id, room_id)
+        if held and held.membership in ("invite", "knock"):
+            found.append(user_id)
+        shard.pause()
+    return found
 
 
 @operation("rooms.is_being_joined")
