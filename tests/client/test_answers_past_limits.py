@@ -1,6 +1,7 @@
 """Counts and lists are right, whatever has happened around the event that decides them."""
 
 import pytest
+
 from tests.client.test_sliding_sync import Connection, window
 from tests.moderation.moderating import newcomer
 from tests.rigs.basics import parallel, q

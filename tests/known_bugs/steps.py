@@ -71,6 +71,7 @@ def set_pusher(member, host):
     """Gives the status."""
     names = "app_id", "pushkey", "app_display_name", "device_display_name", "lang"
     wish = {"kind": "http", "data": {"url": f"http://{host}/_matrix/push/v1/notify"}}
+    wish["append"] = True  # So that two members can have one each.
     return member.answered("POST", "/pushers/set", dict.fromkeys(names, "en") | wish)[0]
 
 

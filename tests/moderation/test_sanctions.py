@@ -7,9 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.moderation.moderating import ADMIN, Operator, new_admin, newcomer, refusal
-from tests.rigs.members import proof
 from tests.rigs.basics import q
-from tests.rigs.members import PASSWORD, Member, sign_in, text
+from tests.rigs.members import PASSWORD, Member, proof, sign_in, text
 
 SPEC = "/_matrix/client/v1/admin"
 SUSPENDED, LOCKED = (403, "M_USER_SUSPENDED"), (401, "M_USER_LOCKED")

@@ -21,11 +21,13 @@ from cairn.accounts.users import (
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import Subject
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import forbidden
 
 EMAIL = "email"
 MAX_IDENTITIES = 20
+_LINKS = Subject("links")
 
 
 class Identity(msgspec.Struct, array_like=True, frozen=True):
@@ -99,6 +101,22 @@ def claim_identity(shard: Shard, name: str, link: Link, is_limited: bool) -> boo
     return is_free
 
 
+@command("accounts.change_links", subject=_LINKS)
+def change_links(shard: Shard, user_id: str, removed: list[Identity], added: list[Link]) -> None:
+    """Both begin on the account's shard, where a late change can be told from a newer one."""
+    for identity in removed:
+        remove_link(shard, user_id, identity)
+    for link in added:
+        post(shard, claim_identity, link.identity.name, link, True)
+
+
+@operation("accounts.await_claim")
+def await_claim(shard: Shard, name: str, kind: str) -> Link | None:
+    """It answers once the claim's link has been made or refused."""
+    shard.await_effects()
+    return read_claim(shard, name, kind)
+
+
 @operation("accounts.add_link", is_postable=True)
 def add_link(shard: Shard, user_id: str, link: Link, is_limited: bool) -> None:
     account, identity = ACCOUNTS.get(shard, user_id), link.identity
@@ -119,7 +137,7 @@ def release_claim(shard: Shard, name: str, link: Link) -> None:
         CLAIMS.delete(shard, link.identity.kind, name)
 
 
-@command("accounts.remove_link")
+@command("accounts.remove_link", subject=_LINKS)
 def remove_link(shard: Shard, user_id: str, identity: Identity) -> None:
     if link := LINKS.get(shard, user_id, identity.kind, identity.name):
         LINKS.delete(shard, user_id, identity.kind, identity.name)

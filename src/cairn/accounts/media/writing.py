@@ -39,7 +39,7 @@ MAX_RESERVATIONS = 10
 FULL_RETRY_MS = 60_000
 
 
-class Draft(msgspec.Struct, array_like=True):
+class Draft(msgspec.Struct, array_like=True, omit_defaults=True):
     draft_id: str
     """Random, so that two attempts at one file do not mix."""
     medium: str
@@ -48,6 +48,8 @@ class Draft(msgspec.Struct, array_like=True):
     """With no chunks."""
     size: int = 0
     """If it is known, it is all reserved at once, so that of many large files some finish."""
+    is_reserved: bool = False
+    """Another attempt may use the reservation up meanwhile, and its file may then be deleted."""
 
 
 DRAFTS = Records(
@@ -98,7 +100,7 @@ def write_chunk(
         kept = 0 if file.chunks else size
         account_for(shard, file.uploader, kept - file.promised)
         file.promised, file.digest = kept, draft.file.digest
-        return _finish(shard, draft.medium, draft.variant, file)
+        return _finish(shard, draft, file)
     file.used_ms = stamp_ms(shard)
     DRAFTS.put(shard, draft.draft_id, value=file)
     return None
@@ -130,7 +132,7 @@ def check_reservation(shard: Shard, index: int, medium: str, user_id: str) -> No
         raise _already_uploaded()
     owner, until_ms = RESERVED.get(shard, medium) or ("", 0)
     if until_ms <= now_ms():
-        raise not_found("That media ID is unknown or has expired")
+        raise _unknown_id()
     if owner != user_id:
         raise forbidden("That media ID is someone else's")
 
@@ -178,7 +180,8 @@ def _too_slow() -> MatrixError:
     return MatrixError(408, "M_UNKNOWN", "The upload took too long")
 
 
-def _finish(shard: Shard, medium: str, variant: str, file: File) -> File:
+def _finish(shard: Shard, draft: Draft, file: File) -> File:
+    medium, variant = draft.medium, draft.variant
     if QUARANTINED.get(shard, medium) or _is_orphan(shard, medium, variant):
         release(shard, file)
         raise not_found("There is no such media")
@@ -189,6 +192,9 @@ def _finish(shard: Shard, medium: str, variant: str, file: File) -> File:
         return earlier
     if RESERVED.get(shard, medium):
         _unreserve(shard, file.uploader, medium)
+    elif draft.is_reserved:
+        release(shard, file)
+        raise _unknown_id()
     list_file(shard, medium, variant, file)
     return file
 
@@ -202,6 +208,10 @@ def _is_orphan(shard: Shard, medium: str, variant: str) -> bool:
 def _unreserve(shard: Shard, user_id: str, medium: str) -> None:
     RESERVED.delete(shard, medium)
     RESERVATIONS.delete(shard, user_id, medium)
+
+
+def _unknown_id() -> MatrixError:
+    return not_found("That media ID is unknown or has expired")
 
 
 def _already_uploaded() -> MatrixError:

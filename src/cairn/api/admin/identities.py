@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from cairn.accounts.identities import EMAIL, MAX_IDENTITIES, Identity, list_links, remove_link
+from cairn.accounts.identities import EMAIL, MAX_IDENTITIES, Identity, list_links
 from cairn.api.admin.auth import for_admins
 from cairn.api.http import Reply, Request, route
 from cairn.api.signon.email import ThirdPartyId, no_phone_numbers
@@ -14,9 +14,9 @@ from cairn.protocol.errors import invalid_param, not_found
 from cairn.services.signon.identities import (
     folded_address,
     in_use,
-    link_identity,
     owner_of,
     parse_address,
+    relink,
     shown_addresses,
 )
 from cairn.services.signon.settings import PROVIDER_ID, OidcSettings
@@ -34,10 +34,7 @@ class LinkChanges(msgspec.Struct):
     added: set[Identity]
 
     async def apply(self, front: Front, user_id: str) -> None:
-        for identity in self.removed:
-            await front.cluster.call(remove_link, user_id, identity)
-        for identity in self.added:
-            await link_identity(front, user_id, identity)
+        await relink(front, user_id, list(self.removed), list(self.added))
 
 
 @route("GET", "/_synapse/admin/v1/threepid/{medium}/users/{address}", for_admins)

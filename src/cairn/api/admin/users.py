@@ -115,7 +115,8 @@ async def put_user(request: Request, who: str | None, user_id: str) -> Reply:
         await _create(front, user_id, changes.password, bool(changes.admin))
         changes.password = None
     await _apply(front, user_id, changes)
-    await links.apply(front, user_id)
+    if changes.threepids is not None or changes.external_ids is not None:
+        await links.apply(front, user_id)
     return Response(await _details(front, user_id), 201 if is_new else 200)
 
 

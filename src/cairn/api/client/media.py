@@ -74,7 +74,7 @@ async def post_create(request: Request, who: Requester) -> Reply:
 async def put_upload(request: Request, who: Requester, server: str, media_id: str) -> Reply:
     medium = medium_named(request.front, server, media_id)
     await request.front.cluster.call(check_reservation, medium.shard, medium.key, who.user_id)
-    await _receive(request, medium, who.user_id)
+    await _receive(request, medium, who.user_id, is_reserved=True)
     return {}
 
 
@@ -104,11 +104,13 @@ async def get_preview(request: Request, who: Requester) -> Reply:
     return await request.front.service(Previews).of(request.required("url"), who.user_id)
 
 
-async def _receive(request: Request, medium: Medium, user_id: str) -> None:
+async def _receive(
+    request: Request, medium: Medium, user_id: str, is_reserved: bool = False
+) -> None:
     size = int(length) if (length := request.header("content-length") or "").isdigit() else 0
     check_size(request.front, size)
     file = described(request.header("content-type"), request.param("filename"), user_id)
-    await store(request.front, medium, ORIGINAL, file, _pieces(request), size)
+    await store(request.front, medium, ORIGINAL, file, _pieces(request), size, is_reserved)
 
 
 async def _pieces(request: Request) -> AsyncIterator[bytes]:

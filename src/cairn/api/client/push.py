@@ -144,7 +144,8 @@ def _gateway_of(pusher: _Pusher) -> str:
     url = (pusher.data or {}).get("url")
     try:
         parts = urlsplit(url if isinstance(url, str) else "")
-        if parts.scheme in ("http", "https") and parts.hostname and parts.path == NOTIFY_PATH:
+        has_address = parts.hostname and parts.port != 0
+        if parts.scheme in ("http", "https") and has_address and parts.path == NOTIFY_PATH:
             return str(url)
     except ValueError:
         pass

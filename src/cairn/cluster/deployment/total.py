@@ -5,6 +5,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.directory import BUDGET_KEY, DIVIDED_KEY, SHARES_KEY, encode
+from cairn.runtime.abandonment import stop_if_abandoned
 from cairn.storage.log import Change, read_key
 
 
@@ -34,5 +35,6 @@ async def set_budget(
         if accepts_cut:
             accepted = Terms(budget_bytes, terms.nodes, is_divided=True, shares=shares)
             rows += [(DIVIDED_KEY, b"1"), Entitlement(accepted).row()]
+        await stop_if_abandoned()  # Or it could undo a newer size, which it has just read.
         if (await access.log.commit([Change(guards, rows)]))[0]:
             return

@@ -21,7 +21,9 @@ async def holder_of(front: Front, token: str) -> str:
         incarnation, _, device_id = session.partition("/")
         account = await front.cluster.call(read_account, user_id)
         device = (await front.cluster.call(list_devices, user_id)).get(device_id)
-        has_session = not session or (device is not None and device.generation != ENDED and device.incarnation == incarnation)
+        has_session = not session or (
+            device is not None and device.generation != ENDED and device.incarnation == incarnation
+        )
         if account and has_session and not (account.is_deactivated or account.is_locked_by_admin):
             return user_id
     raise unknown_token()

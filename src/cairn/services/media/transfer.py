@@ -85,9 +85,10 @@ async def store(
     file: File,
     pieces: AsyncIterator[bytes],
     size: int = 0,
+    is_reserved: bool = False,
 ) -> File:
     """`size` is that of the whole file, if its sender gave it."""
-    draft = Draft(secrets.token_hex(12), medium.key, variant, file, size)
+    draft = Draft(secrets.token_hex(12), medium.key, variant, file, size, is_reserved)
     buffer, number, digest = bytearray(), 0, hashlib.sha256()
 
     async def write(is_last: bool) -> File | None:

@@ -7,7 +7,9 @@ import msgspec
 from cairn.accounts.devices import ON_SIGN_OUT
 from cairn.accounts.pool import Kind
 from cairn.accounts.sessions import is_signed_in, require_device
+from cairn.accounts.users import require_account
 from cairn.cluster.outbox import post
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.subjects import Subject
@@ -76,6 +78,8 @@ def add_pusher(shard: Shard, user_id: str, pusher: Pusher, progress: str) -> Non
         _admit(shard, user_id, pusher, len(others), growth)
         PROGRESS.put(shard, user_id, *pusher.id, value=progress)
     _store(shard, user_id, [*others, pusher])
+    if level_of(shard) >= 7:
+        post(shard, check_claim, pusher.pushkey, pusher.app_id, user_id)
 
 
 def _admit(shard: Shard, user_id: str, pusher: Pusher, count: int, growth: int) -> None:
@@ -112,6 +116,13 @@ def claim_pushkey(shard: Shard, pushkey: str, app_id: str, user_id: str, is_shar
         post(shard, remove_pusher, other, app_id, pushkey)
 
 
+@operation("push.check_claim", is_postable=True)
+def check_claim(shard: Shard, pushkey: str, app_id: str, user_id: str) -> None:
+    """Another user may have taken the push key between this one's claim and their pusher."""
+    if (owners := OWNERS.get(shard, pushkey, app_id)) and user_id not in owners:
+        post(shard, remove_pusher, user_id, app_id, pushkey)
+
+
 @operation("services.push.pushers.release_pushkey", is_postable=True)
 def release_pushkey(shard: Shard, pushkey: str, app_id: str, user_id: str) -> None:
     if others := [user for user in OWNERS.get(shard, pushkey, app_id) or [] if user != user_id]:
@@ -126,8 +137,11 @@ def read_pusher(shard: Shard, user_id: str, pusher_id: PusherId) -> Pusher | Non
 
 @operation("push.begin_sending")
 def begin_sending(shard: Shard, user_id: str, pusher_id: PusherId, badge: int) -> Pusher | None:
+    """None for a locked member, whose phone may be in other hands."""
     pusher = read_pusher(shard, user_id, pusher_id)
-    if pusher and badge > (BADGES.get(shard, user_id, *pusher_id) or 0):
+    if pusher is None or require_account(shard, user_id).is_locked_by_admin:
+        return None
+    if badge > (BADGES.get(shard, user_id, *pusher_id) or 0):
         BADGES.put(shard, user_id, *pusher_id, value=badge)
     return pusher
 

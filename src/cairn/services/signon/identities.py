@@ -7,9 +7,12 @@ from cairn.accounts.identities import (
     MAX_IDENTITIES,
     Identity,
     Link,
+    await_claim,
+    change_links,
     claim_identity,
     is_linked,
     read_claim,
+    remove_link,
 )
 from cairn.accounts.quotas import limit_reached
 from cairn.cluster.front import Front
@@ -50,14 +53,27 @@ async def owner_of(front: Front, identity: Identity) -> str | None:
     return claim.user_id
 
 
-async def link_identity(front: Front, user_id: str, identity: Identity) -> None:
-    link = Link(user_id, identity, now_ms())
-    if not await front.cluster.call(claim_identity, identity.name, link, True):
-        raise in_use(identity)
-    if not await front.cluster.call(is_linked, user_id, identity):
-        raise limit_reached(
-            f"The account is deactivated, or has {MAX_IDENTITIES} addresses and external IDs"
-        )
+async def relink(
+    front: Front, user_id: str, removed: list[Identity], added: list[Identity]
+) -> None:
+    call, links = front.cluster.call, [Link(user_id, each, now_ms()) for each in added]
+    if is_ordered := front.cluster.view.level >= 7:
+        await call(change_links, user_id, removed, links)
+    else:
+        for identity in removed:
+            await call(remove_link, user_id, identity)
+    for identity, link in zip(added, links, strict=True):
+        if is_ordered:
+            claim = await call(await_claim, identity.name, identity.kind)
+            is_free = claim is None or claim.user_id == user_id
+        else:
+            is_free = await call(claim_identity, identity.name, link, True)
+        if not is_free:
+            raise in_use(identity)
+        if not await call(is_linked, user_id, identity):
+            raise limit_reached(
+                f"The account is deactivated, or has {MAX_IDENTITIES} addresses and external IDs"
+            )
 
 
 def shown_addresses(links: list[Link]) -> list[JsonObject]:

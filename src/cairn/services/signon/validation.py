@@ -28,9 +28,9 @@ from cairn.services.accounts.tokens import hash_token
 from cairn.services.signon.identities import (
     folded_address,
     in_use,
-    link_identity,
     owner_of,
     parse_address,
+    relink,
 )
 from cairn.services.signon.mail import Mailer
 from cairn.services.signon.settings import PAGES, EmailSettings, public_url
@@ -128,7 +128,7 @@ async def add_address(front: Front, user_id: str, session_id: str, secret: str) 
         raise MatrixError(400, "M_THREEPID_AUTH_FAILED", reason)
     holder, key, ticket = found
     # Spent last, so that a refusal costs no second mail. The claim admits only one account.
-    await link_identity(front, user_id, folded_address(ticket.note))
+    await relink(front, user_id, [], [folded_address(ticket.note)])
     await front.cluster.call(spend_ticket, holder, key)
 
 
