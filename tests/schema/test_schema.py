@@ -23,6 +23,7 @@ A table is never removed: its declaration moves to the migration that empties it
 WAITS_FOR_LEVEL = {
     "call media.write_chunk": "0.6.0 ignores the draft's last field, which only adds a check.",
     "call importing.copy_chunk": "Its drafts omit that field.",
+    "call importing.begin_file": "The same.",
     "call importing.copy_steps": "Nothing is copied from Synapse before level 7.",
     "call importing.copy_outliers": "The same.",
     "value log import": "The same.",
