@@ -36,17 +36,22 @@ class Case:
 
     async def ready(self, world):
         """Returns the request, not yet awaited."""
+        method, path, body, by = await self.parts(world)
+        if path.startswith(FEDERATION):
+            return world.link.request(method, path.removeprefix(FEDERATION), body)
+        return world.raw(by, method, path, body)
+
+    async def parts(self, world):
+        """The method, the path, the body and who asks. A client's body is in bytes."""
         values = world.values()
         if self.prepare:
             values.update(await self.prepare(world) or {})
         body = values.get("body", self.body)
         body = body(world, values) if callable(body) else body
         path = self.path.format_map({k: quote(str(v), safe="") for k, v in values.items()})
-        if path.startswith(FEDERATION):
-            return world.link.request(self.method, path.removeprefix(FEDERATION), body)
-        if not isinstance(body, bytes):
+        if not (path.startswith(FEDERATION) or isinstance(body, bytes)):
             body = b"" if body is None else json.dumps(body).encode()
-        return world.raw(values.get("by", world.ada), self.method, path, body)
+        return self.method, path, body, values.get("by", world.ada)
 
 
 def cases_under(prefix):

@@ -72,7 +72,7 @@ async def free_alias(w):
 
 
 async def an_alias(w):
-    alias = f"#gone:{w.server.server_name}"
+    alias = f"#gone{w.values()['n']}:{w.server.server_name}"
     await w.ada.call("PUT", "directory", "room", alias, body={"room_id": w.room.id})
     return {"alias": alias}
 

@@ -1,0 +1,1 @@
+from tests.overload.crowds import crowd  # noqa: F401
