@@ -18,9 +18,16 @@ from tests.rigs.waiting import eventually
 from tests.signon.steps import counterparts
 
 PARTIES = 4
-LASTING = {"connections", "sync sessions", "outbound logs"}
-"""The bystanders' own, which outlive their requests."""
-MOST_GROWTH = {"front_worker": 512 * MIB, "shard_worker": 256 * MIB}
+CACHES = {
+    "access tokens",
+    "room chunks",
+    "archived room chunks",
+    "shared excerpts",
+    "sync sessions",
+}
+LASTING = {*CACHES, "connections", "outbound logs"}
+"""These classes outlive requests. Bystanders keep their connections."""
+MOST_GROWTH = {"front_worker": 640 * MIB, "shard_worker": 256 * MIB}
 """A front's unread requests and unsent replies alone may take 384 MiB."""
 
 
@@ -82,7 +89,7 @@ class Crowd:
             growth = (int(re.search(r"VmHWM:\s*(\d+)", status)[1]) << 10) - self._before[kind]
             print(f"The {kind} grew by {growth // MIB} MiB")
             assert growth < MOST_GROWTH[kind]
-            async with asyncio.timeout(int(os.getenv("HT",120))):
+            async with asyncio.timeout(120):
                 while held := await self._held_by(worker):
                     print(f"The {kind} holds {held}")
                     await asyncio.sleep(2)

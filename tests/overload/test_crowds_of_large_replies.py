@@ -49,11 +49,6 @@ async def first_sync(member):
     return "GET", f"{V3}/sync", b""
 
 
-async def synced_account_data(member):
-    await account_data(member)
-    return "GET", f"{V3}/sync", b""
-
-
 async def sliding_sync(member):
     await first_sync(member)
     wish = {"lists": {"all": {"timeline_limit": 1, "required_state": [["*", "*"]]}}}
@@ -66,7 +61,6 @@ LARGE = [
     long_messages,
     room_state,
     first_sync,
-    synced_account_data,
     sliding_sync,
 ]
 

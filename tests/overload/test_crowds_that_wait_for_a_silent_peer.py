@@ -60,6 +60,7 @@ async def test_bystanders_are_served_and_nothing_stays_held(crowd):
     await world.bob.join(await world.ada.create_room(invite=[world.bob.user_id]))
     assert 500 not in {each.status for each in crowd.links}
 
-    await crowd.check_afterwards()
+    crowd.hang_up()
     for each in silent + callers:
         each.close()
+    await crowd.check_afterwards()

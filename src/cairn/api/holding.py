@@ -6,6 +6,8 @@ These are the calls whose number follows the load that is offered, and not what 
 from collections.abc import Callable
 from typing import Any
 
+from cairn.accounts.account_data import read_account_data
+from cairn.accounts.backups import room_keys_page
 from cairn.accounts.key_queries import published_keys
 from cairn.cluster.admission_queue import HELD, INGEST, READS, Kind, Policy, Stage, Ticket
 from cairn.cluster.shard.operations import Operation
@@ -53,6 +55,10 @@ def _by_page(room_id: str, user_id: str, selection: object, place: object) -> Ti
     return Ticket(user_id, Stage.OPENING if place is None else Stage.FOLLOW_UP)
 
 
+def _by_key_page(user_id: str, *_: object) -> Ticket:
+    return Ticket(user_id, Stage.FOLLOW_UP)  # Its reply has begun.
+
+
 def _by_party(*_: object) -> Ticket:
     return Ticket(party())
 
@@ -72,4 +78,6 @@ _hold(READS, CLIENT_PATIENCE_S, _by_viewer, count_unread, read_notifications, li
 _hold(READS, CLIENT_PATIENCE_S, _by_user, find_by_date, tracked_changes)
 _hold(READS, CLIENT_PATIENCE_S, _by_page, read_state)
 _hold(READS, CLIENT_PATIENCE_S, _by_party, published_keys)
+_hold(READS, CLIENT_PATIENCE_S, _by_party, read_account_data)
+_hold(READS, CLIENT_PATIENCE_S, _by_key_page, room_keys_page)
 HELD[read_listed.name] = Policy(READS, CLIENT_PATIENCE_S, _by_page, read_state.name)

@@ -48,9 +48,12 @@ class Kind:
     party_share: int
     """The weight that one party may have inside from one line.
     At most the window, and half the ceiling."""
+    has_large_replies: bool = False
+    """Its calls wait while their caller has not taken earlier replies."""
 
 
-INGEST, READS = Kind(128 << 10, 4 << 20, 128 << 10), Kind(32 << 10, 128 << 10, 4 << 10)
+INGEST = Kind(128 << 10, 4 << 20, 128 << 10)
+READS = Kind(32 << 10, 128 << 10, 4 << 10, has_large_replies=True)
 
 
 class Stage(enum.IntEnum):
@@ -137,12 +140,13 @@ class CallQueue:
         number: int,
         body: Raw,
     ) -> None:
-        if not self._turns and self._inside_weight < self._kind.party_share:
+        is_first = not self._turns and self._can_answer(caller)
+        if is_first and self._inside_weight < self._kind.party_share:
             self._start_unopposed(name, shard, ticket, start, caller, number, body)
             return
         visitor = self._visitor(name, shard, ticket, start, caller, number, body)
         line, party, weight, now = visitor.line, visitor.party, visitor.weight, visitor.since
-        if not self._turns and self._has_room() and self._is_open(line) and self._has_share(party):
+        if is_first and self._has_room() and self._is_open(line) and self._has_share(party):
             self._admit(visitor)
             return
         # A copy, as the body would keep alive the whole frame that it came in.
@@ -233,7 +237,11 @@ class CallQueue:
         return party.inside_weight < self._kind.party_share
 
     def _next_party(self, line: _Line) -> _Party | None:
-        return next(filter(self._has_share, line.turns), None)
+        ready = filter(self._has_share, line.turns)
+        return next((each for each in ready if self._can_answer(each.calls[0].caller)), None)
+
+    def _can_answer(self, caller: Connection) -> bool:
+        return not (self._kind.has_large_replies and caller.is_congested())
 
     def _admit(self, visitor: _Visitor) -> None:
         self._inside[visitor] = None

@@ -31,7 +31,7 @@ class Places:
     so that a few whose work hangs cannot stop everybody's.
     """
 
-    def __init__(self, count: int, share: float = inf, spare: int = 0) -> None:
+    def __init__(self, count: float, share: float = inf, spare: int = 0) -> None:
         self._count, self._share, self._spare = count, share, spare
         self._taken = 0
         self._held: Counter[str] = Counter()

@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 WIRE_VERSION = 5
 MAX_FRAME_BYTES = 256 << 20
 MAX_UNSENT_BYTES = 512 << 20
+CONGESTED_BYTES = 4 << 20
 FRAME_TARGET_BYTES = 1 << 20
 MAX_MESSAGE_BYTES = MAX_FRAME_BYTES // 2
 """A larger call or reply fails alone. Sent, it could end the connection and every call on it."""
@@ -159,6 +160,10 @@ class Connection(asyncio.Protocol):
         finally:
             self._reads.discard(number)
             del reply  # Its error refers to this frame, and would keep the body in a cycle.
+
+    def is_congested(self) -> bool:
+        """Whether the far end takes replies more slowly than they are made."""
+        return self.is_open and self._transport.get_write_buffer_size() > CONGESTED_BYTES
 
     def is_awaited(self, number: int) -> bool:
         """Whether the far end still wants a call of its own to be run."""

@@ -1,12 +1,14 @@
 """Everything that a front follows for its syncing clients: each room once, and each user once."""
 
 import asyncio
+import math
 
 from cairn.accounts.memberships import ROOMS_OF_USER, Membership
 from cairn.accounts.stream import ACCOUNT, EVERY_DEVICE, Announcement
 from cairn.cluster.front import Front
 from cairn.cluster.shard.eras import Lineage, is_in_history
 from cairn.cluster.site import Site
+from cairn.runtime.places import Places
 from cairn.services.history.viewers import read_preferences
 from cairn.services.sync.pacer import Pacer, SyncSettings
 from cairn.services.sync.tail import Tail, Watching
@@ -47,6 +49,9 @@ class Reader:
         }
 
 
+WHOLE_READS_OF_A_MEMBER = 4
+
+
 class Hub:
     def __init__(self, front: Front) -> None:
         self.front = front
@@ -58,6 +63,8 @@ class Hub:
         self._memberships = front.feeds.open(ROOMS_OF_USER, self._on_moves, self._on_user_lost)
         self._accounts = front.feeds.open(ACCOUNT, self._on_account, self._on_user_lost)
         self.is_stopping = False
+        self.whole_reads = Places(math.inf, share=WHOLE_READS_OF_A_MEMBER)
+        """For syncs that start afresh, whose replies may hold all that a member can see."""
         front.tasks.spawn(self._end_polls_on_stop())
 
     def _fit_pacer(self) -> None:

@@ -138,7 +138,11 @@ class _Session(Session):
         else:
             await self._watcher.wait(wait_s)
         while True:
-            reply = await self._read(is_strict)
+            if is_known:
+                reply = await self._read(is_strict)
+            else:
+                async with self._hub.whole_reads.take():
+                    reply, is_known = await self._read(is_strict), True
             if (
                 is_strict
                 or reply.has_news()

@@ -6,6 +6,7 @@ comes into view, or is asked for in more detail, is sent whole.
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import nullcontext
 from dataclasses import dataclass
 
 import msgspec
@@ -112,8 +113,11 @@ class _Connection(Session):
         if not is_known:
             await self._resume(request.pos)
         counts = self._selection.counts if is_known else None
+        is_new = self._shape != (request.body.lists, request.body.room_subscriptions)
         while True:
-            reply, has_news = await self._read(request, is_strict)
+            async with self._hub.whole_reads.take() if is_new else nullcontext():
+                reply, has_news = await self._read(request, is_strict)
+            is_new = False
             has_news |= counts is not None and counts != self._selection.counts
             if is_strict or has_news or self._hub.is_stopping or monotonic_s() >= deadline:
                 break
