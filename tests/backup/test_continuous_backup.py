@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import os
+import sys
 
 from msgspec.structs import replace
 
@@ -20,6 +21,18 @@ from tests.move.moving_rig import download, in_thread, move, start_pair, traceba
 from tests.move.rollback_rig import keep_copy, member_of, put_back
 from tests.node.notes import Notes
 from tests.rigs.waiting import eventually
+
+NAMING_BLOCKING_READS = """
+import threading
+from cairn.backup import store
+from cairn.cli.main import main
+def read_checked(path, cipher, read=store.read_checked):
+    if threading.current_thread() is threading.main_thread():
+        print("Blocked on", path.parent.name, flush=True)
+    return read(path, cipher)
+store.read_checked = read_checked
+main()
+"""
 
 
 async def saved(user):
@@ -187,3 +200,13 @@ async def test_a_restore_to_a_day_holds_nothing_of_the_next(tmp_path):
 
     assert await opened("1970-01-01") == ("1970-01-01T235959.000Z", midnight_ms - 1000, 1)
     assert await opened(None) == await opened(point.name) == (point.name, midnight_ms + 1000, 2)
+
+
+async def test_a_backup_that_resumes_reads_no_file_between_two_heartbeats(start_cairn, tmp_path):
+    """On slow storage the server would take it for dead, and confirm changes without it."""
+    server, backups = await in_thread(start_cairn, shards=1), tmp_path / "backups"
+    (await Follower(server, backups).says()).kill()
+    command = [sys.executable, "-c", NAMING_BLOCKING_READS, "backup", "--follow", "--to", backups]
+    server.programs.start([*command, "--dir", server.data], log := tmp_path / "resumed.log")
+    await eventually(lambda: "up to date" in log.read_text(), 90)
+    assert "Blocked" not in log.read_text()

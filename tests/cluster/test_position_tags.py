@@ -4,6 +4,7 @@ No process can be put back here, so the test puts back the shard's position and 
 """
 
 import asyncio
+import random
 
 import pytest
 
@@ -64,7 +65,27 @@ async def test_a_lost_future_is_known_after_the_shard_has_passed_it(tmp_path, mo
         await local.on_shard(0, forget_old_tags)
         kept = await local.on_shard(0, lambda shard: dict(TAGS.under(shard)))
         assert int.from_bytes(min(kept)) > new[0][1]
+        assert await verdicts() == [False, True, True, False, False]
+
+        for _ in range(2):
+            await advance(local, 1000)
+        await local.on_shard(0, forget_old_tags)
         assert not any(await verdicts()), "A token that is too old to judge is believed"
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_packed_tags_tell_every_sound_token_from_a_changed_one(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(position_tags, "MOST_POSITIONS", kept := 50)
+    chance, given = random.Random(seed), []
+    async with LocalCluster(tmp_path, shards=1) as local:
+        for _ in range(100):
+            given.append((await advance(local, chance.choice((1, 1, 2, 7, 40, 600))))[2])
+            if chance.random() < 0.3:
+                await local.on_shard(0, forget_old_tags)
+            assert not any(await local.call(are_tags_lost, 0, given))
+            young = [tag for tag in given if tag[0] > given[-1][0] - 32 * kept]
+            changed = [(position, drawn ^ 0x100) for position, drawn in young]
+            assert all(await local.call(are_tags_lost, 0, changed))
 
 
 @pytest.mark.parametrize("taken_before_the_check", [1, 10])

@@ -42,7 +42,8 @@ async def follow(access: Access, store: Store, bytes_per_s: int, keep: int, tell
         await drop_leftovers(origin, store)
         branch, may_resume = store.latest_branch(access.charter.cluster_id), True
         while True:
-            copier = Copier(origin, store, branch, bytes_per_s, tell)
+            # It reads every increment, and the heartbeats must go on meanwhile.
+            copier = await asyncio.to_thread(Copier, origin, store, branch, bytes_per_s, tell)
             replicator = Replicator(origin, store, copier, keep, tell)
             try:
                 if not (may_resume and await replicator.resume()):

@@ -1,5 +1,7 @@
 """A backup of a shard to which records are added, and a point with its increments added."""
 
+import asyncio
+
 from msgspec.structs import replace
 
 from cairn.backup.points import Growth, Point, ShardCopy, name_of_instant
@@ -71,6 +73,16 @@ async def open_backup(store: Store, wanted: str | None) -> tuple[Point, Unwritte
     Given only the start of a name, such as a day, a backup that runs on past it is cut there, and
     named for the instant at which it then ends.
     """
+    point, files, copies = await asyncio.to_thread(_read_growths, store, wanted)
+    for copy in copies:
+        await copy.store_records(files)
+    last_epoch = max(point.last_epoch, *(copy.head.epoch for copy in copies))
+    return replace(point, shards=[copy.stored() for copy in copies], last_epoch=last_epoch), files
+
+
+def _read_growths(
+    store: Store, wanted: str | None
+) -> tuple[Point, UnwrittenBlobs, list[GrowingCopy]]:
     point = store.choose(wanted)
     files = store.blobs_for_reading(point)
     copies = [GrowingCopy(index, copy) for index, copy in enumerate(point.shards)]
@@ -82,7 +94,4 @@ async def open_backup(store: Store, wanted: str | None) -> tuple[Point, Unwritte
         for growth in increment.growths:
             copies[growth.index].grow(growth)
         point = replace(point, extended_ms=increment.taken_ms, rotations=increment.rotations)
-    for copy in copies:
-        await copy.store_records(files)
-    last_epoch = max(point.last_epoch, *(copy.head.epoch for copy in copies))
-    return replace(point, shards=[copy.stored() for copy in copies], last_epoch=last_epoch), files
+    return point, files, copies

@@ -95,7 +95,7 @@ class Replicator:
     async def resume(self) -> bool:
         """Go on from the newest backup, if it is of this cluster. `scrub` checks its files."""
         with contextlib.suppress(Damaged):
-            if not self._store.point_names():
+            if not await asyncio.to_thread(self._store.point_names):
                 return False
             point, files = await open_backup(self._store, None)
             if point.cluster_id == self._copier.branch:

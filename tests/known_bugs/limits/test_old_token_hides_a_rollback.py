@@ -14,7 +14,8 @@ async def test_the_token_is_not_believed(tmp_path, monkeypatch):
         (_, snapshot, _), (*_, lost) = [await advance(local, 5) for _ in range(2)]
         await roll_back(local, snapshot)
         local.cluster.tags[0].recent.clear()
-        await advance(local, 20)
+        for _ in range(3):
+            await advance(local, 1000)
         if not CONTROL:
             monkeypatch.setattr(position_tags, "MOST_POSITIONS", 1)
             await local.on_shard(0, position_tags.forget_old_tags)

@@ -98,7 +98,7 @@ def _report(keys: list[OwnKey], as_json: bool) -> None:
     for row in rows:
         until = f", valid to {format_time(row['expires_ms'])}" if row["expires_ms"] else ""
         table.add_row(row["key_id"], row["state"] + until)
-    Console(markup=False, highlight=False).print(table)
+    Console(markup=False, highlight=False, width=200).print(table)  # An ID must stay whole.
 
 
 def _row(own: OwnKey, keys: list[OwnKey]) -> dict[str, Any]:

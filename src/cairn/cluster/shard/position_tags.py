@@ -11,7 +11,9 @@ import secrets
 
 from msgspec import Raw, msgpack
 
+from cairn.cluster.shard import packed_tags
 from cairn.cluster.shard.budget_classes import WORKING
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
@@ -90,7 +92,9 @@ def _lacks(shard: Shard, tag: Tag) -> bool:
     key = tag[0].to_bytes(8)
     if (kept := TAGS.get(shard, key)) is not None:
         return int.from_bytes(kept) != tag[1]
-    return tag[0] > shard.position or bool(TAGS.scan(shard, b"", key, 1))
+    if tag[0] > shard.position or TAGS.scan(shard, b"", key, 1):
+        return True
+    return packed_tags.contradicts(shard, *tag)
 
 
 def lacks_last_tag_of(later: Shard, earlier: Shard) -> bool:
@@ -110,6 +114,10 @@ def forget_old_tags(shard: Shard) -> None:
     kept = min(host.budget_bytes // host.shard_count // BUDGET_BYTES_PER_POSITION, MOST_POSITIONS)
     start, end = b"", max(shard.position - kept, 0).to_bytes(8)
     while rows := TAGS.scan(shard, start, end, FORGOTTEN_AT_ONCE):
-        for start, _ in rows:
+        is_packing = level_of(shard) >= 7
+        for start, drawn in rows:
             TAGS.delete(shard, start)
+            if is_packing:
+                packed_tags.pack_tag(shard, int.from_bytes(start), int.from_bytes(drawn))
         shard.pause()
+    packed_tags.forget_before(shard, shard.position - kept * packed_tags.DENSITY)

@@ -133,11 +133,19 @@ def rules_of(user_id: str, stored: bytes) -> Rules:
 
 def rule_set(user_id: str, stored: bytes | None) -> RuleSet:
     rules: RuleSet = decode_object(stored)["global"] if stored else default_rules(user_id)
+    for rule in (rule for kind in ("override", "underride") for rule in rules[kind]):
+        if stored and not _are_conditions(rule["conditions"]):
+            rule["conditions"] = [{"kind": "malformed"}]  # Synapse stores nearly anything there.
     return rules
+
+
+def _are_conditions(value: object) -> bool:
+    return isinstance(value, list) and all(isinstance(c, dict) and "kind" in c for c in value)
 
 
 def tweaks_of(actions: Actions) -> JsonObject:
     tweaks = [action for action in actions if isinstance(action, dict)]
+    tweaks = [tweak for tweak in tweaks if isinstance(tweak["set_tweak"], str)]
     return {tweak["set_tweak"]: tweak.get("value", True) for tweak in tweaks}
 
 
