@@ -228,6 +228,9 @@ def track_members(room: Room, changes: list[StateChange]) -> None:
     for change in changes:
         if change.key[0] == names.MEMBER and change.old_membership != change.new_membership:
             _track(room, change.key[1], change.old_membership, change.new_membership)
+        elif change.new_membership == "join" and server_of(change.key[1]) != shard.server_name:
+            # It may have overtaken a leave, after which that server reported no new devices.
+            _announce(room, change.key[1], has_left=False)
     _note_new_servers(room, changes)
 
 
