@@ -121,9 +121,9 @@ def test_a_large_part_need_not_be_canonical(size):
     assert hash(canonical) == hash(orjson.dumps(body, option=orjson.OPT_SORT_KEYS))
 
 
-def test_the_bound_on_sorting_is_for_the_whole_transaction():
+def test_the_first_try_at_a_signature_sorts_no_large_part():
     body = orjson.dumps({"edus": [{"z": ["x" * 20] * 60_000, "a": 0}] * 2})
-    assert hash(asyncio.run(canonical_in_pieces(body))) == hash(body)
+    assert hash(asyncio.run(canonical_in_pieces(body, sorts_large=False))) == hash(body)
 
 
 def test_a_part_that_is_too_large_costs_the_transaction_nothing_else():

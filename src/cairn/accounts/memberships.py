@@ -257,7 +257,9 @@ def remote_membership(
     kind = event.membership or "leave"
     held = Membership(kind, event.event_id, event.sender, 0, shown, room_version, payer=payer)
     held.sent_ms = event.origin_server_ts
-    held.place = Place(held.sent_ms, event.depth, ())  # `size` would not count a sender's IDs.
+    # `size` does not count the IDs, so a sender gets no more of them than an honest invite has.
+    keeps_ids = kind == "invite" and len("".join(event.auth_events).encode()) <= ROW_BYTES
+    held.place = place_of(event) if keeps_ids else Place(held.sent_ms, event.depth, ())
     return held
 
 

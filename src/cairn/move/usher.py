@@ -183,8 +183,7 @@ class Usher:
         self._front.start()
         if arrival is not None:
             self._front.tasks.spawn(self._keep_dating_key())
-        if self.stage is Stage.STANDING_BY:
-            self._front.tasks.spawn(wake_peers(self._front))
+        self._front.tasks.spawn(wake_peers(self._front, lambda: self.stage is Stage.SERVING))
 
     async def _keep_dating_key(self) -> None:
         while self.stage is not Stage.RETIRED:

@@ -1,13 +1,15 @@
 """Finding out which server made a request."""
 
+import asyncio
 from dataclasses import dataclass
 from typing import TypeVar
 
 import msgspec
 
 from cairn.api.http import MAX_JSON_BYTES, Request
+from cairn.cluster.front import Front
 from cairn.federation.keyring import Keyring
-from cairn.federation.receive.front.large_transactions import canonical_in_pieces
+from cairn.federation.receive.front.large_transactions import canonical_in_pieces, has_large_part
 from cairn.federation.request_signing import Claim, parse_authorisation, request_bytes, unauthorised
 from cairn.federation.send.front.sightings import Sightings
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
@@ -62,18 +64,30 @@ async def identify(request: Request) -> tuple[Claim, bytes]:
     return claim, key
 
 
+def _sorting(front: Front) -> asyncio.Lock:
+    """Anyone can make us sort a large part, so that gets one request's share of a front."""
+    return asyncio.Lock()
+
+
 async def check_signature(request: Request, claim: Claim, key: bytes, body: bytes) -> Signed:
     front = request.front
     content: JsonObject = {}
-    if len(body) > MAX_JSON_BYTES:
-        canonical = await canonical_in_pieces(body)
-    else:
+
+    def is_signed(canonical: bytes) -> bool:
+        signed = request_bytes(
+            request.method, request.target, claim.origin, front.server_name, canonical
+        )
+        return verify_signature(key, signed, claim.signature)
+
+    if len(body) <= MAX_JSON_BYTES:
         content = decode_object(body) if body else {}
-        canonical = encode_canonical(content) if body else b""
-    signed = request_bytes(
-        request.method, request.target, claim.origin, front.server_name, canonical
-    )
-    if not verify_signature(key, signed, claim.signature):
+        is_sound = is_signed(encode_canonical(content) if body else b"")
+    else:
+        is_sound = is_signed(await canonical_in_pieces(body, sorts_large=False))
+        if not is_sound and has_large_part(body):
+            async with front.service(_sorting):
+                is_sound = is_signed(await canonical_in_pieces(body))
+    if not is_sound:
         raise unauthorised("The request's signature is wrong")
     act_for(claim.origin)
     front.service(Sightings).note(claim.origin)

@@ -19,6 +19,7 @@ from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
+from cairn.rooms.past.member_events import member_events_from
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import PLACED
 from cairn.runtime.clock import now_ms
@@ -79,9 +80,18 @@ def hand_over(room: Room) -> None:
     rows = [expected for _, expected in EXPECTED.under(room.shard, room.room_id)]
     for expected in sorted(rows, key=lambda each: each.since_ms):
         event = expected.event
-        if not is_judged(room, event):
+        if not (is_judged(room, event) or _is_used_up(room, expected)):
             post(room.shard, record_invite, event.key[1], room.room_id, expected.membership)
         forget(room.shard, event)
+
+
+def _is_used_up(room: Room, expected: Expected) -> bool:
+    """Whether the invitee has joined since it came. Both dates are by our own clocks."""
+    earlier = member_events_from(room, room.state_number(expected.event.key))
+    join = next((each.event for each in earlier if each.event.membership == "join"), None)
+    return join is not None and (
+        join.origin_server_ts > expected.since_ms or expected.event.event_id in join.auth_events
+    )
 
 
 def forget(shard: Shard, invite: Event) -> None:

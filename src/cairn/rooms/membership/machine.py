@@ -175,7 +175,7 @@ class Failed(Struct, frozen=True, tag=True):
 
 
 class Ended(Struct, frozen=True, tag=True):
-    """The room has ended that invite, with an event that the invitee's server may ignore."""
+    """That invite or knock has ended here, by an event that may not end it on the other server."""
 
     event_id: str
 
@@ -269,6 +269,13 @@ def open_leave(row: Row) -> Event | None:
     return row.signed.event if row.signed and row.signed.event.membership == "leave" else None
 
 
+def is_taking_back(row: Row, join_id: str) -> bool:
+    """Whether that join is sure to be followed by a leave."""
+    is_leaving = row.remedy is Remedy.DECLINE or open_leave(row) is not None
+    is_wanted = row.is_awaited and row.wish.membership == "join"
+    return is_leaving and not is_wanted and (join_id in row.strays or row.has_signed(join_id))
+
+
 def due_reminders(row: Row) -> tuple[Signed, ...]:
     """None beside a new invite: a late copy that has replaced it must stay shown in its place."""
     return () if row.signed else row.reminders
@@ -317,7 +324,7 @@ def step(row: Row, seen: Observation) -> tuple[Row, list[Effect]]:
                 row = replace(row, reminders=(*row.reminders, owed))
             return replace(row, signed=owed, is_awaited=False), []
         case Ended():
-            return _with_stray(row, seen.event_id), []
+            return _with_stray(_backwards(row) if row.is_settled else row, seen.event_id), []
         case Standing() if seen.turn == row.turn and row.is_settled and row.watched:
             return _on_standing(row, seen.event_ids), []
         case InRoom() if row.signed is None:

@@ -10,6 +10,8 @@ from cairn.protocol import names
 from cairn.protocol.client_format import gist_of
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.membership.expected_invites import hand_over
+from cairn.rooms.membership.outdated_joins import is_taken_back
+from cairn.rooms.membership.rows import HANDSHAKES
 from cairn.rooms.model import EMPTY_STATE, StateChange, StateVersion
 from cairn.rooms.room import Room
 from cairn.rooms.views.gists import keep_gist
@@ -67,6 +69,13 @@ def _move(room: Room, user_id: str, change: StateChange) -> None:
     standing.membership, standing.position = change.new_membership or "leave", room.position
     STANDINGS.put(room.shard, room.room_id, user_id, value=standing)
     event = room.event(change.new or change.old)
+    place, arrival = place_of(event), room.head.join
+    if arrival and arrival.sender != user_id:
+        if standing.membership == "join" and is_taken_back(room, event):
+            return
+        # Whatever its sender's clock says, its date outranks no handshake made during this join.
+        if joiner := HANDSHAKES.get(room.shard, room.room_id, arrival.sender):
+            place = msgspec.structs.replace(place, sent_ms=min(place.sent_ms, joiner[1]))
     shown = preview_for(room, event) if standing.membership in PENDING else b""
     membership = Membership(
         standing.membership,
@@ -76,7 +85,7 @@ def _move(room: Room, user_id: str, change: StateChange) -> None:
         shown,
         room.version.identifier,
         sent_ms=event.origin_server_ts,
-        place=None if standing.membership == "join" else place_of(event),
+        place=None if standing.membership == "join" else place,
     )
     is_first_join = standing.membership == "join" and not standing.left_position
     if is_first_join and not is_importing(room.shard):

@@ -14,6 +14,7 @@ from typing import Annotated, Any, Generic, TypeVar
 import msgspec
 from msgspec import Raw
 
+from cairn.federation.receive.front.large_json import canonical_of_large
 from cairn.federation.transactions import MAX_EDUS
 from cairn.protocol.canonical import decode_json, encode_canonical
 from cairn.protocol.errors import bad_json, too_large
@@ -23,8 +24,6 @@ logger = logging.getLogger(__name__)
 MAX_PIECE_BYTES = 1 << 20
 MAX_TO_DEVICE_FIELDS = 500_000
 """Its list of devices is parsed whole. An EDU of room keys that fills a transaction has fewer."""
-MAX_SORTED_VALUES, MAX_SORTED_LEVELS = 100_000, 8
-"""Large parts with more in all are taken to be canonical, since anyone can make us sort them."""
 PART_BYTES = 256 << 10
 _LISTS = ("pdus", "edus")
 
@@ -60,18 +59,20 @@ class _Edu(msgspec.Struct, Generic[C]):
     content: C
 
 
-async def canonical_in_pieces(body: bytes) -> bytes:
-    lists = split(body)
-    large = (item for item in chain(*lists.values()) if len(item) > MAX_PIECE_BYTES)
-    may_sort = sum(bytes(item).count(b",") for item in large) <= MAX_SORTED_VALUES
-    fields, levels = [], MAX_SORTED_LEVELS if may_sort else 0
+async def canonical_in_pieces(body: bytes, *, sorts_large: bool = True) -> bytes:
+    """Without `sorts_large`, which is slow, large parts are taken to be canonical already."""
+    lists, fields = split(body), []
     for name, value in sorted(msgspec.json.decode(body, type=dict[str, Raw]).items()):
         if name in lists:
-            text = await _canonical_list(lists[name], levels)
+            text = await _canonical_list(lists[name], sorts_large)
         else:
-            text = await _canonical(value, 0)
+            text = await _canonical(value, sorts_large)
         fields.append(encode_canonical(name) + b":" + text)
     return b"{%b}" % b",".join(fields)
+
+
+def has_large_part(body: bytes) -> bool:
+    return any(len(item) > MAX_PIECE_BYTES for item in chain(*split(body).values()))
 
 
 def parsed_in_parts(items: list[Raw]) -> Iterator[list[Any]]:
@@ -134,27 +135,19 @@ def _in_pieces(item: Raw) -> Iterator[Raw | bytes]:
                 logger.warning("A to-device message of %d bytes is left out", len(text))
 
 
-async def _canonical_list(items: list[Raw], levels: int) -> bytes:
+async def _canonical_list(items: list[Raw], sorts_large: bool) -> bytes:
     # Each is copied at once, since orjson's result holds on to a buffer many times its length.
     text = bytearray()
     for item in items:
-        text += b"," + await _canonical(item, levels)
+        text += b"," + await _canonical(item, sorts_large)
     return b"[%b]" % bytes(text[1:])
 
 
-async def _canonical(piece: Raw, levels: int) -> bytes:
+async def _canonical(piece: Raw, sorts_large: bool) -> bytes:
     await asyncio.sleep(0)
-    opening = bytes(memoryview(piece)[:1])
-    if len(piece) <= MAX_PIECE_BYTES or opening == b'"':
+    if len(piece) <= MAX_PIECE_BYTES:
         return encode_canonical(decode_json(piece))
-    if not levels or opening not in (b"[", b"{"):
-        return bytes(piece)
-    if opening == b"[":
-        return await _canonical_list(msgspec.json.decode(piece, type=list[Raw]), levels - 1)
-    text = bytearray()
-    for name, value in sorted(msgspec.json.decode(piece, type=dict[str, Raw]).items()):
-        text += b",%b:%b" % (encode_canonical(name), await _canonical(value, levels - 1))
-    return b"{%b}" % bytes(text[1:])
+    return await canonical_of_large(bytes(piece)) if sorts_large else bytes(piece)
 
 
 class _Dated(msgspec.Struct):

@@ -8,7 +8,7 @@ from functools import partial
 
 import msgspec
 
-from cairn.accounts.memberships import Doubt, membership_in
+from cairn.accounts.memberships import PENDING, Doubt, membership_in
 from cairn.cluster.front import Front
 from cairn.cluster.shard.budget_classes import DAY_MS
 from cairn.cluster.tasks.queue import CHECK_INVITE, RETRY_HANDSHAKE, Task
@@ -16,7 +16,7 @@ from cairn.cluster.tasks.runner import runs
 from cairn.federation.errors import RemoteError
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.membership.machine import UNKNOWN_ID, Doubted, Row, Standing
+from cairn.rooms.membership.machine import UNKNOWN_ID, Doubted, Ended, Row, Standing
 from cairn.rooms.membership.roll_calls import CALL_ROLL
 from cairn.runtime.clock import now_ms
 from cairn.services.membership.front import requests
@@ -111,4 +111,9 @@ async def _ask_about(front: Front, user_id: str, doubt: Doubt) -> None:
         has_ended = cited is None or doubt.ending_id in cited
         if not has_ended and (held.membership == "knock" or now_ms() - doubt.heard_ms < DAY_MS):
             return
+    elif doubt.server and not (held and held.membership in ("join", *PENDING)):
+        # A kick that crossed the knock has ended it for the member, and perhaps only for them.
+        cited = await requests.cited_by(front, doubt.server, room_id, user_id)
+        if cited and doubt.invite_id in cited:
+            await call(store.observe, room_id, user_id, Ended(doubt.invite_id))
     await call(store.observe, room_id, user_id, Doubted(doubt, True, has_ended))

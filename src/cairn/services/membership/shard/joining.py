@@ -17,6 +17,7 @@ from cairn.protocol.versions import room_version
 from cairn.rooms.inbox.arrivals import ARRIVALS, Arrival
 from cairn.rooms.inbox.inbox import NO_ORIGIN, Inbox
 from cairn.rooms.membership.intents import JOINS, end_join, intend_join, join_under_way
+from cairn.rooms.membership.outdated_joins import end_taken_back
 from cairn.rooms.model import Found, Missing, Verdict
 from cairn.rooms.outbox.debts import DEBTS, replay_start
 from cairn.rooms.outbox.outbound_log import OutboundLog
@@ -113,6 +114,7 @@ def finish_import(
     room = room_for_import(shard, room_id, room_version(version))
     with room.writing():
         was_joined, state = room.is_joined, room.finish_import(join).state_before
+        end_taken_back(room, join.sender)
         if not was_joined:
             _drop_history(room, join, set(ancestors))
         is_known = len(join.prev_events) == 1 and state is not None

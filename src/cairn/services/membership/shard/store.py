@@ -19,6 +19,7 @@ from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.membership import machine, rows
 from cairn.rooms.membership.intents import LOCK, joins_under_way, take_lock
 from cairn.rooms.membership.machine import Drafted, Heard, Observation, Outcome, Row, Wish
+from cairn.rooms.membership.outdated_joins import note_taken_back
 from cairn.rooms.membership.roll_calls import call_roll
 from cairn.rooms.registry import OpenRooms, require_room
 from cairn.rooms.room import Room
@@ -135,7 +136,7 @@ def observe(
             if isinstance(effect, machine.Show):
                 own = effect.signed
                 if room is None and before.strays:
-                    _tell_other_joins(shard, own)
+                    _tell_other_joins(shard, own, before.strays)
                 post(
                     shard, record_remote, member, own.event, own.version, preview or [], own.held_id
                 )
@@ -162,11 +163,12 @@ def store_join(shard: Shard, room_id: str, join: Event, ancestors: list[str] | N
     return True
 
 
-def _tell_other_joins(shard: Shard, own: machine.Signed) -> None:
+def _tell_other_joins(shard: Shard, own: machine.Signed, strays: tuple[str, ...]) -> None:
     """Their templates may predate this event, so their state would bring back the stray it ends."""
     room_id = own.event.room_id
     rows.outdate_join_templates(shard, room_id)
     if joins_under_way(shard, room_id):
+        note_taken_back(shard, own.event, strays)
         shard.local(Inbox).store(own.server, own.event)
         shard.local(Inbox).ask_to_sort(room_id)
 
