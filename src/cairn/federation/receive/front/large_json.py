@@ -16,6 +16,7 @@ from cairn.protocol.errors import bad_json
 
 RUN_BYTES = 64 << 10
 FIELDS_PER_STEP = 2000
+_TOO_DEEP = "JSON is nested too deeply"
 
 
 def _table(meanings: dict[bytes, int]) -> bytes:
@@ -29,9 +30,11 @@ _BRACKETS = _table({b"[{": 1, b"]}": 255})
 async def canonical_of_large(text: bytes) -> bytes:
     """The text must be valid JSON."""
     unescaped, written = text.replace(b"\\\\", b"__").replace(b'\\"', b"__"), bytearray()
-    await _Writer(text, unescaped, await _depths_of_commas(unescaped)).value(
-        0, len(text), 1, written
-    )
+    writer = _Writer(text, unescaped, await _depths_of_commas(unescaped))
+    try:
+        await writer.value(0, len(text), 1, written)
+    except RecursionError:
+        raise bad_json(_TOO_DEEP) from None
     return bytes(written)
 
 
@@ -47,7 +50,7 @@ async def _depths_of_commas(unescaped: bytes) -> bytearray:
         try:
             depths = bytes(accumulate(steps, initial=depth))[1:]
         except ValueError:
-            raise bad_json("JSON is nested too deeply") from None
+            raise bad_json(_TOO_DEEP) from None
         found += (bits(depths) & bits(part.translate(_COMMAS)) & outside).to_bytes(size)
         in_string, depth = quoted[-1], depths[-1]
     return found
