@@ -2,8 +2,6 @@
 
 import json
 import socket
-import threading
-from contextlib import contextmanager
 from http.client import HTTPConnection
 
 from tests.importing.test_accounts_move_in import Gateway
@@ -45,18 +43,6 @@ def begin(world, member, method, path, data=b"", length=None):
     link.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 17)
     link.request(method, path, data, member.headers | {"Content-Length": length or len(data)})
     return link
-
-
-@contextmanager
-def delayed(*servers):
-    """Transactions to these gated servers wait until the block ends."""
-    is_open = threading.Event()
-    for server in servers:
-        server.gate.rule = lambda request: 504 if request.is_send and not is_open.wait(90) else None
-    try:
-        yield
-    finally:
-        is_open.set()
 
 
 def pair(world, settings, budget="1GB"):
