@@ -38,7 +38,7 @@ In one run each on a loaded machine, the migration took 3 s for a room of 100,00
 
 ## Options that lost
 
-- **Make a pardoned event an extremity,** so that a ban among them holds at once. I built this, and the twin test refused it. A cut can free the event first, so the state would depend on compaction.
+- **Make a pardoned event an extremity,** so that a ban among them holds at once. I built this, and the twin test refused it. A cut can free the event first, so the state would depend on compaction. State events are never freed, and [now do count](bugs/pardoned-state-did-not-count.md).
 - **Pardon an event unless a concurrent state event forbids it.** It needs no rows. But a fork can bring back an ancestor's ban, as when the moderator who lifted it was demoted meanwhile, and that soft failure is right.
 - **Keep every event's links.** Every room that we joined has a gap for good, so all would pay.
 - **Walk the graph from each failure to the old extremities.** Filling an old gap would hold the room for its whole history.

@@ -11,3 +11,5 @@
 **The cost.** In such rooms, a withheld parent with no state hides its descendants until some server gives a state after them.
 
 **Test.** `test_none_is_shown_where_a_missing_event_decides_who_may_read` in `tests/federation/test_stranded_messages.py`.
+
+**What is left, and why.** With `shared` history it is `unseen-ban-lets-member-read`. The missing parent may be a message or the reader's ban, and all that we hold is the same. Showing the child leaks it in one room. Withholding it loses an acknowledged message in the other, if its server never returns. No rule avoids both.

@@ -34,13 +34,13 @@ from tests.rooms.room_rig import (
 VERSIONS = ["1", "6", "10", "12"]
 EVENTS = 50
 LIFTED = set()
-"""The events that only a stale extremity had soft-failed. They become no extremities."""
+"""The messages that only a stale extremity had soft-failed. They become no extremities."""
 
 
 @pytest.fixture(autouse=True)
 def note_lifted(monkeypatch):
     def passes(room, record, *rest, test=soft_failures._passes):
-        if is_lifted := test(room, record, *rest):
+        if (is_lifted := test(room, record, *rest)) and room.event(record.number).state_key is None:
             LIFTED.add(room.event_id(record.number))
         return is_lifted
 

@@ -130,16 +130,17 @@ def test_but_not_if_a_cut_has_freed_it_first(on_shard):
     on_shard(check)
 
 
-def test_a_lifted_state_event_takes_effect_once_it_is_cited(on_shard):
+def test_a_lifted_state_event_takes_effect_at_once(on_shard):
     def check(shard):
         gap, _ = hidden_by_a_stale_extremity(room := peopled(shard))
         receive(room, renaming := (branch := Branch(room)).member(NEW, displayname="New"))
         assert verdicts(room, renaming) == {Verdict.SOFT_FAILED}
         fill(room, "pushed", *gap)
         assert verdicts(room, renaming) == {Verdict.ACCEPTED}
-        assert renaming.event_id not in room.extremities
-        receive(room, branch.say(TROLL))
+        assert room.extremities == [renaming.event_id]
         assert state_ids(room)[renaming.key] == renaming.event_id
+        receive(room, child := branch.say(TROLL))
+        assert room.extremities == [child.event_id]
 
     on_shard(check)
 

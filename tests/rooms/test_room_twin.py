@@ -37,7 +37,7 @@ class Expected:
     """Verdicts by Synapse's rules. An extremity is accepted, and no known descendant of it is.
 
     Unlike in Synapse, an event in the current state is not soft-failed, and one that proves to be
-    an ancestor of an earlier arrival can be pardoned, which changes no extremity. It may be only if
+    an ancestor of an earlier arrival can be pardoned, and counts if it is state. It may be only if
     the state before such an arrival would have let it cross a gap, or is older than its own. In a
     room that was never cut, it must be if the state before the first of them allowed it.
 
@@ -58,8 +58,11 @@ class Expected:
     def has_parents_of(self, event):
         return self.verdicts.keys() >= set(event.prev_events)
 
-    def add(self, event, passed=frozenset(), overtaken=frozenset()):
-        """The event has `passed` some extremities across a gap, and leaves some `overtaken`."""
+    def add(self, event, passed=frozenset(), overtaken=frozenset(), counted=frozenset()):
+        """The event has `passed` some extremities across a gap, and leaves some `overtaken`.
+
+        `counted` are the state events that the room shows, which `check` must allow.
+        """
         name = event.event_id
         if name in self.verdicts:
             return
@@ -69,6 +72,7 @@ class Expected:
         self.state_at_arrival[name] = self.oracle.resolve(self.tips)
         self.tips_at_arrival[name] = self.tips
         accepted = {each for each, its in self.verdicts.items() if its is Verdict.ACCEPTED}
+        at_once, accepted = accepted, accepted | counted
         behind = set()
         for each in reversed(self.events):
             if each in accepted or (each in behind and each in self.verdicts):
@@ -77,7 +81,7 @@ class Expected:
         assert overtaken <= accepted - behind
         for each in overtaken:
             self._check_overtaken(each)
-        self._note_pardons(accepted)
+        self._note_pardons(at_once)
 
     def _check_overtaken(self, name, states=None):
         """By Synapse's code and the whole graph, that it has lost nothing by not counting."""
@@ -215,7 +219,13 @@ def deliver(graph, expected, event, crosses, shard):
         assert name not in expected.verdicts
         assert not expected.has_parents_of(event) or outcome.auth_events
         return outcome
-    expected.add(event, passed, {tip.event_id for tip in room.head.overtaken})
+    counted = {
+        each
+        for each in (*expected.verdicts, name)
+        if expected.events[each].state_key is not None
+        if expected.level > 6 and room.events.find(each).verdict is Verdict.ACCEPTED
+    }
+    expected.add(event, passed, {tip.event_id for tip in room.head.overtaken}, counted)
     expected.check(room, name, room.events.find(name).verdict)
     was_pardoned = name in expected.pardoned_at[shard.index]
     assert outcome.verdict is (Verdict.ACCEPTED if was_pardoned else expected.verdicts[name])
@@ -300,6 +310,11 @@ async def test_twins_agree_when_every_conflict_counts_as_large(tmp_path, monkeyp
     monkeypatch.setattr(history, "MAX_DEPTH", 2)
     monkeypatch.setattr(history, "CHANGES_PER_VERSION", 2)
     await run_seeds(tmp_path, version, range(5, 10))
+
+
+@pytest.mark.parametrize(("version", "first"), [("6", 185), ("1", 200)])
+async def test_a_cut_brings_no_pardon_forward(tmp_path, version, first):
+    await run_seeds(tmp_path, version, range(first, first + 5))
 
 
 async def test_using_the_checkpoints_state_for_a_late_event_is_caught(tmp_path, monkeypatch):

@@ -13,8 +13,8 @@ that the room would have had if the event's ancestors had come first (`late_extr
 A moment does not list parked extremities. If it had any, the present ones stand in for them: the
 event must also pass as if it came now.
 
-An event that passes is shown, but becomes no extremity: the state must not depend on whether a cut
-has freed it first.
+An event that passes is shown. Only a state event becomes an extremity (`pardons`): the state must
+not depend on whether a cut has freed a message first.
 """
 
 from collections.abc import Collection, Iterable, Iterator
@@ -23,15 +23,16 @@ from itertools import takewhile
 
 from msgspec import Struct
 
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
-from cairn.rooms.gaps import disputes, late_extremities, latecomers
+from cairn.rooms.gaps import disputes, late_extremities, latecomers, pardons
 from cairn.rooms.model import SOFT_FAILED, StateVersion
 from cairn.rooms.past.amended_states import amended_after
 from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import DISPLACED, VERDICT, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import links, moments, parking, provisional
+from cairn.rooms.write import links, moments, overtaking, parking, provisional
 from cairn.rooms.write.arrival import state_before
 from cairn.rooms.write.moments import MOMENTS, Moment
 
@@ -123,6 +124,8 @@ def follow_closing(
         failure = FAILURES.get(shard, room.room_id, at, number)
         if 0 < since <= at and not (failure and failure.depends_on_ancestors):
             return False
+        if failure and failure.forks_tried is None and level_of(shard) >= overtaking.FROM_LEVEL:
+            return True  # It would be behind a cut, which must not decide when it is first tried.
         # A descendant of the child may reach that moment's extremities through later ones.
         return not room.cut <= room.order.cursor_of(number) < place
 
@@ -221,7 +224,7 @@ def retry(room: StoredRoom, failures: list[tuple[int, int]], closing: Closing) -
                 is_barred = moment.has_parked and not _passes_now(room, record, own, closing)
                 passes = not is_barred and _passes(room, record, at, forks, record.before)
                 if passes and had_stale and not latecomers.is_put_out(room, record, moment.state):
-                    shard.atomically(latecomers.show, room, number)
+                    shard.atomically(pardons.pardon, room, number)
                 elif (passes or had_stale) and not is_barred and number not in in_doubt:
                     undecided.append((number, at, moment))
                 failure.forks_tried = len(forks)
@@ -253,7 +256,7 @@ def _show_as_if_in_order(
         if (late or moment.had_stale) and number not in shown:
             tips = late.union(moment.tips).difference(*(tips_behind[each] for each in late))
             if _passes(room, room.events.kept_record(number), at, tips):
-                room.shard.atomically(latecomers.show, room, number)
+                room.shard.atomically(pardons.pardon, room, number)
                 shown.add(number)
         return number in shown
 
