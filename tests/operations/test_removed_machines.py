@@ -53,6 +53,7 @@ async def test_a_revocation_waits_for_a_node_that_is_down_and_survives_a_power_c
     for name in "efg":
         front = f"{name}={cluster.host(name)}", "--front", *cluster.ports
         said_by(cluster, "a", "node", "add", *front, "--export", cluster.home(name))
+    (cluster.home("f") / "reserve-of-f.pem").unlink()  # As in a copy that is made by hand.
     shutil.copytree(cluster.home("f"), old_disk := cluster.root / "old-disk")
 
     assert "keeps its access until" in said_by(cluster, "a", "node", "remove", "g")

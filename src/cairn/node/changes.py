@@ -16,10 +16,11 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.certificates import draw_key, new_trust
 from cairn.cluster.deployment.health import Health, examine
-from cairn.cluster.deployment.home import Home, SetupError, explaining_a_full_disk
+from cairn.cluster.deployment.home import Home, SetupError, explaining_a_full_disk, write_whole
 from cairn.cluster.deployment.live_credentials import REREAD_AFTER_S
 from cairn.cluster.deployment.repair import count_unaudited
 from cairn.cluster.deployment.reports import NodeReport, gather_reports
+from cairn.cluster.deployment.reserve_keys import EXPORTED, forget_reserves
 from cairn.cluster.deployment.roster_edits import LOG_PATIENCE_S, POLL_S, edit_roster
 from cairn.cluster.deployment.total import present_budget
 from cairn.cluster.deployment.zones import require_survivable, with_zones
@@ -86,6 +87,9 @@ async def add_node(
             require_survivable(new, old)
         return _revoking(access.home, new, revoked)
 
+    if node.name in revoked or all(n.name != node.name for n in access.charter.roster.startable()):
+        # An earlier holder of the name may have left one.
+        await persist(partial(forget_reserves, access.log, [node.name]), POLL_S, LOG_PATIENCE_S)
     await edit_roster(access, edit, consent.judge)
 
 
@@ -296,9 +300,10 @@ def find_node(access: Access, name: str) -> NodeEntry:
     raise SetupError(f"There is no node {name}. The cluster has: {names}.")
 
 
-def export_home(home: Home, target: Path) -> None:
+def export_home(home: Home, target: Path, name: str = "", reserve: bytes = b"") -> None:
     """Copy what a new machine needs: everything but the data."""
     data = {home.nodes, RunDirectory(home.path).path, home.path / LOST_AND_FOUND}
+    data.update(home.path.glob(EXPORTED.format("*")))
     target.mkdir(mode=0o700, parents=True, exist_ok=True)
     (note := target / UNFINISHED_EXPORT).touch()
     sync_directory(target)
@@ -307,6 +312,8 @@ def export_home(home: Home, target: Path) -> None:
             shutil.copytree(source, target / source.name, dirs_exist_ok=True)
         else:
             shutil.copy2(source, target / source.name)
+    if reserve:
+        write_whole(target / EXPORTED.format(name), reserve)
     for path in (*target.rglob("*"), target):
         sync_directory(path)  # It syncs a file just as well.
     note.unlink()

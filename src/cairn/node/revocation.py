@@ -112,7 +112,7 @@ class Revoker:
         if await self._renew_one_member(roster, present):
             return
         if roster.trust and roster.trust.name == revocation.trust.name:
-            await forget_reserves(self.access.log, revocation.nodes)
+            await forget_reserves(self.access.log, set(revocation.nodes) - reserves.keys())
             secret = derive_secret(self.access.home, revocation.trust)
             await self._ask(present, take_admin_secret, roster.version, secret)
             new = replace(roster, revocation=replace(revocation, is_shut_out=True))

@@ -150,9 +150,20 @@ def _set_aside(directory: NodeDirectory) -> Path:
     except OSError:
         shutil.rmtree(scratch, ignore_errors=True)
         raise
+    finally:
+        _leave_to_owner(directory)
     sync_directory(directory.set_aside)
     sync_directory(directory.path)
     return kept
+
+
+def _leave_to_owner(directory: NodeDirectory) -> None:
+    """After a command under sudo, the service must be able to set more aside, and to delete it."""
+    if os.geteuid() or not (owner := directory.path.stat()).st_uid:
+        return
+    with contextlib.suppress(PermissionError):  # On a network disk, root may be nobody.
+        for _, _, _, folder in os.fwalk(directory.set_aside):
+            os.fchown(folder, owner.st_uid, owner.st_gid)
 
 
 def _copy_tree(source: Path, target: Path, *, may_link: bool) -> None:

@@ -8,6 +8,7 @@ import itertools
 import os
 import socket
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -21,6 +22,7 @@ from cairn.cli.progress import show_progress
 from cairn.cli.zone_options import ZONE_LIST, accept_option, parse_zones, zone_name
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.reserve_keys import reserve_for_export
 from cairn.cluster.roster import NodeEntry
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory, RunDirectory
@@ -29,6 +31,7 @@ from cairn.node.ports import local_node
 from cairn.node.set_aside import kept_copies
 from cairn.node.settings_file import apply_overrides, load_settings_apart
 from cairn.node.start import run_node
+from cairn.runtime.errors import Unavailable
 
 if TYPE_CHECKING:
     from cairn.node.consent import Consent
@@ -216,7 +219,7 @@ def replace(
     if is_revoking and wait:
         _see_off(directory)
     elif is_revoking:
-        click.echo(f"Once its replacement is running, the old machine is shut out. {NEW_SECRETS}")
+        click.echo(f"The old machine is shut out by the time its replacement runs. {NEW_SECRETS}")
 
 
 @command.command()
@@ -270,7 +273,10 @@ def _welcome(directory: Path, name: str, export: Path | None, wait: bool | None)
     if export:
         if not home.nodes.exists():  # No node keeps its admin secret fresh.
             with_access(directory, revocation.fetch_admin_secret)
-        changes.export_home(home, export)
+        reserve = b""
+        with suppress(Unavailable):  # A removal then waits for the node, and says so.
+            reserve = with_access(directory, lambda access: reserve_for_export(access, name))
+        changes.export_home(home, export, name, reserve)
     is_launched = RunDirectory(home.path).holder() is not None
     if not is_launched:
         click.echo(f"Copy {export or f'{home.path}, without nodes/,'} privately to the machine.")

@@ -3,6 +3,8 @@
 All of `secrets/` may have been copied to the removed machine. So each node also keeps a *reserve
 key* in its own `nodes/NAME/`, which is never copied, and puts the public half in the log. The key
 opens nothing until a revocation lists it in place of one that the node would have drawn.
+
+A node that has never run gets its first with its export, and replaces that once it has joined.
 """
 
 import asyncio
@@ -22,12 +24,16 @@ from cairn.cluster.directory import decode, encode
 from cairn.cluster.roster import NodeEntry, Roster, Trust
 from cairn.net.rpc.peers import Dialer, remote
 from cairn.protocol.errors import MatrixError
+from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, Log, read_key, read_keys
 
 LEVEL = 7
 PROVISIONAL = "provisional-"
 """Begins the admin secret of a machine that has yet to fetch the others'."""
+EXPORTED = "reserve-of-{}.pem"
+ARRIVAL_MS = 300_000
+"""A new storage node is awaited for so long, as going on without it may pause the log."""
 
 
 class Reserve(msgspec.Struct, frozen=True):
@@ -36,6 +42,13 @@ class Reserve(msgspec.Struct, frozen=True):
     drawn_under: str
     """The name of the keys that were trusted then."""
     certificate: bytes
+    exported_by: list[str] | None = None
+    """If it came with an export: the nodes on whose machine that was written."""
+    usable_at_ms: int = 0
+
+    def is_safe_from(self, node: str, revoked: list[str]) -> bool:
+        holders = [node] if self.exported_by is None else self.exported_by
+        return set(holders).isdisjoint(revoked)
 
 
 def _row_key(node: str) -> bytes:
@@ -43,14 +56,38 @@ def _row_key(node: str) -> bytes:
 
 
 def _files(home: Home, node: str) -> list[Path]:
-    return sorted((home.nodes / node).glob("reserve-*.pem"))
+    own, exported = (home.nodes / node).glob("reserve-*.pem"), home.path.glob(EXPORTED.format(node))
+    return sorted([*own, *exported])
+
+
+async def reserve_for_export(access: Access, name: str) -> bytes:
+    """The contents of a key's file. Empty if the node has a key of its own, or can have none."""
+    home, roster = access.home, access.charter.roster
+    trusted = certificates.key_names(home, roster).trusted
+    if not (_can_draw(access, trusted) and (node := roster.find(name))):
+        return b""
+    stored = await read_key(access.log, key := _row_key(name))
+    old = decode(stored, type=Reserve) if stored else None
+    if old and old.generation == node.generation and old.exported_by is None:
+        return b""
+    pem = certificates.next_key(home, roster)
+    here = [each.name for each in roster.startable() if _files(home, each.name)]
+    usable_at_ms = now_ms() + ARRIVAL_MS if node.is_storage else 0
+    row = Reserve(node.generation, trusted, certificates.public_half(pem), here, usable_at_ms)
+    (is_stored,) = await access.log.commit([Change([(key, stored)], [(key, encode(row))])])
+    return pem if is_stored else b""
+
+
+def _can_draw(access: Access, trusted: str) -> bool:
+    is_needed = access.level >= LEVEL and not access.charter.is_local
+    return is_needed and certificates.has_key(access.home, trusted)
 
 
 async def register_reserve(access: Access, node: NodeEntry) -> None:
     """A key that was listed has gone to `secrets/`, so each list has a reserve of its own."""
     home, roster = access.home, access.charter.roster
     trusted = certificates.key_names(home, roster).trusted
-    if access.level < LEVEL or access.charter.is_local or not certificates.has_key(home, trusted):
+    if not _can_draw(access, trusted):
         return
     path, key = home.nodes / node.name / f"reserve-{trusted}.pem", _row_key(node.name)
     if not (pem := _read(path)):
@@ -75,12 +112,16 @@ async def usable_reserves(access: Access, roster: Roster) -> dict[str, bytes]:
     """By node, the certificates of those that the present revocation can go on without."""
     if (revocation := roster.revocation) is None:
         return {}
-    nodes = [node for node in roster.startable() if node.name not in revocation.nodes]
-    rows = await read_keys(access.log, *(_row_key(node.name) for node in nodes)) if nodes else []
+    nodes = roster.startable()
+    rows = await read_keys(access.log, *(_row_key(node.name) for node in nodes))
     listed = roster.trust if roster.trust and roster.trust.name == revocation.trust.name else None
     found = {}
     for node, row in zip(nodes, rows, strict=True):
         if row and (reserve := decode(row, type=Reserve)).generation == node.generation:
+            if not reserve.is_safe_from(node.name, revocation.nodes):
+                continue
+            if listed is None and now_ms() < reserve.usable_at_ms:
+                continue
             is_in_force = certificates.is_in_force(access.home, Trust(reserve.drawn_under))
             if is_in_force and (listed is None or reserve.certificate in listed.certificates):
                 found[node.name] = reserve.certificate

@@ -1,4 +1,6 @@
-"""A machine is replaced, and the new one is not started yet. In the control it is."""
+"""A machine is replaced with no `--export`. Its heir is not started. In the control it is."""
+
+import shutil
 
 from cairn.cluster.deployment.home import Home
 from tests.operations.old_secrets import admin_status
@@ -12,7 +14,9 @@ def test_the_old_machines_token_stops_working(world):
     cluster = Machines(world, "a").up()
     front = f"x={cluster.host('x')}", "--front", *cluster.ports
     need(cluster.run("a", "node", "add", *front, "--export", cluster.home("x"))[0] == 0, "add")
-    need(cluster.run("a", "node", "replace", "x", "--export", cluster.home("y"))[0] == 0, "replace")
+    need(cluster.run("a", "node", "replace", "x")[0] == 0, "replace")
+    data = shutil.ignore_patterns("nodes", "run")
+    shutil.copytree(cluster.home("a"), cluster.home("y"), ignore=data)
     if CONTROL:
         cluster.start("y", name="x")
     old = Home(cluster.home("x"))
