@@ -144,7 +144,7 @@ async def scripted_cluster(path, monkeypatch, names="abcd", budget_bytes=2000 * 
     monkeypatch.setattr(changes, "gather_reports", gather_reports)
     for name in "await_departure", "_await_quorum_without", "_erase":
         monkeypatch.setattr(changes, name, nothing)
-    monkeypatch.setattr(changes, "_revoking", lambda home, roster, names: roster)
+    monkeypatch.setattr(changes, "revoking", lambda home, roster, names: roster)
     await cluster.put(
         {
             ROSTER_KEY: directory.encode(cluster.charter.roster),

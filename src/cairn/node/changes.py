@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from cairn.cluster.commit.ensembles import write_off
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
-from cairn.cluster.deployment.certificates import draw_key, new_trust
 from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.deployment.home import Home, SetupError, explaining_a_full_disk, write_whole
 from cairn.cluster.deployment.live_credentials import REREAD_AFTER_S
@@ -24,7 +23,7 @@ from cairn.cluster.deployment.reserve_keys import EXPORTED, forget_reserves
 from cairn.cluster.deployment.roster_edits import LOG_PATIENCE_S, POLL_S, edit_roster
 from cairn.cluster.deployment.total import present_budget
 from cairn.cluster.deployment.zones import require_survivable, with_zones
-from cairn.cluster.roster import NodeEntry, Revocation, Roster
+from cairn.cluster.roster import NodeEntry, Roster
 from cairn.move.cutover import Phase
 from cairn.move.pairing import stored_terms
 from cairn.move.removals import announce_removal
@@ -36,7 +35,7 @@ from cairn.node.etcd.standing import ask_each, declare_lost, testimony
 from cairn.node.founding import create_access_secrets
 from cairn.node.identity import has_joined_here
 from cairn.node.life_signs import find_living
-from cairn.node.revocation import come_back_for_stopped_node, is_moving
+from cairn.node.revocation import come_back_for_stopped_node, is_moving, revoking
 from cairn.node.set_aside import (
     DECLARATIONS_KEY,
     Declaration,
@@ -85,7 +84,7 @@ async def add_node(
         new = with_zones(replace(old, nodes=[*old.nodes, node]), {node.name: zone} if zone else {})
         if not accepts_zone_risk:
             require_survivable(new, old)
-        return _revoking(access.home, new, revoked)
+        return revoking(access.home, new, revoked)
 
     if node.name in revoked or all(n.name != node.name for n in access.charter.roster.startable()):
         # An earlier holder of the name may have left one.
@@ -128,7 +127,7 @@ async def remove_nodes(
         marked = [replace(n, is_leaving=True) if n.name in named else n for n in old.nodes]
         evicted = [node for node in old.evicted if node.name not in named]
         new = replace(old, nodes=marked if has_storage else old.nodes, evicted=evicted)
-        return _revoking(access.home, new, list(gone))
+        return revoking(access.home, new, list(gone))
 
     if has_storage:
         await _require_majority_without(access, names)
@@ -455,23 +454,9 @@ async def _edit(
 ) -> None:
     await edit_roster(
         access,
-        lambda old: _revoking(access.home, replace(old, nodes=edit(old.nodes)), revoked),
+        lambda old: revoking(access.home, replace(old, nodes=edit(old.nodes)), revoked),
         consent.judge,
     )
-
-
-def _revoking(home: Home, roster: Roster, names: Sequence[str]) -> Roster:
-    """Begin to shut these nodes' machines out, in place of any revocation that is under way.
-
-    Nodes draw their own keys. A directory in which no node has ever run is the operator's.
-    """
-    if not names:
-        return roster
-    trust = new_trust(home)
-    if not home.nodes.exists():
-        trust = replace(trust, certificates=[draw_key(home, roster, trust)])
-    earlier = roster.revocation.nodes if roster.revocation else []
-    return replace(roster, revocation=Revocation(sorted({*earlier, *names}), trust))
 
 
 def _is_here(home: Home, name: str) -> bool:

@@ -17,12 +17,19 @@ import asyncio
 import contextlib
 import logging
 import statistics
+from collections.abc import Sequence
 from typing import Any, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
 from cairn.cluster.deployment.access import Access, roster_version
-from cairn.cluster.deployment.certificates import derive_secret, draw_key, is_in_force, new_trust
+from cairn.cluster.deployment.certificates import (
+    derive_secret,
+    draw_key,
+    is_in_force,
+    new_trust,
+    replacement_mark,
+)
 from cairn.cluster.deployment.home import Charter, Home, SetupError, write_whole
 from cairn.cluster.deployment.live_credentials import REREAD_AFTER_S
 from cairn.cluster.deployment.reports import REPORT_TIMEOUT_S, ask_every_node
@@ -152,6 +159,31 @@ class Revoker:
     ) -> list[R]:
         addresses, call = map(self.access.address_of, nodes), self.access.dialer.call
         return await asyncio.gather(*[call(at, function, *args, **kwargs) for at in addresses])
+
+
+def revoking(home: Home, roster: Roster, names: Sequence[str]) -> Roster:
+    """Begin to shut these nodes' machines out, in place of any revocation that is under way.
+
+    Nodes draw their own keys. A directory in which no node has ever run is the operator's.
+    """
+    if not names:
+        return roster
+    trust = new_trust(home)
+    if not home.nodes.exists():
+        trust = replace(trust, certificates=[draw_key(home, roster, trust)])
+    earlier = roster.revocation.nodes if roster.revocation else []
+    return replace(roster, revocation=Revocation(sorted({*earlier, *names}), trust))
+
+
+def may_have_unrevoked_removal(home: Home, roster: Roster) -> bool:
+    """Releases before 0.6.0 shut nobody out, and left only a count of the roster's edits."""
+    charter, nodes = home.read_charter(), roster.startable()
+    if charter.is_local or roster.trust or roster.revocation or replacement_mark(home):
+        return False
+    names, founders = {node.name for node in nodes}, set(charter.founders)
+    # Adding a node and removing it takes at least two.
+    other_edits = roster.version - 1 - len(names - founders)
+    return other_edits >= 2 or not founders <= names or any(node.generation for node in nodes)
 
 
 def is_moving(charter: Charter, standing: Standing) -> bool:

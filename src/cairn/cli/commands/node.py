@@ -192,7 +192,7 @@ def remove(names: tuple[str, ...], directory: Path, accepts_risk: bool, yes: boo
                 f"{left.path} is left for you to delete. If that node was declared lost beside a "
                 "second bad disk, it may have the only copy of acknowledged writes."
             )
-    _see_off(directory)
+    see_off(directory)
 
 
 @command.command()
@@ -217,7 +217,7 @@ def replace(
     is_revoking = Home.around(directory).read_charter().roster.revocation is not None
     _welcome(directory, name, export, wait)
     if is_revoking and wait:
-        _see_off(directory)
+        see_off(directory)
     elif is_revoking:
         click.echo(f"The old machine is shut out by the time its replacement runs. {NEW_SECRETS}")
 
@@ -287,7 +287,7 @@ def _welcome(directory: Path, name: str, export: Path | None, wait: bool | None)
         click.echo(f"{name} has joined.")
 
 
-def _see_off(directory: Path) -> None:
+def see_off(directory: Path) -> None:
     from cairn.node import changes
 
     home = Home.around(directory)
