@@ -8,8 +8,11 @@ from cairn.accounts.account_data import write_account_data
 from cairn.accounts.device_keys import upload_keys
 from cairn.accounts.devices import NewDevice, sign_in
 from cairn.accounts.filters import store_filter
+from cairn.accounts.profiles import set_profile_field
 from cairn.rooms.actions.aliases import list_alias
 from cairn.rooms.actions.reports import Report, file_report
+from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.ephemeral.presence import set_presence
 from cairn.rooms.ephemeral.receipts import add_receipt, receive_receipts
 from cairn.rooms.sync.windows import Window, store_window
 from cairn.rooms.views.news import View
@@ -86,6 +89,13 @@ async def reports(call, user, step):
     await call(file_report, 0, Report(user, noise(1000)), blob(4000))
 
 
+@grows(BY_MEMBERS, 80, 103, 112, 223)
+async def profiles(call, user, step):
+    await call(set_presence, user, "D", "online", noise(1000))
+    await call(set_profile_field, user, "displayname", b'"%s"' % noise(200).encode())
+    await call(set_profile_field, user, f"org.example.{step}", blob(10_000))
+
+
 def stranger():
     return f"@{RANDOM.randbytes(50).hex()}:{RANDOM.randbytes(30).hex()}.test"
 
@@ -147,13 +157,15 @@ def remote_receipts(room):
     receive_receipts(room.shard, {room.room_id: [receipt]})
 
 
-@grows(IN_ROOMS, 196, 197, 198, 222, 552, 553)
+@grows(IN_ROOMS, 196, 197, 198, 199, 222, 552, 553)
 def threads(room):
     for _ in range(3):
         root = say(room).event.event_id
         content = text("hi") | {"m.relates_to": {"rel_type": "m.thread", "event_id": root}}
         with room.writing():
             reply = room.send(ADA, "m.room.message", content).event.event_id
+            reaction = {"rel_type": "m.annotation", "event_id": root, "key": noise(200)}
+            room.send(ADA, "m.reaction", {"m.relates_to": reaction})
         add_receipt(room.shard, room.room_id, ADA, "m.read.private", reply, root)
 
 
@@ -166,3 +178,21 @@ def mentions(room):
 @grows(IN_ROOMS, 193)
 def aliases(room):
     list_alias(room.shard, room.room_id, f"#{noise(200)}:cairn.test", True)
+
+
+@grows(IN_ROOMS, 28, 48, 176, 206, 233)
+def pins_and_cuts(room):
+    join = (branch := Branch(room)).member(user := stranger())
+    receive(room, join, branch.say(user))
+    held = room.state_event(("m.room.pinned_events", ""))
+    pinned = [*(held.content["pinned"] if held else []), say(room, noise(2000)).event.event_id]
+    with room.writing():
+        room.send(ADA, "m.room.pinned_events", {"pinned": pinned}, "")
+    compact_room(room.shard, room.room_id)
+
+
+@grows(IN_ROOMS, 35)
+def distant_parents(room):
+    first = say(room).event.event_id
+    receive(room, *map((branch := Branch(room)).say, [BOB] * 3))
+    receive(room, branch.say(BOB, also=[first, room.event_id(room.head.last // 2)]))

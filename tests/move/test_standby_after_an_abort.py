@@ -17,6 +17,9 @@ async def test_the_standby_goes_on_forwarding_and_the_move_can_resume(start_cair
     forwarded = Client(target_of(new, old))
     forwarded.access_token = ada.access_token
     room_id = await forwarded.create_room()
+    ben = await Client(target_of(new, old)).register("ben")
+    (device,) = (await ben.call("GET", "devices"))["devices"]
+    assert device["last_seen_ip"] == "0.0.0.0", "The standby's word for an address counts no more"
 
     await move(old, "start", "--to", new.data)
     await move(old, "cutover")

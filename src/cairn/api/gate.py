@@ -14,6 +14,7 @@ from typing import Self
 from weakref import WeakValueDictionary
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from cairn.api.admin.monitoring import HEALTH, READY, readiness
 from cairn.api.dispatch import UNAVAILABLE_RETRY_MS, answer_of, dispatch, refusal
@@ -25,6 +26,8 @@ from cairn.cluster.front import Front
 from cairn.cluster.subscriptions.topics import follow
 from cairn.federation.signer import Signer
 from cairn.move import target, tunnel
+from cairn.move.cutover import Phase
+from cairn.move.state import Standing
 from cairn.move.tunnel import Body, Envelope
 from cairn.move.usher import Stage, Usher
 from cairn.move.waits import Waits
@@ -58,6 +61,7 @@ READS_BY_POST = (
     "/_matrix/key/v2/query",
 )
 _UPLOADS = "/_matrix/media/"
+_UNKNOWN_ADDRESS = "0.0.0.0"
 _RETRY_LATER, _FAILED = 429, 500
 _HEADERS = (
     "authorization",
@@ -143,7 +147,7 @@ class Gate:
         self._retired_at = -math.inf
         usher.on_retirement.append(self._let_go)
         usher.arrivals.serve = self._from_old_cluster
-        usher.departures.serve = self._from_other_cluster
+        usher.departures.serve = self._from_new_cluster
 
     async def answer(self, request: Request) -> Answer:
         usher = self._usher
@@ -240,6 +244,13 @@ class Gate:
         request = _Forwarded(self._front, envelope, body)
         name_sender(lambda: request.sender)
         return await self.answer(request)
+
+    async def _from_new_cluster(self, envelope: Envelope, body: Body) -> Answer:
+        """After an abort it is no longer trusted, so all its clients count as one address."""
+        view = self._front.cluster.view
+        if Standing.parse(view.departure, view.arrival).phase is Phase.ABORTED:
+            envelope = replace(envelope, peer_address=_UNKNOWN_ADDRESS)
+        return await self._from_other_cluster(envelope, body)
 
     async def _from_old_cluster(self, envelope: Envelope, body: Body) -> Answer:
         """The handover came first, so wait to see it rather than send the request back."""
