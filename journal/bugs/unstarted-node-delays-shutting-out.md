@@ -11,4 +11,4 @@ The issue stays open for a copy that is made by hand, a node that is leaving, an
 
 **Options that lost.** A key in the export's `nodes/` would make that directory look as if a node had run there.
 
-**Test.** Two in `tests/operations/test_shutting_out_without_a_node.py`. An older one in `test_removed_machines.py` now deletes the exported key, to go on testing the wait.
+**Test.** Two in `tests/operations/test_shutting_out_without_a_node.py`. An older one in `test_removed_machines.py` now copies its directories by hand, to go on testing the wait.

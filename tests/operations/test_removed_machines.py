@@ -10,6 +10,7 @@ from cairn.cluster.deployment.home import Home
 from cairn.cluster.deployment.reports import NodeReport
 from cairn.cluster.directory import View
 from cairn.cluster.roster import NodeEntry, Revocation, Roster, Trust
+from cairn.node.changes import export_home
 from tests.operations.old_secrets import assert_shut_out, is_answered
 from tests.rigs.basics import until
 from tests.rigs.machines import Machines, Visitor
@@ -52,8 +53,8 @@ async def test_a_revocation_waits_for_a_node_that_is_down_and_survives_a_power_c
     await to_thread(cluster.up)
     for name in "efg":
         front = f"{name}={cluster.host(name)}", "--front", *cluster.ports
-        said_by(cluster, "a", "node", "add", *front, "--export", cluster.home(name))
-    (cluster.home("f") / "reserve-of-f.pem").unlink()  # As in a copy that is made by hand.
+        said_by(cluster, "a", "node", "add", *front)
+        export_home(Home(cluster.home("a")), cluster.home(name))  # By hand, with no reserve key.
     shutil.copytree(cluster.home("f"), old_disk := cluster.root / "old-disk")
 
     assert "keeps its access until" in said_by(cluster, "a", "node", "remove", "g")
