@@ -9,8 +9,8 @@ stores a `Revocation` in the roster, and the first of its nodes that is running 
 4. Every node is given a new admin secret.
 5. The signing key is rotated.
 
-No node is left behind. One that is down has its reserve key listed (`deployment.reserve_keys`). If
-it has none, or had already drawn a key, the steps wait for it, and `cairn status` says so.
+A node that is down has its reserve key listed (`deployment.reserve_keys`). If it has none and is
+not evicted, or had already drawn a key, the steps wait for it, and `cairn status` says so.
 """
 
 import asyncio
@@ -126,7 +126,8 @@ class Revoker:
         else:
             drawn = await self._ask(present, offer_key, roster.version)
             await asyncio.sleep(REREAD_AFTER_S)  # Or processes that lag would be refused meanwhile.
-            listed = {*revocation.trust.certificates, *drawn, *(reserves[name] for name in absent)}
+            reserved = filter(None, map(reserves.get, absent))
+            listed = {*revocation.trust.certificates, *drawn, *reserved}
             new = replace(roster, trust=replace(revocation.trust, certificates=sorted(listed)))
         await swap_roster(self.access, roster, new)
 

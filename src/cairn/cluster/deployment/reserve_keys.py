@@ -109,13 +109,17 @@ async def forget_reserves(log: Log, nodes: Iterable[str]) -> None:
 
 
 async def usable_reserves(access: Access, roster: Roster) -> dict[str, bytes]:
-    """By node, the certificates of those that the present revocation can go on without."""
+    """By node, the certificates of those that the present revocation can go on without.
+
+    It is empty for an evicted node that has none. That holds no data, and may never return.
+    """
     if (revocation := roster.revocation) is None:
         return {}
     nodes = roster.startable()
     rows = await read_keys(access.log, *(_row_key(node.name) for node in nodes))
     listed = roster.trust if roster.trust and roster.trust.name == revocation.trust.name else None
-    found = {}
+    has_reserves = access.level >= LEVEL and not access.charter.is_local
+    found = {n.name: b"" for n in nodes if has_reserves and roster.find_evicted(n.name)}
     for node, row in zip(nodes, rows, strict=True):
         if row and (reserve := decode(row, type=Reserve)).generation == node.generation:
             if not reserve.is_safe_from(node.name, revocation.nodes):
