@@ -10,4 +10,4 @@
 | Trust whoever answers at the node's address | A removed machine on the same network can take the address of a node that is down |
 | Lock that copy with `/etc/machine-id` | It is not secret, clones share it, and containers lack it |
 
-This argument does not cover a node that has missed three removals. A longer chain of certificates might mend that, and has not been tried.
+**Fixed:** a node with its disk failed too after three removals, as each key's chain of certificates reached back only two. It now reaches back sixteen (`tests/node/test_missing_many_removals.py`).

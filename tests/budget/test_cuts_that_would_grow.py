@@ -51,6 +51,7 @@ async def test_such_a_cut_waits_until_it_pays(tmp_path, monkeypatch, hold):
         assert is_offered(shard) is (hold is reply)
         pin(room, sent[:2])
         assert is_offered(shard)
+        assert (worth.least_cut(room) == 0) is (hold is pin), "Unpinned, it is cut as any other"
         assert compact_room(shard, room.room_id).events
 
     async with LocalCluster(tmp_path, shards=1, budget=30_000_000) as local:

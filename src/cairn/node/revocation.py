@@ -115,7 +115,7 @@ class Revoker:
         reserves = await usable_reserves(self.access, roster) if absent else {}
         if not reserves.keys() >= set(absent):
             return
-        # Also before step 2, as a new key is vouched for by the last one, and not by all earlier.
+        # Also before step 2, as a new key is vouched for by only so many earlier ones.
         if await self._renew_one_member(roster, present):
             return
         if roster.trust and roster.trust.name == revocation.trust.name:

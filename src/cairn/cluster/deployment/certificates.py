@@ -35,6 +35,8 @@ _REPLACES = b"This authority replaces an earlier one.\n"
 """A first line of that file, so that no machine can have the one without the other."""
 _FIRST_DAY, _LAST_DAY = datetime(2000, 1, 1, tzinfo=UTC), datetime(2200, 1, 1, tzinfo=UTC)
 _PEM, _DER = serialization.Encoding.PEM, serialization.Encoding.DER
+_LONGEST_CHAIN = 16
+"""A node that has missed so many removals still recognises the others."""
 _BEFORE_ANY_REMOVAL = Roster(0, [])
 
 
@@ -124,11 +126,11 @@ def draw_key(home: Home, roster: Roster, coming: Trust) -> bytes:
 
 def next_key(home: Home, roster: Roster) -> bytes:
     """The contents of a new key's file."""
-    (last, *_), signer = _read_key(home, key_names(home, roster).trusted)
+    (last, *earlier), signer = _read_key(home, key_names(home, roster).trusted)
     key = ec.generate_private_key(ec.SECP256R1())
     name = _name(_part(last.subject, NameOID.COMMON_NAME), secrets.token_hex(8))
     own = _signer_builder(name, last.subject, key).sign(signer, hashes.SHA256())
-    return _chain_bytes([own, last]) + _key_bytes(key)
+    return _chain_bytes([own, last, *earlier][:_LONGEST_CHAIN]) + _key_bytes(key)
 
 
 def install_key(home: Home, trust: Trust, pem: bytes) -> None:

@@ -34,6 +34,7 @@ class NotWorthIt(MatrixError):
 
 @dataclass(slots=True)
 class _Refusal:
+    refused_cut: int
     paying_cut: int | None
     reviewed_at: float
     is_steady: bool = False
@@ -49,7 +50,7 @@ def require_worth(room: Room, cut: int) -> None:
     """Pauses."""
     refusals = room.shard.local(_Refusals)
     if not _pays(room, cut):
-        refusals[room.room_id] = _Refusal(_paying_cut(room, cut), monotonic_s())
+        refusals[room.room_id] = _Refusal(cut, _paying_cut(room, cut), monotonic_s())
         raise NotWorthIt
     refusals.pop(room.room_id, None)
 
@@ -59,6 +60,9 @@ def least_cut(room: Room) -> int | None:
     if (refusal := room.shard.local(_Refusals).get(room.room_id)) is None:
         return 0
     if monotonic_s() > refusal.reviewed_at + REVIEW_S:
+        if _pays(room, refusal.refused_cut):
+            room.shard.local(_Refusals).pop(room.room_id, None)
+            return 0
         cut = refusal.paying_cut or room.head.last
         refusal.is_steady = _pays(room, cut)
         refusal.paying_cut = cut if refusal.is_steady else _paying_cut(room, cut)
