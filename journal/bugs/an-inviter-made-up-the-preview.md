@@ -11,3 +11,6 @@
 **What it does not prove.** A signature does not show that an event is in the room's state, so the inviter's server can still sign any name as its own user. Older room versions, and answers to knocks, are not checked.
 
 **Test.** `tests/membership/test_previews.py`.
+
+**Why the rest is still open.** An inviter's server can found a room with any name, and that true preview has the same bytes as a made-up one for a room that we cannot see. So no check makes a name trustworthy.
+Only a false *sender* could be kept out, by dropping third servers' unsigned events in older versions too. Honest servers send them unsigned, so their invites would lose the room's name, while a forger would put its own user there. That was reasoned, and not built.

@@ -11,3 +11,5 @@ So the kick was delivered and accepted, and the stale sync is Synapse's own. We 
 **A second reading.** A model checked both tests that now wait. Synapse's `/state` does block until it has the whole state, and the kick only sets the scene, so they are as strict as before.
 It searched the other tests that kick or ban beside a real Synapse. Only `test_what_happened_while_synapse_was_written_off_takes_effect` removes a Synapse's user who has joined over federation. It could stop Synapse in the middle of the fetch, and so meet the ban on its return.
 That test now waits too. So does the "join and leave" case above, whose own leave could fall in the same moment. Neither had been seen to fail. No test now removes a user during that fetch.
+
+The kick during that fetch is kept in `tests/membership/test_late_transactions.py`, which checks what Synapse has stored.

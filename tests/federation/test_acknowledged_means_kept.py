@@ -5,6 +5,7 @@ from urllib.parse import quote
 import pytest
 
 from cairn.accounts.memberships import remote_membership
+from cairn.cluster.tasks.queue import TASKS
 from cairn.rooms.membership.expected_invites import EXPECTED
 from cairn.services.membership.shard import overdue_invites
 from cairn.services.membership.shard.admission import consider_invite
@@ -74,8 +75,11 @@ async def test_an_invite_that_is_never_sent_again_is_still_judged(tmp_path, monk
         overdue_invites.offer_overdue_invites(shard)
         assert room.membership(bob) is None
         monkeypatch.setattr(overdue_invites, "OVERDUE_MS", -1)
-        for _ in range(2):
-            overdue_invites.offer_overdue_invites(shard)
+        overdue_invites.offer_overdue_invites(shard)
+        [asked] = [t for _, t in TASKS.under(shard) if t.kind == overdue_invites.CONFIRM_INVITE]
+        assert room.membership(bob) is None
+        overdue_invites.offer_invite(shard, asked.subject, asked.details.decode())
+        overdue_invites.offer_overdue_invites(shard)
         assert (room.membership(bob), list(EXPECTED.under(shard))) == ("invite", [])
 
     async with LocalCluster(tmp_path, shards=1) as local:

@@ -7,7 +7,17 @@ from contextlib import closing
 import pytest
 
 from tests.membership.test_joins_that_cross_a_sanction import late_transactions
-from tests.membership.test_servers_agree import agree, far, home, invited, members, servers
+from tests.membership.test_servers_agree import (
+    agree,
+    far,
+    home,
+    invited,
+    members,
+    post,
+    servers,
+    shown,
+    time_out,
+)
 from tests.membership.test_silent_changes import enter
 from tests.rigs.basics import until
 
@@ -27,6 +37,38 @@ def test_a_server_that_lacks_the_members_last_event_refuses_nothing(home, far, v
         assert enter(member, verb, room, far) == 429
     assert until(lambda: enter(member, verb, room, far) == 200, 60)
     agree(member, bob, room, verb)
+
+
+def test_an_overdue_invite_that_an_unheard_kick_has_cancelled_admits_nobody(world):
+    home, far = world.gated(world.cairn()), world.gated(world.cairn())
+    world.start()
+    ada, bob, dan = members(home, far, far)
+    bob.join(room := invited(ada, bob), home)
+    time_out(far, "/v2/invite/", is_taken=True)
+    assert post(ada, room, "invite", user_id=dan.id) == 502
+    unanswered = far.gate.rule
+    far.gate.rule = lambda request: 504 if request.is_send else unanswered(request)
+    ada.do(room, "kick", dan.id)
+    asked = len(home.gate.log)
+    assert until(
+        lambda: (
+            shown(dan, room) == "invite"
+            or any("/v1/event/" in each.path for each in home.gate.log[asked:])
+        ),
+        120,
+        1,
+    )
+    assert dan.try_join(room)[0] == 403
+
+
+def test_one_that_was_not_cancelled_does(world):
+    home, far = world.gated(world.cairn()), world.gated(world.cairn())
+    world.start()
+    ada, bob, dan = members(home, far, far)
+    bob.join(room := invited(ada, bob), home)
+    time_out(far, "/send/")
+    ada.do(room, "invite", dan.id)
+    assert until(lambda: shown(dan, room) == "invite", 120, 1)
 
 
 def stored_membership(synapse, room, user_id):

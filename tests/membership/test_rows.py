@@ -196,6 +196,7 @@ async def test_an_overdue_invite_is_not_added_after_a_kick(local, monkeypatch, i
         if is_kicked:
             receive(room, Branch(room).member(BEN, "leave", BOB))
         overdue_invites.offer_overdue_invites(shard)
+        overdue_invites.offer_invite(shard, room.room_id, signed.event_id)  # A server has it.
         assert room.membership(BEN) == ("leave" if is_kicked else "invite")
 
     await local.on_shard(0, check)

@@ -21,6 +21,7 @@ from cairn.protocol.errors import MatrixError, retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import SERVER_ACL
+from cairn.rooms.actions.blocking import blocked_by
 from cairn.rooms.ephemeral.receipts import ByRoom, receive_receipts
 from cairn.rooms.gaps import expired
 from cairn.rooms.inbox.escorts import SET_ASIDE, Escort, Escorted, size_of
@@ -229,6 +230,8 @@ def _receive(
             return None
         pass_on_withdrawal(shard, event)
         if not (room and origin in room.joined_servers and is_contested(room)):
+            return NOT_IN_ROOM
+        if blocked_by(shard, room.room_id) is not None:
             return NOT_IN_ROOM
     if event.type == SERVER_ACL:
         blank_copies.offer(room, event)  # An empty copy shuts out the server that has the true one.

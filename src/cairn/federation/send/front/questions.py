@@ -131,10 +131,10 @@ class Questions:
         uri = endpoint("v1/event_auth/{}/{}", room_id, event_id)
         if (is_known := await self._knows(uri, event_id)) is not None:
             return is_known and HELD
-        if await self._holds(event_id):
+        if await self.holds(event_id):
             return HELD
         for auth_id in event.auth_events:
-            if await self._holds(auth_id):  # So no proxy blocks `/event`.
+            if await self.holds(auth_id):  # So no proxy blocks `/event`.
                 return False
         walk = {"earliest_events": [], "latest_events": [event_id], "limit": 1}
         for uri, body in (
@@ -197,7 +197,7 @@ class Questions:
         event_id = event.event_id
         uri = endpoint("v1/event_auth/{}/{}", event.room_id, event_id)
         try:
-            return await self._holds(event_id) and await self._knows(uri, event_id) is False
+            return await self.holds(event_id) and await self._knows(uri, event_id) is False
         except _StillJoining:
             return None
 
@@ -207,7 +207,7 @@ class Questions:
         return any(words in str(answer.get("error")) for words in (NOT_IN_ROOM, BANNED))
 
     async def holds_auth_of(self, event: Event) -> bool:
-        return all([await self._holds(each) for each in event.auth_events])
+        return all([await self.holds(each) for each in event.auth_events])
 
     async def _knows(self, uri: str, event_id: str) -> bool | None:
         """Synapse's own 404 names the event, and a proxy's does not."""
@@ -215,7 +215,7 @@ class Questions:
         _check_joined(answer)
         return status == 200 if status == 200 or event_id in str(answer.get("error")) else None
 
-    async def _holds(self, event_id: str) -> bool:
+    async def holds(self, event_id: str) -> bool:
         """Once we have left the room, Synapse forbids us the events that it has."""
         status, answer = await self._ask(endpoint("v1/event/{}", event_id))
         return status == 200 or NOT_IN_ROOM in str(answer.get("error"))

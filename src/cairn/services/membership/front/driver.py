@@ -82,6 +82,12 @@ def _is_final(failure: MatrixError) -> bool:
     return not is_passing(failure)
 
 
+def _behind(server: str) -> RemoteError:
+    reason = f"{server} has yet to take this room's last events from us. Try again soon"
+    retry = {"retry_after_ms": int(PATIENCE_S * 1000)}
+    return RemoteError(HTTPStatus.TOO_MANY_REQUESTS, "M_LIMIT_EXCEEDED", reason, retry)
+
+
 class _Silent(Exception):
     """The server has long left another join unanswered, so the other servers are tried first."""
 
@@ -192,13 +198,18 @@ class Driver:
             await self._call(end_orphaned_joins, self._room_id, self._front.cluster.view.fronts())
             await asyncio.sleep(POLL_S)
             return self._number is not None
+        is_behind = isinstance(move, Draft) and await self._may_lack_last_event(server)
         try:
             if isinstance(move, Signed):
                 await self._repeat(server, move)
             else:
                 await self._begin(server, row, move)
         except Refused as refusal:
-            if refusal.remote_status != HTTPStatus.FORBIDDEN or not await self._may_be_early():
+            if refusal.remote_status != HTTPStatus.FORBIDDEN:
+                raise
+            if is_behind and monotonic_s() - self._began_s > PATIENCE_S:
+                raise _behind(server) from None
+            if not (is_behind or await self._may_be_early()):
                 raise
             await asyncio.sleep(5 * POLL_S)
         return True
@@ -207,6 +218,18 @@ class Driver:
         """Joins take turns at first, as only one answer need bring the whole room."""
         is_awaited = self._number is not None and row.signatures < len(row.servers)
         return is_awaited and monotonic_s() - self._began_s > PATIENCE_S
+
+    async def _may_lack_last_event(self, server: str) -> bool:
+        """The member's, such as their leave or invite, if that was made in our copy of the room."""
+        held, front = self._held, self._front
+        if (
+            self._kind == "leave"
+            or not (held and held.room_position)
+            or front.cluster.view.level < 7
+        ):
+            return False
+        is_ours = front.is_local(held.sender) and held.membership != "ban"
+        return is_ours and await self._call(joining.is_unsent, self._room_id, server)
 
     async def _may_be_early(self) -> bool:
         """Whether a refused request may have overtaken the member's last event.
@@ -262,9 +285,7 @@ class Driver:
         if lag is Lag.UNJUDGED_AND_BARRING and not self._has_left:
             self._has_left = True
             return await self._draft(join.server, {"membership": "leave"})
-        reason = f"{join.server} has yet to take this room's last events from us. Try again soon"
-        retry = {"retry_after_ms": int(PATIENCE_S * 1000)}
-        raise RemoteError(HTTPStatus.TOO_MANY_REQUESTS, "M_LIMIT_EXCEEDED", reason, retry)
+        raise _behind(join.server)
 
     async def _sign(self, row: Row, draft: Drafted) -> bool:
         may_race, name = self._may_race(row), self._front.name

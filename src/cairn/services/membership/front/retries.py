@@ -14,6 +14,7 @@ from cairn.cluster.shard.budget_classes import DAY_MS
 from cairn.cluster.tasks.queue import CHECK_INVITE, RETRY_HANDSHAKE, Task
 from cairn.cluster.tasks.runner import runs
 from cairn.federation.errors import RemoteError
+from cairn.federation.send.front.questions import Questions
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.membership.machine import UNKNOWN_ID, Doubted, Ended, Row, Standing
@@ -23,7 +24,7 @@ from cairn.services.membership.front import requests
 from cairn.services.membership.front.driver import Driver
 from cairn.services.membership.front.invites import finish_invite
 from cairn.services.membership.front.roll_calls import take_roll
-from cairn.services.membership.shard import store
+from cairn.services.membership.shard import overdue_invites, store
 from cairn.services.membership.shard.admission import is_member
 from cairn.services.membership.shard.joining import is_owed
 
@@ -76,6 +77,15 @@ async def hasten_invite(front: Front, room_id: str, invitee: str) -> None:
     with suppress(MatrixError, TimeoutError):
         async with asyncio.timeout(requests.PATIENCE_S):
             await finish_invite(front, room_id, invitee)
+
+
+@runs(overdue_invites.CONFIRM_INVITE, in_order=False, is_slow=True)
+async def confirm_invite(front: Front, pending: Task) -> None:
+    call, invite = front.cluster.call, (pending.subject, pending.details.decode())
+    for server in await call(overdue_invites.holders_of_invite, *invite):
+        if await Questions(front, server).holds(invite[1]):
+            await call(overdue_invites.offer_invite, *invite)
+            return
 
 
 @runs(CHECK_INVITE, in_order=False)

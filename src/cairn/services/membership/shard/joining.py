@@ -73,6 +73,7 @@ def is_owed(shard: Shard, room_id: str, resident: str) -> bool:
     return DEBTS.get(shard, room_id, resident) is not None or is_unsent(shard, room_id, resident)
 
 
+@operation("membership.is_unsent")
 def is_unsent(shard: Shard, room_id: str, resident: str) -> bool:
     """Events that were set aside do not count, as the server may never take them."""
     is_to_be_replayed = replay_start(shard, room_id, resident) > 0
