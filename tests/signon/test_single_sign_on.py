@@ -13,7 +13,7 @@ from joserfc.jws import JWSRegistry
 from cairn.cluster.settings import Settings
 from cairn.protocol.errors import MatrixError
 from cairn.services.signon import provider as upstream
-from tests.accounts.members import V3, Device, Key, fresh_name, operator, register
+from tests.accounts.members import V3, Device, Key, fresh_name, operator, register, signed_in
 from tests.accounts.test_accounts_on_a_cluster import urls
 from tests.move.moving_rig import move, tracebacks
 from tests.rigs.cairn import running_cairn
@@ -230,3 +230,19 @@ def test_only_a_member_with_a_password_is_offered_to_change_it(server):
     members = [register(server), sign_on(server.client_url, fresh_name())]
     offers = [each.ok("GET", "/capabilities")["capabilities"] for each in members]
     assert [each["m.change_password"]["enabled"] for each in offers] == [True, False]
+
+
+def test_an_open_browser_approves_nothing_without_a_new_sign_in(server):
+    visitor = at_consent(fresh_name(), url := server.client_url)
+    ada = signed_in(url, Device(url).ok(*token_login(visitor.press())))
+    session = ada.request("POST", "/account/deactivate", {}).json()["session"]
+    fallback = f"{url}{V3}/auth/m.login.sso/fallback/web?session={session}"
+    asked = visitor.session.get(fallback, allow_redirects=False).headers["location"]
+    page = visitor.open(asked.replace("&prompt=login", "").replace("&max_age=0", ""))
+    assert page.status_code == 403 and "signed in just now" in page.text
+
+
+@pytest.mark.parametrize("is_promised", [True, False])
+def test_a_sign_in_from_before_the_request_is_not_recent(is_promised):
+    verdicts = [upstream.is_recent(at, 1000, is_promised=is_promised) for at in (500, "x", 1001)]
+    assert verdicts == [False, False, True]

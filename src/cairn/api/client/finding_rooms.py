@@ -103,14 +103,15 @@ async def hierarchy(request: Request, who: Requester, room_id: str) -> Reply:
     depth = min(request.count("max_depth", MAX_SPACE_DEPTH), MAX_SPACE_DEPTH)
     only_suggested = request.flag("suggested_only")
     shape = f"{depth}.{only_suggested:d}."
-    token = request.param("from") or shape + "0"
+    token, _, mark = (request.param("from") or shape + "0").partition("_")
     if (offset := parse_count(token.removeprefix(shape), most_digits=9)) is None:
         raise invalid_param("from is not valid, or was given with other parameters")
     walks = request.front.service(spaces.Walks)
-    rooms, has_more = await walks.page(user_id, room_id, depth, only_suggested, offset, limit)
+    start = spaces.Stop(offset, mark)
+    rooms, stop = await walks.page(user_id, room_id, depth, only_suggested, start, limit)
     page: JsonObject = {"rooms": rooms}
-    if has_more:
-        page["next_batch"] = f"{shape}{offset + len(rooms)}"
+    if stop:
+        page["next_batch"] = f"{shape}{stop.count}_{stop.mark}".removesuffix("_")
     return page
 
 

@@ -66,11 +66,14 @@ async def get_fallback(request: Request) -> Reply:
 
 @page_route("GET", CALLBACK_PATH, for_sso)
 async def get_callback(request: Request) -> Reply:
-    front, flow = request.front, _flow(request, request.required("state"))
+    flow, began_s = _flow(request, request.required("state"))
     if error := request.param("error"):
         raise forbidden(f"The identity provider did not sign you in ({error[:100]})")
     code = request.required("code")
-    person = await front.service(Provider).identify(code, flow.nonce, flow.verifier)
+    since_s = began_s if isinstance(flow.goal, Approval) else None
+    person = await request.front.service(Provider).identify(
+        code, flow.nonce, flow.verifier, since_s
+    )
     if user_id := await _account_of(request, flow, person):
         return _consent_page(request, "consent", flow, person, user_id=user_id)
     user_id, problem = await _given_name(request, person)
@@ -150,11 +153,13 @@ def _cookies(request: Request) -> dict[str, str]:
     return {name: sent.get(name, "") for name in names}
 
 
-def _flow(request: Request, state: str) -> _Flow:
+def _flow(request: Request, state: str) -> tuple[_Flow, int]:
+    """With the time at which it began."""
+    seals = request.front.service(Seals)
     for sealed in _cookies(request).values():
-        flow = request.front.service(Seals).unpack(b"flow", sealed, _Flow, FLOW_LIFETIME_S)
+        flow = seals.unpack(b"flow", sealed, _Flow, FLOW_LIFETIME_S)
         if flow and secrets.compare_digest(flow.state.encode(), state.encode()):
-            return flow
+            return flow, seals.sealed_at_s(sealed)
     raise stale_sign_in()
 
 
@@ -205,7 +210,8 @@ def _consented(request: Request, form: dict[str, str]) -> tuple[_Flow, Person]:
     seals, sealed = request.front.service(Seals), form.get("proof", "")
     if (proof := seals.unpack(b"person", sealed, tuple[str, Person], CONSENT_LIFETIME_S)) is None:
         raise stale_sign_in()
-    return _flow(request, proof[0]), proof[1]
+    flow, _ = _flow(request, proof[0])
+    return flow, proof[1]
 
 
 async def _finish_once(request: Request, flow: _Flow, user_id: str | None) -> Reply:

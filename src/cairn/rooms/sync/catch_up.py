@@ -29,6 +29,7 @@ from cairn.rooms.sync.stretch import Stretch
 from cairn.rooms.views.failures import contained
 from cairn.rooms.views.gists import own_gists
 from cairn.rooms.views.news import COUNTS_ONLY, QUIET, News, Unread, View, Viewer
+from cairn.rooms.views.own_events import last_sent
 from cairn.rooms.views.sight import Sight
 from cairn.rooms.views.summary import summary_of
 from cairn.rooms.views.updates import DeviceChange
@@ -236,6 +237,13 @@ def _joined(
 
 
 def _owed(sight: Sight, question: Question, want: Want, start: int | None) -> Owed | None:
+    viewer, since = sight.viewer, question.since
+    if (
+        start is None
+        and since is not None
+        and last_sent(sight.room, viewer.user_id, viewer.device_id) > since
+    ):
+        start = since  # It holds what it has sent, though it has never been sent the room.
     holds_nothing = start is None and not (want.is_unsent or want.is_token_lost)
     if holds_nothing or not question.views[want.view].limit:
         return None

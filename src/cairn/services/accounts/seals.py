@@ -13,6 +13,10 @@ from cairn.protocol.signing import encode_base64
 T = TypeVar("T")
 
 
+def _padded(sealed: str) -> str:
+    return sealed + "=" * (-len(sealed) % 4)
+
+
 class Seals:
     def __init__(self, front: Front) -> None:
         self._signer = front.service(Signer)
@@ -29,11 +33,15 @@ class Seals:
 
     def open(self, purpose: bytes, sealed: str, lifetime_s: int) -> bytes | None:
         try:
-            content = self._fernet.decrypt(sealed + "=" * (-len(sealed) % 4), lifetime_s)
+            content = self._fernet.decrypt(_padded(sealed), lifetime_s)
         except (InvalidToken, ValueError):
             return None
         sealed_for, _, note = content.partition(b"\0")
         return note if sealed_for == purpose else None
+
+    def sealed_at_s(self, sealed: str) -> int:
+        """For a note that has just been opened."""
+        return self._fernet.extract_timestamp(_padded(sealed))
 
     def pack(self, purpose: bytes, value: object) -> str:
         return self.seal(purpose, msgspec.msgpack.encode(value))

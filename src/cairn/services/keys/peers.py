@@ -14,7 +14,7 @@ from cairn.federation.client import endpoint
 from cairn.federation.errors import Refused, RemoteError, Unreachable
 from cairn.federation.outside import remote
 from cairn.protocol.canonical import JsonObject
-from cairn.protocol.errors import invalid_param, too_large
+from cairn.protocol.errors import too_large
 from cairn.protocol.identifiers import is_user_id, server_of
 
 Q = TypeVar("Q")
@@ -26,13 +26,13 @@ DEFAULT_TIMEOUT_MS, LEAST_TIMEOUT_MS, MAX_TIMEOUT_MS = 10_000, 1000, 30_000
 
 
 def by_server(questions: Mapping[str, Q]) -> dict[str, dict[str, Q]]:
+    """A malformed ID is left out. Another server can put one among a room's members."""
     if len(questions) > MAX_USERS:
         raise too_large(f"One request may name at most {MAX_USERS} users")
     grouped: dict[str, dict[str, Q]] = defaultdict(dict)
     for user_id, question in questions.items():
-        if not is_user_id(user_id):
-            raise invalid_param(f"{user_id[:255]!r} is not a user ID")
-        grouped[server_of(user_id)][user_id] = question
+        if is_user_id(user_id):
+            grouped[server_of(user_id)][user_id] = question
     return grouped
 
 

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass
+from hashlib import blake2b
 from math import inf
 
 from msgspec import Struct
@@ -14,7 +15,7 @@ from cairn.federation.client import endpoint
 from cairn.federation.errors import RemoteError, Unreachable
 from cairn.federation.outside import remote
 from cairn.protocol.canonical import JsonObject
-from cairn.protocol.errors import forbidden, not_found
+from cairn.protocol.errors import forbidden, invalid_param, not_found
 from cairn.protocol.identifiers import is_room_id, is_server_name
 from cairn.rooms.actions.summaries import Summary, read_summary
 from cairn.runtime.cache import Cache, deep_size
@@ -27,6 +28,7 @@ MAX_SERVERS_ASKED = 3
 PAUSED_WALKS = MemoryClass("walks through spaces", 16 * MIB)
 REMOTE_TIMEOUT_S, PAGE_S = 10.0, 20.0
 MAX_ORDER_LENGTH = 50
+MARKS_LEVEL = 7
 
 
 class _RemoteAnswer(Struct):
@@ -42,6 +44,19 @@ class _Step:
     depth: int = 0
     known: Summary | None = None
     """What the parent's server said of this room."""
+
+
+@dataclass(frozen=True, slots=True)
+class Stop:
+    """Where a page ended."""
+
+    count: int
+    mark: str
+    """Of its last room. A count alone would skip a room for each earlier one that has gone."""
+
+
+def _mark(room: Summary) -> str:
+    return blake2b(room.room_id.encode(), digest_size=8).hexdigest()
 
 
 class Walk:
@@ -66,6 +81,13 @@ class Walk:
                 self.stack.clear()
         return rooms
 
+    async def skip_to(self, front: Front, stop: Stop) -> None:
+        for _ in range(min(stop.count, MAX_ROOMS_WALKED)):
+            if stop.mark in map(_mark, await self.take(front, 1)):
+                return
+        if stop.mark:
+            raise invalid_param("The space has changed since the last page. Start again")
+
     async def _visit(self, front: Front, step: _Step) -> Summary | None:
         self._seen.add(step.room_id)
         answer = await _describe(front, self._user_id, step, self._only_suggested, self._silent)
@@ -87,25 +109,28 @@ class Walks:
 
     def __init__(self, front: Front) -> None:
         self._front = front
-        self._paused: Cache[tuple[str, str, int, bool, int], Walk] = Cache(
+        self._paused: Cache[tuple[str, str, int, bool, Stop], Walk] = Cache(
             PAUSED_WALKS, lambda key, walk: deep_size(key, vars(walk))
         )
 
     async def page(
-        self, user_id: str, room_id: str, depth: int, only_suggested: bool, start: int, limit: int
-    ) -> tuple[list[Summary], bool]:
-        """Rooms from `start` on, and whether more may follow."""
+        self, user_id: str, room_id: str, depth: int, only_suggested: bool, start: Stop, limit: int
+    ) -> tuple[list[Summary], Stop | None]:
+        """Rooms from `start` on, and where they stop if more may follow."""
         request = (user_id, room_id, depth, only_suggested)
         walk = self._paused.pop((*request, start))
         if walk is None:
             walk = Walk(*request)
-            await walk.take(self._front, start)
+            await walk.skip_to(self._front, start)
         rooms = await walk.take(self._front, limit, monotonic_s() + PAGE_S)
-        if not rooms and not start:
+        if not rooms and not start.count:
             raise forbidden("You may not see this room")
-        if walk.stack:
-            self._paused[*request, start + len(rooms)] = walk
-        return rooms, bool(walk.stack)
+        if not walk.stack:
+            return rooms, None
+        is_marked = self._front.cluster.view.level >= MARKS_LEVEL
+        stop = Stop(start.count + len(rooms), _mark(rooms[-1]) if is_marked else "")
+        self._paused[*request, stop] = walk
+        return rooms, stop
 
 
 async def preview_room(front: Front, user_id: str | None, room_id: str, via: list[str]) -> Summary:

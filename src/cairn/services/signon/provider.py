@@ -19,7 +19,7 @@ from joserfc.jws import JWSRegistry
 from cairn.cluster.front import Front
 from cairn.federation.errors import Unreachable
 from cairn.federation.outside import web_within
-from cairn.protocol.errors import MatrixError
+from cairn.protocol.errors import MatrixError, forbidden
 from cairn.runtime.clock import monotonic_s, wall_s
 from cairn.services.signon.settings import PAGES, OidcSettings, public_url
 
@@ -46,6 +46,7 @@ class _Metadata(msgspec.Struct):
     jwks_uri: _Url
     userinfo_endpoint: _Url | None = None
     token_endpoint_auth_methods_supported: tuple[str, ...] = ("client_secret_basic",)
+    claims_supported: tuple[str, ...] | None = None
 
 
 class _Tokens(msgspec.Struct):
@@ -85,14 +86,16 @@ class Provider:
             code_challenge=create_s256_code_challenge(verifier),
             code_challenge_method="S256",
             prompt="login" if is_fresh else None,
+            max_age="0" if is_fresh else None,  # It obliges the provider to give `auth_time`.
         )
 
-    async def identify(self, code: str, nonce: str, verifier: str) -> Person:
+    async def identify(self, code: str, nonce: str, verifier: str, since_s: int | None) -> Person:
+        """With `since_s`, they must have proved who they are since then."""
         metadata = await self._metadata()
         # Fetched each time, so that a key counts from its publication until its withdrawal.
         keys = await self._ask(_Keys, metadata.jwks_uri)
         tokens = await self._exchange(metadata, code, verifier)
-        person = self._verified(metadata, keys, tokens, nonce)
+        person = self._verified(metadata, keys, tokens, nonce, since_s)
         if metadata.userinfo_endpoint and not person.preferred_username:
             bearer = {"Authorization": f"Bearer {tokens.access_token}"}
             details = await self._ask(Person, metadata.userinfo_endpoint, bearer)
@@ -126,7 +129,14 @@ class Provider:
         url, headers, form = auth.prepare("POST", metadata.token_endpoint, content_type, form)
         return await self._ask(_Tokens, url, headers, form.encode())
 
-    def _verified(self, metadata: _Metadata, keys: _Keys, tokens: _Tokens, nonce: str) -> Person:
+    def _verified(
+        self,
+        metadata: _Metadata,
+        keys: _Keys,
+        tokens: _Tokens,
+        nonce: str,
+        since_s: int | None = None,
+    ) -> Person:
         client_id = self._settings.client_id
         try:
             token = jwt.decode(tokens.id_token, _usable(keys), registry=_REGISTRY)
@@ -136,6 +146,10 @@ class Provider:
                 {"iss": {"essential": True, "value": metadata.issuer}},
                 {"nonce": nonce, "client_id": client_id, "access_token": tokens.access_token},
             ).validate(int(wall_s()), CLOCK_LEEWAY_S)
+            if since_s is not None:
+                is_promised = "auth_time" in (metadata.claims_supported or ())
+                if not is_recent(token.claims.get("auth_time"), since_s, is_promised=is_promised):
+                    raise forbidden("The identity provider did not say that you signed in just now")
             return msgspec.convert(token.claims, Person)
         except (JoseError, AuthlibBaseError, ValueError, msgspec.ValidationError) as error:
             raise _failure(f"Its ID token is not valid: {error!r}") from None
@@ -153,6 +167,13 @@ class Provider:
         if answer.status == 400 and b'"invalid_grant"' in answer.body:
             raise stale_sign_in()
         raise _failure(f"{url} answered {answer.status}: {answer.body[:200]!r}")
+
+
+def is_recent(auth_time: object, since_s: int, *, is_promised: bool) -> bool:
+    """The request for a new sign-in passes through the browser, whose user can take it out."""
+    if auth_time is None:
+        return not is_promised
+    return isinstance(auth_time, int | float) and auth_time >= since_s - CLOCK_LEEWAY_S
 
 
 def _usable(published: _Keys) -> KeySet:

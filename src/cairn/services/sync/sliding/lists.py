@@ -65,7 +65,9 @@ def select(
     order = sorted(cards, key=lambda room_id: cards[room_id].active_ms, reverse=True)
     selection = Selection(cards=cards, memberships=reader.position)
     for name, wanted in body.lists.items():
-        rooms = _filtered(order, wanted.filters, held, cards, labels) if wanted.filters else order
+        rooms = order
+        if wanted.filters:
+            rooms = _filtered(order, wanted.filters, held, cards, labels, began_at)
         selection.orders[name], selection.counts[name] = list(rooms), len(rooms)
     selection.views = _views(reader.user_id, body, selection)
     return selection
@@ -137,6 +139,12 @@ def _is_listed(reader: Reader, held: Membership, began_at: int) -> bool:
     return held.membership == "knock" or was_removed or held.position > began_at
 
 
+def _is_among_invites(held: Membership, began_at: int) -> bool:
+    """One that is withdrawn or declined stays, as a room that is left stays in other lists."""
+    has_ended = held.is_from_outside and bool(held.past_invites)
+    return held.membership == "invite" or (has_ended and held.position > began_at)
+
+
 def _card_outside(held: Membership, labels: Labels) -> Card:
     former = labels.former.get(held.event_id) or Card()
     card = Card(held.recorded_ms, held.recorded_ms, *_traits(former))
@@ -154,13 +162,16 @@ def _filtered(
     held: Mapping[str, Membership],
     cards: Mapping[str, Card],
     labels: Labels,
+    began_at: int,
 ) -> list[str]:
     if wanted.is_dm is not None:
         rooms = [r for r in rooms if (r in labels.direct) == wanted.is_dm]
     if wanted.is_encrypted is not None:
         rooms = [r for r in rooms if cards[r].is_encrypted == wanted.is_encrypted]
-    if wanted.is_invite is not None:
-        rooms = [r for r in rooms if (held[r].membership == "invite") == wanted.is_invite]
+    if wanted.is_invite:
+        rooms = [r for r in rooms if _is_among_invites(held[r], began_at)]
+    elif wanted.is_invite is not None:
+        rooms = [r for r in rooms if held[r].membership != "invite"]
     if wanted.room_types is not None:
         rooms = [r for r in rooms if cards[r].room_type in wanted.room_types]
     if wanted.not_room_types:

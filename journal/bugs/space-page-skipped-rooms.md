@@ -1,0 +1,13 @@
+# A space's next page skipped a room
+
+**Found by** an independent tester, a model: `space_page_skips_rooms`.
+
+**How it showed.** A child of the first page was removed. The second page, asked of another node, lacked a live room.
+
+**Cause.** The token was a count, and a front with no paused walk dropped that many rooms.
+
+**Fix.** From level 7 the token also has a hash of the page's last room. A new walk goes on after that room, and refuses the token if it is not within the count.
+
+**Options that lost, and what stays.** A hash of all earlier rooms would refuse the token after any change.
+
+**Test.** `tests/client/test_what_a_device_is_owed.py`, `test_a_space_that_is_walked_again_skips_no_room`.

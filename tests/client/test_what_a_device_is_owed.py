@@ -1,0 +1,66 @@
+"""What changes between two requests, or is odd in one, costs a device none of its answer."""
+
+import pytest
+
+from tests.client.test_sliding_sync import Connection, window
+from tests.known_bugs.steps import redact
+from tests.moderation.moderating import newcomer
+from tests.rigs.basics import q
+from tests.rigs.members import section
+
+SHORT = {"room": {"timeline": {"limit": 3}}}
+
+
+def test_a_malformed_user_id_costs_nobody_else_their_keys(cairn):
+    member, odd = newcomer(cairn), f"@b\0b:{cairn.server_name}"
+    member.ok("POST", "/keys/upload", {"one_time_keys": {"curve25519:a": "key"}})
+    found = member.ok("POST", "/keys/query", {"device_keys": {odd: [], member.id: []}})
+    assert list(found["device_keys"]) == [member.id]
+    wanted = {user_id: {member.device: "curve25519"} for user_id in (odd, member.id)}
+    claimed = member.ok("POST", "/keys/claim", {"one_time_keys": wanted})["one_time_keys"]
+    assert claimed == {member.id: {member.device: {"curve25519:a": "key"}}}
+
+
+@pytest.mark.parametrize("has_the_room", [True, False])
+def test_a_device_hears_that_what_it_sent_in_a_gap_was_redacted(cairn, has_the_room):
+    host, member = newcomer(cairn), newcomer(cairn)
+    member.sync()
+    member.join(room := host.room())
+    if has_the_room:
+        member.sync()
+    unseen, own = host.say(room), member.say(room)
+    for each in (unseen, own):
+        redact(host, room, each)
+    for _ in range(4):
+        host.say(room)
+    events = section(member.sync(filter=SHORT), "join", room)["timeline"]["events"]
+    assert [e["content"]["redacts"] for e in events if e["type"] == "m.room.redaction"] == [own]
+
+
+async def test_a_list_of_invites_hears_which_was_withdrawn(ada, bob):
+    room = await ada.create_room()
+    await ada.act(room, "invite", user_id=bob.user_id)
+    lists = window(9, filters={"is_invite": True})
+    connection = Connection(bob, lists=lists)
+    assert "invite_state" in (await connection.next())["rooms"][room]
+    await ada.act(room, "kick", user_id=bob.user_id)
+    assert "'leave'" in str((await connection.next())["rooms"][room])
+    assert not (await Connection(bob, lists=lists).next())["rooms"]
+
+
+@pytest.mark.parametrize("removed", [0, 2])
+def test_a_space_that_is_walked_again_skips_no_room(cairn, removed):
+    member = newcomer(cairn)
+    space = member.room(creation_content={"type": "m.space"})
+    for order, room in enumerate(rooms := [member.room() for _ in range(5)]):
+        link = {"via": [cairn.server_name], "order": str(order)}
+        member.put_state(space, "m.space.child", link, room)
+    path = f"/_matrix/client/v1/rooms/{q(space)}/hierarchy?limit=4"
+    path += "&from=" + member.ok("GET", path)["next_batch"]
+    member.ok("GET", path)  # The front now has no paused walk, like any other front.
+    member.put_state(space, "m.space.child", {}, rooms[removed])
+    status, page = member.answered("GET", path)
+    if removed == 2:
+        assert (status, page.get("errcode")) == (400, "M_INVALID_PARAM")
+    else:
+        assert [each["room_id"] for each in page["rooms"]] == rooms[3:]
