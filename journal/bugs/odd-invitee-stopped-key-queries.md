@@ -6,7 +6,7 @@
 
 **Cause.** `by_server` refused the whole request for one ID.
 
-**Fix.** Queries and claims leave such an ID out, like any unknown user.
+**Fix.** Queries, claims and `/sendToDevice` leave such an ID out, like any unknown user.
 
 **Options that lost, and what stays.** Hiding the member would give clients another state than the room's.
 

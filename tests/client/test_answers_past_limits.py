@@ -81,3 +81,11 @@ async def test_a_space_that_the_member_was_kicked_from_stays_a_space(ada, bob):
     await ada.act(space, "kick", user_id=bob.user_id)
     for connection in running, Connection(bob, lists=lists):
         assert space in (await connection.next())["rooms"]
+
+
+def test_old_unread_messages_are_judged_by_the_size_of_their_time_too(cairn):
+    writer, reader, room = pair(cairn)
+    reader.ok("PUT", "/pushrules/global/underride/.m.rule.message/actions", {"actions": []})
+    parallel(lambda _: writer.say(room), range(400))
+    newcomer(cairn).join(room)
+    assert unread(reader, room) == 400

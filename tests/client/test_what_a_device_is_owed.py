@@ -2,8 +2,9 @@
 
 import pytest
 
+from tests.client.test_answers_past_limits import pair
 from tests.client.test_sliding_sync import Connection, window
-from tests.known_bugs.steps import redact
+from tests.known_bugs.steps import edit, in_thread, redact
 from tests.moderation.moderating import newcomer
 from tests.rigs.basics import q
 from tests.rigs.members import section
@@ -19,6 +20,9 @@ def test_a_malformed_user_id_costs_nobody_else_their_keys(cairn):
     wanted = {user_id: {member.device: "curve25519"} for user_id in (odd, member.id)}
     claimed = member.ok("POST", "/keys/claim", {"one_time_keys": wanted})["one_time_keys"]
     assert claimed == {member.id: {member.device: {"curve25519:a": "key"}}}
+    messages = {user_id: {member.device: {"n": 1}} for user_id in (odd, member.id)}
+    member.ok("PUT", "/sendToDevice/m.room_key/1", {"messages": messages})
+    assert [each["content"] for each in member.sync()["to_device"]["events"]] == [{"n": 1}]
 
 
 @pytest.mark.parametrize("has_the_room", [True, False])
@@ -57,10 +61,22 @@ def test_a_space_that_is_walked_again_skips_no_room(cairn, removed):
         member.put_state(space, "m.space.child", link, room)
     path = f"/_matrix/client/v1/rooms/{q(space)}/hierarchy?limit=4"
     path += "&from=" + member.ok("GET", path)["next_batch"]
-    member.ok("GET", path)  # The front now has no paused walk, like any other front.
     member.put_state(space, "m.space.child", {}, rooms[removed])
-    status, page = member.answered("GET", path)
-    if removed == 2:
-        assert (status, page.get("errcode")) == (400, "M_INVALID_PARAM")
-    else:
-        assert [each["room_id"] for each in page["rooms"]] == rooms[3:]
+    # A paused walk serves one request, so at least one of these walks again.
+    pages = [member.answered("GET", path)[1] for _ in range(2)]
+    got = [page.get("errcode") or [each["room_id"] for each in page["rooms"]] for page in pages]
+    got.remove("M_INVALID_PARAM" if removed == 2 else rooms[3:])
+    assert got == [rooms[3:]] or (removed == 2 and got == ["M_INVALID_PARAM"])
+
+
+def test_a_limited_timeline_has_its_bundles(cairn):
+    (writer, reader, room), bundles = pair(cairn), []
+    while len(bundles) < 5:
+        root = [writer.say(room) for _ in range(4)][-1]
+        writer.say(room, **in_thread(root))
+        writer.say(room, **edit(root, "corrected"))
+        news = section(reader.sync(30_000, filter=SHORT), "join", room) or {}
+        for first in news.get("timeline", {}).get("events", [])[:1]:
+            if first["event_id"] == root:  # Or else the edit had yet to reach the front.
+                bundles.append(sorted(first["unsigned"].get("m.relations", {})))
+    assert bundles == [["m.replace", "m.thread"]] * 5

@@ -8,10 +8,11 @@ import msgspec
 
 from cairn.cluster.sealed import SealedTable
 from cairn.cluster.sealed.packing import RowTest
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Retention, Table
 from cairn.protocol.events import Event
-from cairn.protocol.identifiers import fits_identifier, server_of
+from cairn.protocol.identifiers import fits_identifier, is_event_id, server_of
 from cairn.rooms.hooks import Hook
 from cairn.rooms.model import END, START, Checkpoint, Compacted, Cursor, Entry, Found
 from cairn.rooms.room import Room
@@ -67,6 +68,11 @@ REACTIONS = SealedTable(
     199, "local reactions", _WITH_EVENTS, is_filtered=True, dead_rows=_dead_rows
 )
 
+THREAD_OF = SealedTable(
+    1400, "threads of edits and reactions", _WITH_EVENTS, is_filtered=True, dead_rows=_dead_rows
+)
+OLDER_RECEIPTS = SealedTable(1401, "receipts in older threads", _WITH_EVENTS, dead_rows=_dead_rows)
+
 on_bundle_change: Hook[Callable[[Room, str], None]] = Hook()
 """Given the ID of the event that shows the bundle."""
 
@@ -87,13 +93,13 @@ def relation_in(content: dict[str, object]) -> Relation | None:
 
 
 def bundle_of(room: Room, event_id: str) -> Bundle | None:
-    value = BUNDLES.get(room.shard, _subject(room, event_id))
+    value = BUNDLES.get(room.shard, subject_key(room, event_id))
     return None if value is None else _decode_bundle(value[_NUMBER_BYTES:])
 
 
 def keep_bundle(room: Room, event_id: str, cut: int) -> int:
     """Let an event's bundle outlast a cut. Gives the number of its latest edit, or 0."""
-    if (value := BUNDLES.get(room.shard, key := _subject(room, event_id))) is None:
+    if (value := BUNDLES.get(room.shard, key := subject_key(room, event_id))) is None:
         return 0
     if int.from_bytes(value[:_NUMBER_BYTES]) <= cut:
         BUNDLES.put(room.shard, key, (cut + 1).to_bytes(_NUMBER_BYTES) + value[_NUMBER_BYTES:])
@@ -104,16 +110,34 @@ def children_of(
     room: Room, event_id: str, low: Cursor = START, high: Cursor = END, backwards: bool = True
 ) -> Iterator[tuple[Cursor, int, Child]]:
     """In timeline order, with their numbers. Some may have been compacted."""
-    for cursor, number, value in _scan(
-        room, CHILDREN, _subject(room, event_id), low, high, backwards
+    for cursor, number, value in scan_rows(
+        room, CHILDREN, subject_key(room, event_id), low, high, backwards
     ):
         yield cursor, number, _decode_child(value)
 
 
-def threads_of(room: Room, before: Cursor) -> Iterator[tuple[Cursor, str]]:
-    """Roots, by their last reply, newest first."""
-    for cursor, _, root in _scan(room, THREADS, room.prefix, START, before, True):
+def threads_of(room: Room, before: Cursor, backwards: bool = True) -> Iterator[tuple[Cursor, str]]:
+    """Roots, by their last reply."""
+    for cursor, _, root in scan_rows(room, THREADS, room.prefix, START, before, backwards):
         yield cursor, root.decode()
+
+
+def thread_of(room: Room, event: Event) -> str | None:
+    """The root's ID. An edit of, or a reaction to, an event in a thread is in that thread too."""
+    relation = relation_of(event)
+    if relation and relation.rel_type != THREAD:
+        if not isinstance(found := room.lookup(relation.event_id), Found):
+            row = THREAD_OF.get(room.shard, subject_key(room, event.event_id))
+            return row[_NUMBER_BYTES:].decode() if row else None
+        relation = relation_of(found.entry.event)
+    if relation and relation.rel_type == THREAD and is_event_id(relation.event_id):
+        return relation.event_id
+    return None
+
+
+def until_cut(room: Room, value: bytes) -> bytes:
+    """A row that lasts until all of the room's present events are compacted."""
+    return room.last_number.to_bytes(_NUMBER_BYTES) + value
 
 
 def has_reacted(room: Room, sender: str, type: str, relation: Relation) -> bool:
@@ -140,7 +164,10 @@ def add_relation(room: Room, entry: Entry) -> None:
         return
     number = entry.number.to_bytes(_NUMBER_BYTES)
     child = msgspec.msgpack.encode(Child(relation.rel_type, event.type, event.sender))
-    CHILDREN.put(room.shard, _subject(room, relation.event_id) + entry.cursor, number + child)
+    CHILDREN.put(room.shard, subject_key(room, relation.event_id) + entry.cursor, number + child)
+    is_indirect = relation.rel_type != THREAD and level_of(room.shard) >= 7
+    if is_indirect and (root_id := thread_of(room, event)):
+        THREAD_OF.put(room.shard, subject_key(room, event.event_id), number + root_id.encode())
     if relation.rel_type == ANNOTATION and server_of(event.sender) == room.shard.server_name:
         REACTIONS.put(room.shard, _reaction_key(room, event.sender, event.type, relation), number)
     elif relation.rel_type in (THREAD, REPLACE, REFERENCE):
@@ -169,7 +196,7 @@ def follow_move(room: Room, entry: Entry) -> None:
     if relation is None or cursor is None or room.order.is_behind_cut(cursor):
         return
     if (row := _take_child(room, entry, relation)) is not None:
-        CHILDREN.put(room.shard, _subject(room, relation.event_id) + cursor, row)
+        CHILDREN.put(room.shard, subject_key(room, relation.event_id) + cursor, row)
         if relation.rel_type == THREAD and (bundle := bundle_of(room, relation.event_id)):
             old, bundle.last_reply = bundle.last_reply, _last_reply(room, relation.event_id)
             _store(room, relation.event_id, bundle, old)
@@ -216,7 +243,7 @@ def _take_child(room: Room, entry: Entry, relation: Relation) -> bytes | None:
     """Delete and return an event's row, which may be under a place that it has left."""
     left = [cursor for _, cursor in room.order.moves_of(entry.number)] if room.head.moves else []
     for cursor in [entry.cursor or START, *left]:
-        key = _subject(room, relation.event_id) + cursor
+        key = subject_key(room, relation.event_id) + cursor
         if (row := CHILDREN.get(room.shard, key)) is not None:
             CHILDREN.delete(room.shard, key)
             return row
@@ -252,7 +279,7 @@ def _choose_edit(room: Room, bundle: Bundle, event_id: str) -> None:
 
 def _store(room: Room, event_id: str, bundle: Bundle, old_last_reply: Cursor) -> None:
     number = room.last_number.to_bytes(_NUMBER_BYTES)
-    BUNDLES.put(room.shard, _subject(room, event_id), number + msgspec.msgpack.encode(bundle))
+    BUNDLES.put(room.shard, subject_key(room, event_id), number + msgspec.msgpack.encode(bundle))
     for observer in on_bundle_change.observers:
         observer(room, event_id)
     if bundle.last_reply != old_last_reply:
@@ -262,7 +289,7 @@ def _store(room: Room, event_id: str, bundle: Bundle, old_last_reply: Cursor) ->
             THREADS.put(room.shard, room.prefix + bundle.last_reply, number + event_id.encode())
 
 
-def _scan(
+def scan_rows(
     room: Room, table: SealedTable, stem: bytes, low: Cursor, high: Cursor, backwards: bool
 ) -> Iterator[tuple[Cursor, int, bytes]]:
     start, end, limit = stem + low, stem + high, 8
@@ -275,9 +302,9 @@ def _scan(
         limit = min(limit * 4, PAGE_ROWS)
 
 
-def _subject(room: Room, text: str) -> bytes:
+def subject_key(room: Room, text: str) -> bytes:
     return room.prefix + blake2b(text.encode(), digest_size=10).digest()
 
 
 def _reaction_key(room: Room, sender: str, type: str, relation: Relation) -> bytes:
-    return _subject(room, repr((sender, type, relation.event_id, relation.key)))
+    return subject_key(room, repr((sender, type, relation.event_id, relation.key)))

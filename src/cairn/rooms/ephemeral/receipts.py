@@ -13,7 +13,7 @@ from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, key_of_
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.ephemeral import early_receipts
+from cairn.rooms.ephemeral import early_receipts, older_receipts
 from cairn.rooms.ephemeral.latest import Latest
 from cairn.rooms.ephemeral.sender_order import LONGEST_DELAY_MS
 from cairn.rooms.ephemeral.speakers import require_speaker, speakers_among
@@ -62,7 +62,7 @@ FLOODS = Records(
 would go into `RECEIPTS` only to be trimmed, at several reads and writes each."""
 
 on_pushed_out: Hook[Callable[[Room, Receipt], None]] = Hook()
-"""A local user's receipt is no longer among their newest threads, so clients are not sent it."""
+"""A local user's receipt is no longer among their newest threads."""
 
 
 class _Flood:
@@ -107,6 +107,12 @@ def receipts_for(room: Room, viewer: Viewer, since: int | None) -> list[Receipt]
     if len(found) == limit:
         own = own_receipts(room, viewer.user_id)
         found = [r for r in own if (since or 0) < r.position < found[0].position] + found
+    if sum(each.user_id == viewer.user_id for each in found) >= MAX_PER_USER:
+        newer = set(map(_subject, found))
+        for each in older_receipts.of_user(room, viewer.user_id):
+            if each.position > (since or 0) and _subject(each) not in newer:
+                found.append(each)
+            room.shard.pause()
     return [receipt for receipt in found if viewer.sees_receipt(receipt)]
 
 
@@ -148,13 +154,15 @@ def add_receipt(
     receipt = Receipt(0, user_id, kind, thread_id, event_id, now_ms())
     position = _position_of(room, event_id)
     old = RECEIPTS.get(room, _subject(receipt))
+    if adds_thread := bool(thread_id and not old):
+        old = older_receipts.replaced_by(room, receipt)
     receipt.read_position = (old.read_position if old else 0) if position is None else position
     if old and (old.event_id == event_id or receipt.read_position < old.read_position):
         return
     if _is_frozen_out(room, receipt):
         raise forbidden(FROZEN)
     _store(room, receipt)
-    if thread_id and not old:
+    if adds_thread:
         threads = [r for r in own_receipts(room, user_id) if r.thread_id not in ("", MAIN_THREAD)]
         threads.sort(key=_position)
         for stale in threads[:-MAX_PER_USER]:

@@ -90,7 +90,7 @@ def read_threads(
 ) -> Listed:
     sight, _ = look_into(shard, room_id, viewer)
     room, events, size = sight.room, list[bytes | LostRoot](), 0
-    for cursor, root_id in index.threads_of(room, cursor_from(room, start) if start else END):
+    for cursor, root_id in _threads_as_seen(sight, cursor_from(room, start) if start else END):
         shard.pause()
         if cursor < room.cut:
             break
@@ -100,6 +100,19 @@ def read_threads(
             events.append(root)
             size += len(root.thread if isinstance(root, LostRoot) else root)
     return Listed(events, None, sight.checkpoint(room.checkpoint))
+
+
+def _threads_as_seen(sight: Sight, before: Cursor) -> Iterator[tuple[Cursor, str]]:
+    """Newest first. For one who is outside, that is by the last reply that they may see."""
+    room, seen = sight.room, {}
+    if sight.is_joined:
+        return index.threads_of(room, before)
+    for cursor, root_id in index.threads_of(room, END, backwards=False):
+        latest = _latest_reply(sight, root_id) if cursor >= room.cut else None
+        if latest and latest.cursor and latest.cursor < before:
+            seen[root_id] = latest.cursor, root_id
+        room.shard.pause()
+    return iter(sorted(seen.values(), reverse=True))
 
 
 def check_relation(room: Room, sender: str, type: str, content: JsonObject) -> None:

@@ -4,10 +4,10 @@ from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.client_format import client_event
 from cairn.protocol.events import Event
-from cairn.protocol.identifiers import is_event_id
-from cairn.rooms.model import Entry, Found
+from cairn.rooms.model import Entry
 from cairn.rooms.notifications.sizes import size_at
 from cairn.rooms.past.past_states import levels_before
+from cairn.rooms.relations import thread_of
 from cairn.rooms.room import Room
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.push_rules import (
@@ -50,7 +50,7 @@ def alert_of(room: Room, entry: Entry, rendered: bytes = b"") -> Alert:
         local = [user for user in user_ids if isinstance(user, str) and user.endswith(suffix)]
         alert.mentions = tuple(dict.fromkeys(local))
     alert.level = level_of(rules_of(NOBODY, b"").actions(occasion_of(alert, form)))
-    alert.thread = _thread_of(room, form["content"])
+    alert.thread = thread_of(room, event) or MAIN_THREAD
     return alert
 
 
@@ -85,20 +85,6 @@ def level_in_line(viewer: Viewer, room_id: str, line: Line) -> int:
 
 def may_highlight(alert: Alert) -> bool:
     return bool(alert.mentions) or alert.level == HIGHLIGHT
-
-
-def _thread_of(room: Room, content: JsonObject) -> str:
-    """An edit of, or a reaction to, an event in a thread is in that thread too."""
-    relation = _object(content, "m.relates_to")
-    target = relation.get("event_id")
-    if relation.get("rel_type") != "m.thread" and isinstance(target, str):
-        found = room.lookup(target)
-        relation = (
-            _object(found.entry.event.content, "m.relates_to") if isinstance(found, Found) else {}
-        )
-        target = relation.get("event_id")
-    is_in_thread = relation.get("rel_type") == "m.thread" and is_event_id(target)
-    return str(target) if is_in_thread else MAIN_THREAD
 
 
 def _object(content: JsonObject, name: str) -> JsonObject:

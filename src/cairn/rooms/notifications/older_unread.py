@@ -35,7 +35,7 @@ class OlderUnread:
                 self._add_judged(judge, block, bits & earlier_mentions(room, block, viewer.user_id))
         if has_stock_rules(viewer, room.room_id):
             self._add_tallies()
-        elif shared := shared_judge(room, viewer, allowance):
+        elif shared := shared_judge(room, viewer, allowance, self._marks.everywhere):
             for block, bits in self._unread_blocks():
                 self._add_judged(shared, block, bits)
                 if self._unread.unjudged:

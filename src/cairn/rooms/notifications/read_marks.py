@@ -5,6 +5,7 @@ from operator import itemgetter
 from cairn.cluster.shard.migrating import unfinished_migrations
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.identifiers import server_of
+from cairn.rooms.ephemeral import older_receipts
 from cairn.rooms.ephemeral.receipts import MAX_PER_USER, on_pushed_out, own_receipts
 from cairn.rooms.model import Entry, Found
 from cairn.rooms.notifications.alerts import alert_of, is_speech
@@ -54,6 +55,7 @@ def _keep_receipt(room: Room, receipt: Receipt) -> None:
         note_forgotten(room, receipt.user_id, receipt.position)
     if _is_for_a_thread(room, receipt):
         keep_mark(room, receipt.user_id, receipt.thread_id, receipt.read_position)
+        older_receipts.keep(room, receipt)
 
 
 def _is_for_a_thread(room: Room, receipt: Receipt) -> bool:

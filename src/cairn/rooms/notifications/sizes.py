@@ -26,8 +26,18 @@ def note_size(room: Room, changes: list[StateChange]) -> None:
 
 
 def size_at(room: Room, position: int) -> int:
+    size = _before_next_change(room, position)
+    return room.member_count("join") if size is None else size
+
+
+def steady_size(room: Room, since: int) -> int | None:
+    """None if it has changed after this position."""
+    return room.member_count("join") if _before_next_change(room, since) is None else None
+
+
+def _before_next_change(room: Room, position: int) -> int | None:
     if position < room.position:
         first, end = key_of(room.room_id, position + 1), key_of(room.room_id, room.position + 1)
         for _, row in SIZES.table.scan(room.shard, first, end, 1):
             return SIZES.decode(row)
-    return room.member_count("join")
+    return None

@@ -16,6 +16,7 @@ from cairn.cluster.shard.shard import Host, Shard
 from cairn.rooms.model import Entry
 from cairn.rooms.notifications.alerts import NOBODY, actions_for
 from cairn.rooms.notifications.recent import live_alert
+from cairn.rooms.notifications.sizes import steady_size
 from cairn.rooms.room import Room
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.push_rules import HIGHLIGHT, SILENT, level_of, rules_of
@@ -125,20 +126,24 @@ class Judge:
             verdicts.unspoken[alert.sender] = verdicts.unspoken.get(alert.sender, 0) | bit
 
 
-def shared_judge(room: Room, viewer: Viewer, allowance: Allowance) -> Judge | None:
-    """For the events that do not name the viewer. None if none of those can notify."""
+def shared_judge(room: Room, viewer: Viewer, allowance: Allowance, since: int) -> Judge | None:
+    """For the events after `since` that do not name the viewer. None if none can notify."""
     rules = rules_of(viewer.user_id, viewer.rules)
-    shared = rules.for_anyone_in(room.room_id, room.member_count("join"))
+    shared = rules.for_anyone_in(room.room_id, steady_size(room, since))
     return Judge(room, Viewer(NOBODY, "", viewer.ignored, shared), allowance) if shared else None
 
 
 def known_to_notify(room: Room, viewer: Viewer, after: int) -> Iterator[tuple[Alert, int]]:
     """Others' events past a position that counts have found, with their levels, newest first."""
-    if (judge := shared_judge(room, viewer, Allowance())) is None:
+    # A count has used one or the other, by whether the room's size changed in its stretch.
+    either = (shared_judge(room, viewer, Allowance(), since) for since in (0, room.position))
+    if not (judges := list(filter(None, either))):
         return
     first = max(room.events.last_at_position(after), room.head.cut) + 1
     for block in range(room.last_number // BLOCK_EVENTS, first // BLOCK_EVENTS - 1, -1):
-        bits = sum(thread.notifying for thread in judge.known(block).threads.values())
+        bits = 0
+        for judge in judges:
+            bits |= sum(thread.notifying for thread in judge.known(block).threads.values())
         while bits and (number := block * BLOCK_EVENTS + bits.bit_length() - 1) >= first:
             bits ^= 1 << number % BLOCK_EVENTS
             alert, entry = live_alert(room, number), room.entry(number)

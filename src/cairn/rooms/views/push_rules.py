@@ -86,19 +86,23 @@ class Rules:
         """Whether they count this room's events exactly as the predefined rules do."""
         return None not in self._changed_rooms and room_id not in self._changed_rooms
 
-    def for_anyone_in(self, room_id: str, member_count: int) -> bytes:
+    def for_anyone_in(self, room_id: str, member_count: int | None) -> bytes:
         """Rules that judge the room's events as these do, unless an event names the user.
 
-        They are empty if nothing but a mention can notify.
+        They are empty if nothing but a mention can notify. With no count, they hold at any size.
         """
         rules: RuleSet = {kind: [] for kind in KINDS}
-        occasion, may_notify = Occasion({}, member_count, False), False
+        occasion, may_notify = Occasion({}, member_count or 0, False), False
         passed = set()
         for kind, rule, only_in in self._impersonal:
             if only_in not in (None, room_id):
                 continue
             conditions = _conditions(kind, rule)
-            by_size = [each for each in conditions if each["kind"] == "room_member_count"]
+            by_size = [
+                each
+                for each in conditions
+                if each["kind"] == "room_member_count" and member_count is not None
+            ]
             if not all(_compile(each, 0)(occasion) for each in by_size):
                 continue
             settled = [*by_size, {"kind": "event_match", "key": "room_id", "pattern": room_id}]

@@ -60,8 +60,10 @@ class Edu(msgspec.Struct):
 async def send_to_devices(
     front: Front, who: Requester, kind: str, transaction_id: str, messages: Messages
 ) -> None:
-    if not fits_identifier(kind) or not all(map(is_user_id, messages)):
+    if not fits_identifier(kind) or not all(each.startswith("@") for each in messages):
         raise invalid_param("The event type or a user ID is malformed")
+    # Another server can put a malformed ID among a room's members.
+    messages = {user_id: each for user_id, each in messages.items() if is_user_id(user_id)}
     if sum(map(len, messages.values())) > MAX_RECIPIENTS:
         raise too_large(f"One request may reach at most {MAX_RECIPIENTS} devices")
     events = {

@@ -40,6 +40,7 @@ class Excerpt:
         "needs_shard",
         "news",
         "notifying",
+        "past_gap",
         "rendered",
         "senders",
         "singled_out",
@@ -58,6 +59,8 @@ class Excerpt:
         """Users for whom that number is wrong, as they spoke, read or were mentioned."""
         self.is_eventful = False
         """That number is not enough for anyone: there is a thread, a highlight or a redaction."""
+        self.past_gap: tuple[int, ...] = ()
+        """The positions of a `limited` timeline's events, which must come with their bundles."""
         self.rendered: bytes | None = None
         self.ephemeral: dict[str, Raw] | None = None
         """These two are for the API that serves it to fill in."""
@@ -151,6 +154,8 @@ def _add_lines(
     ends = (shown[0].position - 1, shown[-1].position) if shown else (lines[-1].position, None)
     news.prev_batch = position_token(*ends)
     news.timeline = [line.json for line in shown]
+    if news.is_limited:
+        excerpt.past_gap = tuple(map(position_of, shown))
     if sent_here := [line.sender for line in shown if line.transaction]:
         excerpt.concerned = excerpt.concerned.union(sent_here)
         if viewer.user_id in excerpt.concerned:

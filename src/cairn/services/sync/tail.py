@@ -296,8 +296,11 @@ class Tail:
             viewer.ignored and not viewer.ignored.isdisjoint(shared.senders)
         ):
             own = excerpt_of(self.room_id, self.after(since), view, viewer)
-            return None if own.needs_shard else own
-        return shared
+            return None if own.needs_shard else self._if_current(own)
+        return self._if_current(shared)
+
+    def _if_current(self, excerpt: Excerpt) -> Excerpt | None:
+        return excerpt if self.archive.stale.isdisjoint(excerpt.past_gap) else None
 
     def _share(self, key: tuple[int, View], excerpt: Excerpt) -> None:
         size = _EXCERPT_BYTES + excerpt.memory_bytes + _VIEW_BYTES_PER_BYTE * len(_encode(key[1]))
