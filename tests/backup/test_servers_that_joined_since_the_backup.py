@@ -38,6 +38,24 @@ def test_the_room_catches_up_and_its_messages_reach_that_server(world, evidence)
     assert alice.membership(room, bob.id) == "join"
 
 
+def test_so_it_does_if_that_server_first_sends_its_join_again(world):
+    far = world.gated(world.cairn())
+    world.start()
+    home = world.blank().create()
+    alice, bob, carol = Member(home), Member(far, "bob"), Member(far, "carol")
+    room = alice.room()
+    home.must("backup", "--to", world.backups)
+    bob.join(room, home)
+    lost = alice.say(room)
+    assert until(lambda: bob.sees(room, lost), 60)
+    far.gate.rule = lambda request: 502 if "/v1/event/" in request.path else None
+    alice.server = world.restored(home, "--keep-sessions")
+    alice.do(room, "invite", carol.id)  # This starts a roll call there.
+    assert until(lambda: alice.membership(room, bob.id) == "join", 60)
+    far.gate.open()
+    assert until(lambda: alice.sees(room, lost), 60)
+
+
 async def test_a_server_that_never_joined_learns_neither_room_nor_member(start_cairn, tmp_path):
     asked = []
 

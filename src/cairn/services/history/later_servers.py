@@ -19,7 +19,7 @@ from cairn.federation.lost_keys import LostKeys
 from cairn.rooms.registry import open_room
 from cairn.rooms.servers import is_allowed
 from cairn.rooms.upkeep import MAX_FORKED_S
-from cairn.rooms.write.after_restore import unsettled_restore
+from cairn.rooms.write.after_restore import BEHIND, unsettled_restore
 from cairn.rooms.write.unwitnessed import ASK_SERVER, UNWITNESSED, Unwitnessed, ask_server
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import now_ms
@@ -120,9 +120,11 @@ def unwitnessed_rooms(shard: Shard, index: int) -> _Rooms:
 
 @operation("history.members_to_name")
 def members_to_name(shard: Shard, room_id: str, server: str) -> list[str]:
-    """None if the room has found a witness meanwhile, knows that server, or shuts it out."""
+    """None if the room has found a witness meanwhile, is asking that server, or shuts it out."""
     room = open_room(shard, room_id) if UNWITNESSED.get(shard, room_id) else None
-    if room is None or server in room.joined_servers or not is_allowed(room, server):
+    if room is None or not is_allowed(room, server):
+        return []
+    if server in room.joined_servers and BEHIND.get(shard, room_id) is not None:
         return []
     return own_members(room)
 
