@@ -47,6 +47,19 @@ async def member_of_followed(server, tmp_path):
     return member
 
 
+async def test_a_write_of_which_no_watch_hears_is_found_too(start_cairn, tmp_path):
+    """A write through a link in another folder is as silent here as another machine's."""
+    server, backups = await in_thread(start_cairn, shards=1), tmp_path / "backups"
+    await upload(server, await member_of(server), os.urandom(200_000))
+    follower = await Follower(server, backups).says()
+    blob = max(backups.glob("blobs/*/*/[!.]*"), key=lambda path: path.stat().st_size)
+    sound, link = blob.read_bytes(), tmp_path / "link"
+    link.hardlink_to(blob)
+    write_over(link)
+    await follower.says("Replacing")
+    await eventually(lambda: blob.read_bytes() == sound, 90)
+
+
 async def test_a_file_that_changed_while_no_backup_ran_is_read(tmp_path):
     await BlobFiles(tmp_path, None).put("s0/a", b"some content")
     written_ns = (tmp_path / "s0/a").stat().st_ctime_ns

@@ -28,7 +28,7 @@ from cairn.runtime.tasks import Tasks
 SHORTEST_REST_S, LONGEST_REST_S = 0.05, 0.5
 """Between instants, with and without a request that waits for the next."""
 REPORT_INTERVAL_S = 0.9
-SCRUB_INTERVAL_S = 24 * 3600.0
+RECHECK_INTERVAL_S, SCRUB_INTERVAL_S = 20.0, 24 * 3600.0
 UP_TO_DATE = "The backup is up to date, and follows the server."
 DIVERGED = "The server has gone back to an earlier state. Its last backup is kept apart."
 
@@ -96,6 +96,7 @@ class _Follower:
 
     async def run(self) -> NoReturn:
         self._tasks.repeat(self._replicator.pin_snapshots, PIN_INTERVAL_S)
+        self._tasks.repeat(self._replicator.recheck, RECHECK_INTERVAL_S)
         self._tasks.repeat(self._replicator.scrub, SCRUB_INTERVAL_S)
         try:
             while True:

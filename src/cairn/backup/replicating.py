@@ -11,7 +11,7 @@ Whatever is found gone or damaged is written again first.
 import asyncio
 import contextlib
 import secrets
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Iterator
 from itertools import chain
 
 from msgspec.structs import replace
@@ -164,9 +164,27 @@ class Replicator:
             try:
                 await self._copier.files.audit(name)
             except (BlobMissing, Damaged, OSError):
-                if name in self._copier.held:
-                    self._tell(f"The backup's file {name} is damaged or missing. Replacing it.")
-                    self._damaged.add(name)
+                self._note_damage(name)
+
+    async def recheck(self) -> None:
+        """Read the files whose size or time has changed. No watch hears another machine's write."""
+        point, files = self._point, self._copier.files
+        if point:
+            own = self._files_of(point)
+            if await asyncio.to_thread(self._own_files.damaged_among, own, 0):
+                self._spoilt = point if point is self._point else self._spoilt
+        held, since_ns = list(self._copier.held), self._unwatched_since_ns
+        for name in await asyncio.to_thread(files.damaged_among, held, since_ns):
+            self._note_damage(name)
+
+    def _note_damage(self, name: str) -> None:
+        if name in self._copier.held:
+            self._tell(f"The backup's file {name} is damaged or missing. Replacing it.")
+            self._damaged.add(name)
+
+    def _files_of(self, point: Point) -> Iterator[str]:
+        increments = (increment_path(point, number) for number in range(self._increments))
+        return chain([f"points/{point.name}"], increments)
 
     async def _can_extend(self, point: Point) -> bool:
         """An increment has neither settings nor lost blobs."""
@@ -191,11 +209,7 @@ class Replicator:
         ]
         if changed := await asyncio.to_thread(presence.changed, folders):
             held = list(self._copier.held) if changed[-1].startswith(blobs) else []
-            needed = chain(
-                [f"points/{point.name}"],
-                (increment_path(point, number) for number in range(self._increments)),
-                (blobs + name for name in held),
-            )
+            needed = chain(self._files_of(point), (blobs + name for name in held))
             for path in await asyncio.to_thread(presence.missing, changed, needed):
                 if path.startswith(blobs):
                     self._damaged.add(path.removeprefix(blobs))
