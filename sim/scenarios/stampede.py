@@ -41,6 +41,8 @@ class Size:
     calm_seconds: float
     onlookers: int = 0
     """More servers in the room, which listen and ask nothing."""
+    patience_seconds: float = 0
+    """For which an asker tries again after a timeout or a 429."""
 
 
 SIZES = {
@@ -59,6 +61,7 @@ class _Plan:
     signals: rig.Signals
     last_asker: str
     """Servers whose names sort after this one only listen."""
+    patience_seconds: float
 
 
 @dataclass(slots=True)
@@ -79,7 +82,15 @@ async def run(setting: Setting, size: Size) -> Outcome:
         names, kept = await _admit(copy, size.askers + size.onlookers), int(total * KEPT_SHARE)
         signals, notary = rig.Signals(copy.server.directory / "signals"), await Notary.of(target)
         safe_from, last_asker = total - kept // 2, sorted(names)[size.askers - 1]
-        plan = _Plan(copy.seed.line.room_id, copy.ledger, safe_from, notary, signals, last_asker)
+        plan = _Plan(
+            copy.seed.line.room_id,
+            copy.ledger,
+            safe_from,
+            notary,
+            signals,
+            last_asker,
+            size.patience_seconds,
+        )
         script, identity = functools.partial(_ask, plan), copy.server.authority.issue()
         asking = asyncio.create_task(
             asyncio.to_thread(
@@ -163,7 +174,7 @@ async def _ask(plan: _Plan, federation: Federation, server: RemoteServer) -> _As
     if server.name > plan.last_asker:
         return _Asked()
     asked, link, rng = _Asked(), federation.link(server), random.Random(server.name)
-    link.patience_seconds = 0
+    link.patience_seconds = plan.patience_seconds
     # Else the askers keep the process that offers and times the ingest from running.
     os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     plan.signals.give("ready")

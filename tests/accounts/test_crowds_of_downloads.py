@@ -58,3 +58,20 @@ async def test_another_members_download_does_not_wait_for_one_members_many(wante
     many = [download("@ada", number) for number in range(CROWD)]
     *_, reads_by_then = await asyncio.gather(*many, download("@bob", wanted))
     assert reads_by_then < CROWD
+
+
+async def test_one_members_downloads_move_few_pieces_in_a_turn_of_the_loop():
+    front, pieces_by_turn = front_with(Vault()), [0]
+    file = SimpleNamespace(chunks=[("blob", len(DATA))])
+    bodies = [await read(front, file, range(len(DATA))) for _ in range(CROWD)]
+
+    async def download(body):
+        await anext(body)
+        async for _ in body:
+            pieces_by_turn[-1] += 1
+
+    downloads = asyncio.gather(*map(download, bodies))
+    while not downloads.done():
+        pieces_by_turn.append(0)
+        await asyncio.sleep(0)
+    assert 0 < max(pieces_by_turn) <= 8

@@ -14,6 +14,7 @@ from cairn.net.http import handshakes as pacing
 from cairn.net.http import tls
 from cairn.net.http.handshakes import Handshakes
 from tests.rigs.http import bare_server
+from tests.rigs.waiting import eventually
 
 PATIENCE_S = 20
 
@@ -88,11 +89,32 @@ async def test_a_crowd_is_worked_through_while_the_event_loop_has_no_time(
         writer.close()
 
 
+@pytest.mark.parametrize("long_wait_s", [3600, -1])
+async def test_one_addresss_flood_does_not_queue_anothers_hello(
+    front, authority, monkeypatch, stopped_line, long_wait_s
+):
+    (_, address), (line, may_go_on), greeted, writers = front, stopped_line, [], []
+    monkeypatch.setattr(pacing, "LONG_WAIT_S", long_wait_s)
+    monkeypatch.setattr(tls, "handshakes", lambda: line)
+    monkeypatch.setattr(tls.SecureConnection, "_greet", lambda each: greeted.append(each.peer))
+    for host in ["127.0.0.2"] * 20 + ["127.0.0.3"] + ["127.0.0.2"] * 20:
+        writers.append((await asyncio.open_connection(*address, local_addr=(host, 0)))[1])
+        writers[-1].write(hello_of(authority))
+        await eventually(lambda: line.waiting == len(writers))
+    may_go_on.set()
+    await eventually(lambda: len(greeted) == len(writers))
+    assert greeted.index("127.0.0.3") <= 1
+    for writer in writers:
+        writer.close()
+
+
 async def test_a_connection_may_be_closed_while_its_hello_is_being_answered(
     front, authority, monkeypatch, caplog
 ):
     (server, address), line = front, asyncio.Queue()
-    fake = SimpleNamespace(join=line.put_nowait, leave=lambda answer: None)
+    fake = SimpleNamespace(
+        join=lambda answer, party: line.put_nowait(answer), leave=lambda answer: None
+    )
     monkeypatch.setattr(tls, "handshakes", lambda: fake)
     reader, writer = await asyncio.open_connection(*address)
     writer.write(hello_of(authority))

@@ -5,7 +5,7 @@ import contextlib
 import ssl
 from pathlib import Path
 
-from cairn.net.http.connection import Connection, Host
+from cairn.net.http.connection import Connection, Host, party_of
 from cairn.net.http.handshakes import handshakes
 from cairn.net.http.tls_records import Records
 
@@ -91,7 +91,7 @@ class SecureConnection(Connection):
             self._after_hello += data
         else:
             self._hello = data
-            handshakes().join(self._greet)
+            handshakes().join(self._greet, party_of(self.peer))
 
     def _greet(self) -> None:
         """In a thread. A hello can come in pieces, and the last is costly, so each takes a turn."""

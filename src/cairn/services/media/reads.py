@@ -1,13 +1,12 @@
 """A front's reads of files from the vault, which a crowd of downloads must not multiply."""
 
-import asyncio
-
 from cairn.cluster.front import Front
 from cairn.cluster.site import Site
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import KIB, MIB, MemoryClass
 from cairn.runtime.places import Places
 from cairn.runtime.shared_work import SharedWork
+from cairn.services.media.pace import Pace
 
 CHUNKS = MemoryClass("chunks of downloads", 64 * MIB)
 MAX_READS = 16
@@ -22,6 +21,7 @@ Part = tuple[str, int, int]
 class Reads:
     def __init__(self, front: Front) -> None:
         self._vault = front.service(Site).access.vault
+        self._pace = front.service(Pace)
         self._turns = Places(MAX_READS)
         self._shared: SharedWork[bytes] = SharedWork(is_dispensable=True)
         self._begun: Cache[Part, bytes] = Cache(CHUNKS, lambda _, data: len(data))
@@ -31,7 +31,7 @@ class Reads:
         if at == 0:
             data = self._begun[part] = await self._read(part)
             return data[:PIECE_BYTES]
-        await asyncio.sleep(0)  # Otherwise a crowd's quick readers would take one long turn.
+        await self._pace.next_piece()
         if (kept := self._begun.get(part)) is not None:
             return kept[at : at + PIECE_BYTES]
         blob, start, length = part

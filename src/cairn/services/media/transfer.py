@@ -21,6 +21,7 @@ from cairn.runtime.holding import holding
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.runtime.places import Places
 from cairn.services.media.names import Medium
+from cairn.services.media.pace import Pace
 from cairn.services.media.reads import PIECE_BYTES, Part, Reads
 from cairn.storage.vault import BlobMissing
 
@@ -116,6 +117,7 @@ async def store(
                 buffer += piece
                 digest.update(piece)
                 del piece
+                await front.service(Pace).next_piece()
                 check_size(front, number * CHUNK_BYTES + len(buffer))
                 while len(buffer) > CHUNK_BYTES:
                     await write(is_last=False)
