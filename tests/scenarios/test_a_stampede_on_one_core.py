@@ -1,16 +1,16 @@
-"""With one core of its own, a server answers 800 others that read one room's history at once."""
+"""With one core, a server answers 800 others that read one room's history at once.
+
+They try again after a timeout or a 429, as real servers do, since other tests share the cores.
+"""
 
 import json
 import subprocess
 import sys
 
-import pytest
 
-
-def test_every_read_is_answered(pytestconfig):
-    if not pytestconfig.getoption("--all-known-bugs"):
-        pytest.skip("needs idle cores")
+def test_every_read_is_answered():
     command = [sys.executable, "-m", "sim", "scenario", "stampede", "--cores", "1"]
-    command += ["--with", "askers=800", "--with", "per_process=200"]
+    for size in ("askers=800", "per_process=200", "patience_seconds=300"):
+        command += ["--with", size]
     outcome = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
     assert (outcome["wrong"], outcome["figures"]["requests"]["count"]) == ([], 8 * 800)

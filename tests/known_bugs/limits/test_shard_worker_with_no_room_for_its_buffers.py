@@ -11,7 +11,7 @@ from tests.rigs.known_bugs import CONTROL, bug_if, known_bug, verdict
 from tests.rigs.members import Member
 
 
-@known_bug("memory-bounds", strict=False)
+@known_bug("memory-bounds")
 def test_shard_worker_with_no_room_for_its_buffers(world):
     home = world.cairn(shards=1).start()
     ada = Member(home)
