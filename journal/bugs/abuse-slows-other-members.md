@@ -25,3 +25,10 @@ Now addresses, and the senders at each, share the time (`net/http/turns.py`), an
 On the shards, a third of one worker's samples went to resolving one room's 600 forks. Pacing a body by its sender's time is the next thing to try.
 
 **Test.** `tests/known_bugs/limits/test_abuse_slows_other_members.py`.
+
+## Handshakes and files by party
+
+Addresses now take turns at handshakes, and one party's uploads and downloads move four pieces in a turn of the loop. The tests are in `tests/scenarios/test_a_crowd_of_handshakes.py` and `tests/accounts/test_crowds_of_downloads.py`.
+
+In one run with both clusters and the load on three cores of a busy machine, the p99 to the reply was 70 ms when calm, 204 under abuse and 650 during the copy. No answer was wrong. It had no twin without the change, so it shows no gain by itself.
+The copy still misses the limit, so the bug stays open. Its test takes over three minutes and measures time, so CI does not run it.

@@ -42,3 +42,15 @@ The best is to waste no work on those who have left, to keep other traffic going
 
 A second reader, a model, rejected that argument. It shows that some crowd is too large, and not that this one is: one setting cut the wait to a third, and one worker still serves all of a room's history.
 The run with 800 servers on other cores is an easier workload, so it replaces nothing. The expected failure stays unchanged, in `tests/known_bugs/limits/test_history_reads_time_out_in_a_stampede.py`.
+
+## It does not collapse
+
+The scenario's askers can now try again, as real servers do: `--with patience_seconds=300`. With 1,000 of them and the server on one core, once each:
+
+| Askers | Reads answered, of 8,000 | Longest wait | Ingest p99 |
+|---|---|---|---|
+| Give up at a timeout | 1,978 | 34 s | 4.3 s |
+| Try again | 8,000, all rightly | 85 s | 0.22 s |
+
+Other tests ran on the next core, and the difference in ingest was not traced. The timeouts remain, so the bug stays open.
+`test_a_stampede_on_one_core.py` was always skipped, as a timeout failed it on shared cores. Its askers now try again, and CI runs it.

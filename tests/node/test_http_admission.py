@@ -160,8 +160,7 @@ async def test_bodies_past_the_window_wait_and_one_sender_cannot_take_it_all(ser
 
 async def test_a_heavy_read_gives_way_when_waiting_bodies_fill_all_the_room(serve, monkeypatch):
     async def work(request):
-        await request.body()
-        if request.path == KEY_QUERY:
+        if len(await request.body()) == MIB:
             inside.append(request)
             await asyncio.Event().wait()
         return {}
@@ -174,13 +173,34 @@ async def test_a_heavy_read_gives_way_when_waiting_bodies_fill_all_the_room(serv
         writer.write(put(MIB, target=KEY_QUERY.encode()).replace(b"PUT", b"POST"))
     await eventually(lambda: len(inside) == len(hoarders))
     reader, writer = await connect()
-    writer.write(put(9000))
+    writer.write(put(9000, target=KEY_QUERY.encode()).replace(b"PUT", b"POST"))
     assert await status_of(reader) == 200
     await eventually(lambda: any(reader._buffer for reader, _ in hoarders))
     assert [await status_of(reader) for reader, _ in hoarders if reader._buffer] == [429]
     for _, writer in hoarders:
         writer.close()
     await eventually(lambda: not inside[0].lane.inside)
+
+
+async def test_bodies_that_pass_a_stalled_window_are_not_parsed_in_one_turn(serve, monkeypatch):
+    async def work(request):
+        arrived.append(request)
+        await request.body()
+        parsed_by_turn[-1] += 1
+        await may_end.wait()
+        return {}
+
+    monkeypatch.setattr(body_window, "STALLED_AFTER_S", math.inf)
+    connect, arrived, parsed_by_turn, may_end = serve(work), [], [0], asyncio.Event()
+    for party in range(2, 32):
+        (await connect(party))[1].write(put(MIB))
+    await eventually(lambda: sum(each.is_whole for each in arrived) == 30 and parsed_by_turn == [8])
+    monkeypatch.setattr(body_window, "STALLED_AFTER_S", 0)
+    while sum(parsed_by_turn) < 30:
+        parsed_by_turn += [0] * bool(parsed_by_turn[-1])
+        await asyncio.sleep(0)
+    may_end.set()
+    assert max(parsed_by_turn[1:]) == 1
 
 
 @pytest.mark.parametrize(

@@ -37,6 +37,10 @@ TRANSACTIONS_BYPASS_BYTES = 16 * MIB
 """With their window, less than a shard worker lets wait before it refuses."""
 
 
+def _is_read(request: HttpRequest) -> bool:
+    return _READ.match(f"{request.method} {request.path}") is not None
+
+
 def http_server(
     owner: Front,
     answer: Callable[[Request], Awaitable[Answer]],
@@ -64,14 +68,14 @@ def http_server(
             # A request whose sender leaves while it is in a lane is never started.
             request.on_hang_up = partial(on_failure, request.header("authorization"))
             return transactions if request.method == "PUT" else reads
-        return reads if request.method == "GET" else sends
+        return reads if request.method == "GET" or _is_read(request) else sends
 
     def serve(request: FrontRequest) -> Awaitable[Answer]:
         """Every coroutine around a handler is resumed with it, so a long poll gets none here."""
         return answer(request) if request.is_dispensable else serve_watching(request)
 
     async def serve_watching(request: FrontRequest) -> Answer:
-        is_read = request.lane is syncs or _READ.match(f"{request.method} {request.path}")
+        is_read = request.lane is syncs or _is_read(request)
         has_hung_up = request.connection.has_hung_up
         if request.method == "GET" and not is_read:
             reply = await answer(request)

@@ -10,16 +10,19 @@ from moving, others go past it into a larger class, in which the heaviest party'
 
 import asyncio
 from collections.abc import Hashable
+from contextvars import Context
 
 from cairn.net.http.connection import busy, party_of
 from cairn.net.http.request import HttpRequest, Window
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass, Reservation
 
-WINDOW_BYTES, BYPASS_BYTES = 8 * MIB, 64 * MIB
-PARSED_WEIGHT = 8
+WINDOW_BYTES, BYPASS_BYTES = 8 * MIB, 32 * MIB
+PARSED_WEIGHT = 16
 """The bypass counts bodies at this many times their size, so that it follows the spare memory."""
 STALLED_AFTER_S, REVIEW_S = 1.0, 0.25
+BYPASS_TURN_BYTES = 128 << 10
+"""Those that are let past in one turn of the event loop are all parsed in the next."""
 
 
 class BodyWindow(Window):
@@ -29,17 +32,16 @@ class BodyWindow(Window):
         self._window = MemoryClass(f"bodies of {name}", WINDOW_BYTES)
         self._bypass = MemoryClass(f"further bodies of {name}", PARSED_WEIGHT * bypass_bytes)
         self._waiting: dict[HttpRequest, asyncio.Future[None]] = {}
-        self._is_review_due = False
+        self._review: asyncio.Task[None] | None = None
 
     async def enter_window(self, request: HttpRequest) -> None:
         """Wait until this body may be parsed, or fail at the request's deadline."""
         self._waiting[request] = turn = asyncio.get_running_loop().create_future()
         try:
             self._let_in()
-            if not turn.done() and self._is_stalled() and self._has_share(request):
-                self._let_past(request)
             if not turn.done():
-                self._review_soon()
+                if self._review is None or self._review.done():
+                    self._review = asyncio.create_task(self._keep_moving(), context=Context())
                 await asyncio.wait([turn], timeout=request.deadline_s - monotonic_s())
             if not turn.done():
                 raise busy()
@@ -83,19 +85,26 @@ class BodyWindow(Window):
         oldest = next(iter(self.inside.values()), None)
         return oldest is not None and monotonic_s() - oldest[1] > STALLED_AFTER_S
 
-    def _review_soon(self) -> None:
-        if self._waiting and not self._is_review_due:
-            self._is_review_due = True
-            asyncio.get_running_loop().call_later(REVIEW_S, self._review)
+    async def _keep_moving(self) -> None:
+        while self._waiting:
+            due_s = monotonic_s() + REVIEW_S
+            self._let_in()
+            if self._is_stalled():
+                await self._let_the_lightest_past(due_s)
+            if self._waiting:
+                await asyncio.sleep(due_s - monotonic_s())
 
-    def _review(self) -> None:
-        self._is_review_due = False
-        self._let_in()
-        if self._is_stalled():
-            for request in filter(self._has_share, sorted(self._waiting, key=self._wanted)):
+    async def _let_the_lightest_past(self, until_s: float) -> None:
+        size = 0
+        for request in sorted(self._waiting, key=self._wanted):
+            if request in self._waiting and self._has_share(request):
                 if not self._let_past(request):
-                    break
-        self._review_soon()
+                    return
+                if (size := size + request.unread_bytes) >= BYPASS_TURN_BYTES:
+                    size = 0
+                    await asyncio.sleep(0)
+                    if monotonic_s() > until_s:
+                        return
 
 
 def _owner(request: HttpRequest) -> Hashable:

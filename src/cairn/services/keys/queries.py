@@ -74,9 +74,9 @@ async def local_keys(front: Front, wanted: Wanted, requester: str | None = None)
                 _add_published(found, user_id, keys, set(wanted[user_id]), requester)
             user_ids = user_ids[len(page) :]
 
-    by_shard = front.cluster.by_shard(filter(front.is_local, wanted))
     is_large = len(wanted) > FEW_USERS
     async with front.service(_large_queries).take(CLIENT_PATIENCE_S) if is_large else nullcontext():
+        by_shard = front.cluster.by_shard(filter(front.is_local, wanted))
         await asyncio.gather(*[read(*each) for each in by_shard.items()])
     return found
 

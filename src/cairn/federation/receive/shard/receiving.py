@@ -105,7 +105,10 @@ def _receive_all(
                 raise
             put_off = refusal  # The next room's events may be what the full inbox waits for.
     if put_off:
-        raise put_off
+        try:
+            raise put_off
+        finally:
+            del put_off  # Its traceback refers to this frame, and cycles are collected late.
     return errors
 
 
