@@ -8,6 +8,6 @@ Found by a tester, a model. Eight accounts began uploads and stopped after 2 MB 
 
 **Options that lost.** Reserving bytes as they come: newcomers would then evict the uploads nearest to a whole chunk, and in a crowd none would finish. Writing a short chunk when memory is wanted: a flood would leave others' files in hundreds of blobs for good. A temporary file is outside the disk budget.
 
-**Cost.** A front takes 128 large uploads at once, and 32 from one member. Others wait.
+**Cost.** A front takes 80 large uploads at once, and 20 from one member. Others wait. With 128, the chunks and the unread input of those that waited came to 350 to 380 MiB, and once passed the test's bound. Now they take 280.
 
 **Test.** `tests/overload/test_unfinished_uploads.py`.

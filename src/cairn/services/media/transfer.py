@@ -26,7 +26,7 @@ from cairn.services.media.reads import PIECE_BYTES, Part, Reads
 from cairn.storage.vault import BlobMissing
 
 CHUNK_BYTES = 2 << 20
-UNFINISHED = MemoryClass("unfinished files", 256 * MIB)
+UNFINISHED = MemoryClass("unfinished files", 160 * MIB)
 """The chunk that each upload or fetch is gathering."""
 MAX_WRITES = 16
 """A chunk is copied several times on its way to the vault."""
