@@ -1,8 +1,8 @@
 """Shifts Python's wall clock by the seconds in the file `CLOCK_SHIFT_FILE`, which may change.
 
 Linux has no namespace for the wall clock. etcd and RocksDB keep the true time.
-A shard doubts a jump for a day. The file's second number says that this one stands for time that
-has really passed, and then that day is skipped.
+A shard leaves a jump out of ages. The file's second number says that this one stands for time that
+has really passed, and then it counts as no jump.
 """
 
 import mmap
@@ -18,7 +18,7 @@ _true_ns = time.time_ns
 def _time_ns() -> int:
     seconds, has_passed = _shift
     if has_passed and (ages := sys.modules.get("cairn.cluster.shard.ages")):
-        vars(ages)["DOUBT_MS"] = 0
+        vars(ages)["TOLERANCE_MS"] = 2000 * seconds
     return _true_ns() + seconds * 10**9
 
 
