@@ -54,3 +54,13 @@ async def test_a_member_whom_they_kick_is_told_so(ada, bob, eve):
     events = timeline(await bob.now(), room, "leave")
     assert bodies(events) == ["while in"] and "ABUSE" not in json.dumps(events)
     assert events[1]["sender"] == ada.user_id
+
+
+async def test_their_invite_comes_once_they_are_no_longer_ignored(ada, bob):
+    await ignore(bob, ada)
+    await bob.now()
+    room = await ada.create_room(invite=[bob.user_id])
+    assert "rooms" not in await bob.now()
+    await ignore(bob)
+    assert section(await bob.now(), room, "invite")
+    assert "rooms" not in await bob.now()

@@ -4,9 +4,9 @@ import pytest
 
 from tests.client.test_answers_past_limits import pair
 from tests.client.test_sliding_sync import Connection, window
-from tests.known_bugs.steps import edit, in_thread, redact
+from tests.known_bugs.steps import edit, gateway_for, in_thread, redact
 from tests.moderation.moderating import newcomer
-from tests.rigs.basics import q
+from tests.rigs.basics import q, until
 from tests.rigs.members import section
 
 SHORT = {"room": {"timeline": {"limit": 3}}}
@@ -80,3 +80,18 @@ def test_a_limited_timeline_has_its_bundles(cairn):
             if first["event_id"] == root:  # Or else the edit had yet to reach the front.
                 bundles.append(sorted(first["unsigned"].get("m.relations", {})))
     assert bundles == [["m.replace", "m.thread"]] * 5
+
+
+def test_an_invite_is_not_pushed_again_for_a_new_preview(world):
+    home = world.cairn(shards=1)
+    world.start()
+    host, guest = newcomer(home), newcomer(home)
+    gateway = gateway_for(world, guest)
+    topic = host.put_state(room := host.room("private_chat"), "m.room.topic", {"topic": "typo"})
+    host.do(room, "invite", guest.id)
+    assert until(lambda: gateway.event_ids, 60)
+    redact(host, room, topic)
+    assert until(lambda: "typo" not in str(guest.sync(fresh=True)), 60)
+    host.room("private_chat", invite=[guest.id])
+    assert until(lambda: len(set(gateway.event_ids)) == 2, 60)
+    assert len(gateway.event_ids) == 2

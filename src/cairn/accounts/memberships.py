@@ -19,6 +19,7 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, INVITES, STRANGERS, WORKING, BudgetClass
 from cairn.cluster.shard.import_phase import is_importing
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.lifetimes import expires
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
@@ -130,6 +131,10 @@ BY_PAYER = Records(
 """By class, owner, user and room: when the row was last stored."""
 EXPIRED = Records(231, "expired invites", int, Retention(Keep.EXPIRES, "For 30 days.", (WORKING,)))
 """By user and room: the position of the leave that stands for an expired invite."""
+FIRST_POSITIONS = Records(
+    1402, "invites shown again", int, Retention(Keep.EXPIRES, "Until the invite ends.", (WORKING,))
+)
+"""By user and room: the position that a row had before it `is_revised`."""
 
 
 def memberships_of(shard: Shard, user_id: str) -> Iterator[tuple[str, Membership]]:
@@ -204,6 +209,8 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
     if known is not None:
         replaced = (known.event_id,) if known.membership == "invite" else ()
         membership.past_invites = (known.past_invites + replaced)[-MAX_PAST_INVITES:]
+        if known.is_revised and level_of(shard) >= 7:
+            FIRST_POSITIONS.delete(shard, user_id, room_id)
     membership.position, membership.recorded_ms = shard.next_position(), now_ms()
     _store(shard, user_id, room_id, membership)
     if is_importing(shard):
@@ -242,8 +249,20 @@ def revise_preview(shard: Shard, user_id: str, room_id: str, event_id: str, show
     """Replace what an invite or knock shows, on disk and on the user's devices."""
     known = MEMBERSHIPS.get(shard, user_id, room_id)
     if known and known.event_id == event_id and known.shown not in (shown, bare_preview(shown)):
-        known.shown, known.position, known.is_revised = shown, shard.next_position(), True
-        _store(shard, user_id, room_id, known)
+        known.shown = shown
+        show_again(shard, user_id, room_id, known)
+
+
+def show_again(shard: Shard, user_id: str, room_id: str, pending: Membership) -> None:
+    if level_of(shard) >= 7 and FIRST_POSITIONS.get(shard, user_id, room_id) is None:
+        FIRST_POSITIONS.put(shard, user_id, room_id, value=pending.position)
+    pending.position, pending.is_revised = shard.next_position(), True
+    _store(shard, user_id, room_id, pending)
+
+
+@operation("accounts.memberships.first_position")
+def first_position(shard: Shard, user_id: str, room_id: str) -> int | None:
+    return FIRST_POSITIONS.get(shard, user_id, room_id)
 
 
 def remote_membership(

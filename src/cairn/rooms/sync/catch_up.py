@@ -25,6 +25,7 @@ from cairn.rooms.sync.missed_redactions import (
     Owed,
     add_missed,
 )
+from cairn.rooms.sync.oversized import shortened
 from cairn.rooms.sync.stretch import Stretch
 from cairn.rooms.views.failures import contained
 from cairn.rooms.views.gists import own_gists
@@ -128,6 +129,8 @@ def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
                 return None
             if len(told) > count:
                 question.stops -= told[-1].stops_at is not None
+                if (excess := _size(told[-1]) - MAX_ROOM_BYTES) > 0:
+                    told[-1].state = shortened(shard, told[-1].state, excess)
                 size += (room_bytes := _size(told[-1]))
                 if room_bytes > MAX_ROOM_BYTES:
                     del told[-1]

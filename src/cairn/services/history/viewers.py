@@ -3,26 +3,19 @@
 import asyncio
 
 from cairn.accounts.account_data import GLOBAL, read_account_data
+from cairn.accounts.ignoring import IGNORED_USERS, ignored_in
 from cairn.accounts.memberships import membership_in
 from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.protocol.canonical import decode_object
 from cairn.rooms.views.default_rules import PUSH_RULES
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.sight import not_in_room
 
-IGNORED_USERS = "m.ignored_user_list"
-
-
-def _ignored_in(stored: bytes | None, user_id: str) -> frozenset[str]:
-    users = decode_object(stored or b"{}").get("ignored_users")
-    return frozenset(users) - {user_id} if isinstance(users, dict) else frozenset()
-
 
 async def read_ignored(front: Front, user_id: str) -> frozenset[str]:
     stored = await front.cluster.call(read_account_data, user_id, GLOBAL, IGNORED_USERS)
-    return _ignored_in(stored, user_id)
+    return ignored_in(stored, user_id)
 
 
 @operation("history.preferences")
@@ -33,7 +26,7 @@ def _preferences(shard: Shard, user_id: str) -> list[bytes | None]:
 async def read_preferences(front: Front, user_id: str) -> tuple[frozenset[str], bytes]:
     """Whom the user ignores, and their push rules if they have changed any."""
     ignored, rules = await front.cluster.call(_preferences, user_id)
-    return _ignored_in(ignored, user_id), rules or b""
+    return ignored_in(ignored, user_id), rules or b""
 
 
 async def viewer_of(front: Front, user_id: str, device_id: str, room_id: str) -> Viewer:

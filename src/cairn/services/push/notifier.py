@@ -12,7 +12,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from math import inf
 
-from cairn.accounts.memberships import Membership, event_of, read_memberships
+from cairn.accounts.memberships import Membership, event_of, first_position, read_memberships
 from cairn.cluster.client import Cluster
 from cairn.cluster.duties import Duties
 from cairn.cluster.front import Front, standing
@@ -173,9 +173,11 @@ class _Sender:
         while not self._hub.is_stopping and monotonic_s() < self._retry_at:
             await self._hub.prepare(self._watcher.reader)
             before = dict(self._rooms.token.shards)
+            known = Token(self._rooms.token.memberships, behind=dict(self._rooms.token.behind))
             harvest = await self._rooms.harvest(is_strict=False)
             self._check_history()
-            has_sent = await self._notify(harvest, before | dict.fromkeys(harvest.rolled_back, 0))
+            before |= dict.fromkeys(harvest.rolled_back, 0)
+            has_sent = await self._notify(harvest, before, known)
             self._check_history()
             if self._retry_at == inf:
                 is_late = monotonic_s() > saved_at + SAVE_INTERVAL_S
@@ -199,9 +201,21 @@ class _Sender:
         if self._hub.front.cluster.tags is not self._tags:
             raise Unavailable("A shard was rolled back")
 
-    async def _notify(self, harvest: Harvest, before: dict[int, int]) -> bool:
+    async def _is_old(self, room_id: str, held: Membership, known: Token) -> bool:
+        """Whether the token had passed an invite before that was shown again."""
+        cluster = self._hub.front.cluster
+        if not held.is_revised or cluster.view.level < 7:
+            return False
+        first = await self._call(first_position, self._user_id, room_id)
+        return (first or inf) <= known.behind.get(cluster.shard_of(room_id), known.memberships)
+
+    async def _notify(self, harvest: Harvest, before: dict[int, int], known: Token) -> bool:
         memory = self._memory
-        messages = [self._invite(room_id, held) for room_id, held in harvest.outside.items()]
+        messages = [
+            self._invite(room_id, held)
+            for room_id, held in harvest.outside.items()
+            if not await self._is_old(room_id, held, known)
+        ]
         for news in harvest.left:
             self._unsearched.pop(news.room_id, None)
         for excerpt in harvest.joined:

@@ -6,6 +6,7 @@ a shard is being asked, and however long that takes, the others go on.
 
 import asyncio
 import logging
+from contextlib import suppress
 
 from msgspec.json import encode
 
@@ -440,6 +441,11 @@ class RoomReader:
         rest_s, finish_by = RETRY.first_s, monotonic_s() + FINISHING_S
         while True:
             rooms = reader.memberships.get(shard, {})
+            if not reader.is_ready() and any(map(self._may_be_revealed, rooms.values())):
+                with suppress(Unavailable):
+                    await hub.prepare(reader)
+                await asyncio.sleep(0 if reader.is_ready() else rest_s)
+                continue
             joined = [room_id for room_id, held in rooms.items() if held.membership == "join"]
             fetched = Fetched(Answer(0), {}, [], self.unsent & rooms.keys(), reader.position)
             self._fill(question, fetched, rooms, known)
@@ -569,6 +575,10 @@ class RoomReader:
 
     def _is_ignored(self, held: Membership) -> bool:
         return held.membership == "invite" and held.sender in self._watcher.reader.ignored
+
+    def _may_be_revealed(self, held: Membership) -> bool:
+        """The row of an invite can come ahead of the list that no longer ignores its sender."""
+        return held.is_revised and self._is_ignored(held)
 
     def _shows_at_first(self, held: Membership) -> bool:
         if held.membership in ("join", *PENDING):
