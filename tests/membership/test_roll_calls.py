@@ -7,6 +7,7 @@ import pytest
 
 from tests.membership.test_joins_that_cross_a_sanction import late_transactions
 from tests.membership.test_servers_agree import agree, far, home, members, servers, shown
+from tests.membership.test_silent_changes import enter
 from tests.rigs.basics import q, until
 from tests.rigs.members import text
 from tests.rigs.web import JSON
@@ -134,6 +135,34 @@ def test_nor_does_a_server_that_has_yet_to_be_sent_the_join(home, servers):
         ann.join(room, third)
         outlast_questions(far, room, bob, guest)
     agree(ann, admin, room, "join")
+
+
+@pytest.mark.parametrize("before", ["invite", "knock"])
+def test_nor_one_in_whose_inbox_the_join_waits(world, before):
+    home, far, third = [world.gated(world.cairn()) for _ in range(3)]
+    world.start()
+    ann, admin, bob = members(home, far, third)
+    bob.join(room := admin.room(power_level_content_override={"invite": 0}), far)
+    rule = admin.put_state(room, "m.room.join_rules", {"join_rule": "knock"})
+    assert until(lambda: bob.sees(room, rule), 60)
+    if before == "invite":
+        bob.do(room, "invite", ann.id)
+    else:
+        assert enter(ann, "knock", room, third) == 200
+    agree(ann, admin, room, before)
+
+    def refuse(origin):
+        name = f'origin="{origin.server_name}"'
+        return lambda request: 502 if name in request.headers.get("Authorization", "") else None
+
+    home.gate.rule = third.gate.rule = refuse(far)
+    far.gate.rule = refuse(third)
+    bob.say(room)
+    bob.do(room, "invite", ann.id)
+    ann.join(room, third)
+    bob.do(room, "leave")
+    assert until(lambda: questions(far, room) >= 5 or shown(ann, room) != "join", 90, 1)
+    assert shown(ann, room) == "join"
 
 
 def test_nor_one_that_has_lost_the_join_in_a_restore(world):

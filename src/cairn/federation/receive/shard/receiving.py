@@ -29,7 +29,7 @@ from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.inbox.ordering import follow_links
 from cairn.rooms.intake import freezing
 from cairn.rooms.membership.intents import join_under_way
-from cairn.rooms.membership.roll_calls import is_contested
+from cairn.rooms.membership.roll_calls import call_roll, is_contested
 from cairn.rooms.membership.rows import suggest_server
 from cairn.rooms.membership.withdrawals import pass_on_withdrawal
 from cairn.rooms.model import Missing
@@ -236,6 +236,7 @@ def _receive(
             return NOT_IN_ROOM
         if blocked_by(shard, room.room_id) is not None:
             return NOT_IN_ROOM
+        call_roll(room, origin)
     if event.type == SERVER_ACL:
         blank_copies.offer(room, event)  # An empty copy shuts out the server that has the true one.
     if not is_allowed(room, origin):

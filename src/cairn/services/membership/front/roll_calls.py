@@ -1,7 +1,6 @@
 """Asking a room's other servers whether they have our members. A template changes nothing there."""
 
 import asyncio
-import enum
 from secrets import token_hex
 
 import orjson
@@ -9,22 +8,14 @@ import orjson
 from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
 from cairn.federation.errors import RemoteError
-from cairn.federation.fetch.front.source import Source
 from cairn.federation.send.front.questions import Questions
 from cairn.federation.verify.front.inquiry import Inquiry
+from cairn.protocol.events import Event
 from cairn.runtime.clock import now_ms
-from cairn.services.membership.front.requests import cited_by, draft, put, signed_pdu
+from cairn.services.history.restored import take_tips
+from cairn.services.membership.front.requests import cited_by, put, signed_pdu
 from cairn.services.membership.shard import roll_calls
-from cairn.services.membership.shard.roll_calls import Listed, Roll
-
-
-class Word(enum.Enum):
-    JOINED = "the member is in the room"
-    INVITED = "the member is only invited"
-    OUT = "the member has nothing to leave"
-    NOT_YET = "it must be asked again"
-    NONE = "it cannot tell"
-
+from cairn.services.membership.shard.roll_calls import Listed, Roll, Word
 
 _NOT_JOINED = {Word.INVITED, Word.OUT}
 
@@ -59,16 +50,24 @@ class _Asker:
         for member in self._roll.members:
             [server] = member.moderators
             if (word := await self._word_of(server, member)) is Word.JOINED:
-                await self._take_tips(server, member.user_id)
+                await self._reconcile(server, member.user_id)
             is_final &= word not in (Word.JOINED, Word.NOT_YET)
         await self._end(is_final)
 
-    async def _take_tips(self, server: str, user_id: str) -> None:
-        front, room_id = self._front, self._room_id
-        leave = await draft(front, server, room_id, user_id, {"membership": "leave"})
-        source = Source(front, server, room_id, self._roll.survey)
-        tips = await source.events(leave.event.prev_events)
-        await self._call(roll_calls.receive_tips, room_id, server, tips)
+    async def _reconcile(self, server: str, user_id: str) -> None:
+        """A leave of ours that was not announced is sent after all."""
+        end = await self._call(roll_calls.member_event, self._room_id, user_id)
+        if end and end.sender == user_id:
+            await self._send(server, end)
+        await take_tips(self._front, server, self._room_id, [user_id])
+
+    async def _send(self, server: str, event: Event) -> bool:
+        """False if the server gave an error for it."""
+        front, uri = self._front, endpoint("v1/send/{}", token_hex(8))
+        pdu = orjson.Fragment(signed_pdu(front, event, self._roll.version))
+        body = {"origin": front.server_name, "origin_server_ts": now_ms(), "pdus": [pdu]}
+        results = (await put(front, server, uri, orjson.dumps(body))).get("pdus")
+        return not (isinstance(results, dict) and results.get(event.event_id))
 
     async def _end(self, is_final: bool) -> None:
         await self._call(roll_calls.note_not_out, self._room_id, self._roll.signs, is_final)
@@ -96,10 +95,7 @@ class _Asker:
         can_tell = await questions.are_needed()
         if can_tell and await questions.has_judged(join):
             return True
-        pdu = orjson.Fragment(signed_pdu(front, join, self._roll.survey.version))
-        body = {"origin": front.server_name, "origin_server_ts": now_ms(), "pdus": [pdu]}
-        await put(front, server, endpoint("v1/send/{}", token_hex(8)), orjson.dumps(body))
-        return not can_tell
+        return await self._send(server, join) and not can_tell
 
     async def _words_of(self, servers: list[str], member: Listed) -> dict[str, Word]:
         words = await asyncio.gather(*(self._word_of(server, member) for server in servers))
@@ -118,5 +114,4 @@ class _Asker:
             # A proxy, or a server that shuts us out, also forbids a room that does not exist.
             control = await cited_by(front, server, f"!none:{front.server_name}", user_id)
             return Word.NOT_YET if control is None else Word.OUT
-        kind = await self._call(roll_calls.membership_among, room_id, user_id, list(cited))
-        return {None: Word.NONE, "join": Word.JOINED, "invite": Word.INVITED}.get(kind, Word.OUT)
+        return await self._call(roll_calls.word_in, room_id, user_id, list(cited))

@@ -91,6 +91,8 @@ def make_template(
     shard: Shard, room_id: str, origin: str, user_id: str, membership: str, authorise: bool
 ) -> Event:
     room = _resident_room(shard, room_id, origin)
+    if membership == "leave" and _may_be_joining(room, user_id):
+        raise retry_later("This server has yet to judge that user's join", 5000)
     with room.writing():
         signed = rows.read(shard, room_id, user_id).signed if membership == "leave" else None
         invite = signed.event if signed and signed.event.membership == "invite" else None
@@ -98,8 +100,6 @@ def make_template(
             # They decline an invite that the room lacks, unless this request is an old one.
             withdrawal = withdrawal_of(room, invite)
             rows.advance(shard, room_id, user_id, Failed(invite.event_id, withdrawal))
-        if membership == "leave" and _may_be_joining(room, user_id):
-            raise retry_later("This server has yet to judge some of your server's events", 5000)
         content: JsonObject = {"membership": membership}
         if authorise:
             if (authoriser := local_authoriser(room)) is None:
@@ -109,9 +109,15 @@ def make_template(
 
 
 def _may_be_joining(room: Room, user_id: str) -> bool:
-    """A refusal would tell their server that they are out, though we only lack their join."""
-    waiting = room.shard.local(Inbox).origins(room.room_id)
-    return room.membership(user_id) in (None, "leave") and server_of(user_id) in waiting
+    """Any answer would tell their server that they are out, though their join only waits here."""
+    inbox, tray = room.shard.local(Inbox), (room.room_id, server_of(user_id))
+    if room.membership(user_id) == "join" or tray[1] not in inbox.origins(room.room_id):
+        return False
+    for event in inbox.events(*tray):
+        if (event.state_key, event.membership) == (user_id, "join"):
+            return True
+        room.shard.pause()
+    return any(inbox.unverified(*tray, ""))
 
 
 @operation("federation.admit_join")

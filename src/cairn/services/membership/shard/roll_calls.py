@@ -1,5 +1,6 @@
 """The shard's side of a roll call: whom to ask about which members, and what the answers change."""
 
+import enum
 import logging
 from itertools import islice
 
@@ -9,8 +10,6 @@ from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.operations import operation, wake
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
-from cairn.federation.fetch.shard.gaps import Survey, survey_of
-from cairn.federation.receive.shard.receiving import receive_events
 from cairn.federation.verify.shard.room_keys import standing_in
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
@@ -21,6 +20,7 @@ from cairn.rooms.membership.intents import join_under_way
 from cairn.rooms.membership.outdated_joins import end_outdated
 from cairn.rooms.membership.roll_calls import CONTESTED, ROLL_CALLS
 from cairn.rooms.model import Found
+from cairn.rooms.past.member_events import member_events_from
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import is_allowed
@@ -32,6 +32,14 @@ MAX_MEMBERS, MAX_MODERATORS = 100, 3
 CONFIRMATION_MS = 5000
 """For which the answers must stand with no event arriving, as the removal may be on its way."""
 REASON = "The room's other servers no longer have this user as a member"
+
+
+class Word(enum.Enum):
+    JOINED = "the member is in the room"
+    INVITED = "the member is only invited"
+    OUT = "the member has nothing to leave"
+    NOT_YET = "it must be asked again"
+    NONE = "it cannot tell"
 
 
 class Listed(Struct):
@@ -50,7 +58,7 @@ class Roll(Struct):
     witnesses: list[str]
     behind: list[str]
     """Servers that have yet to be sent some of our events, and whose word must wait."""
-    survey: Survey
+    version: str
 
 
 @operation("membership.read_roll")
@@ -59,14 +67,16 @@ def read_roll(shard: Shard, room_id: str) -> Roll | None:
         if (call := ROLL_CALLS.get(shard, room_id)) is None:
             return None
         standing = standing_in(shard, room_id)
-        members = _joined(room, standing.ranks) if room.is_joined else _contested(room)
+        members = _joined(room, standing.ranks) if room.is_joined else _contested(room, call.via)
         if not is_allowed(room, shard.server_name):  # Every server refuses us, member or not.
             members = []
         via = call.via if call.via in room.joined_servers else ""
         witnesses = [*filter(None, [via]), *standing.witnesses]
         servers = {*witnesses, *(server for each in members for server in each.moderators)}
         behind = [server for server in servers if is_unsent(shard, room_id, server)]
-        return Roll(call.signs, room.is_joined, members, via, witnesses, behind, survey_of(room))
+        return Roll(
+            call.signs, room.is_joined, members, via, witnesses, behind, room.version.identifier
+        )
 
 
 def _joined(room: Room, ranks: dict[str, float]) -> list[Listed]:
@@ -79,35 +89,36 @@ def _joined(room: Room, ranks: dict[str, float]) -> list[Listed]:
     ]
 
 
-def _contested(room: Room) -> list[Listed]:
+def _contested(room: Room, via: str) -> list[Listed]:
     listed = []
     for key, (_, join_id) in list(islice(CONTESTED.under(room.shard, room.room_id), MAX_MEMBERS)):
         removal = room.state_event((MEMBER, user_id := parts_of(key, str)[0]))
-        if removal and (server := server_of(removal.sender)) in room.joined_servers:
+        server = server_of(removal.sender) if removal and removal.sender != user_id else via
+        if server in room.joined_servers:
             listed.append(Listed(user_id, join_id, [server]))
     return listed
 
 
-@operation("membership.membership_among")
-def membership_among(shard: Shard, room_id: str, user_id: str, event_ids: list[str]) -> str | None:
-    """That of the user's member event, if it is one of these and we have it."""
+@operation("membership.word_in")
+def word_in(shard: Shard, room_id: str, user_id: str, event_ids: list[str]) -> Word:
+    """What a server says of the member by citing these events."""
     room = require_room(shard, room_id)
+    own = member_events_from(room, room.state_number((MEMBER, user_id)))
+    used = next((each.event for each in own if each.event.membership != "join"), None)
     for event_id in event_ids:
         found, expected = room.lookup(event_id), EXPECTED.get(shard, room_id, event_id)
         holder = found.entry if isinstance(found, Found) else expected
         if holder and holder.event.key == (MEMBER, user_id):
-            return holder.event.membership
-    return None
+            if holder.event.membership != "invite":
+                return Word.JOINED if holder.event.membership == "join" else Word.OUT
+            # Nothing has voided a join whose invite still stands, so that server lacks it.
+            return Word.NOT_YET if used and used.event_id == event_id else Word.INVITED
+    return Word.NONE
 
 
 @operation("membership.member_event")
 def member_event(shard: Shard, room_id: str, user_id: str) -> Event | None:
     return require_room(shard, room_id).state_event((MEMBER, user_id))
-
-
-@operation("membership.receive_tips")
-def receive_tips(shard: Shard, room_id: str, server: str, tips: list[Event]) -> None:
-    receive_events(shard, shard.index, server, tips)
 
 
 @operation("membership.note_not_out")
