@@ -8,12 +8,12 @@ import orjson
 from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
 from cairn.federation.errors import RemoteError
+from cairn.federation.fetch.front.source import Source
 from cairn.federation.send.front.questions import Questions
 from cairn.federation.verify.front.inquiry import Inquiry
 from cairn.protocol.events import Event
 from cairn.runtime.clock import now_ms
-from cairn.services.history.restored import take_tips
-from cairn.services.membership.front.requests import cited_by, put, signed_pdu
+from cairn.services.membership.front.requests import cited_by, draft, put, signed_pdu
 from cairn.services.membership.shard import roll_calls
 from cairn.services.membership.shard.roll_calls import Listed, Roll, Word
 
@@ -59,12 +59,15 @@ class _Asker:
         end = await self._call(roll_calls.member_event, self._room_id, user_id)
         if end and end.sender == user_id:
             await self._send(server, end)
-        await take_tips(self._front, server, self._room_id, [user_id])
+        leave = await draft(self._front, server, self._room_id, user_id, {"membership": "leave"})
+        source = Source(self._front, server, self._room_id, self._roll.survey)
+        tips = await source.events(leave.event.prev_events)
+        await self._call(roll_calls.receive_tips, self._room_id, server, tips)
 
     async def _send(self, server: str, event: Event) -> bool:
         """False if the server gave an error for it."""
         front, uri = self._front, endpoint("v1/send/{}", token_hex(8))
-        pdu = orjson.Fragment(signed_pdu(front, event, self._roll.version))
+        pdu = orjson.Fragment(signed_pdu(front, event, self._roll.survey.version))
         body = {"origin": front.server_name, "origin_server_ts": now_ms(), "pdus": [pdu]}
         results = (await put(front, server, uri, orjson.dumps(body))).get("pdus")
         return not (isinstance(results, dict) and results.get(event.event_id))

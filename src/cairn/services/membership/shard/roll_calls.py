@@ -10,6 +10,8 @@ from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.operations import operation, wake
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
+from cairn.federation.fetch.shard.gaps import Survey, survey_of
+from cairn.federation.receive.shard.receiving import receive_events
 from cairn.federation.verify.shard.room_keys import standing_in
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
@@ -58,7 +60,7 @@ class Roll(Struct):
     witnesses: list[str]
     behind: list[str]
     """Servers that have yet to be sent some of our events, and whose word must wait."""
-    version: str
+    survey: Survey
 
 
 @operation("membership.read_roll")
@@ -74,9 +76,7 @@ def read_roll(shard: Shard, room_id: str) -> Roll | None:
         witnesses = [*filter(None, [via]), *standing.witnesses]
         servers = {*witnesses, *(server for each in members for server in each.moderators)}
         behind = [server for server in servers if is_unsent(shard, room_id, server)]
-        return Roll(
-            call.signs, room.is_joined, members, via, witnesses, behind, room.version.identifier
-        )
+        return Roll(call.signs, room.is_joined, members, via, witnesses, behind, survey_of(room))
 
 
 def _joined(room: Room, ranks: dict[str, float]) -> list[Listed]:
@@ -119,6 +119,11 @@ def word_in(shard: Shard, room_id: str, user_id: str, event_ids: list[str]) -> W
 @operation("membership.member_event")
 def member_event(shard: Shard, room_id: str, user_id: str) -> Event | None:
     return require_room(shard, room_id).state_event((MEMBER, user_id))
+
+
+@operation("membership.receive_tips")
+def receive_tips(shard: Shard, room_id: str, server: str, tips: list[Event]) -> None:
+    receive_events(shard, shard.index, server, tips)
 
 
 @operation("membership.note_not_out")
