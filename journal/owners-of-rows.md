@@ -33,3 +33,11 @@ Lending all of the pool would let a full queue cut history on an ordinary server
 - A member who is far heavier than the rest may be refused before their own limit.
 - A large write can take one more round trip, and waits while any shard is down.
 - Each member is assured of 64 KiB or more of each kind. Like the account itself, that is bounded only by who may register.
+
+## What a tester of the first version found
+
+The tester was a model. Each has a test in `tests/budget/test_floods_of_rows.py`.
+
+- Clients fill a key backup unasked, so it took a member's whole ceiling, and their devices could publish no keys. Backups now count only against themselves, and leave an eighth of the pool.
+- Closed accounts diluted the shares for good. Only accounts with a device count.
+- Read marks of threads counted as floor, and froze a room for mere talk. A cut frees them, so they are left out.

@@ -11,3 +11,5 @@
 **Options that lost.** Dropping pins beyond a limit breaks a promise. Leaving the bodies in the vault would be better, but needs a new format and a drop with thousands of holes.
 
 **Test.** `tests/budget/test_cuts_that_would_grow.py`.
+
+**A second tester,** a model, spread the pins over 64 rooms, each under the amount that any cut might copy. That amount is now one allowance a day for all cuts that copy over a quarter of the JSON that they free. Messages that pack to nothing can still pad such small cuts. A frozen room also refused the unpinning that would have thawed it, and now takes it.

@@ -1,11 +1,14 @@
 """A cut that would copy more than it frees is not made, and the room pays for what stays."""
 
+from contextlib import suppress
+
 import pytest
 
 from cairn.cluster.sealed import settle
 from cairn.protocol.errors import MatrixError
 from cairn.rooms import pins
 from cairn.rooms.compaction import worth
+from cairn.rooms.compaction.growth import set_frozen
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.compaction.surveying import message_ages
 from cairn.runtime.clock import now_ms
@@ -67,3 +70,31 @@ async def test_many_pins_among_more_messages_bar_no_cut(tmp_path):
 
     async with LocalCluster(tmp_path, shards=1, budget=30_000_000) as local:
         assert await local.on_shard(0, work) >= 10
+
+
+async def test_small_copies_in_many_rooms_do_not_add_up(tmp_path):
+    def work(shard):
+        cut = 0
+        for number in range(8):
+            room = new_room(shard, name=str(number))
+            pin(room, [say(room, noise(50_000)).event.event_id for _ in range(4)])
+            with suppress(worth.NotWorthIt):
+                cut += bool(compact_room(shard, room.room_id).events)
+            shard.pause()
+        return cut
+
+    async with LocalCluster(tmp_path, shards=1, budget=30_000_000) as local:
+        assert await local.on_shard(0, work) == 1
+
+
+async def test_a_frozen_room_can_be_unpinned_and_no_more(tmp_path):
+    def work(shard):
+        room, sent = large_messages(shard, 3)
+        pin(room, sent)
+        set_frozen(shard, room.room_id, True)
+        pin(room, sent[:1])
+        with pytest.raises(MatrixError, match="frozen"):
+            pin(room, sent[1:2])
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, work)

@@ -7,7 +7,7 @@ from itertools import count
 import pytest
 
 from cairn.accounts import backups
-from cairn.accounts.devices import NewDevice
+from cairn.accounts.devices import NewDevice, remove_devices
 from cairn.accounts.lifecycle import create_account
 from cairn.accounts.pool import IN_FLOOR, LEAST_ASSURED_BYTES, LENT, UNREPORTED
 from cairn.accounts.users import Account
@@ -20,6 +20,7 @@ from cairn.rooms.compaction import growth
 from cairn.rooms.ephemeral import presence
 from cairn.rooms.ephemeral.companions import SHARED
 from cairn.rooms.ephemeral.receipts import add_receipt, receipts_after
+from cairn.rooms.notifications.earlier_marks import keep_mark
 from cairn.rooms.views.updates import Presence
 from cairn.services.budget import owned, recounting
 from cairn.services.budget.holdings import read_holdings
@@ -113,6 +114,33 @@ async def test_a_full_pool_outlasts_a_failover_and_a_deletion_frees_it(tmp_path)
             await local.call(backups.delete_backup, user, 1)
         await local.on_shard(0, backups.empty_discarded_backups)
         await eventually(is_taken)
+
+
+async def test_full_key_backups_stop_no_devices_keys(tmp_path):
+    async with LocalCluster(tmp_path, budget=2 * BUDGET) as local:
+        for user in (users := await members(local, 6)):
+            await until_refused(local, floods.backed_up_keys, user)
+        for step in range(3):
+            await floods.devices_and_keys(local.call, users[0], step)
+
+
+async def test_an_account_with_no_device_has_no_share(tmp_path):
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.call(remove_devices, (await members(local, 3))[0], ["D"])
+        assert [each.members for each in await read_holdings(local.cluster, 0)] == [2]
+
+
+async def test_read_marks_that_a_cut_frees_freeze_no_room(tmp_path):
+    def work(shard):
+        room = counted_room(shard)
+        owned.survey(shard, 0)
+        for number in range(1000):
+            keep_mark(room, ADA, f"${number}", 1)
+        owned.survey(shard, 0)
+        return growth.floor_growth(room)
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        assert await local.on_shard(0, work) < 5000
 
 
 def counted_room(shard):

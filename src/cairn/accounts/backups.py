@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 import msgspec
 
-from cairn.accounts.pool import Kind
+from cairn.accounts.pool import BULK, Kind
 from cairn.accounts.purging import purge
 from cairn.accounts.quotas import Quota, limit_reached
 from cairn.accounts.users import refuse_if_deactivated
@@ -51,7 +51,7 @@ DISCARDED = Records(
     110, "deleted key backups", bool, Retention(Keep.QUEUE, "Until emptied.", (WORKING,))
 )
 LAST_VERSIONS = Records(111, "key backup numbers", int, Retention(Keep.FLOOR, "A row a user."))
-KIND = Kind("key backups", BACKUPS.table, ROOM_KEYS.table)
+KIND = Kind(BULK, BACKUPS.table, ROOM_KEYS.table)
 QUOTA = Quota.in_pool(KIND, 512 << 20, share=0.04)
 
 

@@ -35,6 +35,8 @@ ASSURED, LEAST_ASSURED_BYTES, MOST_ASSURED_BYTES = 1 / 2000, 64 << 10, 1 << 20
 """Of each kind, so that every account stays usable."""
 UNREPORTED = 1 / 8
 """Of the pool: the most that all shards together let in before they hear from each other."""
+BULK, KEPT_FROM_BULK = "key backups", 1 / 8
+"""Clients fill that kind unasked. It leaves so much of the pool to the others, and bars none."""
 FRESH_S = 2.0
 LEAST_SPACE_BYTES = 20_000_000
 """The pool is never smaller than for this, so that it holds one member's least limit."""
@@ -79,10 +81,11 @@ class Pool:
     def capacity(self) -> int:
         return int((IN_FLOOR + LENT) * self.space)
 
-    def ceiling(self, growth: int = 0) -> float:
+    def ceiling(self, growth: int = 0, is_bulk: bool = True) -> float:
         """The most that one member may come to hold, once the pool has grown by so much."""
         lendable = max(0, LENT * self.space - self.overdrafts - growth)
-        return min(self.share + lendable, self.capacity() - self.total - growth)
+        capacity = self.capacity() * (1 - KEPT_FROM_BULK * is_bulk)
+        return min(self.share + lendable, capacity - self.total - growth)
 
     def lent(self) -> int:
         """What lies in the unused shares."""
@@ -107,7 +110,8 @@ class Kind:
         tally = shard.local(Tally)
         held = tally.held[user_id]
         is_assured = size <= 0 or held[self.name] + size <= assured(shard) * (1 + overdraft)
-        if fits := is_assured or tally.fits(held.total(), size):
+        counted = held.total() - (0 if self.name == BULK else held[BULK])
+        if fits := is_assured or tally.fits(counted, size, self.name == BULK):
             tally.add(user_id, self.name, size)
         return fits
 
@@ -149,12 +153,12 @@ class Tally:
         if size == self._wanted:
             self._wanted = 0
 
-    def fits(self, held: int, size: int) -> bool:
+    def fits(self, held: int, size: int, is_bulk: bool) -> bool:
         if self._pool.space != Pool.of(self._shard.host.budget_bytes, []).space:
             self._pool = Pool.of(self._shard.host.budget_bytes, self._heard)
         slack = UNREPORTED * self._pool.capacity() / self._shard.host.shard_count
         growth = self._let_in - self._reported
-        fits = held + size <= self._pool.ceiling(growth)
+        fits = held + size <= self._pool.ceiling(growth, is_bulk)
         is_fresh = monotonic_s() < self._heard_at + FRESH_S
         if is_fresh and (not fits or (size <= self._announced and growth <= slack)):
             return fits

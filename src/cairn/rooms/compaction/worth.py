@@ -13,13 +13,15 @@ from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import MatrixError
 from cairn.rooms import pins
 from cairn.rooms.compaction import relied_on
+from cairn.rooms.compaction.cutting import freed_bytes
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.record import KEPT
 from cairn.runtime.clock import monotonic_s
 
 HARMLESS, LEAST_HARMLESS_BYTES = 0.005, 256 << 10
-"""Of the space for data: what any cut may copy."""
+"""Of the space for data: what all cuts together may copy in a day, without paying for it."""
+DAY_S, NEGLIGIBLE_BYTES = 86_400, 4096
 REVIEW_S = 10.0
 
 
@@ -46,13 +48,30 @@ class _Refusals(dict[str, _Refusal]):
         super().__init__()
 
 
+class _Unpaid:
+    """What the shard's cuts have lately copied beyond their savings."""
+
+    def __init__(self, shard: Shard) -> None:
+        self._shard, self._size, self._at = shard, 0.0, monotonic_s()
+
+    def room_after(self, size: int = 0) -> float:
+        most, now = _harmless(self._shard) / self._shard.host.shard_count, monotonic_s()
+        self._size, self._at = max(0, self._size - most * (now - self._at) / DAY_S) + size, now
+        return most - self._size
+
+
+def _harmless(shard: Shard) -> float:
+    return max(LEAST_HARMLESS_BYTES, HARMLESS * shard.host.budget_bytes / ROW_COST)
+
+
 def require_worth(room: Room, cut: int) -> None:
     """Pauses."""
     refusals = room.shard.local(_Refusals)
-    if not _pays(room, cut):
+    if (unpaid := _unpaid_bytes(room, cut)) is None:
         refusals[room.room_id] = _Refusal(cut, _paying_cut(room, cut), monotonic_s())
         raise NotWorthIt
     refusals.pop(room.room_id, None)
+    room.shard.local(_Unpaid).room_after(unpaid)
 
 
 def least_cut(room: Room) -> int | None:
@@ -79,15 +98,22 @@ def _paying_cut(room: Room, refused: int) -> int | None:
 
 
 def _pays(room: Room, cut: int) -> bool:
-    most = max(LEAST_HARMLESS_BYTES, HARMLESS * room.shard.host.budget_bytes / ROW_COST)
+    return _unpaid_bytes(room, cut) is not None
+
+
+def _unpaid_bytes(room: Room, cut: int) -> int | None:
+    """None if they are too many. A small copy is judged by the length of what is freed."""
+    most = _harmless(room.shard)
     kept, size, freed = relied_on.would_keep(room, cut) | pins.with_far_children(room, cut), 0, None
     for record in filter(None, map(room.events.record, sorted(kept))):
         if record.number > room.head.cut and not record.flags & KEPT:
             size += len(room.events.stored_body(record) or b"")
         if size > most and size * ROW_COST > (freed := freed or _sealed_bytes(room, cut)):
-            return False
+            return None
         room.shard.pause()
-    return True
+    if not NEGLIGIBLE_BYTES < size <= most or size * ROW_COST <= freed_bytes(room, cut):
+        return 0
+    return size if size <= room.shard.local(_Unpaid).room_after() else None
 
 
 def _sealed_bytes(room: Room, cut: int) -> int:

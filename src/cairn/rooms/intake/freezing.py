@@ -10,6 +10,7 @@ from cairn.rooms.stored_room import StoredRoom
 FROZEN = "This room has grown too much for this server's disk budget, and is frozen here for now"
 SMALL_BYTES = 2048
 RETRY_AFTER_MS = 5000
+_PINS = "m.room.pinned_events"
 
 
 def is_frozen_out(room: StoredRoom, event: Event) -> bool:
@@ -22,7 +23,14 @@ def is_frozen_out(room: StoredRoom, event: Event) -> bool:
         # Its parents would not be fetched.
         return not is_removal or bool(room.events.unknown_among(event.prev_events))
     is_own = server_of(event.sender) == room.shard.server_name
+    if is_own and event.type == _PINS and event.state_key == "":
+        pinned = room.state_event((_PINS, ""))
+        return pinned is None or _pin_count(event) >= _pin_count(pinned)
     return not (is_own and event.redacts is not None and event.state_key is None)
+
+
+def _pin_count(event: Event) -> int:
+    return len(pinned) if isinstance(pinned := event.content.get("pinned"), list) else 0
 
 
 def refuse_if_frozen(room: StoredRoom, event: Event) -> None:

@@ -3,15 +3,17 @@
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 
+from cairn.accounts import devices
 from cairn.accounts.pool import KIND_OF, ByMember, Tally
-from cairn.accounts.users import ACCOUNTS
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Table, key_of, parts_of
 from cairn.rooms.compaction.measuring import Size
+from cairn.rooms.notifications import earlier_marks
 from cairn.rooms.store.schema import PREFIX_BYTES, ROOM_PREFIXES
 
 _PREFIX, _ROOM_ID, _USER_ID = b"\0", key_of("!")[:1], key_of("@")[:1]
-_ACCOUNT = "account"
+_WITH_MESSAGES = earlier_marks.MARKS, earlier_marks.BY_POSITION
+"""They come and go with a room's messages. As its floor, they would freeze it for mere talk."""
 
 Owner = tuple[bytes, str]
 """The start of a key, and for a member the kind of row."""
@@ -19,13 +21,15 @@ Owner = tuple[bytes, str]
 
 def owner_of(shard: Shard, table: Table, key: bytes) -> Owner | None:
     """A room, by its prefix or its ID, or else a member."""
+    if table in _WITH_MESSAGES:
+        return None
     if (first := key[:1]) == _PREFIX:
         return (key[:PREFIX_BYTES], "") if any(key[:PREFIX_BYTES]) else None
     name = key[: key.find(0) + 1]
     if first == _ROOM_ID and name:
         return name, ""
     if first == _USER_ID and name.endswith(shard.local(_own_suffix)):
-        return name, _ACCOUNT if table is ACCOUNTS.table else KIND_OF.get(table, "")
+        return name, KIND_OF.get(table, "")
     return None
 
 
@@ -49,12 +53,12 @@ def by_room(shard: Shard, sizes: Mapping[Owner, Size]) -> dict[bytes, Size]:
 
 def charge_members(shard: Shard, sizes: Mapping[Owner, Size]) -> None:
     """Pauses."""
-    held, total, accounts = ByMember(Counter), Size(), 0
+    held, total, signed_in = ByMember(Counter), Size(), 0
     for (name, kind), size in sizes.items():
         if name[:1] == _USER_ID:
             held[parts_of(name, str)[0]][kind] = size.plain
             total.plain += size.plain
             total.compressed += size.compressed
-            accounts += kind == _ACCOUNT
+            signed_in += kind == devices.KIND.name
         shard.pause()
-    shard.local(Tally).end_measuring(held, accounts, total.compressed / max(1, total.plain))
+    shard.local(Tally).end_measuring(held, signed_in, total.compressed / max(1, total.plain))
