@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 
 import pytest
 
@@ -12,6 +12,7 @@ from cairn.runtime.memory import MemoryClass
 from cairn.runtime.parties import act_for
 from cairn.runtime.places import Places
 from cairn.runtime.shared_work import SharedWork
+from tests.rigs.waiting import eventually
 
 
 async def settle():
@@ -63,7 +64,8 @@ async def test_spare_places_are_only_for_parties_that_hold_none():
 
 
 async def test_a_wait_ends_in_a_retry():
-    await Visits((places := Places(1)).take).begin("a1")
+    visits = Visits((places := Places(1)).take)
+    await visits.begin("a1")
     with pytest.raises(MatrixError) as refusal:
         async with places.take(0.01):
             pass
@@ -120,10 +122,20 @@ async def test_hang_ups_at_any_step_lose_no_place_and_fail_nobody_else(seed):
     assert not (places._taken or places._held or places._lines or shared._running)
 
 
-async def test_held_memory_goes_to_a_lighter_party_and_an_equal_one_waits():
-    memory = MemoryClass("held in a test", 20, owner_bytes=20)
-    visits = Visits(lambda: holding(memory, 10, 60))
-    await visits.begin("a1", "a2", "b1", "c1")
+async def test_held_memory_goes_to_a_lighter_party_once_it_lapses_and_an_equal_one_waits():
+    @asynccontextmanager
+    async def take():
+        async with holding(memory, 10, 60) as hold:
+            holds.append(hold)
+            yield
+
+    memory, visits, holds = MemoryClass("held in a test", 20, owner_bytes=20), Visits(take), []
+    await visits.begin("a1", "a2", "b1")
+    assert visits.inside == ["a1", "a2"]
+    holds[1].lapse_in(0)
+    await eventually(lambda: visits.inside == ["a1", "b1"])
+    holds[0].lapse_in(0)
+    await visits.begin("c1")
     assert visits.inside == ["a1", "b1"] and visits.tasks["a2"].exception().status == 429
     await visits.end("a1")
     while "c1" not in visits.inside:

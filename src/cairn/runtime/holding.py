@@ -34,15 +34,34 @@ class evictable:
             self._task.cancel()
 
 
+class Hold:
+    """It is safe from eviction until it is left to lapse."""
+
+    def __init__(self, reservation: Reservation, evict: Callable[[], None]) -> None:
+        self._reservation, self._evict = reservation, evict
+        self._timer: asyncio.TimerHandle | None = None
+
+    def lapse_in(self, seconds: float) -> None:
+        """Call it before a wait whose length the party chooses."""
+        self.pin()
+        loop = asyncio.get_running_loop()
+        self._timer = loop.call_later(seconds, self._reservation.unpin, self._evict)
+
+    def pin(self) -> None:
+        self._reservation.pin()
+        if self._timer:
+            self._timer.cancel()
+
+
 @asynccontextmanager
-async def holding(memory: MemoryClass, size: int, patience_s: float) -> AsyncIterator[Reservation]:
-    """Waits for room. Pin the reservation before a step that must not be cut short."""
-    deadline_s = monotonic_s() + patience_s
-    with evictable() as evict:
-        for tries in count(1):
-            reserve = memory.try_reserve if monotonic_s() < deadline_s else memory.reserve
-            if reservation := reserve(party(), size, evict):
-                with reservation:
-                    yield reservation
-                return
-            await _BETWEEN_TRIES.wait(tries)
+async def holding(memory: MemoryClass, size: int, patience_s: float) -> AsyncIterator[Hold]:
+    """Waits for room, and refuses with a retry when the patience ends."""
+    deadline_s, tries = monotonic_s() + patience_s, count(1)
+    while (reservation := memory.try_reserve(party(), size)) is None and monotonic_s() < deadline_s:
+        await _BETWEEN_TRIES.wait(next(tries))
+    with reservation or memory.reserve(party(), size) as reservation, evictable() as evict:
+        hold = Hold(reservation, evict)
+        try:
+            yield hold
+        finally:
+            hold.pin()

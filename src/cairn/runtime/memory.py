@@ -135,6 +135,10 @@ class Reservation:
         """From now on it is not evicted."""
         self._account.evictable.pop(self, None)
 
+    def unpin(self, evict: Callable[[], None]) -> None:
+        if self.size:
+            self._account.evictable[self] = evict
+
     def release(self) -> None:
         """Harmless to repeat."""
         if self.size:

@@ -28,6 +28,8 @@ from cairn.storage.vault import BlobMissing
 CHUNK_BYTES = 2 << 20
 UNFINISHED = MemoryClass("unfinished files", 160 * MIB)
 """The chunk that each upload or fetch is gathering."""
+SLOW_CHUNK_S = 5.0
+"""Only a chunk that has taken this long to come gives way. So a burst of quick ones just waits."""
 MAX_WRITES = 16
 """A chunk is copied several times on its way to the vault."""
 UNKNOWN_TYPE = "application/octet-stream"
@@ -93,14 +95,13 @@ async def store(
     buffer, number, digest = bytearray(), 0, hashlib.sha256()
 
     async def write(is_last: bool) -> File | None:
+        hold.pin()
         length = min(len(buffer), CHUNK_BYTES)
         bucket, cost = front.service(Pacing).lanes[Lane.MEDIA], charge_for(length)
         await bucket.take(file.uploader, cost, cost)
         turns = front.service(_writes)[medium.shard]
         try:
             async with turns.take(PATIENCE_S) if length > PIECE_BYTES else nullcontext():
-                if is_last:
-                    reservation.pin()
                 chunk = bytes(buffer[:length])
                 del buffer[:length]
                 return await front.cluster.call(
@@ -112,7 +113,8 @@ async def store(
 
     try:
         held_bytes = min(size or CHUNK_BYTES, CHUNK_BYTES)
-        async with holding(UNFINISHED, held_bytes, PATIENCE_S) as reservation:
+        async with holding(UNFINISHED, held_bytes, PATIENCE_S) as hold:
+            hold.lapse_in(SLOW_CHUNK_S)
             async for piece in pieces:
                 buffer += piece
                 digest.update(piece)
@@ -122,6 +124,7 @@ async def store(
                 while len(buffer) > CHUNK_BYTES:
                     await write(is_last=False)
                     number += 1
+                    hold.lapse_in(SLOW_CHUNK_S)
             file.digest = file.digest or digest.digest()
             return cast(File, await write(is_last=True))
     except Exception:
