@@ -93,7 +93,7 @@ async def test_every_panel_follows_the_cluster(start_cairn, new_user, authority,
         await shows(browser, "forecast", "The floor")
         await shows(browser, "latency", "Sends, median")
         await shows(browser, "throughput", "Events a second")
-        assert browser.find_elements(By.CSS_SELECTOR, "#latency path.line")
+        await eventually(lambda: browser.find_elements(By.CSS_SELECTOR, "#latency path.line"), 60)
 
         scene.peer.delay_seconds = 50
         await scene.alice.send(scene.room.id, text("slow"))

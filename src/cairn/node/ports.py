@@ -91,7 +91,8 @@ def local_node(name: str, is_storage: bool, others: Sequence[NodeEntry]) -> Node
     if others:
         host = str(max(ipaddress.IPv4Address(node.host) for node in others) + 1)
     else:
-        host = f"127.{secrets.randbelow(200) + 16}.{secrets.randbelow(256)}.1"
+        draw = secrets.randbelow
+        host = f"127.{draw(200) + 16}.{draw(256)}.{draw(128) + 1}"
     for first in range(DEFAULT_INTERNAL_PORT, 10_000, _PORTS_PER_NODE):
         if all(_is_free(host, port) for port in range(first, first + _PORTS_PER_NODE)):
             ports = first + _OWN_PORT, first + _OWN_FEDERATION_PORT
