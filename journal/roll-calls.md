@@ -28,4 +28,4 @@ The first version believed any 403 from a moderator's server. Reading it for way
 ## Cost
 
 A first join costs one more request to each of up to three moderators' servers. So does each other sign, at most every two seconds in a room. A dead one is retried for a day.
-If a kick and the messages before it are over five seconds late, while their server answers our questions, the member is out before them and does not see them.
+If a kick and the messages before it are over five seconds late, while their server answers our questions, the member is out before them. We guessed that those messages were then lost, but a test showed that paging back gives them.

@@ -177,3 +177,15 @@ def test_nor_one_that_has_lost_the_join_in_a_restore(world):
     host.do(room, "invite", guest.id)
     agree(ann, host, room, "join")
     hear(ann, host, room)
+
+
+def test_a_kick_that_comes_after_the_verdict_is_taken_with_the_message_before_it(home, servers):
+    ann, guest, host = members(home, home, far := servers["cairn"])
+    ann.join(room := host.room(), far)
+    with late_transactions(home):
+        said = host.say(room)
+        host.do(room, "kick", ann.id)
+        host.do(room, "invite", guest.id)
+        assert until(lambda: shown(ann, room) == "leave", 60)
+        assert ann.history(room)[-1]["sender"] == ann.id
+    assert until(lambda: said in [each["event_id"] for each in ann.history(room)], 60, 1)
