@@ -19,6 +19,8 @@ The newer backup must follow from the earlier: after a rollback, the last one wr
 
 **A wrong guess.** I took eras for proof of descent. A change of password takes no position, so a backup from after a restore to just before one passed for its descendant. The second test showed it.
 
+**A regression,** found by a tester of fixes, a model. The job wrote all of a member's secrets in one step. With 6.7 MB of them it closed the shard again and again, and the server never served. It now pauses before each, and the last test has that case.
+
 **Cost.** Such a restore opens every shard twice more, and holds the changed rows in memory.
 
 **Test.** `tests/backup/test_an_earlier_backup_gets_newer_credentials.py`, which includes the former expected failure.

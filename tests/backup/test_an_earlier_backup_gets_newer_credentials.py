@@ -109,3 +109,16 @@ def test_the_rest_of_a_continuous_backup_counts_as_newer(world):
     new = world.restored(home, "--at", its_first_second, "--keep-sessions")
     assert alice.ok("GET", "/joined_rooms") == {"joined_rooms": []}
     assert password_of_alice(new) == NEW_PASSWORD
+
+
+def test_more_secrets_than_one_step_may_write_come_along(world):
+    home = world.blank().create()
+    alice, content = Member(home), {"is": "x" * 480_000}
+    first = back_up(world, home)
+    paths = [f"/user/{q(alice.id)}/account_data/m.secret_storage.key.{n}" for n in range(16)]
+    for path in paths:
+        alice.ok("PUT", path, content)
+    back_up(world, home)
+    new = world.restored(home, "--at", first.name, "--keep-sessions")
+    assert until(lambda: all(alice.ask("GET", path) == (200, content) for path in paths), 60)
+    assert not tracebacks(new)

@@ -10,7 +10,7 @@ from cairn.accounts.account_data import GLOBAL, read_account_data, store_account
 from cairn.accounts.erasures import announce_erasure
 from cairn.accounts.lifecycle import deactivate
 from cairn.accounts.profiles import PROFILES, put_profile
-from cairn.accounts.users import Account, require_account
+from cairn.accounts.users import Account, is_deactivated, require_account
 from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
@@ -45,7 +45,9 @@ def _finish(shard: Shard, user_id: str, carried: Carried) -> None:
     else:
         put_profile(shard, user_id, decode_object(PROFILES.get(shard, user_id) or b"{}"))
         for kind, (old, new) in carried.secrets.items():
-            if read_account_data(shard, user_id, GLOBAL, kind) == old:
+            shard.pause()
+            is_untouched = read_account_data(shard, user_id, GLOBAL, kind) == old
+            if is_untouched and not is_deactivated(shard, user_id):
                 store_account_data(shard, user_id, (GLOBAL, kind, new), is_owed=True)
     if (is_erased := require_account(shard, user_id).is_erased) != carried.was.is_erased:
         announce_erasure(shard, user_id, has_ended=not is_erased)

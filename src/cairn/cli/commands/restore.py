@@ -39,7 +39,7 @@ from cairn.runtime.errors import Unavailable
 UNFINISHED = "restoring"
 """A file with the backup's name, until the command has ended well."""
 PASSWORDS = (
-    "Passwords that were changed since the backup are back to the old ones, and accounts that were "
+    "Passwords that were changed since {} backup are back to the old ones, and accounts that were "
     "closed are open again. Admin rights that were removed are back, and newer suspensions and "
     "locks are undone. Repeat those changes, and tell your members. With cairn backup --follow, "
     "the newest backup has them all."
@@ -162,9 +162,10 @@ def _instant_of(point: Point) -> str:
 def _advice(carrying: Carrying, newest: str, keep_sessions: bool) -> list[str]:
     source = carrying.source or carrying.point
     is_followed = source.series and source.name == newest
+    which = "that newer" if carrying.source else "the"
     return [
         *([CARRIED.format(source.name)] if carrying.source else []),
-        FOLLOWED.format(_instant_of(source)) if is_followed else PASSWORDS,
+        FOLLOWED.format(_instant_of(source)) if is_followed else PASSWORDS.format(which),
         KEPT if keep_sessions else ENDED,
         REGISTRATION,
         *carrying.warnings,
