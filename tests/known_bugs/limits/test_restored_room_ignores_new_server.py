@@ -9,7 +9,7 @@ from tests.rigs.members import Member
 
 @known_bug("restored-room-ignores-new-server")
 def test_the_message_reaches_them(world):
-    far = world.cairn()
+    far = world.synapse(presence={"enabled": False})  # A Cairn soon speaks by itself.
     world.start()
     home = world.blank().create()
     alice, bob = Member(home), Member(far, "bob")
