@@ -95,6 +95,34 @@ def test_nor_does_a_path_that_is_longer_than_synapse_fetches(world):
     assert list(parallel(Story.resume, stories)) == [[True, True]] * len(stories)
 
 
+@pytest.mark.parametrize("software", ["synapse", "cairn"])
+def test_a_bridge_puts_no_other_server_out(world, software):
+    home, third, away = world.cairn(), world.cairn(), world.synapse()
+    other = getattr(world, software)()
+    world.start()
+    names = {"alice": home, "dave": home, "bob": away, "admin": third, "moderator": third}
+    alice, _, bob, admin, _ = members = [Member(server, name) for name, server in names.items()]
+    story, late = Story(members, 2, is_cut=False), Member(other, "late")
+    late.ok("GET", f"/profile/{q(bob.id)}")  # So that its key is known there.
+    away.stop()
+    story.reaches([admin.say(story.room) for _ in range(14)][-1], alice)
+    late.join(story.room, home)
+    story.reaches(late.say(story.room), alice, admin)
+    story.reaches(admin.put_state(story.room, RULES, {"join_rule": "invite"}), alice, late)
+    story.wanted, since = alice.state_ids(story.room), late.ok("GET", "/sync")["next_batch"]
+    third.stop()
+    other.stop()  # Or the returning server might hear from it first.
+    away.start()
+    bob.ask("GET", f"/profile/{q(alice.id)}")
+    story.reaches(alice.say(story.room), bob)
+    other.start()
+    late.ask("GET", f"/profile/{q(alice.id)}")
+    story.reaches(alice.say(story.room), late)
+    news = late.ok("GET", f"/sync?since={since}")["rooms"]["join"][story.room]
+    assert "m.room.create" not in str(news) and late.state_ids(story.room) == story.wanted
+    assert story.resume() == [True, True]
+
+
 class Wordy(Member):
     def say(self, room, body="x" * 60_000, txn=None, **more):
         return super().say(room, body, txn, **more)

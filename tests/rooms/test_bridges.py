@@ -4,10 +4,11 @@ import pytest
 
 from cairn.cluster.shard.level import LEVEL
 from cairn.federation.send.shard.pulls import answer_pull
+from cairn.protocol.names import MERGE_EVENT
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Verdict
 from cairn.rooms.outbox import copies
-from tests.rooms.room_rig import ADA, crash_at_pause, facts, receive
+from tests.rooms.room_rig import crash_at_pause, facts, receive
 from tests.rooms.test_state_beside_open_gaps import ADMIN, LEVELS, MODERATOR, play
 
 
@@ -37,7 +38,7 @@ def pull(scene, earliest, limit=10):
     room = scene.room
     given = answer_pull(room.shard, room.room_id, "b.test", earliest, scene.line.parents, limit, 0)
     assert len(given.events) <= limit
-    return [event for event in given.events if event.sender == ADA]
+    return [event for event in given.events if event.type == MERGE_EVENT]
 
 
 def cited_by_ours(room):
@@ -91,6 +92,19 @@ async def test_a_server_gets_one_for_each_cut_however_it_asks(tmp_path):
         last = scene.room.head.last
         assert not any(pull(scene, [each]) for each in (scene.old, *said))
         assert scene.room.head.last == last
+
+    await play(tmp_path, story)
+
+
+async def test_our_only_member_who_may_is_found_among_many(tmp_path):
+    def story(scene):
+        with scene.room.writing():
+            for user in (f"@a{number}:cairn.test" for number in range(25)):
+                scene.room.send(user, "m.room.member", {"membership": "join"}, user)
+        scene.set(LEVELS, {"users": {ADMIN: 100}, "events_default": 50})
+        scene.begin()
+        go_on(scene, 0)
+        assert pull(scene, [scene.old]) == [] and is_sound(scene, [scene.old])
 
     await play(tmp_path, story)
 

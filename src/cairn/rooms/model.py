@@ -82,6 +82,7 @@ class Delivery(Protocol):
     """What was current when the event began to wait. Zero if it has not, or that is unknown."""
     descendant: int
     """The earliest in the timeline to which waiting events lead from it, or zero."""
+    has_waiting_child: bool
 
     def keeps_refused(self, is_void: bool) -> bool:
         """Asked before a rejected or soft-failed event is stored, and told whether it leaves the

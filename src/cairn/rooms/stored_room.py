@@ -4,8 +4,8 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.events import Event, StateLookup
-from cairn.protocol.names import MEMBER, StateKey
-from cairn.protocol.power import LenientLevels, PowerLevels
+from cairn.protocol.names import CREATE_KEY, MEMBER, StateKey
+from cairn.protocol.power import LenientLevels, PowerLevels, privileged_creators
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.model import (
     START,
@@ -203,6 +203,14 @@ class StoredRoom:
     def power_levels(self, state: StateVersion | None = None) -> PowerLevels:
         """For readers and local policy. A level that is not a number counts as unset."""
         return LenientLevels.of(self.version, self.state_lookup(state))
+
+    def ranked_users(self) -> list[str]:
+        """Those who may have a power level of their own, joined or not."""
+        levels, create = self.power_levels(), self.state_event(CREATE_KEY)
+        listed = levels.event.content.get("users") if levels.event else None
+        named = [*(listed if isinstance(listed, dict) else ())]
+        named += [create.sender, *privileged_creators(create, self.version)] if create else []
+        return named
 
     def state_items(
         self,

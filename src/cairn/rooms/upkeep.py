@@ -14,6 +14,7 @@ from cairn.cluster.shard.tables import parts_of
 from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError
+from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import JOIN_AUTHORISER, MEMBER, MERGE_EVENT
 from cairn.rooms.gaps.long_corrections import CORRECTIONS, advance
 from cairn.rooms.intake.importing import clear_some_staged
@@ -96,7 +97,13 @@ def _same_join(room: Room, number: int) -> JsonObject:
 
 
 def possible_senders(room: Room) -> list[tuple[str, int]]:
-    return list(islice(room.members("join", room.shard.server_name), MAX_SENDERS_TRIED))
+    """Some of our members with their joins, and then those who have the most power."""
+    ours, levels = room.shard.server_name, room.power_levels()
+    named = (user for user in room.ranked_users() if server_of(user) == ours)
+    ranked = sorted((u for u in named if room.membership(u) == "join"), key=levels.user)[::-1]
+    senders = dict(islice(room.members("join", ours), MAX_SENDERS_TRIED))
+    senders |= {user: room.state_number((MEMBER, user)) for user in ranked[:MAX_SENDERS_TRIED]}
+    return list(senders.items())
 
 
 def merge(room: Room) -> None:

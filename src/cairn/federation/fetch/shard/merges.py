@@ -19,8 +19,6 @@ from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.federation.fetch.shard.releasing import absent_parents
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
-from cairn.protocol.names import CREATE_KEY
-from cairn.protocol.power import privileged_creators
 from cairn.rooms.inbox.built_on import copy_of
 from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.model import StateVersion
@@ -128,10 +126,7 @@ def arbiters(room: Room) -> list[str]:
 
 def most_powerful(room: Room) -> list[str]:
     """The servers with a joined member whom nobody outranks."""
-    levels, create = room.power_levels(), room.state_event(CREATE_KEY)
-    listed = levels.event.content.get("users") if levels.event else None
-    named = [*(listed if isinstance(listed, dict) else ())]
-    named += [create.sender, *privileged_creators(create, room.version)] if create else []
+    levels, named = room.power_levels(), room.ranked_users()
     highest = max(map(levels.user, named), default=0)
     if highest <= levels.needed("users_default"):
         return []

@@ -48,6 +48,7 @@ class _Delivery(Struct, gc=False):
     follows_unstored: bool = False
     state_at_receipt: StateVersion = 0
     descendant: int = 0
+    has_waiting_child: bool = False
 
     def keeps_refused(self, is_void: bool) -> bool:
         # Once one is passed over, so are its refused descendants, which could open a gap to it.
@@ -76,6 +77,7 @@ def verdict_on(
     passed_over, backlog = inbox.passed_over, inbox.backlogs.get(room.room_id)
     if backlog:
         follow_links(room)
+        delivery.has_waiting_child = event.event_id in backlog.children
         delivery.descendant = earliest_shown_after(room, backlog, event.event_id, ahead_of)
         if waiter := backlog.waiters.get(event.event_id):
             body = event if room.version.event_ids is EventIds.CHOSEN else None

@@ -10,7 +10,8 @@ gives just that event's state. State events outlast every cut, so this takes no 
 chain is resolved here before any of it is made.
 
 Spans are stored as soft-failed, so none is shown, pushed or an extremity, and half a bridge has no
-effect. See `journal/bridges-over-a-cut.md`.
+effect. Other servers are listed only the last (`serving.reading`).
+See `journal/bridges-over-a-cut.md`.
 """
 
 import logging
