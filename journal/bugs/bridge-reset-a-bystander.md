@@ -14,4 +14,4 @@
 
 A bridge also tried only our first twenty members as senders. It now tries our most powerful too, as does any merge.
 
-**Tests.** `test_a_bridge_puts_no_other_server_out` in `tests/federation/test_twins_cut_and_uncut.py`, and `test_our_only_member_who_may_is_found_among_many`.
+**Tests.** `test_a_bridge_puts_no_other_server_out` in `tests/federation/test_twins_cut_and_uncut.py`, `test_another_servers_spans_change_no_state_even_for_a_moment` and `test_our_only_member_who_may_is_found_among_many`.

@@ -95,10 +95,8 @@ def test_nor_does_a_path_that_is_longer_than_synapse_fetches(world):
     assert list(parallel(Story.resume, stories)) == [[True, True]] * len(stories)
 
 
-@pytest.mark.parametrize("software", ["synapse", "cairn"])
-def test_a_bridge_puts_no_other_server_out(world, software):
-    home, third, away = world.cairn(), world.cairn(), world.synapse()
-    other = getattr(world, software)()
+def test_a_bridge_puts_no_other_server_out(world):
+    home, third, away, other = world.cairn(), world.cairn(), world.synapse(), world.synapse()
     world.start()
     names = {"alice": home, "dave": home, "bob": away, "admin": third, "moderator": third}
     alice, _, bob, admin, _ = members = [Member(server, name) for name, server in names.items()]
@@ -109,7 +107,8 @@ def test_a_bridge_puts_no_other_server_out(world, software):
     late.join(story.room, home)
     story.reaches(late.say(story.room), alice, admin)
     story.reaches(admin.put_state(story.room, RULES, {"join_rule": "invite"}), alice, late)
-    story.wanted, since = alice.state_ids(story.room), late.ok("GET", "/sync")["next_batch"]
+    story.wanted = alice.state_ids(story.room)
+    need(until(lambda: late.state_ids(story.room) == story.wanted, 60), "the whole join")
     third.stop()
     other.stop()  # Or the returning server might hear from it first.
     away.start()
@@ -118,8 +117,7 @@ def test_a_bridge_puts_no_other_server_out(world, software):
     other.start()
     late.ask("GET", f"/profile/{q(alice.id)}")
     story.reaches(alice.say(story.room), late)
-    news = late.ok("GET", f"/sync?since={since}")["rooms"]["join"][story.room]
-    assert "m.room.create" not in str(news) and late.state_ids(story.room) == story.wanted
+    assert late.state_ids(story.room) == story.wanted
     assert story.resume() == [True, True]
 
 

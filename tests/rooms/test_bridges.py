@@ -3,12 +3,13 @@
 import pytest
 
 from cairn.cluster.shard.level import LEVEL
+from cairn.federation.receive.shard.receiving import receive_events
 from cairn.federation.send.shard.pulls import answer_pull
 from cairn.protocol.names import MERGE_EVENT
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Verdict
 from cairn.rooms.outbox import copies
-from tests.rooms.room_rig import crash_at_pause, facts, receive
+from tests.rooms.room_rig import Branch, crash_at_pause, facts, receive
 from tests.rooms.test_state_beside_open_gaps import ADMIN, LEVELS, MODERATOR, play
 
 
@@ -105,6 +106,22 @@ async def test_our_only_member_who_may_is_found_among_many(tmp_path):
         scene.begin()
         go_on(scene, 0)
         assert pull(scene, [scene.old]) == [] and is_sound(scene, [scene.old])
+
+    await play(tmp_path, story)
+
+
+async def test_another_servers_spans_change_no_state_even_for_a_moment(tmp_path):
+    def story(scene):
+        old = Branch(room := scene.room)
+        receive(room, *scene.missed, *(steps := scene.fragile()))
+        cited = [], [steps[1].event_id], [steps[-1].event_id]
+        spans, before = (
+            [old.event(ADMIN, MERGE_EVENT, {}, also=each) for each in cited],
+            room.current,
+        )
+        for span in reversed(spans):
+            receive_events(room.shard, 0, "b.test", [span])
+        assert room.events.find(spans[0].event_id) and room.current == before
 
     await play(tmp_path, story)
 
