@@ -8,4 +8,6 @@
 
 **Fix.** A new pusher has its claim checked once more, and is removed if another member holds the key. This waits for level 7.
 
+A tester then had one member renew the key while another took it, and both kept it in 10 of 40 tries. The end of the earlier pusher had released the newer claim. The check now makes that claim again (`tests/client/test_contested_push_keys.py`).
+
 **Test.** `tests/requests/test_every_write.py`, which failed at that route.

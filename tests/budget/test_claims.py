@@ -45,4 +45,17 @@ async def test_a_claim_counts_until_a_measurement_must_have_seen_it(standby):
     assert keeper.grant("c", 4 * MB, 0) is Answer.LATER
     standby.now_s += 3600  # The worker that claimed "b" died before it wrote.
     await keeper.measure()
+    await keeper.measure()
     assert keeper.grant("c", 4 * MB, 0) is Answer.GRANTED
+
+
+async def test_a_busy_nodes_earlier_reading_frees_no_claim(standby):
+    keeper = standby.keeper
+    assert keeper.grant("a", 8 * MB, 0) is Answer.GRANTED
+    keeper.finish("a")
+    standby.now_s += 60
+    await keeper.measure()  # The node is slow to measure, and repeats its last figure.
+    assert keeper.grant("b", 8 * MB, 0) is Answer.LATER
+    standby.data += 12 * MB
+    await keeper.measure()
+    assert keeper.grant("b", 8 * MB, 0) is Answer.FULL

@@ -85,8 +85,9 @@ class ClaimKeeper:
         began = clock.monotonic_s()
         gauge = await self._meter.read()
         self._headroom = CLOSES_ABOVE[Lane.WRITES] * gauge.space - gauge.data
-        self._claims = {n: each for n, each in self._claims.items() if each.measured_by_s > began}
-        self._measured_at = began
+        # A busy node answers with the measurement that our previous question started.
+        seen_s, self._measured_at = self._measured_at, began
+        self._claims = {n: each for n, each in self._claims.items() if each.measured_by_s > seen_s}
 
 
 @remote("move.claim_space")

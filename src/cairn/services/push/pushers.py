@@ -119,7 +119,9 @@ def claim_pushkey(shard: Shard, pushkey: str, app_id: str, user_id: str, is_shar
 @operation("push.check_claim", is_postable=True)
 def check_claim(shard: Shard, pushkey: str, app_id: str, user_id: str) -> None:
     """Another user may have taken the push key between this one's claim and their pusher."""
-    if (owners := OWNERS.get(shard, pushkey, app_id)) and user_id not in owners:
+    if not (owners := OWNERS.get(shard, pushkey, app_id)):  # An earlier pusher's end released it.
+        OWNERS.put(shard, pushkey, app_id, value=[user_id])
+    elif user_id not in owners:
         post(shard, remove_pusher, user_id, app_id, pushkey)
 
 
