@@ -101,7 +101,8 @@ def test_a_bridge_puts_no_other_server_out(world):
     names = {"alice": home, "dave": home, "bob": away, "admin": third, "moderator": third}
     alice, _, bob, admin, _ = members = [Member(server, name) for name, server in names.items()]
     story, late = Story(members, 2, is_cut=False), Member(other, "late")
-    late.ok("GET", f"/profile/{q(bob.id)}")  # So that its key is known there.
+    for asker, subject in (late, bob), (bob, late):  # So that each server has the other's key.
+        asker.ok("GET", f"/profile/{q(subject.id)}")
     away.stop()
     story.reaches([admin.say(story.room) for _ in range(14)][-1], alice)
     late.join(story.room, home)
