@@ -122,3 +122,31 @@ def test_more_secrets_than_one_step_may_write_come_along(world):
     new = world.restored(home, "--at", first.name, "--keep-sessions")
     assert until(lambda: all(alice.ask("GET", path) == (200, content) for path in paths), 60)
     assert not tracebacks(new)
+
+
+def reopen_for_another(server, member, erase):
+    admin, wish = operator(server), {"deactivated": False, "password": NEW_PASSWORD}
+    admin.ok("POST", f"{ADMIN}/v1/deactivate/{q(member.id)}", {"erase": erase})
+    admin.ok("PUT", f"{ADMIN}/v2/users/{q(member.id)}", wish)
+    return Member(server, member.name, NEW_PASSWORD, login=True)
+
+
+def test_whoever_has_a_reopened_account_inherits_nothing(world):
+    home = world.blank().create()
+    erased, emptied, same = (Member(home, name) for name in ("erased", "emptied", "same"))
+    for member in emptied, same:
+        member.ok("PUT", f"/user/{q(member.id)}/account_data/m.direct", {})
+    first = back_up(world, home)
+    heirs = [reopen_for_another(home, erased, True), reopen_for_another(home, emptied, False)]
+    back_up(world, home)
+    home.stop()
+    new = world.blank(like=home)
+    options = "--from", world.backups, "--budget", "5GB", "--at", first.name, "--keep-sessions"
+    said = new.must("restore", *options)
+    new.up()
+    for heir in heirs:
+        assert sign_in(new, heir.name, NEW_PASSWORD)[0] == 403
+        assert heir.ask("GET", "/account/whoami")[0] == 401
+        assert heir.id in said
+    assert sign_in(new, "same", PASSWORD)[0] == 200
+    assert not tracebacks(new)

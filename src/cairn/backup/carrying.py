@@ -17,6 +17,7 @@ from cairn.accounts.carried import CARRIED, Carried
 from cairn.accounts.cross_signing import SIGNING_KEYS, TRUST_QUOTA, TRUSTED
 from cairn.accounts.device_keys import DEVICE_KEYS, HIDDEN_KEYS
 from cairn.accounts.devices import SIGNED_OUT
+from cairn.accounts.erasures import ERASURES
 from cairn.accounts.identities import CLAIMS, LINKS
 from cairn.accounts.lost_names import LOCKED_OUT, LOST_NAMES
 from cairn.accounts.one_time_keys import CLAIMED, KEYS, STOCKS
@@ -84,30 +85,40 @@ async def carry_credentials(
             if store.choose(name).data_format > NEWEST_LEVEL:
                 raise _Unusable("A later release made it.")
             newer, newer_files = await open_backup(store, name)
-            return Carrying(await _carry(point, files, newer, newer_files), newer, warnings)
+            carried, reopened = await _carry(point, files, newer, newer_files)
+            if reopened:
+                warnings.append(
+                    "These accounts were closed and reopened since, perhaps for someone else. They "
+                    f"are closed and emptied again, so reopen them: {', '.join(reopened)}"
+                )
+            return Carrying(carried, newer, warnings)
         except (Damaged, _Unusable) as error:
             warnings.append(f"The credentials of the newer backup {name} were not used. {error}")
     return Carrying(point, None, warnings)
 
 
-async def _carry(point: Point, files: BlobFiles, newer: Point, newer_files: BlobFiles) -> Point:
+async def _carry(
+    point: Point, files: BlobFiles, newer: Point, newer_files: BlobFiles
+) -> tuple[Point, list[str]]:
     unrelated = _Unusable("It may not follow from this one, as after another restore.")
     if len(newer.shards) != len(point.shards):
         raise unrelated
-    shards = []
+    shards, reopened = [], list[str]()
     async with opening_shards(files, None) as old_ones, opening_shards(newer_files, None) as others:
         for index, (copy, later) in enumerate(zip(point.shards, newer.shards, strict=True)):
             async with old_ones(index, copy) as old_replica, others(index, later) as new_replica:
                 old, new = _readable(old_replica), _readable(new_replica)
                 if later.head.sequence < copy.head.sequence or not _follows(new, old, point):
                     raise unrelated
-                records = list(_records_of(_changes(old, new)))
+                closed = dict(_closed_between(old, new))
+                reopened += closed
+                records = list(_records_of(_changes(old, new, closed)))
             growing = GrowingCopy(index, copy)
             growing.grow(growing.growth_by(records, copy.head.epoch))
             await growing.store_records(files)
             shards.append(growing.stored())
     last_epoch = max(point.last_epoch, newer.last_epoch)
-    return replace(point, shards=shards, rotations=newer.rotations, last_epoch=last_epoch)
+    return replace(point, shards=shards, rotations=newer.rotations, last_epoch=last_epoch), reopened
 
 
 def _follows(new: Shard, old: Shard, point: Point) -> bool:
@@ -117,7 +128,20 @@ def _follows(new: Shard, old: Shard, point: Point) -> bool:
     return follows_from(new, old) and not (has_gone_back or lacks_last_tag_of(new, old))
 
 
-def _changes(old: Shard, new: Shard) -> Iterator[_Change]:
+def _closed_between(old: Shard, new: Shard) -> Iterator[tuple[str, Account]]:
+    """Accounts that are open in both, as they were in between. Only closing drops account data."""
+    for key, was in ACCOUNTS.under(old):
+        [user_id] = parts_of(key, str)
+        account = ACCOUNTS.get(new, user_id)
+        if account and not (was.is_deactivated or account.is_deactivated):
+            before, after = (len(ERASURES.get(each, user_id) or ()) for each in (old, new))
+            kinds = (kind for kind, _ in POSITIONS.table.under(old, key))
+            if after > before or any(POSITIONS.table.get(new, kind) is None for kind in kinds):
+                account.is_deactivated, account.is_erased = True, after > before
+                yield user_id, replace(account, password_hash="")
+
+
+def _changes(old: Shard, new: Shard, closed: dict[str, Account]) -> Iterator[_Change]:
     for table in (*_REPLACED, KNOWN_SERVERS):
         for key, value in table.under(new):
             if table.get(old, key) != value:
@@ -129,7 +153,13 @@ def _changes(old: Shard, new: Shard) -> Iterator[_Change]:
                 if table is DEVICES.table:
                     yield SIGNED_OUT.table, key, msgspec.msgpack.encode(True)
     for key, account in ACCOUNTS.under(new):
-        yield from _changes_of(old, new, parts_of(key, str)[0], account)
+        [user_id] = parts_of(key, str)
+        yield from _changes_of(old, new, user_id, closed.get(user_id, account))
+    for user_id, account in closed.items():
+        yield ACCOUNTS.table, key_of(user_id), msgspec.msgpack.encode(account)
+        for key, _ in DEVICES.table.under(new, key_of(user_id)):
+            yield DEVICES.table, key, None
+            yield SIGNED_OUT.table, key, msgspec.msgpack.encode(True)
 
 
 def _changes_of(old: Shard, new: Shard, user_id: str, account: Account) -> Iterator[_Change]:
