@@ -17,13 +17,14 @@ from cairn.cluster.shard.budget_classes import ROW_COST
 from cairn.cluster.shard.tables import TABLES
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction import growth
+from cairn.rooms.compaction.surveying import stored_layers
 from cairn.rooms.ephemeral import presence
 from cairn.rooms.ephemeral.companions import SHARED
 from cairn.rooms.ephemeral.receipts import add_receipt, receipts_after
-from cairn.rooms.notifications.earlier_marks import keep_mark
 from cairn.rooms.views.updates import Presence
 from cairn.services.budget import owned, recounting
 from cairn.services.budget.holdings import read_holdings
+from cairn.services.budget.row_owners import WITH_MESSAGES
 from tests.budget import floods
 from tests.budget.floods import BOB, BY_MEMBERS, IN_ROOMS, blob, noise
 from tests.rigs.local import LocalCluster
@@ -130,17 +131,22 @@ async def test_an_account_with_no_device_has_no_share(tmp_path):
         assert [each.members for each in await read_holdings(local.cluster, 0)] == [2]
 
 
-async def test_read_marks_that_a_cut_frees_freeze_no_room(tmp_path):
+async def test_talk_in_threads_adds_little_to_the_floor(tmp_path):
+    def measure(room):
+        for _ in range(100):
+            floods.threads(room)
+            room.shard.pause()
+        settle(room.shard)
+        owned.survey(room.shard, 0)
+        indexes = stored_layers(room.shard, 0)["state history and indexes"].sealed
+        return indexes + room.shard.local(growth.Measurements)[room.room_id].row_bytes
+
     def work(shard):
-        room = counted_room(shard)
-        owned.survey(shard, 0)
-        for number in range(1000):
-            keep_mark(room, ADA, f"${number}", 1)
-        owned.survey(shard, 0)
-        return growth.floor_growth(room)
+        before = measure(room := counted_room(shard))  # By now its receipts are at their bound.
+        return measure(room) - before
 
     async with LocalCluster(tmp_path, shards=1) as local:
-        assert await local.on_shard(0, work) < 5000
+        assert await local.on_shard(0, work) < 10_000
 
 
 def counted_room(shard):
@@ -154,7 +160,11 @@ def counted_room(shard):
 @pytest.mark.parametrize("flood", IN_ROOMS)
 async def test_a_room_is_charged_for_the_rows_that_it_gains(tmp_path, engine, flood):
     def measure(room):
-        tables, rows = table_bytes(room.shard), owned.survey(room.shard, 0).rows
+        tables = table_bytes(room.shard)
+        for table in WITH_MESSAGES:  # These are paid for by cutting the room, and are no floor.
+            for key, _ in table.under(room.shard):
+                table.delete(room.shard, key)
+        rows = owned.survey(room.shard, 0).rows
         charged = room.shard.local(growth.Measurements)[room.room_id].row_bytes
         return tables, sum(rows.stored(engine == "rocksdb")), charged
 

@@ -8,6 +8,7 @@ from cairn.cluster.sealed import usage
 from cairn.cluster.sealed.upkeep import live_bytes
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.rooms import relations
 from cairn.rooms.compaction.causes import SINGLED_OUT
 from cairn.rooms.compaction.growth import floor_growth, floor_size, packed_size, rows_in_members
 from cairn.rooms.compaction.retention import retention_of
@@ -30,6 +31,12 @@ _LAYER_OF = {
     schema.TIMELINE.name: "messages",
     schema.SLOTS.name: "messages",
     schema.PAST_TIPS.name: "messages",
+    relations.CHILDREN.name: "messages",
+    relations.BUNDLES.name: "messages",
+    relations.THREADS.name: "messages",
+    relations.REACTIONS.name: "messages",
+    relations.THREAD_OF.name: "messages",
+    relations.OLDER_RECEIPTS.name: "messages",
     schema.ANCHORS.name: "anchors",
     schema.RECORDS.name: "anchors",
     schema.AUTH_EVENTS.name: "state events",

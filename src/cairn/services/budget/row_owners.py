@@ -8,11 +8,11 @@ from cairn.accounts.pool import KIND_OF, ByMember, Tally
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Table, key_of, parts_of
 from cairn.rooms.compaction.measuring import Size
-from cairn.rooms.notifications import earlier_marks
+from cairn.rooms.notifications import earlier_marks, mentions, tallies
 from cairn.rooms.store.schema import PREFIX_BYTES, ROOM_PREFIXES
 
 _PREFIX, _ROOM_ID, _USER_ID = b"\0", key_of("!")[:1], key_of("@")[:1]
-_WITH_MESSAGES = earlier_marks.MARKS, earlier_marks.BY_POSITION
+WITH_MESSAGES = earlier_marks.MARKS, earlier_marks.BY_POSITION, tallies.TALLIES, mentions.EARLIER
 """They come and go with a room's messages. As its floor, they would freeze it for mere talk."""
 
 Owner = tuple[bytes, str]
@@ -21,7 +21,7 @@ Owner = tuple[bytes, str]
 
 def owner_of(shard: Shard, table: Table, key: bytes) -> Owner | None:
     """A room, by its prefix or its ID, or else a member."""
-    if table in _WITH_MESSAGES:
+    if table in WITH_MESSAGES:
         return None
     if (first := key[:1]) == _PREFIX:
         return (key[:PREFIX_BYTES], "") if any(key[:PREFIX_BYTES]) else None
