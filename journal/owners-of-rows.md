@@ -41,3 +41,4 @@ The tester was a model. Each has a test in `tests/budget/test_floods_of_rows.py`
 - Clients fill a key backup unasked, so it took a member's whole ceiling, and their devices could publish no keys. Backups now count only against themselves, and leave an eighth of the pool.
 - Closed accounts diluted the shares for good. Only accounts with a device count.
 - Read marks, counts of notifications and indexes of threads counted as floor, and froze a room for mere talk. A cut frees them, so they no longer do.
+- Seven members' reports left none for an eighth. A member's first few are now always taken.

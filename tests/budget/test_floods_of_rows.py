@@ -125,6 +125,14 @@ async def test_full_key_backups_stop_no_devices_keys(tmp_path):
             await floods.devices_and_keys(local.call, users[0], step)
 
 
+async def test_a_first_report_is_taken_after_any_number_by_others(tmp_path):
+    async with LocalCluster(tmp_path, budget=BUDGET) as local:
+        bystander, *flooders = await members(local, 10)
+        for user in flooders:
+            await until_refused(local, floods.reports, user)
+        await floods.reports(local.call, bystander, 0)
+
+
 async def test_an_account_with_no_device_has_no_share(tmp_path):
     async with LocalCluster(tmp_path, shards=1) as local:
         await local.call(remove_devices, (await members(local, 3))[0], ["D"])

@@ -25,6 +25,8 @@ MAX_REPORTS = 5000
 MAX_EVIDENCE_BYTES = 4096
 SHARE, LEAST_BYTES = 0.01, 256 << 10
 """Of the space for data: the most that all reports may take, with their evidence."""
+ASSURED_BYTES = 8 << 10
+"""A member who has filed no more than this is never refused."""
 
 
 class Report(Struct):
@@ -77,7 +79,7 @@ def _admit(shard: Shard, report: Report, event: bytes) -> None:
         for each in all_reports(shard, REPORTS_SHARD):
             evidence = read_evidence(shard, REPORTS_SHARD, each.id)
             filed[each.user_id] += len(json.encode(each)) + len(evidence)
-        if filed[report.user_id] + filed.total() > most:
+        if (own := filed[report.user_id]) > ASSURED_BYTES and own + filed.total() > most:
             raise forbidden("This server has no space for your reports until an admin deletes some")
     filed[report.user_id] += size
 
