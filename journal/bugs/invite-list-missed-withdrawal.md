@@ -6,8 +6,8 @@
 
 **Cause.** `is_invite` went by the present membership, so the room left the list before its leave was sent.
 
-**Fix.** An ended invite stays in the lists of connections that began before, and in their counts, as a room that was left does.
+**Fix.** An ended invite that was in view stays in view, outside the list's ranges and count.
 
-**Options that lost, and what stays.** Keeping it only until it is told needs more stored state for each connection.
+**Options that lost, and what stays.** Keeping it only until it is told needs more stored state for each connection. The first fix kept it in the list, where declined invites filled the window, as a tester found (`declined_invites_hide_pending`).
 
 **Test.** `tests/client/test_what_a_device_is_owed.py`, `test_a_list_of_invites_hears_which_was_withdrawn`.

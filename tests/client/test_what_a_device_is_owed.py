@@ -95,3 +95,26 @@ def test_an_invite_is_not_pushed_again_for_a_new_preview(world):
     host.room("private_chat", invite=[guest.id])
     assert until(lambda: len(set(gateway.event_ids)) == 2, 60)
     assert len(gateway.event_ids) == 2
+
+
+async def test_a_declined_invite_gives_its_place_in_a_list_to_the_next(ada, bob):
+    rooms = {await ada.create_room(invite=[bob.user_id]) for _ in range(2)}
+    connection = Connection(bob, lists=window(0, filters={"is_invite": True}))
+    [first] = (await connection.next())["rooms"]
+    await bob.act(first, "leave")
+    reply = await connection.next()
+    assert (set(reply["rooms"]), reply["lists"]) == (rooms, {"all": {"count": 1}})
+
+
+@pytest.mark.parametrize(("changed", "order"), [(5, "0"), (2, "9")])
+def test_a_space_goes_on_when_the_last_room_of_a_page_has_moved_down(cairn, changed, order):
+    member = newcomer(cairn)
+    space, link = member.room(creation_content={"type": "m.space"}), {"via": [cairn.server_name]}
+    rooms = [member.room() for _ in range(6)]
+    for place, room in enumerate(rooms[:5], 1):
+        member.put_state(space, "m.space.child", link | {"order": str(place)}, room)
+    path = f"/_matrix/client/v1/rooms/{q(space)}/hierarchy?limit=4"
+    path += "&from=" + member.ok("GET", path)["next_batch"]
+    member.put_state(space, "m.space.child", link | {"order": order}, rooms[changed])
+    for _ in range(2):
+        assert {each["room_id"] for each in member.ok("GET", path)["rooms"]} >= set(rooms[3:5])

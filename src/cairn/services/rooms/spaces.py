@@ -82,11 +82,21 @@ class Walk:
         return rooms
 
     async def skip_to(self, front: Front, stop: Stop) -> None:
-        for _ in range(min(stop.count, MAX_ROOMS_WALKED)):
-            if stop.mark in map(_mark, await self.take(front, 1)):
-                return
-        if stop.mark:
+        if await self._finds(front, stop.mark, stop.count - 1) or not stop.count:
+            return
+        old_place = list(self.stack), set(self._seen)
+        if await self._finds(front, stop.mark, 1) or not stop.mark:
+            return
+        if not await self._finds(front, stop.mark, MAX_ROOMS_WALKED):
             raise invalid_param("The space has changed since the last page. Start again")
+        # Rooms were added, or that one has moved past others. So go on from its old place.
+        self.stack, self._seen = old_place
+
+    async def _finds(self, front: Front, mark: str, within: int) -> bool:
+        for _ in range(min(within, MAX_ROOMS_WALKED)):
+            if mark in map(_mark, await self.take(front, 1)):
+                return True
+        return False
 
     async def _visit(self, front: Front, step: _Step) -> Summary | None:
         self._seen.add(step.room_id)

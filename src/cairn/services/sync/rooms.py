@@ -441,7 +441,7 @@ class RoomReader:
         rest_s, finish_by = RETRY.first_s, monotonic_s() + FINISHING_S
         while True:
             rooms = reader.memberships.get(shard, {})
-            if not reader.is_ready() and any(map(self._may_be_revealed, rooms.values())):
+            if any(map(self._may_be_revealed, rooms.values())) and not reader.is_ready():
                 with suppress(Unavailable):
                     await hub.prepare(reader)
                 await asyncio.sleep(0 if reader.is_ready() else rest_s)

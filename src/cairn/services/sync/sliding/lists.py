@@ -43,6 +43,8 @@ class Selection:
     cards: dict[str, Card] = field(default_factory=dict)
     memberships: int = 0
     """The reader's position when it was made."""
+    ended_invites: list[str] = field(default_factory=list)
+    """They stay in view, to be told of, but take no place in a list of invites."""
 
 
 def listed(reader: Reader, known: Container[str], began_at: int) -> dict[str, Membership]:
@@ -64,10 +66,11 @@ def select(
     cards = {r: tails[r].card if r in tails else _card_outside(m, labels) for r, m in held.items()}
     order = sorted(cards, key=lambda room_id: cards[room_id].active_ms, reverse=True)
     selection = Selection(cards=cards, memberships=reader.position)
+    selection.ended_invites = [r for r, m in held.items() if m.is_from_outside and r in known]
     for name, wanted in body.lists.items():
         rooms = order
         if wanted.filters:
-            rooms = _filtered(order, wanted.filters, held, cards, labels, began_at)
+            rooms = _filtered(order, wanted.filters, held, cards, labels)
         selection.orders[name], selection.counts[name] = list(rooms), len(rooms)
     selection.views = _views(reader.user_id, body, selection)
     return selection
@@ -119,6 +122,9 @@ def _views(user_id: str, body: Body, selection: Selection) -> dict[str, View]:
         for first, last in ((0, len(rooms)),) if wanted.ranges is None else wanted.ranges:
             for room_id in rooms[first : last + 1]:
                 configs.setdefault(room_id, []).append(config)
+        if wanted.filters and wanted.filters.is_invite:
+            for room_id in selection.ended_invites:
+                configs.setdefault(room_id, []).append(config)
     for room_id, config in body.room_subscriptions.items():
         if room_id in selection.cards:
             configs.setdefault(room_id, []).append(config)
@@ -139,12 +145,6 @@ def _is_listed(reader: Reader, held: Membership, began_at: int) -> bool:
     return held.membership == "knock" or was_removed or held.position > began_at
 
 
-def _is_among_invites(held: Membership, began_at: int) -> bool:
-    """One that is withdrawn or declined stays, as a room that is left stays in other lists."""
-    has_ended = held.is_from_outside and bool(held.past_invites)
-    return held.membership == "invite" or (has_ended and held.position > began_at)
-
-
 def _card_outside(held: Membership, labels: Labels) -> Card:
     former = labels.former.get(held.event_id) or Card()
     card = Card(held.recorded_ms, held.recorded_ms, *_traits(former))
@@ -162,16 +162,13 @@ def _filtered(
     held: Mapping[str, Membership],
     cards: Mapping[str, Card],
     labels: Labels,
-    began_at: int,
 ) -> list[str]:
     if wanted.is_dm is not None:
         rooms = [r for r in rooms if (r in labels.direct) == wanted.is_dm]
     if wanted.is_encrypted is not None:
         rooms = [r for r in rooms if cards[r].is_encrypted == wanted.is_encrypted]
-    if wanted.is_invite:
-        rooms = [r for r in rooms if _is_among_invites(held[r], began_at)]
-    elif wanted.is_invite is not None:
-        rooms = [r for r in rooms if held[r].membership != "invite"]
+    if wanted.is_invite is not None:
+        rooms = [r for r in rooms if (held[r].membership == "invite") == wanted.is_invite]
     if wanted.room_types is not None:
         rooms = [r for r in rooms if cards[r].room_type in wanted.room_types]
     if wanted.not_room_types:
