@@ -6,7 +6,7 @@
 
 **Cause.** Members share verdicts through simplified rules, in which conditions on the size were settled by the present one.
 
-**Fix.** They are settled only if the size has not changed in the unread stretch.
+**Fix.** They are settled only if they come out alike at every size in the unread stretch.
 
 **Options that lost, and what stays.** Never settling them would make every mentions-only room be judged event by event. Sizes above ten are not stored, so `old-unread-goes-by-todays-size` stays open for those.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The token was a count, and a front with no paused walk dropped that many rooms.
 
-**Fix.** From level 7 the token also has a hash of the page's last room. A new walk goes on after that room, or from its old place if it now comes later. It refuses the token if the room has gone.
+**Fix.** From level 7 the token also has hashes of the page's last room and the next. A new walk goes on after the last, or from its old place if it has moved down without the next. It refuses the token if the room has gone.
 
 **Options that lost, and what stays.** A hash of all earlier rooms would refuse the token after any change. The first fix also refused it when a room had been added, which a tester found (`added_room_ends_space_paging`). A room that moves into the earlier pages is still missed: see `reordered-space-skips-room`.
 

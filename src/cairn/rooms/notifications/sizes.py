@@ -1,7 +1,7 @@
 """How many members a room had at an event, by which push rules tell a chat from a group."""
 
 from cairn.cluster.shard.level import level_of
-from cairn.cluster.shard.tables import Keep, Records, Retention, key_of
+from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention, key_of
 from cairn.rooms.model import StateChange
 from cairn.rooms.room import Room
 
@@ -26,18 +26,18 @@ def note_size(room: Room, changes: list[StateChange]) -> None:
 
 
 def size_at(room: Room, position: int) -> int:
-    size = _before_next_change(room, position)
-    return room.member_count("join") if size is None else size
+    past = _past_sizes(room, position, 1)
+    return past[0] if past else room.member_count("join")
 
 
-def steady_size(room: Room, since: int) -> int | None:
-    """None if it has changed after this position."""
-    return room.member_count("join") if _before_next_change(room, since) is None else None
+def sizes_since(room: Room, position: int) -> set[int]:
+    """Empty if it has changed too often to tell."""
+    past = _past_sizes(room, position, PAGE_ROWS)
+    return set() if len(past) == PAGE_ROWS else {*past, room.member_count("join")}
 
 
-def _before_next_change(room: Room, position: int) -> int | None:
-    if position < room.position:
-        first, end = key_of(room.room_id, position + 1), key_of(room.room_id, room.position + 1)
-        for _, row in SIZES.table.scan(room.shard, first, end, 1):
-            return SIZES.decode(row)
-    return None
+def _past_sizes(room: Room, position: int, most: int) -> list[int]:
+    if position >= room.position:
+        return []
+    first, end = key_of(room.room_id, position + 1), key_of(room.room_id, room.position + 1)
+    return [SIZES.decode(row) for _, row in SIZES.table.scan(room.shard, first, end, most)]

@@ -52,10 +52,10 @@ class Stop:
 
     count: int
     mark: str
-    """Of its last room. A count alone would skip a room for each earlier one that has gone."""
+    """Of its last room and the next. A count alone would skip a room for each that has gone."""
 
 
-def _mark(room: Summary) -> str:
+def _mark(room: Summary | _Step) -> str:
     return blake2b(room.room_id.encode(), digest_size=8).hexdigest()
 
 
@@ -89,12 +89,13 @@ class Walk:
             return
         if not await self._finds(front, stop.mark, MAX_ROOMS_WALKED):
             raise invalid_param("The space has changed since the last page. Start again")
-        # Rooms were added, or that one has moved past others. So go on from its old place.
-        self.stack, self._seen = old_place
+        if not (self.stack and stop.mark.endswith(_mark(self.stack[-1]))):
+            # It may have moved past others, so go on from its old place.
+            self.stack, self._seen = old_place
 
     async def _finds(self, front: Front, mark: str, within: int) -> bool:
         for _ in range(min(within, MAX_ROOMS_WALKED)):
-            if mark in map(_mark, await self.take(front, 1)):
+            if mark.startswith(tuple(map(_mark, await self.take(front, 1)))):
                 return True
         return False
 
@@ -138,7 +139,8 @@ class Walks:
         if not walk.stack:
             return rooms, None
         is_marked = self._front.cluster.view.level >= MARKS_LEVEL
-        stop = Stop(start.count + len(rooms), _mark(rooms[-1]) if is_marked else "")
+        mark = _mark(rooms[-1]) + _mark(walk.stack[-1]) if is_marked else ""
+        stop = Stop(start.count + len(rooms), mark)
         self._paused[*request, stop] = walk
         return rooms, stop
 
