@@ -14,6 +14,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [held-for-a-party](held-for-a-party.md) | Counting what a front holds against the party that it is held for |
 | [late-writes-go-by-subject](late-writes-go-by-subject.md) | One fence for every step and sender of a late write, and the windows that stay |
 | [ledgers](ledgers.md) | Records on a majority of ledgers, with etcd for ownership: half the median, and no less CPU |
 | [rounds-in-phase](rounds-in-phase.md) | The ledger in its own process, rounds that share a sync, and a shorter path for a call |
@@ -60,6 +61,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [owners-of-rows](owners-of-rows.md) | Who pays for each lasting row, and the members' pool |
 | [consent-to-less-room](consent-to-less-room.md) | History's room shrinks only by a consent that is stored with the change |
 | [confirming-a-restore](confirming-a-restore.md) | A backup confirms only what a restore would give |
 | [surviving-five-of-twelve](surviving-five-of-twelve.md) | Copies against erasure coding, and the code that failed four losses in 792 |
@@ -81,6 +83,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [bridges-over-a-cut](bridges-over-a-cut.md) | Keeping a returning server from resetting a room whose path is gone |
 | [paths-through-a-cut](paths-through-a-cut.md) | A cut copies an absent server's whole path |
 | [overtaken-extremities](overtaken-extremities.md) | An extremity behind an open gap does not count while the state provably continues it |
 | [what-compaction-keeps](what-compaction-keeps.md) | Anchors, where to cut, and why the answer is a 404 |
@@ -106,6 +109,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [roll-calls](roll-calls.md) | Asking a room's servers whether we have a member there |
 | [sign-after-commit](sign-after-commit.md) | One signer with no clock, and why sends are held during a cutover |
 | [keys-derived-from-the-first](keys-derived-from-the-first.md) | Rotating the signing key on machines that may be down |
 | [handshakes-with-no-word](handshakes-with-no-word.md) | Cairn asks about what a room's server will not announce, and joins beside a decline that it outranks |
@@ -172,6 +176,8 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [checks-restored](checks-restored.md) | Checks that had been loosened, and what they showed once restored |
+| [every-write-at-every-call](every-write-at-every-call.md) | Testing each route that writes with a hang-up, a handover and a suspension |
 | [checks-of-0.7.0](checks-of-0.7.0.md) | What the first fixes of 0.7.0 cost, and how they were checked |
 | [runs-of-the-finds](runs-of-the-finds.md) | The scripts that showed 0.4.0's bugs, run on 0.5.0 |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | 0.4.0 beside 0.5.0, which only fixes bugs |

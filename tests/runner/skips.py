@@ -9,7 +9,9 @@ def pytest_addoption(parser):
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
 def pytest_runtest_makereport(item):
-    return _judged(item.config, (yield))
+    report = yield
+    # The slow tests of open bugs have an option of their own. CI lists them.
+    return report if item.get_closest_marker("known_bug") else _judged(item.config, report)
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
