@@ -10,4 +10,6 @@
 
 **Lost option.** Holding pushes until the unlock would restart each locked member's pusher every second, for as long as the lock lasts.
 
+**A regression,** found by a tester: a lower count that was withheld passed for a failed one, so no later read cleared the badge. It now counts as failed only if a retry is due.
+
 **Test.** `tests/moderation/test_pushes_while_locked.py`, seen to fail.

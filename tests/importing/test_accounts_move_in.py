@@ -226,9 +226,10 @@ def test_encryption_goes_on_from_old_sync_tokens(world, way):
 class Gateway(Listener):
     def __init__(self, world):
         super().__init__(world, tls=False)
-        self.event_ids = []
+        self.event_ids, self.counts = [], {}
 
     def respond(self, request):
+        self.counts = json.loads(request.body)["notification"].get("counts", self.counts)
         if event_id := json.loads(request.body)["notification"].get("event_id"):
             self.event_ids.append(event_id)
         return 200, b'{"rejected":[]}', JSON

@@ -228,7 +228,7 @@ class _Sender:
                 return bool(due)
             if self._is_badge_wrong() and self._is_judged() and not self._has_badge_failed:
                 await self._deliver(due := [gateway.Message({}, [])], is_counted=True)
-                self._has_badge_failed = None not in memory.round.settled
+                self._has_badge_failed = None not in memory.round.settled and self._retry_at < inf
                 memory.round.settled.discard(None)
         self._is_badge_due = False
         return bool(due)
