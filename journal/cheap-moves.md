@@ -87,3 +87,5 @@ The rate before a move varied fivefold, so the shares of sends say little. But n
 
 In samples of 10 s the standby took 31 to 48% of the core with the sign, and 42 to 43% without. Its etcd alone took 12 to 18%. So most of its cost seems to go by time and not by bytes, and resting only makes that last longer.
 Making an idle and a following standby cheaper has not been tried.
+
+In two later runs of the test on a busy machine, one before and one after [places by party](held-for-a-party.md), `start` had not ended after 300 s. The test then breaks, instead of failing as expected.

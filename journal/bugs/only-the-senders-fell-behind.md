@@ -42,3 +42,5 @@ That turns among addresses starved polls, as all load came from two: fronts that
 **Left.** The limits do not hold again, and after a minute 0.5.0 has fewer late replies. The machines are full.
 Most fronts' loops are then under 8 ms late, but a call to store a transaction takes 62 to 88 ms, though an append takes 13.
 Inherited lanes keep a subscription of their own, so a node decodes and signs events twice. Rebuilding sessions, restoring standbys and compaction still run during recovery.
+
+**Five nodes recover.** Five nodes and their load shared three cores, and two nodes were killed at 800/s. The p99 to the reply was 4.3 s, and 776/s were readable. At 20/s straight afterwards it was 18 ms, and nothing was wrong or undelivered. That is one run, and says nothing of twelve machines.

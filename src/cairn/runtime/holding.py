@@ -1,7 +1,7 @@
 """Memory that a task holds across waits, and loses if a lighter party needs it."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Hashable
 from contextlib import asynccontextmanager
 from itertools import count
 
@@ -9,7 +9,6 @@ from cairn.protocol.errors import retry_later
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import RETRY_AFTER_MS, MemoryClass, Reservation
-from cairn.runtime.parties import party
 
 _BETWEEN_TRIES = Backoff(0.05, 1.0, jitter=0.5)
 
@@ -54,12 +53,14 @@ class Hold:
 
 
 @asynccontextmanager
-async def holding(memory: MemoryClass, size: int, patience_s: float) -> AsyncIterator[Hold]:
+async def holding(
+    memory: MemoryClass, owner: Hashable, size: int, patience_s: float
+) -> AsyncIterator[Hold]:
     """Waits for room, and refuses with a retry when the patience ends."""
     deadline_s, tries = monotonic_s() + patience_s, count(1)
-    while (reservation := memory.try_reserve(party(), size)) is None and monotonic_s() < deadline_s:
+    while (reservation := memory.try_reserve(owner, size)) is None and monotonic_s() < deadline_s:
         await _BETWEEN_TRIES.wait(next(tries))
-    with reservation or memory.reserve(party(), size) as reservation, evictable() as evict:
+    with reservation or memory.reserve(owner, size) as reservation, evictable() as evict:
         hold = Hold(reservation, evict)
         try:
             yield hold

@@ -100,7 +100,7 @@ class Connection(asyncio.Protocol):
         if self.is_open and not self.transport.is_closing():
             self.transport.write(data)
             if self.is_full:
-                self.reserve_output(len(data))
+                self._reserve_output(len(data))
 
     def close(self) -> None:
         """After whatever has been written."""
@@ -343,7 +343,7 @@ class Connection(asyncio.Protocol):
         if self._own is not None:
             self._own.release()
 
-    def reserve_output(self, size: int) -> None:
+    def _reserve_output(self, size: int) -> None:
         """The transport keeps all of a write until the last of it has gone."""
         self._unsent_bytes = self.transport.get_write_buffer_size()
         self.expires_s = monotonic_s() + PIECE_PATIENCE_S

@@ -10,8 +10,6 @@ from cairn.runtime.clock import monotonic_s, wall_s
 Headers = Sequence[tuple[str, str]]
 Answer = tuple[int, Headers, bytes | AsyncIterator[bytes]]
 
-PLAIN_PIECE_BYTES, COPIES_OF_A_PAGE = 64 << 10, 3
-"""A larger piece is put together from a page, which its maker holds until the next is wanted."""
 _BODILESS = (204, 304)
 _REASONS = {status.value: status.phrase for status in HTTPStatus}
 
@@ -61,21 +59,19 @@ async def stream(
     length = _stated_length(headers)
     is_chunked = length is None and not request.is_legacy
     framing = b"" if length is None else b"content-length: %d\r\n" % length
-    sent = largest = 0
+    sent = 0
     try:
         connection.write(head + (b"transfer-encoding: chunked\r\n" if is_chunked else framing))
         connection.write(b"\r\n")
         if request.method == "HEAD":
             return
         async for chunk in body:
-            sent, largest = sent + len(chunk), max(largest, len(chunk))
+            sent += len(chunk)
             if length is not None and sent > length:
                 break
             if chunk:
                 connection.write(b"%x\r\n%b\r\n" % (len(chunk), chunk) if is_chunked else chunk)
-            if connection.is_full and largest > PLAIN_PIECE_BYTES:
-                connection.reserve_output(COPIES_OF_A_PAGE * largest)
-            del chunk
+            del chunk  # Only the connection's copy is counted.
             deadline_s = monotonic_s() + PIECE_PATIENCE_S
             while connection.is_full or not connection.is_open:
                 await connection.progress(deadline_s)

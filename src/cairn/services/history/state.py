@@ -50,6 +50,7 @@ async def _join(
     separator = b""
     async for page in pages:
         if page:
-            yield separator + b",".join(page)
+            page[:] = [separator + b",".join(page)]
+            yield page.pop()  # So that nothing is held here while the client reads.
             separator = b","
     yield closing

@@ -47,16 +47,21 @@ async def restore(
     scope = [] if room_id is None else [room_id]
     yield b'{"sessions":{' if scope else b'{"rooms":{'
     last: tuple[str, str] | None = None
-    while page := await front.cluster.call(room_keys_page, user_id, version, scope, last):
+
+    async def next_page() -> list[bytes]:
+        nonlocal last
         parts = []
-        for key in page:
+        for key in await front.cluster.call(room_keys_page, user_id, version, scope, last):
             if last is not None:
                 parts.append(b"," if last[0] == key.room_id else b"}},")
             if not scope and (last is None or last[0] != key.room_id):
                 parts.append(msgspec.json.encode(key.room_id) + b':{"sessions":{')
             parts.append(msgspec.json.encode(key.session_id) + b":" + key.json)
             last = (key.room_id, key.session_id)
-        yield b"".join(parts)
+        return [b"".join(parts)] if parts else []
+
+    while page := await next_page():
+        yield page.pop()  # So that nothing is held here while the client reads.
     yield b"}}}}" if last and not scope else b"}}"
 
 

@@ -113,7 +113,8 @@ async def store(
 
     try:
         held_bytes = min(size or CHUNK_BYTES, CHUNK_BYTES)
-        async with holding(UNFINISHED, held_bytes, PATIENCE_S) as hold:
+        owner = file.uploader or (medium.server, variant)  # Whoever sets the pace.
+        async with holding(UNFINISHED, owner, held_bytes, PATIENCE_S) as hold:
             hold.lapse_in(SLOW_CHUNK_S)
             async for piece in pieces:
                 buffer += piece
