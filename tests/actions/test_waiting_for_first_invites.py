@@ -9,8 +9,7 @@ from cairn.runtime.errors import Unavailable
 from cairn.services.rooms import first_invites
 
 
-@pytest.mark.parametrize(("count", "left"), [(3, 0), (10, 6)])
-async def test_the_wait_has_one_deadline(monkeypatch, count, left):
+async def owed_at_the_reply(monkeypatch, count):
     invitees = [f"@guest{number}:far.test" for number in range(count)]
     owed, loop = list(invitees), asyncio.get_running_loop()
     now = loop.time()
@@ -32,7 +31,12 @@ async def test_the_wait_has_one_deadline(monkeypatch, count, left):
         patch.setattr(first_invites, "_send", fail)
         patch.setattr(first_invites, "POLL_S", 0)
         await first_invites.invite_all(front, "!a:home.test", None, invitees, are_stored=True)
-    assert len(owed) == left
+    return len(owed)
+
+
+@pytest.mark.parametrize(("count", "left"), [(3, 0), (10, 6)])
+async def test_the_wait_has_one_deadline(monkeypatch, count, left):
+    assert await owed_at_the_reply(monkeypatch, count) == left
 
 
 async def test_the_reply_waits_for_an_invite_that_the_task_has_begun(monkeypatch):
