@@ -109,7 +109,7 @@ def test_a_front_takes_many_waiting_connections_in_a_turn():
 
 async def test_a_client_that_gave_up_in_line_gets_no_handshake(authority, monkeypatch):
     line, identity = [], authority.issue()
-    queue = SimpleNamespace(join=line.append, leave=line.remove)
+    queue = SimpleNamespace(join=lambda answer, party: line.append(answer), leave=line.remove)
     monkeypatch.setattr(tls, "handshakes", lambda: queue)
     server, listener = bare_server(), socket.create_server(("127.0.0.1", 0))
     client = socket.create_connection(listener.getsockname())
@@ -127,7 +127,8 @@ async def test_a_client_that_gave_up_in_line_gets_no_handshake(authority, monkey
 
 async def test_a_hello_in_two_packets_is_answered_only_in_its_turn(authority, monkeypatch):
     line, identity = asyncio.Queue(), authority.issue()
-    monkeypatch.setattr(tls, "handshakes", lambda: SimpleNamespace(join=line.put_nowait))
+    queue = SimpleNamespace(join=lambda answer, party: line.put_nowait(answer))
+    monkeypatch.setattr(tls, "handshakes", lambda: queue)
     server, listener = bare_server(), socket.create_server(("127.0.0.1", 0))
     reader, writer = await asyncio.open_connection(*listener.getsockname())
     server.serve(listener, (identity.certificate, identity.key))

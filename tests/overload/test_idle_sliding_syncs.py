@@ -16,4 +16,6 @@ def test_an_idle_server_answers_it(world):
     for idler, wish in itertools.product(idlers, (b'{"conn_id":"a"}', b'{"conn_id":"b"}')):
         path = f"{SLIDING}?timeout=300000&pos={q(idler.ok('POST', SLIDING, wish)['pos'])}"
         begin(world, idler, "POST", path, wish.ljust(1 << 20))
-    assert not until(lambda: reader.ask("POST", SLIDING, b"{}".ljust(11_000))[0] != 200, 10)
+    assert not until(
+        lambda: reader.once("POST", SLIDING, b"{}".ljust(11_000), timeout=10)[0] != 200, 10
+    )

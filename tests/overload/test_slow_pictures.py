@@ -30,4 +30,4 @@ def test_another_members_thumbnail_is_made(world):
         begin(world, odd, "GET", thumbnail(medium, side))
     for _ in range(10):
         avatar = upload(other, picture(400), "image/jpeg")
-        assert other.ask("GET", thumbnail(avatar, 96), timeout=30)[0] == 200
+        assert other.ask("GET", thumbnail(avatar, 96), timeout=15)[0] == 200
