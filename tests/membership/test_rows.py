@@ -1,5 +1,6 @@
 """What a room's shard does with unsettled handshakes, including those that 0.5.0 left."""
 
+import asyncio
 import time
 from contextlib import suppress
 from types import SimpleNamespace
@@ -37,6 +38,7 @@ from cairn.rooms.membership.expected_invites import expect
 from cairn.rooms.membership.machine import Draft, Outcome, Remedy, Row, Signed, Wish, next_move
 from cairn.runtime import clock
 from cairn.services.membership.front import invites, requests
+from cairn.services.membership.front.former_joins import FormerJoins
 from cairn.services.membership.front.invites import prepare_invite, settle_invite, unsettled_invite
 from cairn.services.membership.front.retries import look_for_watched, note_doubt
 from cairn.services.membership.front.silent_ends import SilentEnds, last_known_servers
@@ -473,6 +475,31 @@ async def test_a_dead_fronts_join_holds_up_others_only_until_it_misses_a_renewal
             assert is_held(intents.RENEWAL_MS + 2, "second")
 
     await local.on_shard(0, check)
+
+
+@pytest.mark.parametrize("server", [intents.LOCK, "far.test"])
+async def test_so_does_the_join_of_a_front_that_has_started_again(local, server):
+    def held_after_a_missed_renewal(shard):
+        clock.return_value += intents.RENEWAL_MS + 1
+        for room_id in rooms:
+            intents.end_orphaned_joins(shard, room_id, ["first", "second"])
+        return [room_id for room_id in rooms if intents.joins_under_way(shard, room_id)]
+
+    def begin(shard):
+        for room_id, front in zip(rooms, ("first", "first", "second"), strict=True):
+            intents.intend_join(shard, room_id, "$join", "11", server, front)
+
+    def renew(shard):
+        intents.renew_join(shard, "!new:far.test", "$join", "11", False, "first")
+
+    rooms, started = ["!former:far.test", "!new:far.test", "!others:far.test"], []
+    tasks = SimpleNamespace(spawn=started.append)
+    with patch.object(intents, "now_ms", return_value=intents.now_ms()) as clock:
+        await local.on_shard(0, begin)
+        FormerJoins(SimpleNamespace(name="first", cluster=local.cluster, tasks=tasks))
+        await asyncio.gather(*started)
+        await local.on_shard(0, renew)
+        assert await local.on_shard(0, held_after_a_missed_renewal) == rooms[1:]
 
 
 @pytest.mark.parametrize("is_announced", [False, True])

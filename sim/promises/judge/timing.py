@@ -6,7 +6,9 @@ from itertools import pairwise
 from sim.matrix.signing import Json
 from sim.promises.judge.graph import by_field
 from sim.promises.record import Record
+from sim.promises.rig import WAIT_SECONDS
 
+_Span = tuple[float, float]
 _NOT_SHOWN = ("kind", "at", "began", "ended")
 
 
@@ -14,7 +16,8 @@ def time_faults(record: Record) -> list[Json]:
     """A window with no end runs to the start of the next, to include the return of the nodes.
 
     Under a limit, each room's silence counts as an outage, and so does the wait of any request,
-    the load's included.
+    the load's included. A wait that began before this fault counts whole. Its limit then grows by
+    the part of it for which earlier faults kept a majority away, as their own limits do.
     """
     began, ended = record["load_began"][0]["at"], record["load_ended"][0]["at"]
     faults = [{"name": "none", "began": began}, *sorted(record["fault"], key=lambda f: f["began"])]
@@ -27,7 +30,7 @@ def time_faults(record: Record) -> list[Json]:
         for entry in (*record["sent"], *record["pushed"])
         if entry["due"]
     )
-    rows = []
+    rows, majority_away = [], list[_Span]()
     for fault, following in pairwise([*faults, {"began": ended}]):
         start, end = fault["began"], fault.get("ended", following["began"])
         during = sorted(
@@ -40,14 +43,16 @@ def time_faults(record: Record) -> list[Json]:
             spans += [(entry["began"], entry["ended"]) for entry in record["waited"]]
             if "ended" not in fault and "limit_s" in following:  # Which judges the whole wait.
                 spans = [(first, min(last, end)) for first, last in spans]
-            gaps = [_longest_overlap(spans, start, end)]
+            outage, excused = _worst_wait(spans, start, end, majority_away)
+            majority_away.append((start, start + fault["limit_s"] - WAIT_SECONDS))
+            fault = fault | {"limit_s": round(fault["limit_s"] + excused, 1)}
         else:
-            gaps = [_longest_gap(each, start, end) for each in acknowledged]
+            outage = max(_longest_gap(each, start, end) for each in acknowledged)
         rows.append(
             {name: value for name, value in fault.items() if name not in _NOT_SHOWN}
             | {
                 "at_s": round(start - began),
-                "outage_s": round(max(gaps), 1),
+                "outage_s": round(outage, 1),
                 "p99_ms": round(1000 * during[len(during) * 99 // 100]) if during else None,
             }
         )
@@ -59,6 +64,11 @@ def _longest_gap(times: list[float], start: float, end: float) -> float:
     return max(later - earlier for earlier, later in pairwise([start, *inside, end]))
 
 
-def _longest_overlap(spans: list[tuple[float, float]], start: float, end: float) -> float:
-    """A wait that touches the window counts whole."""
-    return max((b - a for a, b in spans if a < end and b > start), default=0.0)
+def _worst_wait(spans: list[_Span], start: float, end: float, excuses: list[_Span]) -> _Span:
+    """Of those that touch the window: its whole length, and how much of that is excused."""
+    waits = [
+        (b - a, sum(max(0.0, min(b, start, last) - max(a, first)) for first, last in excuses))
+        for a, b in spans
+        if a < end and b > start
+    ]
+    return max(waits, key=lambda wait: wait[0] - wait[1], default=(0.0, 0.0))

@@ -71,6 +71,7 @@ FEATURES = {
         "api.federation.handshakes",
         "services.membership.shard.overdue_invites",
         "services.membership.front.retries",
+        "services.membership.front.former_joins",
         "services.membership.front.silent_ends",
     ),
     "budget and compaction": (

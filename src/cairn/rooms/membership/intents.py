@@ -77,6 +77,15 @@ def end_orphaned_joins(shard: Shard, room_id: str, living_fronts: list[str]) -> 
             JOINS.put(shard, *_key(room_id, server), value=intent)
 
 
+@operation("federation.disown_joins")
+def disown_joins(shard: Shard, index: int, front: str) -> None:
+    """Makes orphans of that front's joins. One that is still under way is its again at renewal."""
+    for key, intent in JOINS.under(shard):
+        if intent.front == front:
+            intent.front = ""
+            JOINS.put(shard, *_key(*parts_of(key, str, str)), value=intent)
+
+
 @operation("federation.end_join")
 def end_join(shard: Shard, room_id: str, event_id: str) -> None:
     for server, intent in _listed(shard, room_id):
