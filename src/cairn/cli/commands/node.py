@@ -70,7 +70,7 @@ def run(directory: Path, name: str | None, overrides: tuple[str, ...]) -> None:
 @options.directory_option
 @click.option("--force", is_flag=True, help="Even if the cluster could then lose no further node.")
 def drain(name: str, directory: Path, force: bool) -> None:
-    """Move a node's work and clients to the others, so that it can be stopped unnoticed."""
+    """Move a node's work and clients to the others, so that it can be stopped with no failover."""
     from cairn.node.drain.operator import drain_node
 
     with show_progress() as say:
@@ -205,7 +205,7 @@ def remove(names: tuple[str, ...], directory: Path, accepts_risk: bool, yes: boo
 def replace(
     name: str, host: str | None, directory: Path, export: Path | None, wait: bool | None, yes: bool
 ) -> None:
-    """Put an empty node in the place of a dead one."""
+    """Put a new node in the place of a dead one."""
     from cairn.node import changes
 
     _check_export(export)
