@@ -46,3 +46,26 @@ async def test_the_signature_of_a_huge_unsorted_edu_is_checked(cairn, peers, sig
     header = peer.signer.authorization("PUT", path, cairn.server_name, signed)
     got = await asyncio.to_thread(call, cairn.port, "PUT", path, json.dumps(body).encode(), header)
     assert got[0] == status
+
+
+@pytest.mark.parametrize(
+    ("opening", "closing"), [("[0, ", ", 1 ]"), ('{"z": 0, "m": ', ', "a": 1}')]
+)
+async def test_commas_are_told_apart_at_any_depth(monkeypatch, opening, closing):
+    monkeypatch.setattr(large_json, "RUN_BYTES", 50)
+    text = f"{opening * 700}[]{closing * 700}".encode()
+    whole = json.dumps(json.loads(text), sort_keys=True, separators=(",", ":")).encode()
+    assert await large_json.canonical_of_large(text) == whole
+
+
+async def test_a_huge_unsorted_edu_may_be_deep(cairn, peers):
+    peer, path = await peers.add_server(), "/_matrix/federation/v1/send/1"
+    deep = b'%b"%b"%b' % (b"[" * 300, b"x" * 1_100_000, b"]" * 300)
+    edu = {"edu_type": "org.example", "content": {"value": "DEEP"}}
+    body = {"origin": peer.name, "origin_server_ts": 1, "pdus": [], "edus": [edu]}
+    signed, sent = (
+        text.replace(b'"DEEP"', deep) for text in (canonical(body), json.dumps(body).encode())
+    )
+    header = peer.signer.authorization("PUT", path, cairn.server_name, signed)
+    got = await asyncio.to_thread(call, cairn.port, "PUT", path, sent, header)
+    assert got[0] == 200

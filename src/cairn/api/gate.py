@@ -10,6 +10,7 @@ import contextlib
 import math
 from collections.abc import AsyncIterator
 from contextvars import ContextVar
+from math import inf
 from typing import Self
 from weakref import WeakValueDictionary
 
@@ -104,7 +105,7 @@ class _Forwarded(Request):
         self._body = bytes(whole)
         return self._body
 
-    async def chunks(self) -> AsyncIterator[bytes]:
+    async def chunks(self, about_bytes: float = inf) -> AsyncIterator[bytes]:
         if not isinstance(self._body, bytes):
             async for chunk in self._body:
                 yield chunk

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import wraps
 from inspect import signature
+from math import inf
 from typing import Any, TypeVar
 from urllib.parse import unquote_plus
 
@@ -95,8 +96,8 @@ class Request(ABC):
         """The whole body, or `M_TOO_LARGE` as soon as it is known to pass the limit."""
 
     @abstractmethod
-    def chunks(self) -> AsyncIterator[bytes]:
-        """The body as it arrives."""
+    def chunks(self, about_bytes: float = inf) -> AsyncIterator[bytes]:
+        """The body as it arrives. Small pieces are joined, up to that size."""
 
     async def body(self, limit: int = MAX_JSON_BYTES) -> bytes:
         """`gather_body`, once there is room to store it."""

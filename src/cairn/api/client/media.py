@@ -18,6 +18,7 @@ from cairn.protocol.errors import MatrixError, not_found
 from cairn.services.accounts.limits import UPLOAD
 from cairn.services.media.names import Medium, medium_named, new_medium
 from cairn.services.media.previews import Previews
+from cairn.services.media.reads import PIECE_BYTES
 from cairn.services.media.transfer import Finder, check_size, described, read, store
 
 CURRENT, LEGACY = "/_matrix/client/v1/media", "/_matrix/media/v3"
@@ -114,7 +115,7 @@ async def _receive(
 
 
 async def _pieces(request: Request) -> AsyncIterator[bytes]:
-    async for piece in request.chunks():
+    async for piece in request.chunks(PIECE_BYTES):
         yield piece
         del piece  # The next may be long in coming.
     await request.confirm_sender()

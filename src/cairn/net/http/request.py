@@ -2,7 +2,9 @@
 
 import math
 from abc import ABC, abstractmethod
+from bisect import bisect_right
 from collections.abc import AsyncIterator, Callable
+from itertools import accumulate
 from typing import Protocol
 
 from cairn.native.eager import EagerTask
@@ -132,10 +134,10 @@ class HttpRequest:
             raise _too_large(limit)
         return self._body
 
-    async def chunks(self) -> AsyncIterator[bytes]:
+    async def chunks(self, about_bytes: float = math.inf) -> AsyncIterator[bytes]:
         while self.unread or not self.is_whole:
             if self.unread:
-                yield self._take()
+                yield self._take(about_bytes)
             else:
                 await self._more(monotonic_s() + PIECE_PATIENCE_S)
 
@@ -176,10 +178,14 @@ class HttpRequest:
         if self.failure is not None:
             raise self.failure()
 
-    def _take(self) -> bytes:
-        data = b"".join(self.unread)
-        self.unread.clear()
-        self.unread_bytes = self.expected_bytes = 0
+    def _take(self, about_bytes: float = math.inf) -> bytes:
+        """What is left stays counted as the connection's input."""
+        count = len(self.unread)
+        if self.unread_bytes > about_bytes:
+            count = max(1, bisect_right(list(accumulate(map(len, self.unread))), about_bytes))
+        data = b"".join(self.unread[:count])
+        del self.unread[:count]
+        self.unread_bytes, self.expected_bytes = self.unread_bytes - len(data), 0
         if self.connection.is_regulated:
             self.connection.regulate()
         return data

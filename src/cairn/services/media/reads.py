@@ -12,7 +12,7 @@ CHUNKS = MemoryClass("chunks of downloads", 64 * MIB)
 MAX_READS = 16
 """Each also takes memory on the nodes that hold its fragments."""
 PIECE_BYTES = 64 * KIB
-"""All that a download holds of its own while its client reads."""
+"""A file moves in these. It is all that a download holds of its own while its client reads."""
 
 Part = tuple[str, int, int]
 """A blob, an offset and a length."""

@@ -19,9 +19,9 @@ from cairn.federation.outside import remote
 from cairn.protocol.errors import MatrixError, not_found
 from cairn.services.media.links import web_for_links
 from cairn.services.media.names import Medium
+from cairn.services.media.reads import PIECE_BYTES
 from cairn.services.media.transfer import described, store
 
-PIECE_BYTES = 256 << 10
 MAX_METADATA_BYTES = 64 << 10
 FETCH_TIMEOUT_S = 300.0
 

@@ -18,7 +18,7 @@ from cairn.cluster.site import Site
 from cairn.net.http.request import PATIENCE_S
 from cairn.protocol.errors import MatrixError, not_found, too_large
 from cairn.runtime.holding import holding
-from cairn.runtime.memory import MIB, MemoryClass
+from cairn.runtime.memory import MIB, MemoryClass, Reservation
 from cairn.runtime.places import Places
 from cairn.services.media.names import Medium
 from cairn.services.media.pace import Pace
@@ -26,8 +26,12 @@ from cairn.services.media.reads import PIECE_BYTES, Part, Reads
 from cairn.storage.vault import BlobMissing
 
 CHUNK_BYTES = 2 << 20
-UNFINISHED = MemoryClass("unfinished files", 160 * MIB)
-"""The chunk that each upload or fetch is gathering."""
+SHORT_CHUNK_BYTES = 2 * PIECE_BYTES
+UNFINISHED = MemoryClass("unfinished files", 128 * MIB)
+"""A short chunk for each upload or fetch. That is all it needs to go on."""
+LONG_CHUNKS = MemoryClass("chunks being gathered", 96 * MIB, owner_bytes=12 * MIB)
+"""What has come of longer ones, which waste less disk. Nobody waits for it, or is refused."""
+PACED_BYTES = 4 * PIECE_BYTES
 SLOW_CHUNK_S = 5.0
 """Only a chunk that has taken this long to come gives way. So a burst of quick ones just waits."""
 MAX_WRITES = 16
@@ -92,7 +96,19 @@ async def store(
 ) -> File:
     """`size` is that of the whole file, if its sender gave it."""
     draft = Draft(secrets.token_hex(12), medium.key, variant, file, size, is_reserved)
-    buffer, number, digest = bytearray(), 0, hashlib.sha256()
+    buffer, digest = bytearray(), hashlib.sha256()
+    number = received = unpaced = 0
+    owner = file.uploader or (medium.server, variant)  # Whoever sets the pace.
+    gathered: Reservation | None = None
+
+    def may_gather_on() -> bool:
+        nonlocal gathered
+        if len(buffer) > CHUNK_BYTES:
+            return False
+        beyond = max(0, len(buffer) + PIECE_BYTES - SHORT_CHUNK_BYTES)
+        if gathered is None and beyond:
+            return (gathered := LONG_CHUNKS.try_reserve(owner, beyond)) is not None
+        return gathered is None or gathered.resize(beyond)
 
     async def write(is_last: bool) -> File | None:
         hold.pin()
@@ -112,17 +128,20 @@ async def store(
             raise
 
     try:
-        held_bytes = min(size or CHUNK_BYTES, CHUNK_BYTES)
-        owner = file.uploader or (medium.server, variant)  # Whoever sets the pace.
+        held_bytes = min(size or SHORT_CHUNK_BYTES, SHORT_CHUNK_BYTES)
         async with holding(UNFINISHED, owner, held_bytes, PATIENCE_S) as hold:
             hold.lapse_in(SLOW_CHUNK_S)
             async for piece in pieces:
                 buffer += piece
                 digest.update(piece)
+                received += len(piece)
+                unpaced += max(len(piece), PIECE_BYTES)
                 del piece
-                await front.service(Pace).next_piece()
-                check_size(front, number * CHUNK_BYTES + len(buffer))
-                while len(buffer) > CHUNK_BYTES:
+                if unpaced >= PACED_BYTES:
+                    unpaced = 0
+                    await front.service(Pace).next_piece()
+                check_size(front, received)
+                while not may_gather_on():
                     await write(is_last=False)
                     number += 1
                     hold.lapse_in(SLOW_CHUNK_S)
@@ -130,9 +149,12 @@ async def store(
             return cast(File, await write(is_last=True))
     except Exception:
         buffer.clear()
-        if number or size > CHUNK_BYTES:
+        if number or size > PIECE_BYTES:
             await front.cluster.call(abandon_draft, medium.shard, draft.draft_id)
         raise
+    finally:
+        if gathered:
+            gathered.release()
 
 
 async def once(data: bytes) -> AsyncIterator[bytes]:
