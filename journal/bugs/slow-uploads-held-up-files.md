@@ -1,6 +1,6 @@
 # Eighty slow uploads held up a front's other files
 
-**Found by** a tester, a model, in the fix for [unfinished uploads](unfinished-uploads-filled-memory.md). No release has it.
+**Found by** a tester, a model, in the fix for [unfinished uploads](unfinished-uploads-fill-memory.md). No release has it.
 
 **How it showed.** While 80 members each sent a large file slowly, other large uploads and all remote files waited for 50 s and got a 429.
 
