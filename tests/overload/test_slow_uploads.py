@@ -25,7 +25,8 @@ DATA = random.Random(1).randbytes(CHUNK_BYTES * 3 // 2)
 @pytest.mark.parametrize(("members", "sent"), [(80, 0), (80, CHUNK_BYTES), (500, 1 << 19)])
 async def test_other_files_need_not_wait(monkeypatch, members, sent):
     async def call(operation, shard, draft, number, chunk, is_last):
-        assert operation is write_chunk and number == len(sizes := chunks[draft.file.uploader])
+        sizes = chunks[draft.file.uploader]
+        assert operation is write_chunk and number == len(sizes)
         assert DATA.startswith(chunk, sum(sizes))
         sizes.append(len(chunk))
 
