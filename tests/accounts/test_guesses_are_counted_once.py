@@ -1,5 +1,6 @@
 """The limits on guessing do not grow with the number of fronts."""
 
+import itertools
 from functools import cache
 from types import SimpleNamespace
 
@@ -51,3 +52,48 @@ async def test_a_right_password_counts_for_nothing_though_its_client_hangs_up(
             await check_password(new_front(local), ADA, "right")
         for _ in range(limits.WRONG_PASSWORD.burst):
             assert await check_password(new_front(local), ADA, "wrong") is None
+
+
+async def is_let_through(local, rate, address):
+    try:
+        await limits.limit_everywhere(new_front(local), rate, ADA, address)
+    except MatrixError:
+        return False
+    return True
+
+
+async def member_gets_through(tmp_path, monkeypatch, rate, addresses):
+    """In each round a stranger takes all they can, and then the member comes from a new address."""
+    now_s, rounds, taken, passes = 0.0, 30, 0, []
+    monkeypatch.setattr(limits, "monotonic_s", lambda: now_s)
+    async with LocalCluster(tmp_path) as local:
+        for number in range(rounds):
+            while await is_let_through(local, rate, next(addresses)):
+                taken += 1
+            passes.append(await is_let_through(local, rate, home := f"192.0.2.{number}"))
+            if passes[-1]:
+                await limits.refund_everywhere(new_front(local), rate, ADA, home)
+            now_s += 1 / rate.per_second
+    assert rounds <= taken < rate.burst + rate.first_tries.burst + rounds
+    return passes
+
+
+@pytest.mark.parametrize("rate", [limits.WRONG_PASSWORD, limits.MAIL_TO], ids=["guesses", "mails"])
+@pytest.mark.parametrize("form", ["198.51.100.1", "2001:db8:1:{:x}::1"])
+async def test_a_stranger_who_keeps_trying_leaves_others_their_first_tries(
+    tmp_path, monkeypatch, rate, form
+):
+    assert all(
+        await member_gets_through(tmp_path, monkeypatch, rate, map(form.format, itertools.count()))
+    )
+
+
+async def test_one_machines_ipv6_addresses_share_a_count(tmp_path, monkeypatch):
+    monkeypatch.setattr(limits, "monotonic_s", lambda: 0.0)
+    async with LocalCluster(tmp_path) as local:
+        for number in range(limits.LOGIN.burst):
+            await limits.limit_address(new_front(local), limits.LOGIN, f"2001:db8::{number}")
+        with pytest.raises(MatrixError, match="Too many"):
+            await limits.limit_address(new_front(local), limits.LOGIN, "2001:db8::ffff")
+        for address in "2001:db8:0:1::1", "::ffff:192.0.2.1", "no address":
+            await limits.limit_address(new_front(local), limits.LOGIN, address)

@@ -28,6 +28,13 @@ def test_neither_a_stranger_nor_a_thief_locks_a_member_out(start_cairn):
     assert until(lambda: sign_in_from(server, home, member.name, "wrong") == 429)
 
 
+def test_the_right_password_works_from_a_new_address(start_cairn):
+    member = newcomer(server := start_cairn(settings=SETTINGS | {"limits.rate": "true"}))
+    assert until(lambda: sign_in_from(server, "192.0.2.66", member.name, "wrong") == 429)
+    tries = [sign_in_from(server, "192.0.2.1", member.name, each) for each in ("typo", PASSWORD)]
+    assert tries == [403, 200]
+
+
 def test_a_confirmation_does_not_show_who_has_an_address(cairn):
     member, other = newcomer(cairn), newcomer(cairn)
     taken, free = ({"medium": "email", "address": f"{name}@mail.test"} for name in "ab")

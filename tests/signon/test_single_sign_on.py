@@ -242,7 +242,15 @@ def test_an_open_browser_approves_nothing_without_a_new_sign_in(server):
     assert page.status_code == 403 and "signed in just now" in page.text
 
 
-@pytest.mark.parametrize("is_promised", [True, False])
-def test_a_sign_in_from_before_the_request_is_not_recent(is_promised):
-    verdicts = [upstream.is_recent(at, 1000, is_promised=is_promised) for at in (500, "x", 1001)]
-    assert verdicts == [False, False, True]
+def test_an_open_browser_does_not_reach_the_account_page_without_a_new_sign_in(server):
+    (visitor := at_consent(fresh_name(), url := server.client_url)).press()
+    visitor.open(f"{url}/_matrix/cairn/account")
+    to_provider = f"{url}/_matrix/cairn/sign-in/provider"
+    asked = visitor.session.post(to_provider, visitor.form()[1], allow_redirects=False)
+    page = visitor.open(asked.headers["location"].replace("&prompt=login&max_age=0", ""))
+    assert page.status_code == 403 and "signed in just now" in page.text
+
+
+def test_a_sign_in_with_no_date_or_from_before_the_request_is_not_recent():
+    verdicts = [upstream.is_recent(at, 1000) for at in (None, 500, "x", 1001)]
+    assert verdicts == [False, False, False, True]

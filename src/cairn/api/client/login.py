@@ -11,7 +11,7 @@ from cairn.api.client.interactive import PASSWORD, SSO, Credentials
 from cairn.api.http import Reply, Request, for_anyone, route
 from cairn.protocol.errors import MatrixError
 from cairn.services.accounts.authenticator import expired_token
-from cairn.services.accounts.limits import LOGIN, LOOKUP, limit_everywhere, limit_rate
+from cairn.services.accounts.limits import LOGIN, LOOKUP, limit_address, limit_rate
 from cairn.services.accounts.login import DeviceId, DeviceName, Login, log_in, refresh
 from cairn.services.accounts.tokens import client_mark_in
 from cairn.services.signon.login_tickets import log_in_by_token, user_of_login_token
@@ -42,7 +42,7 @@ async def get_login(request: Request) -> Reply:
 @route("POST", "/_matrix/client/v3/login", for_anyone)
 async def post_login(request: Request) -> Reply:
     address = request.peer_address()
-    await limit_everywhere(request.front, LOGIN, address)
+    await limit_address(request.front, LOGIN, address)
     attempt = await request.json(Attempt, MAX_BODY_BYTES)
     if attempt.type == PASSWORD:
         user_id = await attempt.user_id(request.front)

@@ -7,7 +7,7 @@ from cairn.api.client.interactive import Credentials, Guarded, challenge
 from cairn.api.http import Reply, Request, for_anyone, route
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError, forbidden, invalid_param, missing_param
-from cairn.services.accounts.limits import LOGIN, LOOKUP, REGISTER, limit_everywhere, limit_rate
+from cairn.services.accounts.limits import LOGIN, LOOKUP, REGISTER, limit_address, limit_rate
 from cairn.services.accounts.login import DeviceId, DeviceName, Login
 from cairn.services.accounts.registration import (
     RegistrationSettings,
@@ -51,7 +51,7 @@ async def post_register(request: Request) -> Reply:
     if auth.type != stage:
         await require_available(front, user_id)
         raise challenge(stage, _session(front, application))
-    await limit_everywhere(front, REGISTER, request.peer_address())
+    await limit_address(front, REGISTER, request.peer_address())
     if stage == DUMMY:
         return await _admit(request, user_id, application)
     if application.password is None:
@@ -73,7 +73,7 @@ async def get_available(request: Request) -> Reply:
 
 @route("GET", "/_matrix/client/v1/register/m.login.registration_token/validity", for_anyone)
 async def get_token_validity(request: Request) -> Reply:
-    await limit_everywhere(request.front, LOGIN, request.peer_address())
+    await limit_address(request.front, LOGIN, request.peer_address())
     token = request.required("token")
     return {"valid": await request.front.cluster.call(has_valid_token, HOME, token)}
 

@@ -8,7 +8,7 @@ from cairn.api.signon.finishing import describe, finish
 from cairn.api.signon.pages import notice, page, page_route, read_form
 from cairn.api.signon.sso import send_to_provider
 from cairn.protocol.errors import MatrixError, forbidden
-from cairn.services.accounts.limits import LOGIN, limit_everywhere
+from cairn.services.accounts.limits import LOGIN, limit_address
 from cairn.services.accounts.login import user_id_for
 from cairn.services.accounts.passwords import check_sign_in
 from cairn.services.accounts.seals import Seals
@@ -47,7 +47,7 @@ async def post_provider(request: Request) -> Reply:
 async def post_password(request: Request) -> Reply:
     front, goal = request.front, _goal(request, form := await read_form(request))
     try:
-        await limit_everywhere(front, LOGIN, request.peer_address())
+        await limit_address(front, LOGIN, request.peer_address())
         name = form.get("username", "").strip()
         user_id = await owner_of(front, folded_address(name)) or await user_id_for(front, name)
         password, address = form.get("password", ""), request.peer_address()

@@ -20,7 +20,7 @@ from cairn.protocol.identifiers import is_server_name, split_server_name
 from cairn.protocol.signing import decode_base64
 from cairn.services.accounts.registration import new_user_id, require_available
 from cairn.services.accounts.seals import Seals
-from cairn.services.signon.goals import FLOW_LIFETIME_S, Approval, ClientLogin, Goal
+from cairn.services.signon.goals import FLOW_LIFETIME_S, Approval, ClientLogin, Goal, needs_new_sign_in
 from cairn.services.signon.identities import owner_of
 from cairn.services.signon.provider import CALLBACK_PATH, Person, Provider, stale_sign_in
 from cairn.services.signon.provider_accounts import register_subject
@@ -70,7 +70,7 @@ async def get_callback(request: Request) -> Reply:
     if error := request.param("error"):
         raise forbidden(f"The identity provider did not sign you in ({error[:100]})")
     code = request.required("code")
-    since_s = began_s if isinstance(flow.goal, Approval) else None
+    since_s = began_s if needs_new_sign_in(flow.goal) else None
     person = await request.front.service(Provider).identify(
         code, flow.nonce, flow.verifier, since_s
     )
@@ -106,7 +106,7 @@ async def post_new_account(request: Request) -> Reply:
 async def send_to_provider(request: Request, goal: Goal) -> Reply:
     flow = _Flow(goal, *(secrets.token_urlsafe(32) for _ in range(3)))
     url = await request.front.service(Provider).sign_in_url(
-        flow.state, flow.nonce, flow.verifier, is_fresh=isinstance(goal, Approval)
+        flow.state, flow.nonce, flow.verifier, is_fresh=needs_new_sign_in(goal)
     )
     held = _cookies(request)
     # A seal begins with its date, so this is an unused cookie, or else the oldest.

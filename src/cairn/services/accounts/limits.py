@@ -4,6 +4,7 @@ Each front counts for itself, so that checking one costs no call. But those that
 are counted on the caller's shard, or they would grow with the number of fronts.
 """
 
+import ipaddress
 import math
 from dataclasses import dataclass
 from typing import ClassVar
@@ -31,6 +32,8 @@ class LimitSettings(Section, frozen=True):
 class Rate:
     per_second: float
     burst: int
+    first_tries: "Rate | None" = None
+    """Each source's own count. Within it a source may also use a reserve of that burst's size."""
 
 
 SEND = Rate(5, 50)
@@ -38,7 +41,7 @@ JOIN = Rate(0.5, 20)
 INVITE = Rate(1, 50)
 CREATE_ROOM = Rate(0.2, 20)
 LOGIN = Rate(0.1, 10)
-WRONG_PASSWORD = Rate(0.05, 10)
+WRONG_PASSWORD = Rate(0.05, 10, first_tries=Rate(3 / 86_400, 3))
 REGISTER = Rate(0.05, 10)
 PROFILE = Rate(0.1, 10)
 UPLOAD = Rate(1, 50)
@@ -46,8 +49,10 @@ KEY_CHANGE = Rate(1, 50)
 TO_DEVICE = Rate(20, 500)
 LOOKUP = Rate(10, 100)
 MAIL_FROM = Rate(0.02, 10)
-MAIL_TO = Rate(1 / 600, 5)
+MAIL_TO = Rate(1 / 600, 5, first_tries=Rate(1 / 86_400, 1))
 _SHARED = (LOGIN, WRONG_PASSWORD, REGISTER, MAIL_FROM, MAIL_TO)
+_HOST_PREFIX, _SITE_PREFIX = 64, 48
+"""How much of an IPv6 address one machine, and one customer, cannot choose."""
 
 
 class Limiter:
@@ -61,16 +66,44 @@ class Limiter:
     def spend(self, rate: Rate, caller: str, count: int = 1, *, may_owe: bool = False) -> None:
         if not self._is_on:
             return
+        if not may_owe:
+            _refuse_for(self._wait_s(rate, caller, count))
         now = monotonic_s()
-        rested_at = max(now, self._rested_at.get((rate, caller), now)) + count / rate.per_second
-        wait_s = rested_at - now - rate.burst / rate.per_second
-        if wait_s > 1e-6 and not may_owe:
-            raise retry_later("Too many requests", math.ceil(wait_s * 1000))
-        self._rested_at[rate, caller] = rested_at
+        rested_at = max(now, self._rested_at.get((rate, caller), now))
+        self._rested_at[rate, caller] = rested_at + count / rate.per_second
+
+    def spend_from(self, rate: Rate, caller: str, source: str) -> None:
+        """Sources that keep trying cannot use up the first tries of another."""
+        if rate.first_tries is None:
+            return self.spend(rate, caller)
+        own = rate.first_tries, f"{caller} {source}"
+        reserve = 0 if self._wait_s(*own, 1) else rate.first_tries.burst
+        _refuse_for(self._wait_s(rate, caller, 1 - reserve))
+        self.spend(rate, caller, may_owe=True)
+        self.spend(*own, may_owe=True)
+
+    def _wait_s(self, rate: Rate, caller: str, count: int) -> float:
+        now = monotonic_s()
+        spent_s = max(0.0, self._rested_at.get((rate, caller), now) - now)
+        wait_s = spent_s + (count - rate.burst) / rate.per_second
+        return wait_s if wait_s > 1e-6 else 0.0
 
     def refund(self, rate: Rate, caller: str) -> None:
         if (rate, caller) in self._rested_at:
             self._rested_at[rate, caller] -= 1 / rate.per_second
+
+
+def _refuse_for(wait_s: float) -> None:
+    if wait_s:
+        raise retry_later("Too many requests", math.ceil(wait_s * 1000))
+
+
+def _network_of(address: str, prefix: int) -> str:
+    try:
+        parsed = ipaddress.IPv6Address(address)
+    except ValueError:
+        return address
+    return str(parsed.ipv4_mapped or ipaddress.IPv6Network((int(parsed), prefix), strict=False))
 
 
 def limit_rate(front: Front, rate: Rate, caller: str) -> None:
@@ -78,16 +111,32 @@ def limit_rate(front: Front, rate: Rate, caller: str) -> None:
     front.service(Limiter).spend(rate, caller)
 
 
-async def limit_everywhere(front: Front, rate: Rate, caller: str) -> None:
-    """Like `limit_rate`, with one count for all fronts."""
-    if front.settings.of(LimitSettings).rate:
+async def limit_address(front: Front, rate: Rate, address: str) -> None:
+    await limit_everywhere(front, rate, _network_of(address, _HOST_PREFIX))
+
+
+async def limit_everywhere(front: Front, rate: Rate, caller: str, address: str = "") -> None:
+    """Like `limit_rate`, with one count for all fronts. Give `address` if anyone can spend it."""
+    if not front.settings.of(LimitSettings).rate:
+        return
+    if source := _source_of(front, address):
+        await front.cluster.call(spend_shared_from, caller, _SHARED.index(rate), source)
+    else:
         await front.cluster.call(spend_shared, caller, _SHARED.index(rate))
 
 
-async def refund_everywhere(front: Front, rate: Rate, caller: str) -> None:
-    if front.settings.of(LimitSettings).rate:
-        # A task of its own, as it is owed though the client has hung up.
-        await front.tasks.spawn(front.cluster.call(refund_shared, caller, _SHARED.index(rate)))
+async def refund_everywhere(front: Front, rate: Rate, caller: str, address: str = "") -> None:
+    if not front.settings.of(LimitSettings).rate:
+        return
+    if source := _source_of(front, address):
+        refund = front.cluster.call(refund_shared_from, caller, _SHARED.index(rate), source)
+    else:
+        refund = front.cluster.call(refund_shared, caller, _SHARED.index(rate))
+    await front.tasks.spawn(refund)  # A task of its own, as it is owed though the client has gone.
+
+
+def _source_of(front: Front, address: str) -> str:
+    return _network_of(address, _SITE_PREFIX) if address and front.cluster.view.level >= 7 else ""
 
 
 @operation("accounts.spend_shared")
@@ -98,3 +147,15 @@ def spend_shared(shard: Shard, caller: str, which: int) -> None:
 @operation("accounts.refund_shared")
 def refund_shared(shard: Shard, caller: str, which: int) -> None:
     shard.local(Limiter).refund(_SHARED[which], caller)
+
+
+@operation("accounts.spend_shared_from")
+def spend_shared_from(shard: Shard, caller: str, which: int, source: str) -> None:
+    shard.local(Limiter).spend_from(_SHARED[which], caller, source)
+
+
+@operation("accounts.refund_shared_from")
+def refund_shared_from(shard: Shard, caller: str, which: int, source: str) -> None:
+    refund_shared(shard, caller, which)
+    if first_tries := _SHARED[which].first_tries:
+        shard.local(Limiter).refund(first_tries, f"{caller} {source}")

@@ -29,7 +29,9 @@ async def hash_password(password: str) -> str:
     return await _THREADS.run(lambda: _HASHER.hash(_normalised(password)))
 
 
-async def check_password(front: Front, user_id: str, password: str, party: str = "") -> str | None:
+async def check_password(
+    front: Front, user_id: str, password: str, party: str = "", address: str = ""
+) -> str | None:
     """The stored hash, if this is the user's password.
 
     Each `party` has its own count of wrong ones, so that strangers cannot lock the member out.
@@ -38,7 +40,7 @@ async def check_password(front: Front, user_id: str, password: str, party: str =
     account = await front.cluster.call(read_account, user_id)
     # Counted before the check, or guesses made at the same moment would all get through.
     # No call may come between this and the refund, as a client's hanging up would end it there.
-    await limit_everywhere(front, WRONG_PASSWORD, guesser)
+    await limit_everywhere(front, WRONG_PASSWORD, guesser, address)
     if account is not None and account.is_locked:
         raise forbidden(
             "This name belongs to an account that was lost in a restore. "
@@ -50,15 +52,19 @@ async def check_password(front: Front, user_id: str, password: str, party: str =
         lambda: _matches(front, account.password_hash, _normalised(password))
     ):
         return None
-    await refund_everywhere(front, WRONG_PASSWORD, guesser)
+    await refund_everywhere(front, WRONG_PASSWORD, guesser, address)
     return account.password_hash
 
 
 async def check_sign_in(front: Front, user_id: str, password: str, address: str) -> str | None:
+    party = await party_at(front, user_id, address)
+    return await check_password(front, user_id, password, party, address)
+
+
+async def party_at(front: Front, user_id: str, address: str) -> str:
     """The addresses at which the member's devices were last seen are one party."""
     devices = await front.cluster.call(list_devices, user_id)
-    is_familiar = any(device.seen_address == address for device in devices.values())
-    return await check_password(front, user_id, password, "familiar" if is_familiar else "")
+    return "familiar" if any(device.seen_address == address for device in devices.values()) else ""
 
 
 def _matches(front: Front, password_hash: str, password: str) -> bool:

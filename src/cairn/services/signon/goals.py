@@ -63,3 +63,8 @@ class AccountVisit(msgspec.Struct, array_like=True, tag=4):
 
 
 Goal = ClientLogin | Approval | Authorization | AccountVisit
+
+
+def needs_new_sign_in(goal: Goal) -> bool:
+    """Whether it permits what a client would ask the password for."""
+    return isinstance(goal, Approval | AccountVisit)

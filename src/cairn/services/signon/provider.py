@@ -46,7 +46,6 @@ class _Metadata(msgspec.Struct):
     jwks_uri: _Url
     userinfo_endpoint: _Url | None = None
     token_endpoint_auth_methods_supported: tuple[str, ...] = ("client_secret_basic",)
-    claims_supported: tuple[str, ...] | None = None
 
 
 class _Tokens(msgspec.Struct):
@@ -146,10 +145,11 @@ class Provider:
                 {"iss": {"essential": True, "value": metadata.issuer}},
                 {"nonce": nonce, "client_id": client_id, "access_token": tokens.access_token},
             ).validate(int(wall_s()), CLOCK_LEEWAY_S)
-            if since_s is not None:
-                is_promised = "auth_time" in (metadata.claims_supported or ())
-                if not is_recent(token.claims.get("auth_time"), since_s, is_promised=is_promised):
-                    raise forbidden("The identity provider did not say that you signed in just now")
+            if since_s is not None and not is_recent(token.claims.get("auth_time"), since_s):
+                raise forbidden(
+                    "The identity provider did not say that you signed in just now. "
+                    "If it never does, use a password: an admin can give you one"
+                )
             return msgspec.convert(token.claims, Person)
         except (JoseError, AuthlibBaseError, ValueError, msgspec.ValidationError) as error:
             raise _failure(f"Its ID token is not valid: {error!r}") from None
@@ -169,10 +169,8 @@ class Provider:
         raise _failure(f"{url} answered {answer.status}: {answer.body[:200]!r}")
 
 
-def is_recent(auth_time: object, since_s: int, *, is_promised: bool) -> bool:
+def is_recent(auth_time: object, since_s: int) -> bool:
     """The request for a new sign-in passes through the browser, whose user can take it out."""
-    if auth_time is None:
-        return not is_promised
     return isinstance(auth_time, int | float) and auth_time >= since_s - CLOCK_LEEWAY_S
 
 

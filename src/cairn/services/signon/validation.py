@@ -21,8 +21,8 @@ from cairn.accounts.tickets import (
 )
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError
-from cairn.services.accounts.limits import MAIL_FROM, MAIL_TO, limit_everywhere, refund_everywhere
-from cairn.services.accounts.passwords import hash_password
+from cairn.services.accounts.limits import MAIL_FROM, MAIL_TO, limit_address, limit_everywhere, refund_everywhere
+from cairn.services.accounts.passwords import hash_password, party_at
 from cairn.services.accounts.seals import Seals
 from cairn.services.accounts.tokens import hash_token
 from cairn.services.signon.identities import (
@@ -77,13 +77,15 @@ async def send_link(
         reason = "This server sends no email. Ask an admin"
         raise MatrixError(400, "M_THREEPID_MEDIUM_NOT_SUPPORTED", reason)
     address = parse_address(typed).name
-    await limit_everywhere(front, MAIL_FROM, peer)
+    await limit_address(front, MAIL_FROM, peer)
     holder, tag = await _holder(front, purpose, address), hash_token(address)[:16]
     key, seals = _key(purpose, tag, secret), front.service(Seals)
     ticket = await front.cluster.call(read_ticket, holder, key)
     if ticket and ticket.sent_attempt is not None and attempt <= ticket.sent_attempt:
         return ticket.session_id
-    await limit_everywhere(front, MAIL_TO, address)
+    party = await party_at(front, holder, peer) if purpose is Purpose.RESET_PASSWORD else ""
+    recipient = f"{address} {party}" if party else address
+    await limit_everywhere(front, MAIL_TO, recipient, peer)
     ticket = Ticket(address, True, seals.pack(b"sid", (holder, tag)))
     ticket = await front.cluster.call(issue_ticket, holder, key, ticket)
     link = MailedLink(holder, key, digest_of(ticket.session_id), asks_password)
@@ -93,7 +95,7 @@ async def send_link(
     try:
         await front.service(Mailer).send(address, f"{subject} on {front.server_name}", text)
     except MatrixError:
-        await refund_everywhere(front, MAIL_TO, address)
+        await refund_everywhere(front, MAIL_TO, recipient, peer)
         raise
     await front.cluster.call(note_mail_sent, holder, key, attempt)
     return ticket.session_id
