@@ -6,6 +6,6 @@
 
 **Cause.** It writes to the log, not to a shard, so no fence judged it. When its guard failed, it read the new terms and tried again.
 
-**Fix.** It stops before each try if its client has left. The guard covers a try that is already on its way, unless the newer request changed nothing.
+**Fix.** It stops before each try if its client has left. The guard covers a try that is already on its way. A newer request for the size in force changed no guarded key at first, so each request now also writes a random one.
 
 **Test.** `tests/requests/test_every_write.py`, which failed at that route.

@@ -1,8 +1,12 @@
 """A room's creation or a registration stops half way, and still ends whole."""
 
+import asyncio
+import json
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from cairn.accounts import registration_tokens as tokens
 from cairn.accounts.lifecycle import create_account
@@ -11,13 +15,16 @@ from cairn.accounts.users import ACCOUNTS, Account
 from cairn.cluster.tasks.queue import unfinished_tasks
 from cairn.cluster.tasks.runner import _RUNNERS
 from cairn.protocol.errors import MatrixError, forbidden, retry_later
+from cairn.rooms.actions import founding
 from cairn.rooms.actions.aliases import read_alias
 from cairn.rooms.actions.members import change_other_membership
+from cairn.rooms.actions.sending import send_state
 from cairn.rooms.registry import require_room
 from cairn.runtime.errors import Unavailable
 from cairn.services.accounts import limits
 from cairn.services.accounts.registration import TokenRefused, spending_token
-from cairn.services.rooms.creation import NewRoom, create_room
+from cairn.services.rooms import first_invites
+from cairn.services.rooms.creation import InitialEvent, NewRoom, create_room
 from cairn.services.rooms.first_invites import invite_before_leaving
 from cairn.services.rooms.membership import change_membership
 from tests.accounts.test_joins_that_overlap_changes import ADA, Front
@@ -86,7 +93,84 @@ async def test_invites_are_paid_first_and_those_past_a_burst_follow(front, monke
     assert await memberships(front) == ["invite", "invite"]
 
 
-async def test_an_invite_that_is_put_off_keeps_nobody_in_the_room(front):
+def put_off_until(front, is_taken):
+    async def call(operation, *arguments, real=front.call):
+        if operation is change_other_membership and not is_taken(arguments[2]):
+            raise retry_later("Busy", 1000)
+        return await real(operation, *arguments)
+
+    front.cluster.call = call
+
+
+@pytest.fixture
+def no_head_start(monkeypatch):
+    monkeypatch.setattr("cairn.rooms.actions.first_invites.HEAD_START_S", 0)
+    monkeypatch.setattr(first_invites, "POLL_S", 0)
+
+
+async def test_a_leave_waits_for_invites_that_are_put_off(front, no_head_start):
+    answers = iter([False, False, True, False, True])
+    put_off_until(front, lambda _: next(answers))
+    await invite_before_leaving(front, await create_room(front, ADA, WISH), ADA)
+    assert await memberships(front) == ["invite", "invite"]
+
+
+async def test_a_leave_is_refused_while_invites_get_through(front, no_head_start, monkeypatch):
+    def is_taken(invitee):
+        if invitee == GUESTS[1]:
+            timeouts[-1].reschedule(0)
+        return bool(timeouts) and invitee == GUESTS[0]
+
+    def timeout(_, real=asyncio.timeout):
+        timeouts.append(real(None))
+        return timeouts[-1]
+
+    timeouts = []
+    put_off_until(front, is_taken)
+    room_id = await create_room(front, ADA, WISH)
+    own = SimpleNamespace(timeout=timeout, sleep=asyncio.sleep, gather=asyncio.gather)
+    monkeypatch.setattr(first_invites, "asyncio", own)
+    with pytest.raises(MatrixError, match="still being sent"):
+        await invite_before_leaving(front, room_id, ADA)
+    await invite_before_leaving(front, room_id, ADA)
+
+
+@pytest.mark.parametrize(("level", "last"), [(0, "invite"), (50, None)])
+async def test_invites_go_before_levels_that_would_stop_them(front, monkeypatch, level, last):
+    monkeypatch.setattr(first_invites, "INVITE", ONE_AT_A_TIME)
+    monkeypatch.setattr(limits, "monotonic_s", lambda: 0.0)
+    front.service(limits.Limiter).spend(ONE_AT_A_TIME, ADA)
+    room_id = await create_room(front, ADA, replace(WISH, room_version="11"))
+    levels = json.dumps({"users": {ADA: level}, "invite": 50}).encode()
+    await first_invites.invite_before_levels(front, room_id, ADA, levels)
+    assert await memberships(front) == ["invite", last]
+
+
+async def test_a_large_first_state_outlives_its_request(front, no_head_start, monkeypatch):
+    def set_state(room, sender, type, key, content, real=founding.set_state):
+        if key == "70":
+            raise retry_later("The request ends here", 1000)
+        real(room, sender, type, key, content)
+
+    def values(shard):
+        room = require_room(shard, room_id)
+        return [(event := room.state_event(("x", key))) and event.content for key in keys]
+
+    keys = [str(n) for n in range(120)]
+    wish = replace(WISH, initial_state=[InitialEvent("x", {"v": 1}, key) for key in keys])
+    with monkeypatch.context() as patch, pytest.raises(MatrixError, match="ends here"):
+        patch.setattr(founding, "set_state", set_state)
+        await create_room(front, ADA, wish)
+    room_id = (await front.call(read_alias, HALL)).room_id
+    await front.local.reopen(0)
+    await front.call(send_state, room_id, ADA, "x", keys[-1], b'{"v":2}')
+    await run_scheduled(front)
+    assert await front.local.on_shard(0, values) == [{"v": 1}] * 119 + [{"v": 2}]
+    assert await memberships(front) == ["invite", "invite"]
+
+
+async def test_an_invite_that_is_put_off_keeps_nobody_in_the_room(front, monkeypatch):
+    monkeypatch.setattr(first_invites, "LEAVING_PATIENCE_S", 1)
     front.answers[change_other_membership] = Mock(side_effect=retry_later("Busy", 1000))
     room_id = await create_room(front, ADA, WISH)
     await invite_before_leaving(front, room_id, ADA)

@@ -263,6 +263,7 @@ BY_ADMINS = [
         f"admin: GET {CAIRN}/rooms/$room/retention",
     ),
     toggle(BUDGET, STORED_BUDGET, BUDGET.replace("%", "19"), ("20", "21")),
+    toggle(BUDGET, STORED_BUDGET, BUDGET.replace("%", "19"), ("20", "19")),
     Write(
         f'admin: POST {CAIRN}/rooms/$room/compact {{"keep_newest":1,"at_once":true}}',
         (SAY, SAY),

@@ -15,6 +15,7 @@ from cairn.cluster.deployment.repair import count_unaudited
 from cairn.cluster.deployment.reports import ask_every_node
 from cairn.cluster.directory import ROTATIONS_KEY, VIEW_SPAN, decode, encode, parse_view
 from cairn.cluster.front import Front
+from cairn.federation.serve.front.history import History, Page
 from cairn.move import custody, cutover, pairing, space
 from cairn.move.cutover import Handover, Heads, Prepare, Prove, Refused, Reply, Request, Swap
 from cairn.move.follower import prove_shard, report_progress
@@ -23,6 +24,7 @@ from cairn.move.source import owner_address
 from cairn.move.state import carry_out, read_standing
 from cairn.net.rpc.peers import for_client, remote
 from cairn.protocol.errors import MatrixError
+from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, read_key
@@ -58,11 +60,20 @@ class Target:
         self.front: Front | None = None
         """None until the cluster is paired and has shards."""
         self.activated_ms: int | None = None
+        self.is_serving = False
 
     def workers(self) -> Cluster:
         if self.front is None:
             raise Unavailable(_NO_WORKERS)
         return self.front.cluster
+
+    async def require_recent_handover(self) -> None:
+        if self.activated_ms is None:
+            if not (stamp := await read_key(self.access.log, _ACTIVATED_KEY)):
+                raise Unavailable("The new cluster is not active")
+            self.activated_ms = int(stamp)
+        if now_ms() > self.activated_ms + RELAY_WINDOW_MS:
+            raise Unavailable("The move ended too long ago")
 
 
 @contextmanager
@@ -187,13 +198,20 @@ async def _held(target: Target, request: Request) -> Heads | None:
 @remote("move.relay")
 async def relay(target: Target, index: int, name: str, body: Raw) -> Raw:
     """Finish a call that an old front began before the handover."""
-    if target.activated_ms is None:
-        if not (stamp := await read_key(target.access.log, _ACTIVATED_KEY)):
-            raise Unavailable("The new cluster is not active")
-        target.activated_ms = int(stamp)
-    if now_ms() > target.activated_ms + RELAY_WINDOW_MS:
-        raise Unavailable("The move ended too long ago")
+    await target.require_recent_handover()
     return await target.workers().send(index, name, as_relayed(body))
+
+
+@remote("move.read_signed_page")
+async def read_signed_page(
+    target: Target, room_id: str, version: str, numbers: list[int], hidden_from: str | None
+) -> Page:
+    """Go on with an answer to another server, which an old front can no longer sign."""
+    await target.require_recent_handover()
+    if target.front is None or not target.is_serving:
+        raise Unavailable("This front has yet to take up the key")
+    history = target.front.service(History)
+    return await history.page(room_id, ROOM_VERSIONS[version], numbers, hidden_from)
 
 
 @remote("move.node_profiles")
@@ -225,6 +243,7 @@ OFFERED = (
     copy_progress,
     unread_shards,
     latest_attempt,
+    read_signed_page,
     ask,
     relay,
 )

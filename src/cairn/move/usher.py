@@ -179,7 +179,7 @@ class Usher:
     def _take_up_service(self, arrival: Arrival | None) -> None:
         if arrival is not None and (key := custody.install(self._access.home, arrival)):
             self.tasks.spawn(custody.guard(self._access.home, key))
-        self._has_started = True
+        self._has_started = self._target.is_serving = True
         self._front.start()
         if arrival is not None:
             self._front.tasks.spawn(self._keep_dating_key())

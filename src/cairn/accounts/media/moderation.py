@@ -2,12 +2,15 @@
 
 from itertools import islice
 
+from msgspec.structs import replace
+
 from cairn.accounts.media.files import (
     FILES,
     ORIGINAL,
     QUARANTINED,
     QUARANTINED_CONTENT,
     UPLOADS,
+    Chunk,
     File,
     is_quarantined,
     remove_medium,
@@ -56,6 +59,19 @@ def quarantine_copies(shard: Shard, index: int, digests: dict[str, bytes], is_on
             DIGESTS.delete(shard, medium)
             SOURCES.delete(shard, digest.hex(), medium)
         quarantine_content(shard, index, [digest], any(SOURCES.under(shard, digest.hex())))
+
+
+@operation("media.hides_content")
+def hides_content(shard: Shard, index: int) -> bool:
+    return any(QUARANTINED_CONTENT.under(shard))
+
+
+@operation("media.note_digest")
+def note_digest(shard: Shard, index: int, medium: str, chunks: list[Chunk], digest: bytes) -> None:
+    """Of a file that was stored before format 6, and so of its thumbnails."""
+    if (original := FILES.get(shard, medium, ORIGINAL)) and original.chunks == chunks:
+        for variant, file in list(FILES.under(shard, medium)):
+            FILES.put(shard, medium, *parts_of(variant, str), value=replace(file, digest=digest))
 
 
 @command("media.quarantine_uploads")

@@ -20,6 +20,7 @@ from cairn.rooms.actions.sending import send_message, send_state
 from cairn.services.accounts.limits import CREATE_ROOM, INVITE, JOIN, SEND, limit_rate
 from cairn.services.rooms.aliases import check_canonical_aliases
 from cairn.services.rooms.creation import NewRoom, create_room
+from cairn.services.rooms.first_invites import invite_before_leaving, invite_before_levels
 from cairn.services.rooms.membership import change_membership
 from cairn.services.rooms.redaction import send_redaction
 from cairn.services.rooms.upgrade import upgrade_room
@@ -99,10 +100,14 @@ async def put_state(
         membership = content.get("membership")
         if membership in ("invite", "join", "knock"):
             await _limit_entry(front, room_id, sender, membership)
+        if membership == "leave" and state_key == sender:
+            await invite_before_leaving(front, room_id, sender)
         event_id = await change_membership(front, sender, room_id, state_key, membership, content)
         if not event_id:
             raise forbidden("You are not in this room. Your request to enter it is cancelled")
         return {"event_id": event_id}
+    if (type, state_key) == names.POWER_LEVELS_KEY:
+        await invite_before_levels(front, room_id, sender, body)
     if type == CANONICAL_ALIAS:
         await check_canonical_aliases(front, room_id, decode_object(body))
     return {

@@ -20,7 +20,13 @@ from cairn.protocol.identifiers import is_server_name, split_server_name
 from cairn.protocol.signing import decode_base64
 from cairn.services.accounts.registration import new_user_id, require_available
 from cairn.services.accounts.seals import Seals
-from cairn.services.signon.goals import FLOW_LIFETIME_S, Approval, ClientLogin, Goal, needs_new_sign_in
+from cairn.services.signon.goals import (
+    FLOW_LIFETIME_S,
+    Approval,
+    ClientLogin,
+    Goal,
+    needs_new_sign_in,
+)
 from cairn.services.signon.identities import owner_of
 from cairn.services.signon.provider import CALLBACK_PATH, Person, Provider, stale_sign_in
 from cairn.services.signon.provider_accounts import register_subject

@@ -1,10 +1,12 @@
 """Changing the size of the whole budget."""
 
+import secrets
+
 from cairn.cluster.budget.terms import Entitlement, Terms, read_terms
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.home import SetupError
-from cairn.cluster.directory import BUDGET_KEY, DIVIDED_KEY, SHARES_KEY, encode
+from cairn.cluster.directory import BUDGET_KEY, BUDGET_ORDER_KEY, DIVIDED_KEY, SHARES_KEY, encode
 from cairn.runtime.abandonment import stop_if_abandoned
 from cairn.storage.log import Change, read_key
 
@@ -28,6 +30,9 @@ async def set_budget(
             raise SetupError("The nodes, budget or shares have changed meanwhile. Run this again.")
         check_budget(budget_bytes, len(access.charter.roster.storage()), access.charter.has_etcd)
         rows = [(BUDGET_KEY, b"%d" % budget_bytes)]
+        if access.level >= 7:
+            guards.append((BUDGET_ORDER_KEY, await read_key(access.log, BUDGET_ORDER_KEY)))
+            rows.append((BUDGET_ORDER_KEY, secrets.token_bytes(8)))
         accepts_cut, shares = budget_bytes < terms.budget_bytes, terms.shares
         if set_aside is not None and budget_bytes == terms.budget_bytes:
             accepts_cut, shares = True, set_aside

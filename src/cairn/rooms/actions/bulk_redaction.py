@@ -92,13 +92,22 @@ def redaction_progress(shard: Shard, index: int, job_id: str) -> Progress | None
     return PROGRESS.get(shard, job_id)
 
 
-def awaits_redactions(shard: Shard, room_id: str) -> bool:
-    """Whether a job has yet to pass this room. Pauses."""
-    for _, progress in PROGRESS.under(shard):
-        if not progress.is_done and progress.room_id <= room_id:
-            return True
+def needed_senders(room: Room) -> set[str]:
+    """The members in whose names jobs have yet to redact in this room. Pauses."""
+    shard, senders = room.shard, set[str]()
+    for _, task in TASKS.under(shard):
+        if task.kind == REDACT_EVENTS:
+            order = msgspec.msgpack.decode(task.details, type=Order)
+            progress = PROGRESS.get(shard, order.job_id)
+            is_ahead = progress and not progress.is_done and progress.room_id <= room.room_id
+            if is_ahead and _concerns(room, order) and (sender := _choose_sender(room, order)):
+                senders.add(sender)
         shard.pause()
-    return False
+    return senders
+
+
+def _concerns(room: Room, order: Order) -> bool:
+    return room.room_id in order.rooms if order.rooms else bool(room.membership(order.user_id))
 
 
 def advance(
@@ -109,7 +118,10 @@ def advance(
         if (progress := PROGRESS.get(shard, order.job_id)) is None:
             return 0, True
         earlier = progress.redacted
-        progress.ordered_at = progress.ordered_at or _position_of_task(shard, order)
+        if not progress.ordered_at:
+            progress.ordered_at = _position_of_task(shard, order)
+            if order.limit and progress.before:  # 0.6.0 keeps no place in the timeline.
+                _enter_room(shard, order, progress, progress.room_id)
         for _ in range(PAGES_PER_CALL):
             if progress.is_done or progress.redacted == earlier + most:
                 break
@@ -141,9 +153,13 @@ def _enter_next_room(shard: Shard, order: Order, progress: Progress) -> None:
         room_id = min((each for each in order.rooms if each > progress.room_id), default=None)
     if room_id is None:
         progress.is_done = True
-        return
+    else:
+        _enter_room(shard, order, progress, room_id)
+
+
+def _enter_room(shard: Shard, order: Order, progress: Progress, room_id: str) -> None:
     progress.room_id, progress.before, progress.tried_in_room = room_id, 0, 0
-    if (room := open_room(shard, room_id)) and (order.rooms or room.membership(order.user_id)):
+    if (room := open_room(shard, room_id)) and _concerns(room, order):
         end = room.cursor_at(progress.ordered_at)
         progress.before, progress.place = room.last_number + 1, end if order.limit else START
         # Judged now, since the search misses what arrives later. A limit may end before a gap.

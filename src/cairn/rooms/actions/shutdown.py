@@ -13,9 +13,10 @@ from cairn.cluster.tasks.queue import Task, add_task
 from cairn.cluster.tasks.statuses import Status, status_table
 from cairn.protocol.errors import invalid_param, retry_later
 from cairn.rooms.actions.blocking import set_blocked
-from cairn.rooms.actions.bulk_redaction import awaits_redactions
+from cairn.rooms.actions.bulk_redaction import needed_senders
 from cairn.rooms.actions.notices import notices_user
 from cairn.rooms.registry import open_room, require_room
+from cairn.rooms.room import Room
 
 SHUT_DOWN = "shut a room down"
 """A task, with the job's ID as its details."""
@@ -52,14 +53,30 @@ def next_to_leave(
     shard: Shard, room_id: str, job_id: str, membership: str, after: str | None
 ) -> list[str]:
     """Nobody once the job is done, so a front that repeats it spares those who have come back."""
-    if membership == "join" and after is None and awaits_redactions(shard, room_id):
-        raise retry_later("A redaction of a user's events may still need the room's members", 1000)
-    room = open_room(shard, room_id)
-    if room is None or not room.is_joined:
+    if (room := open_room(shard, room_id)) is None:
         return []
-    members = islice(room.members(membership, shard.server_name, after), MEMBERS_PER_PAGE)
-    page = [user_id for user_id, _ in members]
-    return page if note_shutdown(shard, room_id, job_id, Shutdown(0, members=page)) else []
+    if membership == "join" and after is None and (needed := needed_senders(room)):
+        raise retry_later(f"A redaction of a user's events still needs {min(needed)}", 1000)
+    return _page_of(room, job_id, membership, after, set())
+
+
+@operation("rooms.next_unneeded")
+def next_unneeded(shard: Shard, room_id: str, job_id: str, after: str | None) -> list[str]:
+    """The members who can leave while a redaction needs others. None if it needs nobody."""
+    room = open_room(shard, room_id)
+    needed = needed_senders(room) if room else None
+    return _page_of(room, job_id, "join", after, needed) if room and needed else []
+
+
+def _page_of(
+    room: Room, job_id: str, membership: str, after: str | None, spared: set[str]
+) -> list[str]:
+    if not room.is_joined:
+        return []
+    members = room.members(membership, room.shard.server_name, after)
+    page = list(islice((each for each, _ in members if each not in spared), MEMBERS_PER_PAGE))
+    is_open = note_shutdown(room.shard, room.room_id, job_id, Shutdown(0, members=page))
+    return page if is_open else []
 
 
 @operation("rooms.note_shutdown")

@@ -75,7 +75,7 @@ class Limiter:
     def spend_from(self, rate: Rate, caller: str, source: str) -> None:
         """Sources that keep trying cannot use up the first tries of another."""
         if rate.first_tries is None:
-            return self.spend(rate, caller)
+            raise ValueError("The rate keeps no first tries")
         own = rate.first_tries, f"{caller} {source}"
         reserve = 0 if self._wait_s(*own, 1) else rate.first_tries.burst
         _refuse_for(self._wait_s(rate, caller, 1 - reserve))

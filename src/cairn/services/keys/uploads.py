@@ -1,5 +1,6 @@
 """Checking and storing the keys and signatures that a device uploads."""
 
+from http import HTTPStatus
 from typing import Any
 
 import msgspec
@@ -9,7 +10,14 @@ from cairn.accounts.device_keys import MAX_KEY_BYTES, MAX_SIGNED_KEY_BYTES, uplo
 from cairn.accounts.one_time_keys import MAX_KEYS
 from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject, encode_canonical, encode_checked
-from cairn.protocol.errors import MatrixError, bad_json, invalid_param, not_found, too_large
+from cairn.protocol.errors import (
+    MatrixError,
+    bad_json,
+    invalid_param,
+    not_found,
+    retry_later,
+    too_large,
+)
 from cairn.protocol.identifiers import fits_identifier
 from cairn.services.accounts.authenticator import Requester
 from cairn.services.keys.peers import DEFAULT_TIMEOUT_MS
@@ -74,15 +82,20 @@ async def upload_signatures(
     if sum(map(len, signed.values())) > MAX_SIGNED_KEYS:
         raise too_large(f"One request may sign at most {MAX_SIGNED_KEYS} keys")
     others: dict[str, list[str]] = {user_id: [] for user_id in signed if user_id != signer}
-    masters = (await query_keys(front, signer, others, DEFAULT_TIMEOUT_MS)).master_keys
+    found = await query_keys(front, signer, others, DEFAULT_TIMEOUT_MS)
     failures: JsonObject = {}
     for user_id, keys in signed.items():
+        master = found.master_keys.get(user_id)
         for name, key in keys.items():
             try:
-                await _store_signature(front, signer, user_id, name, key, masters.get(user_id))
+                await _store_signature(front, signer, user_id, name, key, master)
             except MatrixError as error:
+                if error.status == HTTPStatus.TOO_MANY_REQUESTS or error.status >= 500:
+                    raise
                 reason = {"errcode": error.errcode, "error": error.message}
                 failures.setdefault(user_id, {})[name] = reason
+    if found.failures:  # Clients repeat a refused request, but not a refused signature.
+        raise retry_later(f"{min(found.failures)} did not say what its user's keys are", 5000)
     return failures
 
 

@@ -5,6 +5,7 @@ from functools import partial
 from weakref import WeakValueDictionary
 
 from cairn.accounts.media.files import ORIGINAL, Absent, File, find_file
+from cairn.accounts.media.moderation import hides_content, note_digest
 from cairn.cluster.front import Front
 from cairn.federation.client import REQUESTS_AT_ONCE
 from cairn.net.http.request import PATIENCE_S
@@ -14,6 +15,7 @@ from cairn.runtime.places import Places
 from cairn.runtime.shared_work import SharedWork
 from cairn.services.accounts.limits import Rate, limit_rate
 from cairn.services.media.names import Medium
+from cairn.services.media.quarantine import digest_of
 from cairn.services.media.remote import fetch
 from cairn.services.media.thumbnailer import Thumbnailer
 from cairn.services.media.thumbnails import Shape, no_thumbnail
@@ -32,13 +34,18 @@ class Library:
     def __init__(self, front: Front) -> None:
         self._front = front
         self._shared: SharedWork[File] = SharedWork(is_dispensable=True)
+        self._digests: SharedWork[None] = SharedWork(is_dispensable=True)
         self._fetches = Places(MAX_FETCHES, share=MAX_FETCHES // 2, spare=MAX_FETCHES)
         self._turns: WeakValueDictionary[str, Places] = WeakValueDictionary()
 
     async def original(self, medium: Medium, wait_ms: int, caller: str | None) -> File:
         """A fetch from another server counts against `caller`'s rate. With none there is none."""
         wait_ms = min(wait_ms, MAX_WAIT_MS)
-        if file := await self._stored(medium, ORIGINAL, wait_ms):
+        file = await self._stored(medium, ORIGINAL, wait_ms)
+        if file and await self._may_be_hidden(medium, file):
+            await self._digests.run(medium, partial(self._learn_digest, medium, file))
+            file = await self._stored(medium, ORIGINAL, 0)
+        if file:
             return file
         if medium.server == self._front.server_name or caller is None:
             raise not_found("There is no such media")
@@ -58,6 +65,8 @@ class Library:
         self, medium: Medium, shape: Shape, wait_ms: int, caller: str | None
     ) -> File:
         if file := await self._stored(medium, shape.variant, min(wait_ms, MAX_WAIT_MS)):
+            if await self._may_be_hidden(medium, file):
+                await self.original(medium, 0, caller)
             return file
         original = await self.original(medium, wait_ms, caller)
         if not original.content_type.lower().startswith("image/"):
@@ -77,6 +86,18 @@ class Library:
             if monotonic_s() >= deadline:
                 raise MatrixError(504, "M_NOT_YET_UPLOADED", "The file has not been uploaded yet")
             await asyncio.sleep(POLL_S)
+
+    async def _may_be_hidden(self, medium: Medium, file: File) -> bool:
+        """Whether it is too old to have a digest, while some bytes are in quarantine."""
+        cluster = self._front.cluster
+        if file.digest or not file.size or cluster.view.level < 7:
+            return False
+        return await cluster.call(hides_content, medium.shard)
+
+    async def _learn_digest(self, medium: Medium, file: File) -> None:
+        if digest := await digest_of(self._front, file):
+            call = self._front.cluster.call
+            await call(note_digest, medium.shard, medium.key, file.chunks, digest)
 
     async def _fetch(self, medium: Medium, deadline: float) -> File:
         # Its server's turn comes first, so that a silent one holds few of the common places.

@@ -41,7 +41,7 @@ async def uploads_of(
 async def _quarantine_copies(front: Front, files: dict[str, File | None], is_on: bool) -> None:
     """Every shard is told, so that a download asks only its own."""
     digests = {
-        medium: (file.digest or await _digest_of(front, file)) if file and file.size else b""
+        medium: (file.digest or await digest_of(front, file)) if file and file.size else b""
         for medium, file in files.items()
     }
     if front.cluster.view.level >= 7:
@@ -50,7 +50,7 @@ async def _quarantine_copies(front: Front, files: dict[str, File | None], is_on:
         await front.cluster.call_all(moderation.quarantine_content, known, is_on)
 
 
-async def _digest_of(front: Front, file: File) -> bytes:
+async def digest_of(front: Front, file: File) -> bytes:
     """For a file that was stored before format 6. Empty if its bytes are lost."""
     digest = hashlib.sha256()
     try:

@@ -10,6 +10,7 @@ from cairn.cluster.client import CALL_PATIENCE_S
 from cairn.cluster.front import Front
 from cairn.cluster.tasks.queue import Task
 from cairn.cluster.tasks.runner import runs
+from cairn.protocol.canonical import decode_object
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.actions.first_invites import (
@@ -18,8 +19,11 @@ from cairn.rooms.actions.first_invites import (
     Inviter,
     awaits_invites,
     begin_invite,
+    count_invited,
     end_invites,
+    finish_opening,
     owed_invites,
+    stops_inviter,
 )
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.errors import Unavailable
@@ -58,13 +62,42 @@ async def _wait_for_task(front: Front, room_id: str, awaited: set[str]) -> None:
 
 
 async def invite_before_leaving(front: Front, room_id: str, user_id: str) -> None:
-    """Afterwards nobody could send them. The member's later invites wait for as long instead."""
+    if owed := await _owed_by(front, room_id, user_id):
+        await _send_at_once(front, room_id, owed)
+
+
+async def invite_before_levels(front: Front, room_id: str, user_id: str, levels: bytes) -> None:
+    if not (owed := await _owed_by(front, room_id, user_id)):
+        return
+    if await front.cluster.call(stops_inviter, room_id, user_id, decode_object(levels)):
+        await _send_at_once(front, room_id, owed)
+
+
+async def _owed_by(front: Front, room_id: str, user_id: str) -> dict[str, Inviter]:
     owed = await front.cluster.call(owed_invites, room_id) if front.cluster.view.level >= 7 else {}
-    if (inviter := next(iter(owed.values()), None)) and inviter.user_id == user_id:
-        front.service(Limiter).spend(INVITE, user_id, len(owed), may_owe=True)
-        with suppress(TimeoutError):  # No other server may keep a member in a room.
-            async with asyncio.timeout(LEAVING_PATIENCE_S):
+    return {invitee: inviter for invitee, inviter in owed.items() if inviter.user_id == user_id}
+
+
+async def _send_at_once(front: Front, room_id: str, owed: dict[str, Inviter]) -> None:
+    """Afterwards nobody could send them. The member's later invites wait for as long instead.
+
+    It refuses while they are still getting through. A server that takes none keeps nobody waiting.
+    """
+    call, invitees, inviter = front.cluster.call, list(owed), next(iter(owed.values()))
+    invited = await call(count_invited, room_id, invitees)
+    front.service(Limiter).spend(INVITE, inviter.user_id, len(owed), may_owe=True)
+    with suppress(TimeoutError):
+        async with asyncio.timeout(LEAVING_PATIENCE_S):
+            while True:
                 await _send(front, room_id, inviter, list(owed), set(), are_stored=True)
+                if not await call(awaits_invites, room_id, invitees):
+                    return
+                await asyncio.sleep(POLL_S)
+                owed = await call(owed_invites, room_id)
+    if await call(count_invited, room_id, invitees) > invited:
+        owed = await call(owed_invites, room_id)
+        front.service(Limiter).spend(INVITE, inviter.user_id, -len(owed), may_owe=True)
+        raise retry_later("The room's first invites are still being sent", 1000)
 
 
 async def _send(
@@ -123,6 +156,7 @@ async def _send(
 @runs(FINISH_INVITES, in_order=False, is_slow=True, retries=Backoff(1.0, HEAD_START_S))
 async def finish_invites(front: Front, task: Task) -> None:
     call, room_id = front.cluster.call, task.subject
+    await call(finish_opening, room_id)
     if not (owed := await call(owed_invites, room_id)):
         return
     if task.failures > MAX_ROUNDS:

@@ -1,6 +1,7 @@
 """Taking this server's members, aliases and listing out of a room."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 from itertools import chain
 
@@ -15,7 +16,13 @@ from cairn.cluster.tasks.runner import runs
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.aliases import aliases_of, swap_alias
 from cairn.rooms.actions.listings import set_published
-from cairn.rooms.actions.shutdown import SHUT_DOWN, Shutdown, next_to_leave, note_shutdown
+from cairn.rooms.actions.shutdown import (
+    SHUT_DOWN,
+    Shutdown,
+    next_to_leave,
+    next_unneeded,
+    note_shutdown,
+)
 from cairn.rooms.membership.intents import join_under_way
 from cairn.runtime.errors import Unavailable
 from cairn.services.rooms.membership import change_membership
@@ -25,26 +32,45 @@ from cairn.services.rooms.membership import change_membership
 async def shut_down(front: Front, task: Task) -> None:
     call, room_id, job_id = front.cluster.call, task.subject, task.details.decode()
     may_gain_members = await call(is_being_joined, room_id)
-    # While a member is still joined, the others can leave without asking another server.
-    for membership in ("knock", "invite", "join"):
+
+    async def remove_all(next_page: Callable[[str | None], Awaitable[list[str]]]) -> None:
         after = None
-        while page := await call(next_to_leave, room_id, job_id, membership, after):
+        while page := await next_page(after):
             await asyncio.gather(*(_remove(front, room_id, job_id, user_id) for user_id in page))
             after = page[-1]
+
+    async def remove_those(membership: str) -> None:
+        await remove_all(lambda after: call(next_to_leave, room_id, job_id, membership, after))
+
+    # While a member is still joined, the others can leave without asking another server.
+    for membership in ("knock", "invite"):
+        await remove_those(membership)
+    if front.cluster.view.level >= 7:  # All that need not wait for a redaction.
+        await remove_all(lambda after: call(next_unneeded, room_id, job_id, after))
+        await _unlist(front, room_id, job_id)
+    await remove_those("join")
     if front.cluster.view.level >= 7:
         # With no member joined, only the accounts know who is invited or has knocked.
         for user_id in chain.from_iterable(await front.cluster.call_all(users_at_door, room_id)):
             if await call(note_shutdown, room_id, job_id, Shutdown(0, members=[user_id])):
                 await _remove(front, room_id, job_id, user_id)
-    aliases = await call(aliases_of, room_id, None)
-    if not await call(note_shutdown, room_id, job_id, Shutdown(0, aliases=aliases)):
+    if not await _unlist(front, room_id, job_id):
         return
-    for alias in aliases:
-        await call(swap_alias, alias, room_id, None)
-    await call(set_published, room_id, False)
     if may_gain_members:
         raise Unavailable("A member's join through another server has not ended")
     await call(note_shutdown, room_id, job_id, Shutdown(0, is_done=True))
+
+
+async def _unlist(front: Front, room_id: str, job_id: str) -> bool:
+    """False if the job had ended."""
+    call = front.cluster.call
+    aliases = await call(aliases_of, room_id, None)
+    if not await call(note_shutdown, room_id, job_id, Shutdown(0, aliases=aliases)):
+        return False
+    for alias in aliases:
+        await call(swap_alias, alias, room_id, None)
+    await call(set_published, room_id, False)
+    return True
 
 
 async def _remove(front: Front, room_id: str, job_id: str, user_id: str) -> None:

@@ -21,7 +21,13 @@ from cairn.accounts.tickets import (
 )
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError
-from cairn.services.accounts.limits import MAIL_FROM, MAIL_TO, limit_address, limit_everywhere, refund_everywhere
+from cairn.services.accounts.limits import (
+    MAIL_FROM,
+    MAIL_TO,
+    limit_address,
+    limit_everywhere,
+    refund_everywhere,
+)
 from cairn.services.accounts.passwords import hash_password, party_at
 from cairn.services.accounts.seals import Seals
 from cairn.services.accounts.tokens import hash_token

@@ -1,11 +1,12 @@
 """Serving history to other servers: in turns, in pages, and with our events signed."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from functools import partial
 
 import orjson
 
+from cairn.cluster.client import Moved
 from cairn.cluster.front import Front
 from cairn.federation.send.shard.pulls import answer_pull
 from cairn.federation.send.shard.refusals import set_aside
@@ -33,6 +34,15 @@ MAX_STARTS = 100
 
 Runs = AsyncIterator[bytes]
 """Each is some elements of a JSON array, joined by commas."""
+Page = tuple[bytes, int]
+"""A run of events, and how many it has."""
+
+
+class Successor:
+    """After a move, the cluster that has the signing key."""
+
+    def __init__(self, front: Front) -> None:
+        self.read_page: Callable[[str, str, list[int], str | None], Awaitable[Page]] | None = None
 
 
 class History:
@@ -181,9 +191,13 @@ class History:
         """State events by rising number. No page is kept, as a redaction can change a body."""
         hidden_from = origin if is_hidden else None
 
-        async def read(part: list[int]) -> tuple[bytes, int]:
-            bodies = await self._call(reading.read_bodies, room_id, part, hidden_from)
-            return await self._join_bodies(bodies, version), len(bodies)
+        async def read(part: list[int]) -> Page:
+            try:
+                return await self.page(room_id, version, part, hidden_from)
+            except Moved:
+                if (read_page := self._front.service(Successor).read_page) is None:
+                    raise
+            return await read_page(room_id, version.identifier, part, hidden_from)
 
         done = 0
         while part := numbers[done : done + PAGE_EVENTS]:
@@ -191,6 +205,12 @@ class History:
             run, count = await self._reads.shared(origin, room_id, name, partial(read, part))
             done += count
             yield run
+
+    async def page(
+        self, room_id: str, version: RoomVersion, numbers: list[int], hidden_from: str | None
+    ) -> Page:
+        bodies = await self._call(reading.read_bodies, room_id, numbers, hidden_from)
+        return await self._join_bodies(bodies, version), len(bodies)
 
     async def signed(self, events: Iterable[Event], version: RoomVersion) -> list[orjson.Fragment]:
         fragments = []

@@ -1,0 +1,20 @@
+# A stranger's guesses stopped a sign-in from a new address
+
+**Found by** the developer of [the first fix](stranger-locked-member-out.md), a model, as what it left over.
+
+**How it showed.** One address sent a wrong password every 20 s. The right one then got a 429 from any address that no device had used. One request every ten minutes used up the member's reset mails.
+
+**Cause.** All unknown addresses drew on one count, and whoever asked most often got each try that came free.
+
+**Fix.** The count has a reserve, which only an address's first tries of the day may use. Resets that are asked for from a known address have their own count. The long-run rate of guesses is unchanged.
+
+**Twin.** Limits by address counted whole IPv6 addresses, of which one machine has 2^64. They count the /64, and first tries the /48.
+
+**Options that lost.** A count for each address lets many addresses guess without bound. A reserve inside the burst would have cut a member's own tries from ten to seven.
+
+**Cost.** Several addresses get 13 guesses at once, not 10. One more read for a reset mail.
+
+**What stays.** Each address buys a stranger a minute a day, so 1,440 of them can keep it up: `botnet-delays-sign-in`. A member at a new address sends nothing that a guess from a new address does not, apart from the password. To check it is to allow a guess.
+So a server that bounds the guesses at an account must refuse the member too, once there are more new addresses than that bound.
+
+**Tests.** `tests/accounts/test_guesses_are_counted_once.py` and `test_strangers_guesses.py`.
