@@ -32,7 +32,7 @@ from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
 
 BUDGET = 30_000_000
-POOL = (1 + UNREPORTED) * (IN_FLOOR + LENT) * BUDGET / ROW_COST
+POOL = (1 + UNREPORTED) * (IN_FLOOR + LENT) * BUDGET
 both_engines = pytest.mark.parametrize("engine", ["rocksdb", "sqlite"])
 
 
@@ -59,6 +59,13 @@ async def all_bytes(local):
     return sum([await local.on_shard(i, table_bytes) for i in range(local.shard_count)], Counter())
 
 
+async def disk_cost(local):
+    """Of all lasting rows that are never sealed, as the governor reckons it."""
+    surveys = await local.cluster.call_all(owned.survey)
+    compresses = await local.on_shard(0, lambda shard: shard.store.engine.COMPRESSES)
+    return sum(sum(each.rows.stored(compresses)) for each in surveys)
+
+
 async def members(local, number):
     users = [f"@u{each}:cairn.test" for each in range(number)]
     for user in users:
@@ -78,11 +85,11 @@ async def until_refused(local, flood, user):
 async def test_members_together_stay_within_their_pool(tmp_path, engine, flood):
     async with LocalCluster(tmp_path, shards=3, engine=engine, budget=BUDGET) as local:
         bystander, *flooders = await members(local, 13)
-        before = await all_bytes(local)
+        before, cost = await all_bytes(local), await disk_cost(local)
         await asyncio.gather(*(until_refused(local, flood, user) for user in flooders))
-        gained = await all_bytes(local) - before
-        assert BY_MEMBERS[flood] <= gained.keys()
-        assert gained.total() < POOL + len(flooders) * LEAST_ASSURED_BYTES
+        assert BY_MEMBERS[flood] <= (await all_bytes(local) - before).keys()
+        assured = len(flooders) * LEAST_ASSURED_BYTES * ROW_COST
+        assert await disk_cost(local) - cost < POOL + assured
         await flood(local.call, bystander, 0)
 
 
@@ -93,7 +100,7 @@ async def test_large_writes_on_many_shards_at_once_do_not_take_the_same_space(tm
             await local.call(backups.create_backup, user, "x", b"{}")
         calls = (local.call(backups.add_room_keys, user, 1, keys) for user in users)
         await asyncio.gather(*calls, return_exceptions=True)
-        assert (await all_bytes(local))[109] < POOL
+        assert await disk_cost(local) < POOL
 
 
 async def test_a_full_pool_outlasts_a_failover_and_a_deletion_frees_it(tmp_path):

@@ -1,6 +1,7 @@
 """Many members at their limits cost a bystander nothing, on a running server."""
 
 import os
+from functools import partial
 
 import pytest
 
@@ -31,3 +32,14 @@ def test_key_backups_cost_a_bystander_no_message(start_cairn, engine):
     assert server.disk_bytes() < 30_000_000
     assert next(iter(server.report("budget", "owners")["accounts"]["owners"])) in holders
     assert "key backups" in "".join(server.report("budget", "show")["warnings"])
+
+
+@pytest.mark.parametrize("engine", ["rocksdb", "sqlite"])
+def test_an_empty_server_takes_each_members_key_backup(start_cairn, engine):
+    server = start_cairn(budget="100MB", shards=2, engine=engine)
+    for number in range(8):
+        member = Member(server, f"member{number}")
+        member.ok("POST", "/room_keys/version", {"algorithm": "x", "auth_data": {}})
+        keys = {str(n): KEY | {"session_data": {"a": b64(os.urandom(1500))}} for n in range(400)}
+        upload = partial(member.ask, "PUT", "/room_keys/keys/!a:b?version=1", {"sessions": keys})
+        assert until(lambda upload=upload: upload()[0] == 200, 60, 1)

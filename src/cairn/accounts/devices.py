@@ -76,7 +76,7 @@ def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | Non
                 f"This account has {MAX_DEVICES} devices, which is the most. Sign some out from "
                 "one of them, sign in with the ID of one, or ask an admin to remove some"
             )
-        if old is None:
+        if old is None and devices:  # The first was let in with the account.
             KIND.admit(shard, user_id, len(user_id) + len(msgspec.msgpack.encode(new)))
         name = old.name if old else new.name
         generation = session_generation(shard)

@@ -1,6 +1,6 @@
 """Creating, changing and closing accounts."""
 
-from cairn.accounts import account_data
+from cairn.accounts import account_data, profiles
 from cairn.accounts.backups import delete_all_backups
 from cairn.accounts.cross_signing import TRUST_QUOTA, TRUSTED, forget_signing_keys
 from cairn.accounts.device_lists import OWN_CHANGES
@@ -29,9 +29,12 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.subjects import Subject
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.tasks.queue import LEAVE_ROOMS, SPREAD_PROFILE, Task, add_task
-from cairn.protocol.canonical import decode_object
-from cairn.protocol.errors import MatrixError, invalid_param
+from cairn.protocol.canonical import JsonObject, decode_object
+from cairn.protocol.errors import MatrixError, forbidden, invalid_param
 from cairn.protocol.identifiers import localpart_of
+
+ACCOUNT_BYTES = 1024
+"""What an account and its first device count for, until they are measured."""
 
 CLOSING = Records(
     211, "accounts being emptied", bool, Retention(Keep.QUEUE, "Until emptied.", (WORKING,))
@@ -68,7 +71,11 @@ def create_account(
     if not is_by_admin and (restore := check_name(shard, user_id)):
         account.taken_after_ms = restore.restored_ms
     _refuse_if_taken(shard, user_id)
-    put_profile(shard, user_id, {"displayname": display_name})
+    profile: JsonObject = {"displayname": display_name}
+    size = ACCOUNT_BYTES + profiles.size_of(user_id, profile)
+    if not (is_by_admin or profiles.KIND.has_room(shard, user_id, size)):
+        raise forbidden("This server has no space for more accounts. Its disk budget is too small")
+    put_profile(shard, user_id, profile)
     ACCOUNTS.put(shard, user_id, value=account)
     if device is not None:
         sign_in(shard, user_id, device, None)

@@ -2,7 +2,9 @@
 
 A member may grow only while they hold less than is left, so the heaviest are refused first and the
 sum has a bound. What they hold beyond their share has a smaller bound, and costs no history.
+Key backups cannot be made again, so they may also take room that history leaves unused.
 
+Sizes are bytes on disk divided by `ROW_COST`. A new row counts for its length until it is measured.
 No count is stored. The budget's pass over a shard's rows measures them, and the shard adds what it
 lets in. It asks the other shards for their sums before it has let in more than a little.
 """
@@ -33,6 +35,9 @@ SHARED = 0.6
 """Of the same. A member's share is an equal part of it, as of history's room."""
 ASSURED, LEAST_ASSURED_BYTES, MOST_ASSURED_BYTES = 1 / 2000, 64 << 10, 1 << 20
 """Of each kind, so that every account stays usable."""
+ASSURED_IN_FULL, ALL_ASSURED = 0.15, 0.3
+"""Of the space. Once what members are assured of fills the first, they share what is left of the
+second. So no number of accounts takes more."""
 UNREPORTED = 1 / 8
 """Of the pool: the most that all shards together let in before they hear from each other."""
 BULK, KEPT_FROM_BULK = "key backups", 1 / 8
@@ -58,34 +63,61 @@ class Holdings(Struct, array_like=True, frozen=True):
     sizes: list[int]
     """Of those who hold more than the least that is assured."""
     heaviest: dict[str, int]
-    packing: float
-    """How many bytes one becomes when it is compressed."""
+    bulk: int
+    assured: int
+    """The part of `total` that lies within what each member is assured of."""
+    unused: float | None
+    """The part of the space that history leaves to the pool, if the governor has said."""
 
 
 @dataclass(frozen=True, slots=True)
 class Pool:
-    """In bytes of rows."""
-
     space: float
     share: float
     total: int
+    bulk: int
     overdrafts: float
+    members: int
+    assured: int
+    unused: float
 
     @classmethod
     def of(cls, space_bytes: int, shards: Sequence[Holdings]) -> "Pool":
         space = max(space_bytes, LEAST_SPACE_BYTES) / ROW_COST
-        share = SHARED * space / max(1, sum(each.members for each in shards))
-        overdrafts = sum(max(0, size - share) for each in shards for size in each.sizes)
-        return cls(space, share, sum(each.total for each in shards), overdrafts)
+        members = max(1, sum(each.members for each in shards))
+        share = SHARED * space / members
+        return cls(
+            space=space,
+            share=share,
+            total=sum(each.total for each in shards),
+            bulk=sum(each.bulk for each in shards),
+            overdrafts=sum(max(0, size - share) for each in shards for size in each.sizes),
+            members=members,
+            assured=sum(each.assured for each in shards),
+            unused=min((each.unused for each in shards if each.unused is not None), default=0),
+        )
 
-    def capacity(self) -> int:
-        return int((IN_FLOOR + LENT) * self.space)
+    def capacity(self, is_bulk: bool = False) -> int:
+        return int((max(IN_FLOOR, self.unused * is_bulk) + LENT) * self.space)
 
     def ceiling(self, growth: int = 0, is_bulk: bool = True) -> float:
         """The most that one member may come to hold, once the pool has grown by so much."""
         lendable = max(0, LENT * self.space - self.overdrafts - growth)
-        capacity = self.capacity() * (1 - KEPT_FROM_BULK * is_bulk)
-        return min(self.share + lendable, capacity - self.total - growth)
+        if is_bulk:
+            left = self.capacity(is_bulk) * (1 - KEPT_FROM_BULK) - self.total
+        else:
+            left = self.capacity() - self.total + self.borrowed()
+        return min(self.share + lendable, left - growth)
+
+    def borrowed(self) -> float:
+        """What key backups hold beyond their part of the pool. Their owners' history pays."""
+        return max(0, self.bulk - self.capacity() * (1 - KEPT_FROM_BULK))
+
+    def assurance(self, growth: int) -> float:
+        """The most that is assured of one kind, once the pool has grown by so much."""
+        if (taken := self.assured + growth) < ASSURED_IN_FULL * self.space:
+            return inf
+        return (ALL_ASSURED * self.space - taken) / self.members
 
     def lent(self) -> int:
         """What lies in the unused shares."""
@@ -109,7 +141,7 @@ class Kind:
             return True
         tally = shard.local(Tally)
         held = tally.held[user_id]
-        is_assured = size <= 0 or held[self.name] + size <= assured(shard) * (1 + overdraft)
+        is_assured = size <= 0 or tally.assures(held[self.name], size, overdraft)
         counted = held.total() - (0 if self.name == BULK else held[BULK])
         if fits := is_assured or tally.fits(counted, size, self.name == BULK):
             tally.add(user_id, self.name, size)
@@ -136,8 +168,9 @@ class Tally:
 
     def __init__(self, shard: Shard) -> None:
         self.held = ByMember(Counter)
+        self.unused: float | None = None
         self._shard = shard
-        self._members, self._packing = 0, 1.0
+        self._members = 0
         self._unmeasured = ByMember(Counter)
         self._heard: list[Holdings] = []
         self._pool = Pool.of(0, [])
@@ -153,23 +186,40 @@ class Tally:
         if size == self._wanted:
             self._wanted = 0
 
+    def assures(self, held: int, size: int, overdraft: bool) -> bool:
+        """It waits for no other shard, and so supposes that each has let in as much as this."""
+        growth, slack = self._unreported()
+        if growth + size > slack / 2:
+            self._begin_asking()
+        left = self._pool.assurance((growth + size) * self._shard.host.shard_count)
+        return held + size <= min(assured(self._shard) * (1 + overdraft), left)
+
     def fits(self, held: int, size: int, is_bulk: bool) -> bool:
-        if self._pool.space != Pool.of(self._shard.host.budget_bytes, []).space:
-            self._pool = Pool.of(self._shard.host.budget_bytes, self._heard)
-        slack = UNREPORTED * self._pool.capacity() / self._shard.host.shard_count
-        growth = self._let_in - self._reported
+        growth, slack = self._unreported()
         fits = held + size <= self._pool.ceiling(growth, is_bulk)
         is_fresh = monotonic_s() < self._heard_at + FRESH_S
-        if is_fresh and (not fits or (size <= self._announced and growth <= slack)):
+        is_refused = held + size > self._pool.ceiling(0, is_bulk)
+        if is_fresh and (is_refused or (fits and size <= self._announced and growth <= slack)):
             return fits
-        if not (fits and self._heard and growth + size <= slack / 2) and not self._is_asking:
-            self._is_asking = True
-            self._shard.tasks.spawn(self._ask())
+        if not (fits and self._heard and growth + size <= slack / 2):
+            self._begin_asking()
         if fits and growth + size <= slack:
             return True
         if fits:
             self._wanted, self._wanted_at = max(size, self._waiting()), monotonic_s()
         raise LoanPending(FLOOR)
+
+    def _unreported(self) -> tuple[int, float]:
+        """What the shard has let in since it last heard from the others, and the most it may."""
+        host = self._shard.host
+        if self._pool.space != Pool.of(host.budget_bytes, []).space:
+            self._pool = Pool.of(host.budget_bytes, self._heard)
+        return self._let_in - self._reported, UNREPORTED * self._pool.capacity() / host.shard_count
+
+    def _begin_asking(self) -> None:
+        if not self._is_asking:
+            self._is_asking = True
+            self._shard.tasks.spawn(self._ask())
 
     def _waiting(self) -> int:
         """The largest write that waits to hear from the other shards."""
@@ -178,21 +228,24 @@ class Tally:
     def begin_measuring(self) -> None:
         self._unmeasured.clear()
 
-    def end_measuring(self, held: ByMember, members: int, packing: float) -> None:
+    def end_measuring(self, held: ByMember, members: int) -> None:
         """The pass may have missed what came meanwhile."""
         for user_id, growth in self._unmeasured.items():
             held[user_id] += +growth
-        self.held, self._members, self._packing = held, members, packing
+        self.held, self._members = held, members
 
     def holdings(self, named: int, with_wanted: bool = False) -> Holdings:
         sizes = Counter({user_id: held.total() for user_id, held in self.held.items()})
+        most = assured(self._shard)
         return Holdings(
             space_bytes=self._shard.host.budget_bytes,
             members=self._members,
             total=sizes.total() + self._waiting() * with_wanted,
             sizes=[size for size in sizes.values() if size > LEAST_ASSURED_BYTES],
             heaviest=dict(sizes.most_common(named)),
-            packing=self._packing,
+            bulk=sum(held[BULK] for held in self.held.values()),
+            assured=sum(min(size, most) for held in self.held.values() for size in held.values()),
+            unused=self.unused,
         )
 
     async def _ask(self) -> None:
@@ -214,3 +267,9 @@ def members_holdings(shard: Shard, index: int, named: int, asker: int | None) ->
         for measure in MEASURERS:
             measure(shard)
     return shard.local(Tally).holdings(named, with_wanted=asker not in (None, index))
+
+
+@operation("accounts.note_unused_room")
+def note_unused_room(shard: Shard, index: int, unused: float) -> None:
+    """No flood of members' rows changes that figure, so it does no harm that it comes late."""
+    shard.local(Tally).unused = unused

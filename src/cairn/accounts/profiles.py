@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from cairn.accounts.media.avatars import SURVEYS, show_avatar
+from cairn.accounts.pool import Kind
 from cairn.accounts.users import is_deactivated, refuse_if_deactivated
 from cairn.accounts.words import searchable, words_in
 from cairn.cluster.shard.operations import command, operation
@@ -24,6 +25,7 @@ PROFILES = Records(103, "profiles", bytes, Retention(Keep.FLOOR, "Up to 64 KiB a
 WORDS = Records(
     112, "user directory", bool, Retention(Keep.FLOOR, "A row a word of a user's name.")
 )
+KIND = Kind("profile", PROFILES.table, WORDS.table)
 
 
 @operation("accounts.read_profile")
@@ -47,9 +49,17 @@ def set_profile_field(
         profile.pop(field, None)
     else:
         profile[field] = decode_json(value)
+    if not by_admin:
+        growth = size_of(user_id, profile) - size_of(user_id, decode_object(stored))
+        KIND.admit(shard, user_id, min(growth, MAX_PROFILE_BYTES))
     put_profile(shard, user_id, profile)
     if field in MEMBER_FIELDS and profile != decode_object(stored):
         add_task(shard, Task(SPREAD_PROFILE, user_id))
+
+
+def size_of(user_id: str, profile: JsonObject) -> int:
+    words = sum(len(key_of(word, user_id)) for word in indexed_words(user_id, profile))
+    return len(encode_canonical(profile)) + words
 
 
 def put_profile(shard: Shard, user_id: str, profile: JsonObject) -> None:

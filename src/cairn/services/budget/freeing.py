@@ -48,7 +48,7 @@ async def evict_cache(front: Front, wanted: int) -> None:
 
 async def weigh_rooms(front: Front, meter: Meter) -> tuple[list[Ages], Sharing]:
     """Rooms are read before sizes, so a cut that another hand makes meanwhile is not repeated."""
-    rooms, weights = await asyncio.gather(meter.ages(), room_weights(front.cluster))
+    rooms, weights = await asyncio.gather(meter.ages(), room_weights(front.cluster, meter.pool()))
     latest_ms = await time_ago(front, int(history_of(front).min_age * 1000))
     stored, _ = await asyncio.gather(meter.stored(), meter.survey())
     sizes = [(name, int((each.sealed + each.hot) * meter.parity_cost())) for name, each in stored]

@@ -4,9 +4,11 @@ import asyncio
 import logging
 import math
 
+from cairn.accounts.pool import note_unused_room
 from cairn.cluster import directory
 from cairn.cluster.budget.terms import Guards, read_terms
 from cairn.cluster.front import Front, standing
+from cairn.cluster.shard.budget_classes import ROW_COST
 from cairn.cluster.site import Site
 from cairn.runtime import clock
 from cairn.services.budget import forecast
@@ -110,6 +112,7 @@ class Governor:
         if not self._front.cluster.view.is_divided:
             await self._divide_if_harmless()
         await self._grant_shares()
+        await self._offer_unused_room()
         # Apart, as a trickle of remote media must not put off a cut, nor stand in for one.
         if gauge.cache_excess():
             await evict_cache(self._front, gauge.cache_excess())
@@ -201,6 +204,13 @@ class Governor:
             key, old = directory.SHARES_KEY, directory.encode(granted) if granted else None
             change = Change([(key, old)], [(key, directory.encode(shares))])
             await self._front.service(Site).access.log.commit([change])
+
+    async def _offer_unused_room(self) -> None:
+        meter, cluster = self._meter, self._front.cluster
+        unused = meter.gauge().unused_beside(meter.pool().total * ROW_COST)
+        known = [math.inf if each.unused is None else each.unused for each in meter.holdings]
+        if cluster.view.is_settled() and any(abs(n - unused) > NOTICEABLE_SHARE for n in known):
+            await cluster.call_all(note_unused_room, unused)
 
     def _surely_has_room(self, meter: Meter) -> bool:
         """What is set aside stays so, and a shard that has just opened may count too little."""

@@ -96,5 +96,5 @@ async def class_reports(front: Front, limit: int = LISTED_OWNERS) -> dict[str, C
         pool = Pool.of(holdings[0].space_bytes, holdings)
         owners = sum((Counter(each.heaviest) for each in holdings), Counter[str]())
         heaviest = dict(owners.most_common(limit))
-        reports[ACCOUNTS] = ClassReport(pool.total, pool.capacity(), heaviest)
+        reports[ACCOUNTS] = ClassReport(pool.total, pool.capacity(is_bulk=True), heaviest)
     return reports

@@ -213,11 +213,6 @@ class Meter:
         charter = self.charter()
         return Pool.of(max(0, charter.budget_bytes - least_log_reserve(charter)), self.holdings)
 
-    def _lent_to_members(self) -> int:
-        pool = self.pool()
-        packing = sum(each.total * each.packing for each in self.holdings) / max(1, pool.total)
-        return self._cost_of(Rows(pool.lent(), int(packing * pool.lent())))
-
     async def save(self) -> None:
         await self._access.log.commit([Change(put=[(DISKS_KEY, directory.encode(self._disks))])])
 
@@ -252,7 +247,7 @@ class Meter:
             stranded=int(reserved[MEDIA_CACHE.name] * lost),
             largest_snapshot=int(max([0, *(s.rows.compressed for s in self.surveys)]) * parity),
             swollen_snapshot=int(max([0, *(s.snapshot_bytes for s in self.surveys)]) * parity),
-            lent_to_members=self._lent_to_members(),
+            lent_to_members=self.pool().lent() * ROW_COST,
         )
 
     def has_room_to_divide(self) -> bool:

@@ -84,7 +84,7 @@ def count_rows(shard: Shard) -> Rows:
             if owner:
                 sizes[owner].plain += part
                 sizes[owner].compressed += packed * part // padded
-    charge_members(shard, sizes)
+    charge_members(shard, sizes, lambda size: price(size) * parity)
     # One unreadable part must not blind the governor. The last measurements stand meanwhile.
     with suppress(Unavailable, BlobMissing, CorruptBlock):
         floors.finish(by_room(shard, sizes), price)

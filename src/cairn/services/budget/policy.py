@@ -21,6 +21,8 @@ UPLOADS_UP_TO = 0.93
 """Of the same, while uploads would shrink it. No cut goes so deep, so none makes room for them."""
 EXCUSED_UP_TO = 0.75
 """Of what the classes leave unused. Floods lie there, so that no other room pays for them."""
+BACKUPS_UP_TO = 0.8
+"""Of the room for lasting data. Key backups may fill it so far, which is short of any warning."""
 TOLERANCE = 1.1
 """Two clusters, or two releases, reckon the same data at slightly different sizes."""
 MARGIN_FOR_ONE_SNAPSHOT = 0.02
@@ -105,6 +107,11 @@ class Gauge:
         """How much history to cut now."""
         lasting, room = self.lasting() - excused, self.room()
         return int(lasting - CUT_DOWN_TO * room) if lasting > room else 0
+
+    def unused_beside(self, members: int) -> float:
+        """The part of the space that members' own rows may take, given what they take now."""
+        others = max(0, self.lasting() - members)
+        return max(0, BACKUPS_UP_TO * self.room() - others) / max(1, self.space)
 
     def cache_excess(self) -> int:
         """The cache lives in whatever the others leave unused."""

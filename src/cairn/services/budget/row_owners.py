@@ -1,10 +1,11 @@
 """Whom a lasting row is charged to. Its key says so, which leaves no list of tables to keep."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
-from cairn.accounts import devices
+from cairn.accounts import devices, profiles
 from cairn.accounts.pool import KIND_OF, ByMember, Tally
+from cairn.cluster.shard.budget_classes import ROW_COST
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Table, key_of, parts_of
 from cairn.rooms.compaction.measuring import Size
@@ -23,6 +24,8 @@ def owner_of(shard: Shard, table: Table, key: bytes) -> Owner | None:
     """A room, by its prefix or its ID, or else a member."""
     if table in WITH_MESSAGES:
         return None
+    if table is profiles.WORDS.table:
+        key = key[key.find(0) + 1 :]
     if (first := key[:1]) == _PREFIX:
         return (key[:PREFIX_BYTES], "") if any(key[:PREFIX_BYTES]) else None
     name = key[: key.find(0) + 1]
@@ -51,14 +54,12 @@ def by_room(shard: Shard, sizes: Mapping[Owner, Size]) -> dict[bytes, Size]:
     return rooms
 
 
-def charge_members(shard: Shard, sizes: Mapping[Owner, Size]) -> None:
-    """Pauses."""
-    held, total, signed_in = ByMember(Counter), Size(), 0
+def charge_members(shard: Shard, sizes: Mapping[Owner, Size], cost: Callable[[Size], float]) -> None:
+    """`cost` gives bytes on disk. Pauses."""
+    held, signed_in = ByMember(Counter), 0
     for (name, kind), size in sizes.items():
         if name[:1] == _USER_ID:
-            held[parts_of(name, str)[0]][kind] = size.plain
-            total.plain += size.plain
-            total.compressed += size.compressed
+            held[parts_of(name, str)[0]][kind] = int(cost(size) / ROW_COST)
             signed_in += kind == devices.KIND.name
         shard.pause()
-    shard.local(Tally).end_measuring(held, signed_in, total.compressed / max(1, total.plain))
+    shard.local(Tally).end_measuring(held, signed_in)

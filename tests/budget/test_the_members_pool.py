@@ -1,0 +1,104 @@
+"""The pool has a bound for any number of accounts, and lends key backups what history leaves."""
+
+from contextlib import suppress
+
+import pytest
+
+from cairn.accounts import backups
+from cairn.accounts.account_data import write_account_data
+from cairn.accounts.devices import NewDevice
+from cairn.accounts.lifecycle import create_account
+from cairn.accounts.memberships import MEMBERSHIPS, Membership
+from cairn.accounts.pool import ALL_ASSURED, BULK, Pool, Tally, note_unused_room
+from cairn.accounts.users import ACCOUNTS, Account
+from cairn.protocol.errors import MatrixError
+from cairn.services.budget.holdings import read_holdings
+from cairn.services.budget.policy import Gauge
+from cairn.services.budget.weights import room_weights
+from tests.budget import floods
+from tests.budget.floods import blob, noise
+from tests.budget.test_floods_of_rows import (
+    BUDGET,
+    POOL,
+    both_engines,
+    disk_cost,
+    members,
+    no_rest,  # noqa: F401
+    until_refused,
+)
+from tests.rigs.local import LocalCluster
+from tests.rooms.room_rig import ADA, BEN
+
+
+@both_engines
+async def test_many_accounts_stay_within_a_bound_and_each_stays_usable(tmp_path, engine):
+    async with LocalCluster(tmp_path, shards=3, engine=engine, budget=BUDGET) as local:
+        bystander, *flooders = await members(local, 100)
+        for user in flooders:
+            for size in 60_000, 20_000, 5000:
+                with suppress(MatrixError):
+                    await local.call(write_account_data, user, "", str(size), blob(size))
+        assert await disk_cost(local) < ALL_ASSURED * BUDGET
+        await local.call(write_account_data, bystander, "", "small", blob(2000))
+
+
+async def test_accounts_themselves_are_refused_at_last_and_leave_nothing(tmp_path):
+    def is_absent(shard):
+        return ACCOUNTS.get(shard, user) is None
+
+    async with LocalCluster(tmp_path, shards=1, budget=BUDGET) as local:
+        with pytest.raises(MatrixError, match="no space for more accounts"):
+            for number in range(2000):
+                user, name = f"@{'u' * 200}{number}:cairn.test", " ".join(map(noise, [2] * 80))
+                await local.call(create_account, user, Account(0), name, NewDevice("D", b"D", "", ""))
+        assert await disk_cost(local) < ALL_ASSURED * BUDGET
+        assert await local.on_shard(0, is_absent)
+        await local.call(create_account, user, Account(0), name, None, True)
+
+
+@both_engines
+async def test_key_backups_take_unused_room_and_bar_nothing_else(tmp_path, engine):
+    async with LocalCluster(tmp_path, shards=3, engine=engine, budget=BUDGET) as local:
+        bystander, *flooders = await members(local, 13)
+        await local.cluster.call_all(note_unused_room, 0.48)
+        for user in flooders:
+            await until_refused(local, floods.backed_up_keys, user)
+        assert POOL < await disk_cost(local) < 0.55 * BUDGET
+        await local.cluster.call_all(note_unused_room, 0.0)
+        for step in range(2):
+            await floods.account_data(local.call, bystander, step)
+        for index in range(local.shard_count):
+            await local.reopen(index)
+        await local.call(backups.create_backup, bystander, "x", b"{}")
+        with pytest.raises(MatrixError, match="no space"):
+            for step in range(1, 10):
+                await floods.backed_up_keys(local.call, bystander, step)
+
+
+@pytest.mark.parametrize("messages", [0, 200, 450, 600])
+def test_what_is_lent_causes_no_cut(messages):
+    def gauge(members):
+        return Gauge(space=1000, data=0, normal=messages + members, shares=300)
+
+    unused = gauge(0).unused_beside(0)
+    assert unused == gauge(100).unused_beside(100)
+    assert not gauge(int(1000 * unused)).excess()
+    assert bool(unused) is (messages < 600)
+
+
+async def test_a_borrower_pays_with_their_own_history(tmp_path):
+    def join(shard):
+        for user, room_id in (ADA, "!a"), (BEN, "!b"):
+            MEMBERSHIPS.put(shard, user, room_id, value=Membership("join", "$x", user))
+
+    async def weights_with(size):
+        await local.on_shard(0, lambda shard: shard.local(Tally).add(ADA, BULK, size))
+        holdings = await local.on_shard(0, lambda shard: shard.local(Tally).holdings(0))
+        return await room_weights(local.cluster, Pool.of(BUDGET, [holdings]))
+
+    async with LocalCluster(tmp_path, shards=1, budget=BUDGET) as local:
+        await local.on_shard(0, join)
+        await read_holdings(local.cluster, 0)
+        assert await weights_with(1_000_000) == {"!a": 1, "!b": 1}
+        weights = await weights_with(2_000_000)
+        assert weights["!a"] < 0.9 and weights["!b"] == 1
