@@ -46,11 +46,13 @@ async def test_accounts_themselves_are_refused_at_last_and_leave_nothing(tmp_pat
     def is_absent(shard):
         return ACCOUNTS.get(shard, user) is None
 
-    async with LocalCluster(tmp_path, shards=1, budget=BUDGET) as local:
+    async with LocalCluster(tmp_path, shards=1, engine="sqlite", budget=BUDGET) as local:
         with pytest.raises(MatrixError, match="no space for more accounts"):
             for number in range(2000):
                 user, name = f"@{'u' * 200}{number}:cairn.test", " ".join(map(noise, [2] * 80))
-                await local.call(create_account, user, Account(0), name, NewDevice("D", b"D", "", ""))
+                await local.call(
+                    create_account, user, Account(0), name, NewDevice("D", b"D", "", "")
+                )
         assert await disk_cost(local) < ALL_ASSURED * BUDGET
         assert await local.on_shard(0, is_absent)
         await local.call(create_account, user, Account(0), name, None, True)

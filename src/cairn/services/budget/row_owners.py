@@ -54,7 +54,9 @@ def by_room(shard: Shard, sizes: Mapping[Owner, Size]) -> dict[bytes, Size]:
     return rooms
 
 
-def charge_members(shard: Shard, sizes: Mapping[Owner, Size], cost: Callable[[Size], float]) -> None:
+def charge_members(
+    shard: Shard, sizes: Mapping[Owner, Size], cost: Callable[[Size], float]
+) -> None:
     """`cost` gives bytes on disk. Pauses."""
     held, signed_in = ByMember(Counter), 0
     for (name, kind), size in sizes.items():
