@@ -85,7 +85,7 @@ async def test_later_backups_copy_only_what_is_new_and_keep_to_the_rate(start_ca
     assert second["copied_bytes"] < 100_000
 
     largest = max(backups.glob("blobs/*/*/*"), key=lambda path: path.stat().st_size)
-    largest.write_bytes(b"x" + largest.read_bytes()[1:-1] + b"x")
+    largest.write_bytes(os.urandom(largest.stat().st_size))
     absent = Cairn(tmp_path / "absent", server.authority)
     assert f"{largest} is damaged" in await refusal(absent, "restore", "--from", backups)
     largest.unlink()

@@ -24,13 +24,13 @@ from tests.rigs.waiting import eventually
 
 NAMING_BLOCKING_READS = """
 import threading
-from cairn.backup import store
+from cairn.backup import checked_files
 from cairn.cli.main import main
-def read_checked(path, cipher, read=store.read_checked):
+def read_file(path, read=checked_files.read_file):
     if threading.current_thread() is threading.main_thread():
         print("Blocked on", path.parent.name, flush=True)
-    return read(path, cipher)
-store.read_checked = read_checked
+    return read(path)
+checked_files.read_file = read_file
 main()
 """
 

@@ -5,7 +5,8 @@ import os
 import pytest
 
 from cairn.backup import touches
-from cairn.backup.store import BlobFiles
+from cairn.backup.blob_files import BlobFiles
+from cairn.backup.checked_files import CheckedFiles
 from cairn.backup.touches import Touches
 from tests.backup.backup_rig import Follower
 from tests.move.moving_rig import in_thread, upload
@@ -37,7 +38,8 @@ async def test_what_is_confirmed_can_be_restored(start_cairn, tmp_path):
         write_over(choose())
         await eventually(is_confirmed, 90)
         follower.kill()
-        await in_thread(server.run, "restore", "--from", str(backups), "--dry-run")
+        check = await in_thread(server.run, "restore", "--from", str(backups), "--dry-run")
+        assert "parity" not in check.stdout
 
 
 async def member_of_followed(server, tmp_path):
@@ -61,11 +63,13 @@ async def test_a_write_of_which_no_watch_hears_is_found_too(start_cairn, tmp_pat
 
 
 async def test_a_file_that_changed_while_no_backup_ran_is_read(tmp_path):
-    await BlobFiles(tmp_path, None).put("s0/a", b"some content")
+    await BlobFiles(tmp_path, CheckedFiles(tmp_path)).put("s0/a", b"some content")
     written_ns = (tmp_path / "s0/a").stat().st_ctime_ns
-    assert BlobFiles(tmp_path, None).damaged_among(["s0/a"], written_ns) == set()
+    assert BlobFiles(tmp_path, CheckedFiles(tmp_path)).damaged_among(["s0/a"], written_ns) == set()
     write_over(tmp_path / "s0/a")
-    assert BlobFiles(tmp_path, None).damaged_among(["s0/a"], written_ns) == {"s0/a"}
+    assert BlobFiles(tmp_path, CheckedFiles(tmp_path)).damaged_among(["s0/a"], written_ns) == {
+        "s0/a"
+    }
 
 
 @pytest.mark.parametrize("has_watches", [True, False])

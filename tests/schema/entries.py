@@ -20,6 +20,7 @@ VALUES = {
     "auth graph node": "rooms.store.auth_graph:Node",
     "backup increment": "backup.store:Increment",
     "backup label": "backup.store:_Label",
+    "backup parity": "backup.parity:_Sheet",
     "backup report": "backup.report:Report",
     "backup point": "backup.store:Point",
     "charter": "cluster.deployment.home:Charter",

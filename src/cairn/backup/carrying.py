@@ -26,11 +26,12 @@ from cairn.accounts.quotas import USED
 from cairn.accounts.registration_tokens import TOKENS
 from cairn.accounts.sessions import DEVICES
 from cairn.accounts.users import ACCOUNTS, Account
+from cairn.backup.blob_files import BlobFiles
 from cairn.backup.files import Damaged
 from cairn.backup.growing import GrowingCopy, open_backup
 from cairn.backup.points import Point
 from cairn.backup.shards import Tell, opening_shards
-from cairn.backup.store import BlobFiles, Store
+from cairn.backup.store import Store
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.commit.replica import Replica
 from cairn.cluster.levels import NEWEST_LEVEL

@@ -41,12 +41,16 @@ def cipher_for(key: bytes, salt: bytes) -> Aead:
     return Aead(argon2id.kdf(Aead.KEY_SIZE, key, salt, _PASSES, _MEMORY_BYTES))
 
 
-def write_checked(path: Path, content: bytes, cipher: Aead | None) -> None:
+def packed(path: Path, content: bytes, cipher: Aead | None) -> bytes:
     if cipher is not None:
         content = cipher.encrypt(content, _place(path))
+    return content + _checksum(path, content)
+
+
+def write_file(path: Path, stored: bytes) -> None:
     try:
         make_parents(path)
-        write_whole(path, content + _checksum(path, content))
+        write_whole(path, stored)
     except OSError as error:
         raise OSError(error.errno, error.strerror, shown(path)) from None
 
@@ -72,13 +76,16 @@ def shown(path: Path) -> str:
     return os.path.join(os.path.realpath(path.parent), path.name)
 
 
-def read_checked(path: Path, cipher: Aead | None) -> bytes:
+def read_file(path: Path) -> bytes:
     try:
-        stored = path.read_bytes()
+        return path.read_bytes()
     except OSError as error:
         if error.errno in _ERRORS_OF_A_FILE:
             raise Damaged(f"{shown(path)} is damaged: {error.strerror}.") from error
         raise OSError(error.errno, error.strerror, shown(path)) from None
+
+
+def unpacked(path: Path, stored: bytes, cipher: Aead | None) -> bytes:
     content = stored[:-CHECKSUM_BYTES]
     if stored[-CHECKSUM_BYTES:] != _checksum(path, content):
         raise Damaged(f"{shown(path)} is damaged: it does not match its checksum.")

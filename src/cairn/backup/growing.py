@@ -4,9 +4,10 @@ import asyncio
 
 from msgspec.structs import replace
 
+from cairn.backup.blob_files import BlobFiles, UnwrittenBlobs
 from cairn.backup.points import Growth, Point, ShardCopy, name_of_instant
 from cairn.backup.shards import add_segment
-from cairn.backup.store import BlobFiles, Store, UnwrittenBlobs
+from cairn.backup.store import Store
 from cairn.cluster.commit.records import decode_record, decode_segment
 from cairn.cluster.commit.replica import extend_digest
 from cairn.cluster.directory import Head, Manifest

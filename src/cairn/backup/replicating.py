@@ -314,7 +314,7 @@ class Replicator:
             increment = Increment(instant.taken_ms, rotations, self._unsaved)
             await asyncio.to_thread(self._store.extend, self._point, self._increments, increment)
             self._unsaved, self._increments = [], self._increments + 1
-            self._added_bytes += DISK_BLOCK_BYTES
+            self._added_bytes += 2 * DISK_BLOCK_BYTES  # The file, and its parity.
             return
         shards = [self._copies[index].stored() for index in sorted(self._copies)]
         epoch = max(shard.head.epoch for shard in shards)

@@ -9,11 +9,12 @@ from pathlib import Path
 from humanfriendly import format_size
 from msgspec.structs import replace
 
+from cairn.backup.blob_files import BlobFiles
 from cairn.backup.files import Damaged
 from cairn.backup.fitting import explaining_full_disks, refuse_small_disks, restored_entitlement
 from cairn.backup.points import Point, ShardCopy
 from cairn.backup.shards import Tell, add_segment, for_each, log_rows, patiently, rebuild
-from cairn.backup.store import BlobFiles, Store
+from cairn.backup.store import Store
 from cairn.cluster import directory
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.commit.replica import extend_digest

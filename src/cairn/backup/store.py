@@ -5,6 +5,7 @@ points/TIME           one backup: each shard's head and blobs, the signing key a
 points/.order         their names in the order of writing, since a clock may have been wrong
 increments/TIME/N     what a continuous backup has added to that point, an instant in each file
 blobs/CLUSTER/NAME    shared by all backups of a cluster, since a blob never changes
+parity/PATH           for each of those files, what rebuilds a damaged part of it
 
 A sound file is never replaced. If a cluster that was put back from a copy has other bytes under a
 name, its backups go on in `blobs/CLUSTER+1`, and so on. In a directory of format 1, the blobs that
@@ -13,22 +14,22 @@ increments list are also linked beside those.
 A point is written last, so one that is there is complete. Only `backup.json` is never encrypted.
 """
 
-import asyncio
 import contextlib
 import fcntl
 import os
 import re
 import secrets
 import shutil
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator
 from hashlib import blake2b
 from itertools import islice
 from pathlib import Path
 
 import msgspec
 from nacl.exceptions import CryptoError
-from nacl.secret import Aead
 
+from cairn.backup.blob_files import BlobFiles, UnwrittenBlobs
+from cairn.backup.checked_files import CheckedFiles
 from cairn.backup.files import (
     KEY_VARIABLE,
     SALT_BYTES,
@@ -36,9 +37,7 @@ from cairn.backup.files import (
     cipher_for,
     make_parents,
     names_in,
-    read_checked,
     shown,
-    write_checked,
 )
 from cairn.backup.points import Increment, Point
 from cairn.backup.retention import counted_points, kept_names
@@ -46,7 +45,6 @@ from cairn.cluster.deployment.home import SetupError, write_whole
 from cairn.cluster.levels import NEWEST_LEVEL
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import LOST_AND_FOUND, sync_directory
-from cairn.storage.vault import BlobMissing, Vault
 
 FORMAT_VERSION = 2
 """Format 1 is the same, and never encrypted."""
@@ -76,104 +74,11 @@ class _Label(msgspec.Struct, frozen=True):
     """An empty message under the recovery key, which tells a wrong key from damage."""
 
 
-class BlobFiles(Vault):
-    """One cluster's blobs as plain files: a `Vault`, so that the usual restore path reads it."""
-
-    def __init__(self, path: Path, cipher: Aead | None) -> None:
-        self._path = path
-        self._cipher = cipher
-        self._audited: dict[str, int] = {}
-        """A hash of each file's inode, size and time of writing, when it was last found sound."""
-
-    def parity_cost(self) -> float:
-        return 1.0
-
-    async def put(self, name: str, data: bytes) -> None:
-        await asyncio.to_thread(write_checked, self._path / name, data, self._cipher)
-
-    async def read(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
-        try:
-            data = await asyncio.to_thread(read_checked, self._path / name, self._cipher)
-        except FileNotFoundError:
-            raise BlobMissing(shown(self._path / name)) from None
-        return data[offset : None if length is None else offset + length]
-
-    async def delete(self, names: Sequence[str]) -> None:
-        for name in names:
-            (self._path / name).unlink(missing_ok=True)
-
-    async def names(self, folder: str) -> set[str]:
-        return {f"{folder}/{path.name}" for path in (self._path / folder).glob("[!.]*")}
-
-    async def mend(self, folder: str, names: Sequence[str]) -> int:
-        return len(set(names) - await self.names(folder))
-
-    async def audit(self, name: str) -> int:
-        await self.read_audited(name)
-        return 0
-
-    async def read_audited(self, name: str) -> bytes:
-        status = await asyncio.to_thread(self._status_of, name)
-        data = await self.read(name)
-        if status:
-            self._audited[name] = _version_of(status)
-        return data
-
-    def damaged_among(self, names: Iterable[str], since_ns: int) -> set[str]:
-        """It blocks, to read those that have changed since their audit, or else since that time."""
-        damaged = set()
-        for name in names:
-            try:
-                status, audited = (self._path / name).stat(), self._audited.get(name)
-                version = _version_of(status)
-                if status.st_ctime_ns >= since_ns if audited is None else audited != version:
-                    read_checked(self._path / name, self._cipher)
-                self._audited[name] = version
-            except (Damaged, OSError):
-                damaged.add(name)
-        return damaged
-
-    def forget_audits(self, names: Iterable[str]) -> None:
-        for name in names:
-            self._audited.pop(name, None)
-
-    def _status_of(self, name: str) -> os.stat_result | None:
-        with contextlib.suppress(OSError):
-            return (self._path / name).stat()
-        return None
-
-
-def _version_of(status: os.stat_result) -> int:
-    return hash((status.st_ino, status.st_size, status.st_mtime_ns))
-
-
-class UnwrittenBlobs(BlobFiles):
-    """For reading a backup, whose directory may be read-only."""
-
-    def __init__(self, path: Path, cipher: Aead | None, shelter: Path) -> None:
-        super().__init__(path, cipher)
-        self._sheltered = BlobFiles(shelter, cipher)
-        self.unwritten: dict[str, bytes] = {}
-
-    async def put(self, name: str, data: bytes) -> None:
-        self.unwritten[name] = data
-
-    async def read(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
-        if name in self.unwritten:
-            return self.unwritten[name][offset:][:length]
-        try:
-            return await super().read(name, offset, length)
-        except BlobMissing:
-            with contextlib.suppress(BlobMissing):
-                return await self._sheltered.read(name, offset, length)
-            raise
-
-
 class Store:
     def __init__(self, path: Path, recovery_key: bytes | None = None) -> None:
         self.path = path.resolve()
         self._recovery_key = recovery_key
-        self._cipher: Aead | None = None
+        self._files = CheckedFiles(self.path)
         self.root = self.path
         """While writing, it leads to the directory that was locked, whatever becomes of `path`."""
         self._label = b""
@@ -199,14 +104,23 @@ class Store:
     @property
     def is_encrypted(self) -> bool:
         """Known once `reading` or `writing` has begun."""
-        return self._cipher is not None
+        return self._files.cipher is not None
+
+    def warnings(self) -> list[str]:
+        """Of what has been read since `reading` began."""
+        if not (mended := self._files.mended):
+            return []
+        return [
+            f"{len(mended)} of the backup's files, such as {min(mended)}, had damage that their "
+            "parity made good. Check that disk, and take a new backup."
+        ]
 
     def blobs_of(self, cluster_id: str) -> BlobFiles:
-        return BlobFiles(self._blobs / cluster_id, self._cipher)
+        return BlobFiles(self._blobs / cluster_id, self._files)
 
     def own_files(self) -> BlobFiles:
         """Points and increments, by their paths."""
-        return BlobFiles(self.root, self._cipher)
+        return BlobFiles(self.root, self._files)
 
     def written_ns(self, point: Point) -> int:
         """By the storage's clock."""
@@ -214,7 +128,7 @@ class Store:
 
     def blobs_for_reading(self, point: Point) -> UnwrittenBlobs:
         path = self._blobs / point.cluster_id
-        return UnwrittenBlobs(path, self._cipher, self._increments / point.name)
+        return UnwrittenBlobs(path, self._files, self._increments / point.name)
 
     def latest_branch(self, cluster_id: str, *, is_new: bool = False) -> str:
         """The name under which a cluster's blobs are being kept, or the one after that."""
@@ -236,7 +150,7 @@ class Store:
                 if {path.name for path in self.root.glob("[!.]*")} - {LOST_AND_FOUND}:
                     raise SetupError(f"{self.path} holds other files. Give an empty directory.")
                 self._write_label(server_name, key_digest)
-            label = self._read_label()
+            self._label, label = self._read_label()
             if (label.server_name, label.key_digest) != (server_name, key_digest):
                 whose = label.server_name + ", with another key" * (
                     label.server_name == server_name
@@ -248,13 +162,15 @@ class Store:
                     "Give an empty directory, and delete this one once that has a backup."
                 )
             self._unlock(label)
-            self._label, self._is_first_format = self._label_file.read_bytes(), label.format == 1
+            self._is_first_format = label.format == 1
             # The root of a mount may belong to another user. All that is in it is private anyway.
             with contextlib.suppress(OSError):
                 self.path.chmod(0o700)
             for pattern in ("points/.*.*[0-9]", "blobs/*/*/.*", "increments/*/.*"):
                 for unfinished in self.root.glob(pattern):
                     unfinished.unlink()
+            self._files.parity.sweep()
+            self._files.parity.renew(self._label_file, self._label)
             yield
 
     def require_in_place(self) -> None:
@@ -276,7 +192,8 @@ class Store:
 
     @contextlib.contextmanager
     def reading(self) -> Iterator[None]:
-        self._unlock(self._read_label())
+        self._files = CheckedFiles(self.root, mends=True)
+        self._unlock(self._read_label()[1])
         with self._locked(fcntl.LOCK_SH):
             yield
 
@@ -284,7 +201,7 @@ class Store:
         """The oldest first. Those of earlier releases are in no order but that of their names."""
         places: dict[str, int] = {}
         with contextlib.suppress(FileNotFoundError, Damaged):
-            names = read_checked(self.root / _ORDER, self._cipher).decode().split()
+            names = self._files.read(self.root / _ORDER).decode().split()
             places = {name: place for place, name in enumerate(names)}
         found = (name for name in names_in(self._points) if not name.startswith("."))
         return sorted(found, key=lambda name: (places.get(name, -1), name))
@@ -299,7 +216,7 @@ class Store:
 
     def add(self, point: Point) -> None:
         order = "\n".join([*self.point_names(), point.name])
-        write_checked(self.root / _ORDER, order.encode(), self._cipher)
+        self._files.write(self.root / _ORDER, order.encode())
         self._write_and_read(self._points / point.name, point)
 
     def extend(self, point: Point, number: int, increment: Increment) -> None:
@@ -313,7 +230,7 @@ class Store:
             try:
                 if int(name) != number:
                     raise Damaged(f"The file before {shown(folder / name)} is missing.")
-                content = read_checked(folder / name, self._cipher)
+                content = self._files.read(folder / name)
                 yield msgspec.msgpack.decode(content, type=Increment)
             except Damaged as error:
                 remedy = (
@@ -334,7 +251,8 @@ class Store:
             self.delete_blob(branch, name)
 
     def delete_blob(self, branch: str, name: str) -> None:
-        (self._blobs / branch / name).unlink(missing_ok=True)
+        (path := self._blobs / branch / name).unlink(missing_ok=True)
+        self._files.parity.delete(path)
 
     def thin_out(self, keep: int, newest: Point | None = None) -> set[BlobPlace]:
         """Delete the backups that are not kept, and return the blobs that the rest do not need."""
@@ -346,11 +264,13 @@ class Store:
         dropped = names[: names.index(counted[0].name)] if len(counted) == keep else []
         for name in {*dropped, *(point.name for point in sound)} - kept_names(sound, keep):
             (self._points / name).unlink(missing_ok=True)
+            self._files.parity.delete(self._points / name)
         if names:
             sync_directory(self._points)
         # In this order, as a point and its first increment may be written meanwhile.
         for name in set(names_in(self._increments)).difference(names_in(self._points)):
             shutil.rmtree(self._increments / name)
+            self._files.parity.delete(self._increments / name)
         return self.unneeded_blobs()
 
     def unneeded_blobs(self) -> set[BlobPlace]:
@@ -396,9 +316,9 @@ class Store:
                     write_whole(target, source.read_bytes())
 
     def _write_and_read(self, path: Path, value: Point | Increment) -> None:
-        write_checked(path, msgspec.msgpack.encode(value), self._cipher)
+        self._files.write(path, msgspec.msgpack.encode(value))
         try:
-            read_checked(path, self._cipher)
+            self._files.read(path)
         except Damaged:
             path.unlink()  # It would hide the instant before from a restore.
             raise
@@ -412,7 +332,7 @@ class Store:
         return None
 
     def _read_point(self, name: str) -> Point:
-        return msgspec.msgpack.decode(read_checked(self._points / name, self._cipher), type=Point)
+        return msgspec.msgpack.decode(self._files.read(self._points / name), type=Point)
 
     def _write_label(self, server_name: str, key_digest: str) -> None:
         salt = key_check = b""
@@ -428,32 +348,35 @@ class Store:
         if not self._recovery_key:
             raise SetupError(f"The backups in {self.path} are encrypted. Set {KEY_VARIABLE}.")
         try:
-            self._cipher = cipher_for(self._recovery_key, label.salt)
-            self._cipher.decrypt(label.key_check)
+            self._files.cipher = cipher_for(self._recovery_key, label.salt)
+            self._files.cipher.decrypt(label.key_check)
         except CryptoError:
             raise SetupError(
                 f"{KEY_VARIABLE} is not the key of the backups in {self.path}, "
                 f"or {self._label_file.name} there is damaged."
             ) from None
 
-    def _read_label(self) -> _Label:
+    def _read_label(self) -> tuple[bytes, _Label]:
+        """It has no checksum of its own, so its parity's verdict comes first."""
         try:
-            label = msgspec.json.decode(self._label_file.read_bytes(), type=_Label)
+            stored = self._files.parity.rebuild(self._label_file) or self._label_file.read_bytes()
+            label = msgspec.json.decode(stored, type=_Label)
         except (FileNotFoundError, NotADirectoryError):
             raise SetupError(f"{self.path} is not a directory that cairn backup made.") from None
         except msgspec.DecodeError as error:
             raise Damaged(f"{self.path / _LABEL} is damaged ({error}).") from error
         if label.format > FORMAT_VERSION:
             raise UnknownFormat(self.path, label.format, FORMAT_VERSION)
-        return label
+        return stored, label
 
     @contextlib.contextmanager
     def _rooted_at(self, descriptor: int) -> Iterator[None]:
         self.root = Path(f"/proc/self/fd/{descriptor}")
+        self._files = CheckedFiles(self.root)
         try:
             yield
         finally:
-            self.root = self.path
+            self.root, self._files = self.path, CheckedFiles(self.path, self._files.cipher)
 
     @contextlib.contextmanager
     def _locked(self, kind: int) -> Iterator[int]:

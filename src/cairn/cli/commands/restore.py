@@ -8,6 +8,7 @@ import click
 import uvloop
 from msgspec.structs import replace
 
+from cairn.backup.blob_files import BlobFiles
 from cairn.backup.carrying import CARRYING_LEVEL, Carrying, carry_credentials
 from cairn.backup.files import KEY_VARIABLE, recovery_key
 from cairn.backup.fitting import loss_on_restore
@@ -21,7 +22,7 @@ from cairn.backup.restoring import (
     restore_backup,
 )
 from cairn.backup.shards import Tell, patiently
-from cairn.backup.store import BlobFiles, Store
+from cairn.backup.store import Store
 from cairn.cli import options
 from cairn.cli.backup_directory import local_directory
 from cairn.cli.confirming import confirm_side_effect, yes_option
@@ -142,7 +143,7 @@ def command(
             summary = f"Restored backup {point.name}.{reach} {next_step}"
         kept = store.point_names()
     warnings = [] if dry_run else _advice(carrying, kept[-1], keep_sessions)
-    warnings += point.warnings()
+    warnings += point.warnings() + store.warnings()
     if as_json:
         facts = {
             "backup": point.name,
