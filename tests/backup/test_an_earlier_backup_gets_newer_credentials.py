@@ -1,6 +1,9 @@
 """`cairn restore --at` takes the rooms back, but not accounts, passwords and keys."""
 
+from msgspec.structs import replace
+
 from cairn.backup.points import name_of_instant
+from cairn.backup.store import Store
 from cairn.runtime.clock import now_ms
 from tests.accounts.members import Key, operator
 from tests.move.moving_rig import tracebacks
@@ -18,6 +21,12 @@ def change_password(member):
 def back_up(world, server):
     server.must("backup", "--to", world.backups, "--keep", "9")
     return max(world.backups.glob("points/[!.]*"))
+
+
+def refusal(world, *options):
+    code, said = world.blank().attempt("restore", "--from", world.backups, *options)
+    assert code == 1, said
+    return " ".join(said.split())
 
 
 def password_of_alice(server):
@@ -81,14 +90,23 @@ def test_only_a_sound_backup_that_follows_from_it_is_believed(world):
     change_password(alice)
     second = back_up(world, home)
     Member(home, "newcomer")
-    back_up(world, home)
-    back_up(world, home).write_bytes(b"damage")
+    third = back_up(world, home)
+    (damaged := back_up(world, home)).write_bytes(b"damage")
+    said = refusal(world, "--at", first.name)
+    assert f"{damaged.name} cannot be read" in said
+    assert f"--credentials-from {third.name}" in said
+    assert "--old-credentials" in refusal(world, "--at", third.name)
+    assert third.name in refusal(world, "--at", second.name, "--credentials-from", first.name)
 
     gone_back = world.restored(home, "--at", first.name, "--old-credentials")
     assert password_of_alice(gone_back) == PASSWORD
-    back_up(world, gone_back)
+    other = back_up(world, gone_back)
+    damaged.unlink()
+    said = refusal(world, "--at", second.name)
+    assert f"{other.name} is of another history" in said
+    assert alice.id in said
 
-    new = world.restored(gone_back, "--at", second.name)
+    new = world.restored(gone_back, "--at", second.name, "--credentials-from", third.name)
     assert password_of_alice(new) == NEW_PASSWORD
     assert sign_in(new, "newcomer", PASSWORD)[0] == 200
     assert alice.ask("GET", "/account/whoami")[1]["soft_logout"] is True
@@ -133,11 +151,12 @@ def reopen_for_another(server, member, erase):
 
 def test_whoever_has_a_reopened_account_inherits_nothing(world):
     home = world.blank().create()
-    erased, emptied, same = (Member(home, name) for name in ("erased", "emptied", "same"))
+    erased, emptied, bare, same = (Member(home, n) for n in ("erased", "emptied", "bare", "same"))
+    bare.room("private_chat")
     for member in emptied, same:
         member.ok("PUT", f"/user/{q(member.id)}/account_data/m.direct", {})
     first = back_up(world, home)
-    heirs = [reopen_for_another(home, erased, True), reopen_for_another(home, emptied, False)]
+    heirs = [reopen_for_another(home, each, each is erased) for each in (erased, emptied, bare)]
     back_up(world, home)
     home.stop()
     new = world.blank(like=home)
@@ -150,3 +169,23 @@ def test_whoever_has_a_reopened_account_inherits_nothing(world):
         assert heir.id in said
     assert sign_in(new, "same", PASSWORD)[0] == 200
     assert not tracebacks(new)
+
+
+def test_before_reopenings_were_counted_a_doubt_costs_only_the_rooms_that_were_left(world):
+    home = world.blank().create()
+    doubted, sure = members = [Member(home, name) for name in ("doubted", "sure")]
+    sure.ok("PUT", f"/user/{q(sure.id)}/account_data/m.direct", {})
+    kept, left = doubted.room(), doubted.room()
+    sure.join(left)
+    first = back_up(world, home)
+    (store := Store(world.backups)).add(replace(store.choose(first.name), data_format=6))
+    for member in members:
+        member.do(left, "leave")
+        assert until(
+            lambda it=member: left not in it.ok("GET", "/joined_rooms")["joined_rooms"], 60
+        )
+        change_password(member)
+    back_up(world, home)
+    world.restored(home, "--at", first.name, "--keep-sessions")
+    assert until(lambda: doubted.ok("GET", "/joined_rooms")["joined_rooms"] == [kept], 60)
+    assert sure.ok("GET", "/joined_rooms")["joined_rooms"] == [left]

@@ -53,6 +53,7 @@ async def test_a_release_that_knows_no_increments_cannot_spoil_them(tmp_path):
     with Store(tmp_path).writing("s", b"key"):
         label = tmp_path / "backup.json"
         label.write_text(label.read_text().replace('"format":2', '"format":1'))
+        shutil.rmtree(tmp_path / "parity")  # 0.5.0 wrote none, and it would undo that edit.
     with (store := Store(tmp_path)).writing("s", b"key"):
         await point_with_uploads(store, 1)
     shutil.rmtree(tmp_path / "blobs")  # As 0.5.0 prunes, since the point itself lists none.

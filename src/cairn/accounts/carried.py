@@ -5,6 +5,7 @@ those needs a running shard, so it is left here for the shard's first owner.
 """
 
 import msgspec
+from msgspec.msgpack import encode
 
 from cairn.accounts.account_data import GLOBAL, read_account_data, store_account_data
 from cairn.accounts.erasures import announce_erasure
@@ -15,6 +16,7 @@ from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.tasks.queue import LEAVE_ROOMS, Task, add_task
 from cairn.protocol.canonical import decode_object
 
 
@@ -23,6 +25,7 @@ class Carried(msgspec.Struct, array_like=True):
     """In the backup that was restored."""
     secrets: dict[str, tuple[bytes | None, bytes]]
     """By type of account data: the content in that backup, and in the newer one."""
+    rooms_to_leave: list[str] = []
 
 
 CARRIED = Records(
@@ -43,6 +46,8 @@ def _finish(shard: Shard, user_id: str, carried: Carried) -> None:
     if account.is_deactivated:
         deactivate(shard, user_id, account.is_erased)
     else:
+        if carried.rooms_to_leave:
+            add_task(shard, Task(LEAVE_ROOMS, user_id, encode(carried.rooms_to_leave)))
         put_profile(shard, user_id, decode_object(PROFILES.get(shard, user_id) or b"{}"))
         for kind, (old, new) in carried.secrets.items():
             shard.pause()

@@ -18,12 +18,14 @@ from cairn.accounts.spellings import SPELLINGS
 from cairn.accounts.tickets import TICKETS
 from cairn.accounts.users import (
     ACCOUNTS,
+    REOPENINGS,
     Account,
     refuse_if_deactivated,
     require_account,
 )
 from cairn.cluster.restores import Restore, last_restore
 from cairn.cluster.shard.budget_classes import WORKING
+from cairn.cluster.shard.level import take_up_level
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.subjects import Subject
@@ -143,6 +145,8 @@ def reactivate(shard: Shard, user_id: str) -> None:
     account = require_account(shard, user_id)
     if account.is_erased:
         announce_erasure(shard, user_id, has_ended=True)
+    if account.is_deactivated and take_up_level(shard) >= 7:
+        REOPENINGS.put(shard, user_id, value=(REOPENINGS.get(shard, user_id) or 0) + 1)
     account.is_deactivated = account.is_erased = False
     ACCOUNTS.put(shard, user_id, value=account)
     put_profile(shard, user_id, decode_object(PROFILES.get(shard, user_id) or b"{}"))

@@ -35,6 +35,8 @@ class Account(msgspec.Struct, array_like=True):
 ACCOUNTS = Records(
     90, "accounts", Account, Retention(Keep.FLOOR, "For ever, so that no name is used twice.")
 )
+REOPENINGS = Records(1540, "reopenings", int, Retention(Keep.FLOOR, "A row a reopened account."))
+"""How often, from level 7 on. A restore tells by it that an account may have changed hands."""
 
 
 @operation("accounts.read_account")

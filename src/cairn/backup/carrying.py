@@ -17,7 +17,6 @@ from cairn.accounts.carried import CARRIED, Carried
 from cairn.accounts.cross_signing import SIGNING_KEYS, TRUST_QUOTA, TRUSTED
 from cairn.accounts.device_keys import DEVICE_KEYS, HIDDEN_KEYS
 from cairn.accounts.devices import SIGNED_OUT
-from cairn.accounts.erasures import ERASURES
 from cairn.accounts.identities import CLAIMS, LINKS
 from cairn.accounts.lost_names import LOCKED_OUT, LOST_NAMES
 from cairn.accounts.one_time_keys import CLAIMED, KEYS, STOCKS
@@ -25,15 +24,17 @@ from cairn.accounts.profiles import PROFILES
 from cairn.accounts.quotas import USED
 from cairn.accounts.registration_tokens import TOKENS
 from cairn.accounts.sessions import DEVICES
-from cairn.accounts.users import ACCOUNTS, Account
+from cairn.accounts.users import ACCOUNTS, REOPENINGS, Account
 from cairn.backup.blob_files import BlobFiles
 from cairn.backup.files import Damaged
 from cairn.backup.growing import GrowingCopy, open_backup
 from cairn.backup.points import Point
+from cairn.backup.reopenings import closed_between, left_if_closed
 from cairn.backup.shards import Tell, opening_shards
 from cairn.backup.store import Store
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.commit.replica import Replica
+from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.levels import NEWEST_LEVEL
 from cairn.cluster.restores import RESTORES
 from cairn.cluster.shard.eras import follows_from
@@ -47,18 +48,35 @@ from cairn.storage.engine import Row
 
 CARRYING_LEVEL = 7
 RECORD_BYTES = 256 << 10
+MAX_NAMED = 20
+UNCARRIED = (
+    "Nothing was restored, since replaced passwords or removed rights could come back. {} "
+    "To go on without the changes that only those backups have, add {}, and repeat them by hand."
+)
+REOPENED = (
+    "These accounts were closed and reopened since, perhaps for someone else. They are closed and "
+    "emptied again, so reopen them: "
+)
+DOUBTED = (
+    "The backup is too old to show whether these accounts were closed and reopened since. They "
+    "leave the rooms that they had left by the newer one: "
+)
 
 _REPLACED = [
     records.table
     for records in (
-        *(ACCOUNTS, LOST_NAMES, LOCKED_OUT, CLAIMS, LINKS, TOKENS),
+        *(ACCOUNTS, REOPENINGS, LOST_NAMES, LOCKED_OUT, CLAIMS, LINKS, TOKENS),
         *(DEVICES, RESTORES, LOST_KEYS),  # A device's session counts the restores before it.
         *(DEVICE_KEYS, HIDDEN_KEYS, STOCKS, KEYS, CLAIMED, SIGNING_KEYS, TRUSTED),
         *(backups.BACKUPS, backups.ROOM_KEYS, backups.DISCARDED, backups.LAST_VERSIONS),
     )
 ]
+_COMPARED = ACCOUNTS.table, LINKS.table, TOKENS.table
+"""What lets anyone sign in or register."""
 
 _Change = tuple[Table, bytes, bytes | None]
+_Digests = dict[tuple[bytes, bytes], int]
+"""Of rows, by their table's prefix and their key."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,56 +88,91 @@ class Carrying:
     warnings: list[str]
 
 
-class _Unusable(Exception):
-    pass
-
-
 async def carry_credentials(
-    store: Store, wanted: str | None, point: Point, files: BlobFiles, tell: Tell
+    store: Store, wanted: str | None, last: str | None, point: Point, files: BlobFiles, tell: Tell
 ) -> Carrying:
-    """`point` and `files` are what `open_backup` gave for `wanted`."""
-    names, chosen, warnings = store.point_names(), store.choose(wanted), list[str]()
+    """`point` and `files` are what `open_backup` gave for `wanted`. None after `last` is read.
+
+    It refuses if a newer backup may have credentials that cannot be carried.
+    """
+    names, chosen = store.point_names(), store.choose(wanted)
     is_whole = point.series == chosen.series  # A continuous backup may have been cut short.
-    for name in reversed(names[names.index(chosen.name) + is_whole :]):
+    newer_ones = names[names.index(chosen.name) + is_whole :]
+    if last:
+        if last not in newer_ones:
+            choices = ", ".join(newer_ones) or "there is none"
+            raise SetupError(f"--credentials-from needs a backup after {point.name}: {choices}.")
+        newer_ones = newer_ones[: newer_ones.index(last) + 1]
+    carrying, doubts, strangers = Carrying(point, None, []), list[str](), dict[str, _Digests]()
+    for name in reversed(newer_ones):
         tell(f"Reading the credentials of {name}")
         try:
             if store.choose(name).data_format > NEWEST_LEVEL:
-                raise _Unusable("A later release made it.")
+                doubts.append(f"A later release made {name}.")
+                continue
             newer, newer_files = await open_backup(store, name)
-            carried, reopened = await _carry(point, files, newer, newer_files)
-            if reopened:
-                warnings.append(
-                    "These accounts were closed and reopened since, perhaps for someone else. They "
-                    f"are closed and emptied again, so reopen them: {', '.join(reopened)}"
-                )
-            return Carrying(carried, newer, warnings)
-        except (Damaged, _Unusable) as error:
-            warnings.append(f"The credentials of the newer backup {name} were not used. {error}")
-    return Carrying(point, None, warnings)
+            if carried := await _carry(point, files, newer, newer_files):
+                carrying = carried
+                break
+            strangers[name] = await _digests_of(newer, newer_files)
+        except Damaged as error:
+            doubts.append(f"{name} cannot be read. {error}")
+    own = await _digests_of(carrying.point, files) if strangers else {}
+    doubts += filter(None, (_differences(name, its, own) for name, its in strangers.items()))
+    if doubts:
+        source = carrying.source
+        option = f"--credentials-from {source.name}" if source else "--old-credentials"
+        raise SetupError(UNCARRIED.format(" ".join(doubts), option))
+    return carrying
+
+
+async def _digests_of(point: Point, files: BlobFiles) -> _Digests:
+    digests: _Digests = {}
+    async with opening_shards(files, None) as opened:
+        for index, copy in enumerate(point.shards):
+            async with opened(index, copy) as replica:
+                for table in _COMPARED:
+                    rows = table.under(_readable(replica))
+                    digests.update(((table.prefix, key), hash(value)) for key, value in rows)
+    return digests
+
+
+def _differences(name: str, its: _Digests, own: _Digests) -> str:
+    """Of two histories, neither is known to have the later passwords."""
+    if its == own:
+        return ""
+    keys = {key for key, _ in its.items() ^ own.items()}
+    users = sorted(parts_of(key, str)[0] for table, key in keys if table == ACCOUNTS.table.prefix)
+    which = f", as for {', '.join(users[:MAX_NAMED])}" if users else ""
+    return f"{name} is of another history, as after a restore, and has other credentials{which}."
 
 
 async def _carry(
     point: Point, files: BlobFiles, newer: Point, newer_files: BlobFiles
-) -> tuple[Point, list[str]]:
-    unrelated = _Unusable("It may not follow from this one, as after another restore.")
+) -> Carrying | None:
+    """None unless the newer backup follows from the other."""
     if len(newer.shards) != len(point.shards):
-        raise unrelated
-    shards, reopened = [], list[str]()
+        return None
+    shards, reopened, doubted = [], list[str](), list[str]()
     async with opening_shards(files, None) as old_ones, opening_shards(newer_files, None) as others:
         for index, (copy, later) in enumerate(zip(point.shards, newer.shards, strict=True)):
             async with old_ones(index, copy) as old_replica, others(index, later) as new_replica:
                 old, new = _readable(old_replica), _readable(new_replica)
                 if later.head.sequence < copy.head.sequence or not _follows(new, old, point):
-                    raise unrelated
-                closed = dict(_closed_between(old, new))
+                    return None
+                closed = dict(closed_between(old, new))
+                left = dict(left_if_closed(old, new)) if point.data_format < CARRYING_LEVEL else {}
                 reopened += closed
-                records = list(_records_of(_changes(old, new, closed)))
+                doubted += left.keys() - closed.keys()
+                records = list(_records_of(_changes(old, new, closed, left)))
             growing = GrowingCopy(index, copy)
             growing.grow(growing.growth_by(records, copy.head.epoch))
             await growing.store_records(files)
             shards.append(growing.stored())
     last_epoch = max(point.last_epoch, newer.last_epoch)
-    return replace(point, shards=shards, rotations=newer.rotations, last_epoch=last_epoch), reopened
+    point = replace(point, shards=shards, rotations=newer.rotations, last_epoch=last_epoch)
+    named = (REOPENED, reopened), (DOUBTED, doubted)
+    return Carrying(point, newer, [text + ", ".join(sorted(ids)) for text, ids in named if ids])
 
 
 def _follows(new: Shard, old: Shard, point: Point) -> bool:
@@ -129,20 +182,9 @@ def _follows(new: Shard, old: Shard, point: Point) -> bool:
     return follows_from(new, old) and not (has_gone_back or lacks_last_tag_of(new, old))
 
 
-def _closed_between(old: Shard, new: Shard) -> Iterator[tuple[str, Account]]:
-    """Accounts that are open in both, as they were in between. Only closing drops account data."""
-    for key, was in ACCOUNTS.under(old):
-        [user_id] = parts_of(key, str)
-        account = ACCOUNTS.get(new, user_id)
-        if account and not (was.is_deactivated or account.is_deactivated):
-            before, after = (len(ERASURES.get(each, user_id) or ()) for each in (old, new))
-            kinds = (kind for kind, _ in POSITIONS.table.under(old, key))
-            if after > before or any(POSITIONS.table.get(new, kind) is None for kind in kinds):
-                account.is_deactivated, account.is_erased = True, after > before
-                yield user_id, replace(account, password_hash="")
-
-
-def _changes(old: Shard, new: Shard, closed: dict[str, Account]) -> Iterator[_Change]:
+def _changes(
+    old: Shard, new: Shard, closed: dict[str, Account], left: dict[str, list[str]]
+) -> Iterator[_Change]:
     for table in (*_REPLACED, KNOWN_SERVERS):
         for key, value in table.under(new):
             if table.get(old, key) != value:
@@ -155,7 +197,9 @@ def _changes(old: Shard, new: Shard, closed: dict[str, Account]) -> Iterator[_Ch
                     yield SIGNED_OUT.table, key, msgspec.msgpack.encode(True)
     for key, account in ACCOUNTS.under(new):
         [user_id] = parts_of(key, str)
-        yield from _changes_of(old, new, user_id, closed.get(user_id, account))
+        yield from _changes_of(
+            old, new, user_id, closed.get(user_id, account), left.get(user_id, [])
+        )
     for user_id, account in closed.items():
         yield ACCOUNTS.table, key_of(user_id), msgspec.msgpack.encode(account)
         for key, _ in DEVICES.table.under(new, key_of(user_id)):
@@ -163,7 +207,9 @@ def _changes(old: Shard, new: Shard, closed: dict[str, Account]) -> Iterator[_Ch
             yield SIGNED_OUT.table, key, msgspec.msgpack.encode(True)
 
 
-def _changes_of(old: Shard, new: Shard, user_id: str, account: Account) -> Iterator[_Change]:
+def _changes_of(
+    old: Shard, new: Shard, user_id: str, account: Account, left: list[str]
+) -> Iterator[_Change]:
     for quota in backups.QUOTA, TRUST_QUOTA:
         if quota.used(old, user_id) != quota.used(new, user_id):
             key = key_of(user_id, quota.name)
@@ -177,8 +223,8 @@ def _changes_of(old: Shard, new: Shard, user_id: str, account: Account) -> Itera
     was, key = ACCOUNTS.get(old, user_id), key_of(user_id)
     if was is None:
         yield PROFILES.table, key, PROFILES.table.get(new, key)
-    if secrets or was != account:
-        yield CARRIED.table, key, msgspec.msgpack.encode(Carried(was or Account(0), secrets))
+    if secrets or left or was != account:
+        yield CARRIED.table, key, msgspec.msgpack.encode(Carried(was or Account(0), secrets, left))
 
 
 def _records_of(changes: Iterator[_Change]) -> Iterator[bytes]:

@@ -84,6 +84,11 @@ REGISTRATION = (
     is_flag=True,
     help="With --at, also take back the accounts, passwords, rights and keys of that time.",
 )
+@click.option(
+    "--credentials-from",
+    metavar="BACKUP",
+    help="With --at, take those from this newer backup.  [default: the newest]",
+)
 @click.option("--nodes", type=click.IntRange(1, MAX_STORAGE_NODES), show_default="1")
 @options.engine_option
 @options.budget_option
@@ -96,6 +101,7 @@ def command(
     dry_run: bool,
     keep_sessions: bool,
     old_credentials: bool,
+    credentials_from: str | None,
     nodes: int | None,
     engine: str | None,
     budget: str | None,
@@ -108,6 +114,8 @@ def command(
     Stop the old server for good first: two that run under one name sign conflicting events.
     An encrypted backup needs CAIRN_RECOVERY_KEY.
     """
+    if old_credentials and credentials_from:
+        raise click.UsageError("Give only one of --old-credentials and --credentials-from.")
     logging.basicConfig(format="%(message)s")
     store, home = Store(origin, recovery_key()), Home(directory)
     with store.reading():
@@ -125,7 +133,8 @@ def command(
             uvloop.run(check_backup(point, files, None, tell))
             carrying = Carrying(point, None, [])
             if not (dry_run or old_credentials):
-                carrying = uvloop.run(carry_credentials(store, at, point, files, tell))
+                reading = carry_credentials(store, at, credentials_from, point, files, tell)
+                carrying = uvloop.run(reading)
         point = carrying.point
         reach = f" It runs until {_instant_of(point)}." if point.extended_ms else ""
         summary = f"Backup {point.name} of {point.server_name} is whole.{reach}"

@@ -38,15 +38,17 @@ async def spread_profile(front: Front, pending: Task) -> None:
 
 @runs(LEAVE_ROOMS, in_order=False)
 async def leave_rooms(front: Front, pending: Task) -> None:
+    """All of the user's, unless the details list some."""
     user_id = pending.subject
 
     async def leave(room_id: str) -> None:
         if await front.cluster.call(must_leave, user_id, room_id, pending.number):
             await change_membership(front, user_id, room_id, user_id, "leave", {})
 
-    await _in_each(
-        front, pending, await front.cluster.call(rooms_of, user_id, ("join", *PENDING)), leave
-    )
+    rooms = await front.cluster.call(rooms_of, user_id, ("join", *PENDING))
+    if pending.details:
+        rooms = sorted(msgspec.msgpack.decode(pending.details, type=set[str]).intersection(rooms))
+    await _in_each(front, pending, rooms, leave)
 
 
 @operation("accounts.must_leave")

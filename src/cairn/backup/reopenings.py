@@ -1,0 +1,65 @@
+"""Telling from two backups of a shard which accounts were closed and reopened in between.
+
+Such an account may have changed hands, so its new password must not open its earlier rooms.
+"""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from cairn.accounts.account_data import POSITIONS
+from cairn.accounts.erasures import ERASURES
+from cairn.accounts.memberships import PENDING, memberships_of
+from cairn.accounts.users import ACCOUNTS, REOPENINGS, Account
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import key_of, parts_of
+from cairn.cluster.tasks.queue import LEAVE_ROOMS, TASKS
+
+
+def closed_between(old: Shard, new: Shard) -> Iterator[tuple[str, Account]]:
+    """Accounts that are open in both, as they were in between.
+
+    Level 6 counted no reopenings. But only closing erases an account, or drops its account data.
+    """
+    for user_id, account in _open_in_both(old, new):
+        before, after = (len(ERASURES.get(each, user_id) or ()) for each in (old, new))
+        kinds = (kind for kind, _ in POSITIONS.table.under(old, key_of(user_id)))
+        if (
+            REOPENINGS.get(old, user_id) != REOPENINGS.get(new, user_id)
+            or after > before
+            or any(POSITIONS.table.get(new, kind) is None for kind in kinds)
+        ):
+            closed = replace(account, is_deactivated=True, is_erased=after > before)
+            yield user_id, replace(closed, password_hash="")
+
+
+def left_if_closed(old: Shard, new: Shard) -> Iterator[tuple[str, list[str]]]:
+    """For level 6: accounts with no account data and not their old password, and the rooms they left.
+
+    Their holder may be the same, so nothing of theirs is deleted.
+    """
+    leaving = {task.subject for _, task in TASKS.under(new) if task.kind == LEAVE_ROOMS}
+    for user_id, account in _open_in_both(old, new):
+        was, key = ACCOUNTS.get(old, user_id), key_of(user_id)
+        if was and was.password_hash and was.password_hash == account.password_hash:
+            continue
+        if any(POSITIONS.table.under(old, key)):
+            continue
+        before, after = _rooms_of(old, user_id), _rooms_of(new, user_id)
+        if user_id in leaving:
+            after = set()
+        if left := before - after:
+            yield user_id, sorted(left)
+
+
+def _open_in_both(old: Shard, new: Shard) -> Iterator[tuple[str, Account]]:
+    for key, was in ACCOUNTS.under(old):
+        [user_id] = parts_of(key, str)
+        account = ACCOUNTS.get(new, user_id)
+        if account and not (was.is_deactivated or account.is_deactivated):
+            yield user_id, account
+
+
+def _rooms_of(shard: Shard, user_id: str) -> set[str]:
+    held = memberships_of(shard, user_id)
+    return {room for room, each in held if each.membership in ("join", *PENDING)}
