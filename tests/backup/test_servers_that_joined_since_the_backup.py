@@ -1,9 +1,13 @@
 """A restored room finds a server that joined it after the backup, if anything names that server."""
 
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from urllib.parse import unquote
 
 import pytest
 
+from cairn.backup.report import SILENCE_S
 from sim.clients import Client
 from sim.remote.federation import Federation
 from sim.target import Target
@@ -36,6 +40,50 @@ def test_the_room_catches_up_and_its_messages_reach_that_server(world, evidence)
     assert until(lambda: alice.sees(room, lost), 60)
     assert until(lambda: bob.sees(room, early), 60)
     assert alice.membership(room, bob.id) == "join"
+
+
+def test_a_join_is_confirmed_only_once_the_continuous_backup_names_its_server(world):
+    """The backup is held back, and killed as soon as the join is answered. Synapse stays silent."""
+    far = world.synapse(presence={"enabled": False})
+    world.start()
+    home = world.blank().create()
+    alice, bob = Member(home), Member(far, "bob")
+    room = alice.room()
+    with (said := world.root / "backup.out").open("w") as output:
+        follower = home.begin("backup", "--follow", "--to", world.backups, stdout=output)
+    assert until(lambda: "up to date" in said.read_text(), 120)
+    bob.ok("GET", f"/profile/{q(alice.id)}")  # So that the keys are at hand.
+    with ThreadPoolExecutor() as pool:
+        stopped_at = time.monotonic()
+        follower.send_signal(signal.SIGSTOP)
+        joining = pool.submit(bob.join, room, home)
+        assert until(lambda: alice.membership(room, bob.id) == "join", 60)
+        if not wait([joining], 2).done:
+            follower.send_signal(signal.SIGCONT)
+        joining.result()
+    follower.kill()
+    follower.wait()
+    if time.monotonic() > stopped_at + SILENCE_S / 2:
+        pytest.skip("On so slow a machine, the backup may have counted as down")
+    alice.server = world.restored(home, "--keep-sessions")
+    assert alice.membership(room, bob.id) == "join"
+    after = alice.say(room)
+    assert until(lambda: bob.sees(room, after), 60)
+
+
+def test_any_request_of_that_server_will_do(world):
+    far = world.synapse(presence={"enabled": False})
+    world.start()
+    home = world.blank().create()
+    alice, bob = Member(home), Member(far, "bob")
+    room = alice.room()
+    home.must("backup", "--to", world.backups)
+    bob.join(room, home)
+    lost = alice.say(room)
+    assert until(lambda: bob.sees(room, lost), 60)
+    alice.server = world.restored(home, "--keep-sessions")
+    bob.ok("GET", f"/profile/{q(alice.id)}")
+    assert until(lambda: alice.sees(room, lost), 60)
 
 
 def test_so_it_does_if_that_server_first_sends_its_join_again(world):

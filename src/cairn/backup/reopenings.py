@@ -34,7 +34,7 @@ def closed_between(old: Shard, new: Shard) -> Iterator[tuple[str, Account]]:
 
 
 def left_if_closed(old: Shard, new: Shard) -> Iterator[tuple[str, list[str]]]:
-    """For level 6: accounts with no account data and not their old password, and the rooms they left.
+    """For level 6: accounts with no account data or surviving password, and the rooms they left.
 
     Their holder may be the same, so nothing of theirs is deleted.
     """

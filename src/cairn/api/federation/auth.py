@@ -17,6 +17,7 @@ from cairn.protocol.errors import MatrixError, bad_json
 from cairn.protocol.signing import verify_signature
 from cairn.runtime.clock import now_ms
 from cairn.runtime.parties import act_for
+from cairn.services.history.later_servers import Callers
 
 T = TypeVar("T")
 
@@ -91,4 +92,5 @@ async def check_signature(request: Request, claim: Claim, key: bytes, body: byte
         raise unauthorised("The request's signature is wrong")
     act_for(claim.origin)
     front.service(Sightings).note(claim.origin)
+    front.service(Callers).note(claim.origin)
     return Signed(claim.origin, content)

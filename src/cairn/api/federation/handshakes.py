@@ -6,6 +6,7 @@ import orjson
 
 from cairn.api.federation.auth import Signed, for_servers
 from cairn.api.http import Reply, Request, Response, route
+from cairn.backup.waiting import BackupWatch
 from cairn.protocol.errors import bad_json
 from cairn.services.membership.front import admission
 
@@ -37,6 +38,8 @@ async def send_join(request: Request, who: Signed, room_id: str, event_id: str) 
     answer = await admission.accept_join(
         request.front, signed.origin, room_id, event_id, signed.content, omit_members
     )
+    # A restore can ask only the servers that its backup names.
+    await request.front.service(BackupWatch).has_saved()
     return Response(_with_status(answer) if is_v1 else answer)
 
 

@@ -8,7 +8,6 @@ from cairn.federation.receive.front.receiver import Receiver
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS
 from cairn.protocol.parsing import MAX_EVENT_BYTES
 from cairn.runtime.clock import now_ms
-from cairn.services.history.later_servers import Callers
 
 MAX_TRANSACTION_BYTES = (MAX_PDUS + MAX_EDUS + 50) * MAX_EVENT_BYTES
 
@@ -33,7 +32,6 @@ async def send(request: Request, who: tuple[Signed, bytes], transaction_id: str)
     signed, body = who
     request.proven_sender = signed.origin
     request.queued_s = _queued_s(signed.content.get("pdus"))
-    request.front.service(Callers).note(signed.origin)
     receiver = request.front.service(Receiver)
     if len(body) > MAX_JSON_BYTES:
         results = await receiver.receive_in_parts(signed.origin, body)

@@ -46,7 +46,8 @@ SCHEDULED = Records(
     730, "scheduled tasks", Task, Retention(Keep.EXPIRES, "Until done, or for 30 days.", (HISTORY,))
 )
 """By kind, due time and number. Other servers' events can cause them, so the budget counts them
-with history, and each kind that is scheduled must give up within that time."""
+with history, and each kind that is scheduled must give up within that time, unless the floor
+has a row for each such task."""
 DOORBELL = Topic("tasks", bool, lambda shard, _: True)
 """Rings whenever a shard may have tasks."""
 
