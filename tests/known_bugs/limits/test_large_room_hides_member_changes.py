@@ -1,4 +1,4 @@
-"""A lazy device comes with Synapse's token. In the control the room has had few members."""
+"""A lazy device comes with Synapse's token, 5,000 changes after a ban. In the control, five."""
 
 from tests.client.test_rooms_sent_whole_again import LAZY, members_in
 from tests.moderation.moderating import newcomer
@@ -13,8 +13,8 @@ def test_it_hears_of_a_ban(cairn):
     reader.join(room := owner.room(name="Named"))
     banned.join(room)
     others = [f"@other{n}:{cairn.server_name}" for n in range(5 if CONTROL else 5000)]
-    parallel(lambda user_id: owner.do(room, "ban", user_id), others)
     owner.do(room, "ban", banned.id)
+    parallel(lambda user_id: owner.do(room, "ban", user_id), others)
     for _ in range(3):
         owner.say(room)
     reply = reader.sync_since("s1_1_1_1_1_1_1_1_0_1", filter=LAZY)

@@ -188,6 +188,18 @@ def everyone_tracked(room: Room, *, has_left: bool) -> list[DeviceChange]:
     return [DeviceChange(0, c.user_id, has_left) for c in tracked if has_left or not c.has_left]
 
 
+def everyone_departed(room: Room) -> list[DeviceChange]:
+    """For a reader who may have missed any departure, even one from before a move. Pauses."""
+    if OUTGROWN.get(room.shard, room.room_id) is not None:
+        return []
+    departed = []
+    for key, number in room.state_items(type=names.MEMBER):
+        if room.history.membership(key, number) in ("leave", "ban"):
+            departed.append(DeviceChange(0, key[1], True))
+        room.shard.pause()
+    return departed
+
+
 def _spread(shard: Shard, change: Change) -> None:
     room_ids = list(islice(_tracking_rooms(shard, change.user_id), ROOMS_PER_STEP + 1))
     if len(room_ids) > ROOMS_PER_STEP:

@@ -11,7 +11,7 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.net.rpc.connection import MAX_MESSAGE_BYTES
 from cairn.protocol.names import MEMBER
-from cairn.rooms.ephemeral.companions import device_changes, everyone_tracked
+from cairn.rooms.ephemeral.companions import device_changes, everyone_departed, everyone_tracked
 from cairn.rooms.ephemeral.presence import presence_in, withdrawals_in
 from cairn.rooms.ephemeral.receipts import receipts_after, receipts_for
 from cairn.rooms.ephemeral.typists import Typists
@@ -291,7 +291,8 @@ def _devices(sight: Sight, question: Question, want: Want, through: int) -> list
     if question.since is None:
         return []
     if want.is_new:
-        return everyone_tracked(sight.room, has_left=False)
+        departed = everyone_departed(sight.room) if want.is_token_lost else []
+        return departed + everyone_tracked(sight.room, has_left=False)
     return device_changes(sight.room, question.since, through)
 
 

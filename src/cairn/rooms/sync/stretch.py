@@ -3,7 +3,8 @@
 The rules are in `sync_rules`.
 """
 
-from collections.abc import Iterable
+import heapq
+from collections.abc import Iterable, Iterator
 from functools import cached_property, partial
 from itertools import chain
 from operator import itemgetter
@@ -342,10 +343,19 @@ class Stretch:
         can_list = self._view.keys is None and sum(room.head.member_counts.values()) <= most
         if held is None or (self._holds_other and (can_list or not is_lazy)):
             is_lazy = is_lazy and not can_list
-            return self._whole_state(needed, is_lazy) | self._removals(with_members=not is_lazy)
+            lists_newest = is_lazy and self._view.keys is None and self._wants_all_members()
+            if lists_newest:
+                self._crowd.update(heapq.nlargest(MAX_LAZY_MEMBER_CHANGES, self._member_numbers()))
+            removals = self._removals(with_members=lists_newest or not is_lazy)
+            return self._whole_state(needed, is_lazy) | removals
         changes = self._difference(held, needed) | self._whole_state(needed, is_lazy)
         self._crowd.difference_update(changes.values())
         return changes
+
+    def _member_numbers(self) -> Iterator[int]:
+        for _, number in self._room.state_items(self._state, type=names.MEMBER):
+            yield number
+            self._room.shard.pause()
 
     def _difference(self, old: StateVersion, needed: set[StateKey]) -> dict[StateKey, int]:
         room, new = self._room, self._state
