@@ -12,6 +12,7 @@ from cairn.cluster.directory import VIEW_SPAN, decode, encode, parse_view
 from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
 from cairn.node.etcd.control import Control
 from cairn.node.etcd.leading import LOOKS_TO_HAND_OVER, better_leader
+from cairn.node.etcd.learner_probe import LearnerProbe
 from cairn.node.etcd.seats import (
     Add,
     Removal,
@@ -23,7 +24,7 @@ from cairn.node.etcd.seats import (
     next_removal,
     tidying_step,
 )
-from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each, standing
+from cairn.node.etcd.standing import Admission
 from cairn.node.identity import run_id_at
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change
@@ -58,6 +59,7 @@ class Warden:
         self._lock = asyncio.Lock()
         self._clock = asyncio.get_running_loop().time
         self._reserved_until = 0.0
+        self._probe = LearnerProbe(access)
         self._compacted = 0
         self._compact_at = 0.0
         self._slow_looks = 0
@@ -138,11 +140,14 @@ class Warden:
         return decode(stored, type=Roster) if stored else self._access.charter.roster, seats
 
     async def _check_turn(self, node: NodeEntry, roster: Roster, seats: list[Seat]) -> None:
-        learners = {seat.address for seat in seats if seat.is_learner} - {node.log_peer_address}
-        others = [each for each in roster.storage() if each.log_peer_address in learners]
-        is_reserved = self._clock() < self._reserved_until
-        if others and (is_reserved or any(map(_is_learning, await self._standings(others)))):
-            raise Unavailable(f"{others[0].name} is joining first")
+        learners = {seat.address: seat.member_id for seat in seats if seat.is_learner}
+        for other in roster.storage():
+            member_id = learners.get(other.log_peer_address)
+            if member_id is None or other.log_peer_address == node.log_peer_address:
+                continue
+            is_reserved = self._clock() < self._reserved_until
+            if is_reserved or await self._probe.may_learn(other, member_id):
+                raise Unavailable(f"{other.name} is joining first")
 
     async def _compact(self, status: Any) -> None:
         """Nothing reads or watches old revisions.
@@ -159,10 +164,6 @@ class Warden:
             with contextlib.suppress(Unavailable):  # Refused if done already.
                 await self._control.compact(revision)
 
-    async def _standings(self, nodes: Iterable[NodeEntry]) -> list[Standing]:
-        answers = await ask_each(nodes, lambda at: self._access.dialer.call(at, standing))
-        return list(answers.values())
-
     def _last_removal(self) -> Removal:
         return decode(self._removal, type=Removal) if self._removal else Removal()
 
@@ -176,10 +177,6 @@ class Warden:
                 raise Unavailable("Another node has changed the log's members")
         logger.info("Changing the log's members: %s", step)
         await self._control.take(step)
-
-
-def _is_learning(other: Standing) -> bool:
-    return other.phase is Phase.LEARNING and not other.is_stalled
 
 
 def _addresses(roster: Roster) -> dict[str, str]:
