@@ -1,22 +1,21 @@
-"""A room loses the rows of its superseded state. In the control, it loses its auth events."""
+"""A message's record names the wrong state. In the control, the room loses its auth events."""
 
 from cairn.rooms.compaction.operations import verify_room
-from cairn.rooms.store.schema import AUTH_EVENTS, SUPERSEDED
-from tests.rigs.basics import need
+from cairn.rooms.store.schema import AUTH_EVENTS, RECORDS
 from tests.rigs.known_bugs import CONTROL, bug_unless, known_bug
 from tests.rigs.local import LocalCluster
-from tests.rooms.room_rig import ADA, new_room
+from tests.rooms.room_rig import new_room, say
 
 
 @known_bug("verify-misses-damage")
-async def test_the_loss_is_named(tmp_path):
+async def test_the_damage_is_named(tmp_path):
     def work(shard):
-        room, table = new_room(shard), AUTH_EVENTS if CONTROL else SUPERSEDED
-        with room.writing():
-            room.send(ADA, "m.room.member", {"membership": "join", "displayname": "A"}, ADA)
-        need(rows := list(table.under(shard, room.prefix)), "rows to lose")
-        for key, _ in rows:
-            table.delete(shard, key)
+        room = new_room(shard)
+        record = room.events.kept_record(say(room).number)
+        record.before = record.after = 2
+        RECORDS.put(shard, room.events.key(record.number), record.encode())
+        for key, _ in list(AUTH_EVENTS.under(shard, room.prefix)) if CONTROL else ():
+            AUTH_EVENTS.delete(shard, key)
         return verify_room(shard, room.room_id).problems
 
     async with LocalCluster(tmp_path, shards=1) as local:

@@ -17,7 +17,7 @@ from cairn.protocol.versions import EventIds
 from cairn.rooms.compaction import folds
 from cairn.rooms.compaction.digest import digest_of
 from cairn.rooms.compaction.expected_anchors import ExpectedAnchors
-from cairn.rooms.model import END
+from cairn.rooms.model import END, StateVersion
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints
 from cairn.rooms.store.auth_graph import Node
@@ -36,17 +36,18 @@ _GROUP = 64
 
 
 class _SeenNodes:
-    """Hashes of what the auth graph's events were seen to be, in 28 bytes each.
+    """Hashes of what the auth graph's events were seen to be, in 32 bytes each.
 
     A large room's links and members would otherwise each cost a block from the vault.
     """
 
     def __init__(self) -> None:
         self._numbers, self._ids, self._keys = array("q"), array("q"), array("q")
-        self._memberships = array("I")
+        self._memberships, self._since = array("I"), array("I")
         self._places: dict[int, int] = {}
         """Where the numbers of each group begin."""
         self._names: list[str | None] = []
+        self.is_whole = False
 
     def add(self, number: int, event_id: str, node: Node) -> None:
         """In rising order."""
@@ -54,6 +55,7 @@ class _SeenNodes:
             self._names.append(node.membership)
         self._places.setdefault(number // _GROUP, len(self._numbers))
         self._numbers.append(number)
+        self._since.append(0)
         self._ids.append(hash(event_id))
         self._keys.append(hash(node.key))
         self._memberships.append(self._names.index(node.membership))
@@ -67,6 +69,16 @@ class _SeenNodes:
         at = self._place_of(number)
         is_known = at is not None and self._keys[at] == hash(key)
         return self._names[self._memberships[at or 0]] if is_known else None
+
+    def replay(self, version: int, old: int, new: int) -> int | None:
+        """A change of the trunk. Gives a hash of the row that it left, if that is known."""
+        left, entered = self._place_of(old), self._place_of(new)
+        if (old and left is None) or (new and entered is None):
+            return None
+        row = 0 if left is None else hash((self._keys[left], old, self._since[left], version))
+        if entered is not None:
+            self._since[entered] = version
+        return row
 
     def _place_of(self, number: int) -> int | None:
         first = self._places.get(number // _GROUP, 0)
@@ -98,6 +110,7 @@ def problems(room: Room, every_digest: bool, deferred: ExpectedAnchors | None) -
         _auth_graph(room, expected, seen),
         _extremities(room),
         _members(room, seen),
+        _past_state(room, seen, room.current),
         timeline(room, expected, PIECE_ROWS if deferred else inf),
     )
     if not deferred:
@@ -191,6 +204,7 @@ def _auth_graph(room: Room, expected: ExpectedAnchors, seen: _SeenNodes) -> Iter
                 f"{event.event_id} was accepted under a reused ID, though {event.sender} had no "
                 "right to send it. Check the room's state, or move its members to a new room"
             )
+    seen.is_whole = True
 
 
 def _was_never_allowed(room: Room, event: Event) -> bool:
@@ -226,6 +240,28 @@ def _members(room: Room, seen: _SeenNodes) -> Iterator[str]:
             joined[key[1].partition(":")[2]] += membership == "join"
     if dict(counts) != dict(claimed) or joined != servers:
         yield "The counts of members or servers do not match the current state"
+
+
+def _past_state(room: Room, seen: _SeenNodes, last: StateVersion) -> Iterator[str]:
+    """The trunk is stored twice: as changes by version, and as superseded values by key."""
+    balance = 0
+    try:
+        for version, numbers in room.history.changes(0, last):
+            for old, new in zip(numbers[::2], numbers[1::2], strict=True):
+                if (row := seen.replay(version, old, new)) is None:
+                    if seen.is_whole:
+                        yield f"State version {version} names an event that the auth graph lacks"
+                    return
+                balance += row
+            room.shard.pause()
+    except ValueError as error:
+        yield str(error)
+        return
+    for key, number, since, replaced in room.history.superseded():
+        balance -= hash((hash(key), number, since, replaced)) if replaced <= last else 0
+        room.shard.pause()
+    if balance:
+        yield "The superseded state does not match the room's changes of state"
 
 
 def timeline(room: Room, expected: ExpectedAnchors, most_rows: float = inf) -> Iterator[str]:

@@ -260,6 +260,13 @@ class StateHistory:
         if number := self.newest(key).number:
             yield number
 
+    def superseded(self) -> Iterator[tuple[StateKey, int, StateVersion, StateVersion]]:
+        """Each past value of the trunk, with the versions that set and replaced it."""
+        for row_key, value in SUPERSEDED.under(self._shard, self._prefix):
+            key = parts_of(row_key[len(self._prefix) : -4], str, str)
+            number, since = _VALUE.unpack(value)
+            yield key, number, since, int.from_bytes(row_key[-4:])
+
     def keys_varying(self, versions: Collection[StateVersion], most: int) -> set[StateKey] | None:
         """Every other key has one value in all these states. None past `most` changes."""
         ends: dict[int, StateVersion] = {}
