@@ -1,6 +1,7 @@
 """0.6.0's move from Synapse left bots' names free, pushers running, and erasures unfinished."""
 
 import logging
+import math
 
 from cairn.accounts.erasures import ERASURES, outdate_rendered
 from cairn.accounts.held_data import HELD_DATA
@@ -87,14 +88,22 @@ def _was_barred(shard: Shard, user_id: str) -> bool:
         return [decode_object(row) for _, row in HELD_DATA.under(shard, user_id, table)]
 
     ends = (row["expiration_ts_ms"] for row in rows("account_validity"))
-    has_expired = any(end < now_ms() and not _has_outlived(shard, user_id, end) for end in ends)
+    had_password = any(row.get("password_hash") for row in rows("users"))
+    has_expired = any(
+        end < now_ms() and not _has_outlived(shard, user_id, math.inf if had_password else end)
+        for end in ends
+    )
     return any(
         has_expired or row["shadow_banned"] or row["approved"] is False for row in rows("users")
     )
 
 
-def _has_outlived(shard: Shard, user_id: str, end_ms: int) -> bool:
-    """The date may have passed since the move, or Synapse may not have enforced it."""
+def _has_outlived(shard: Shard, user_id: str, end_ms: float) -> bool:
+    """The date may have passed since the move, or Synapse may not have enforced it.
+
+    A visit after it proves little, as an admin can give a past date. So it does not count for an
+    account whose password the move took away.
+    """
     devices = [device for _, device in DEVICES.under(shard, user_id)]
     return any(not link.is_barred for link in list_links(shard, user_id)) or any(
         each.seen_ms > end_ms or each.renewal is None or each.renewal.token_hash for each in devices
