@@ -78,10 +78,13 @@ async def test_an_end_date_that_was_not_enforced_costs_no_pusher(tmp_path, sign)
         await local.on_shard(0, work)
 
 
-async def test_a_back_dated_end_costs_the_pusher(tmp_path):
+@pytest.mark.parametrize("password_hash", ["$2b$12$hash", None])
+async def test_a_back_dated_end_costs_the_pusher(tmp_path, password_hash):
     def work(shard):
         move_in_as_before(shard)
-        row = {"shadow_banned": False, "approved": None, "password_hash": "$2b$12$hash"}
+        if not password_hash:
+            record(shard, "@expired:a", "!room:a", Membership("invite", "$other", "@bot:a", 3))
+        row = {"shadow_banned": False, "approved": None, "password_hash": password_hash}
         hold_rows(shard, "@expired:a", [("users", 1, json.dumps(row).encode())])
         (device := DEVICES.get(shard, "@expired:a", "PHONE")).seen_ms = 2
         DEVICES.put(shard, "@expired:a", "PHONE", value=device)

@@ -6,7 +6,7 @@ import math
 from cairn.accounts.erasures import ERASURES, outdate_rendered
 from cairn.accounts.held_data import HELD_DATA
 from cairn.accounts.identities import list_links
-from cairn.accounts.memberships import MEMBERSHIPS
+from cairn.accounts.memberships import MEMBERSHIPS, memberships_of
 from cairn.accounts.profiles import put_profile
 from cairn.accounts.sessions import DEVICES
 from cairn.accounts.users import ACCOUNTS, Account, is_deactivated
@@ -89,9 +89,11 @@ def _was_barred(shard: Shard, user_id: str) -> bool:
 
     ends = (row["expiration_ts_ms"] for row in rows("account_validity"))
     had_password = any(row.get("password_hash") for row in rows("users"))
+    copied_ms = min((held.recorded_ms for _, held in memberships_of(shard, user_id)), default=0)
     has_expired = any(
-        end < now_ms() and not _has_outlived(shard, user_id, math.inf if had_password else end)
+        not _has_outlived(shard, user_id, math.inf if had_password else max(end, copied_ms))
         for end in ends
+        if end < now_ms()
     )
     return any(
         has_expired or row["shadow_banned"] or row["approved"] is False for row in rows("users")
@@ -101,8 +103,8 @@ def _was_barred(shard: Shard, user_id: str) -> bool:
 def _has_outlived(shard: Shard, user_id: str, end_ms: float) -> bool:
     """The date may have passed since the move, or Synapse may not have enforced it.
 
-    A visit after it proves little, as an admin can give a past date. So it does not count for an
-    account whose password the move took away.
+    An admin can give a past date. So a visit counts only if it also followed the move, and never
+    for an account whose password the move took away.
     """
     devices = [device for _, device in DEVICES.under(shard, user_id)]
     return any(not link.is_barred for link in list_links(shard, user_id)) or any(
