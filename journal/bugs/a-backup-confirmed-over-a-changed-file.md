@@ -17,6 +17,6 @@ At a start it first reads the blobs that have changed since the newest point was
 
 **Cost.** A watch for each shard, about 100 bytes of memory a file, and a `stat` of each at a start. After `chown -R` or `cp -al`, the next start reads everything before it confirms.
 
-**What stays** is `backup-confirms-over-unread-damage`: damage of which the kernel knows nothing. Another machine's write to a network mount is found by a `stat` of every file, with 20 s between passes. Only reading shows a bad sector. Either may come just after any look, so no backup can rule it out.
+**What stays** is `backup-confirms-over-unread-damage`: damage of which the kernel knows nothing. Another machine's write to a network mount is found by a `stat` of every file, with 20 s between passes. Only reading shows a bad sector. Either may come just after any look, so no backup can rule it out. [Parity](../parity-in-backups.md) now makes a bad sector harmless.
 
 **Test.** `tests/backup/test_files_changed_in_place.py`. The expected failure that it replaces passed with the fix. The new one writes through a mapped page.

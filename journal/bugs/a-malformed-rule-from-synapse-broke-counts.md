@@ -10,4 +10,4 @@
 
 **Test.** `tests/importing/test_malformed_push_rules.py`, with a real Synapse. It failed without the fix.
 
-**Other leads of that tester.** Backfilled messages did not count as unread in one try, with four of them before the join. The first sync with Synapse's token does lack `device_lists.left`, which is now `synapse-token-misses-departures`.
+**Other leads of that tester.** Backfilled messages did not count as unread in one try, with four of them before the join. The first sync with Synapse's token does lack `device_lists.left`, which was [fixed later](synapses-token-missed-departures.md).

@@ -20,9 +20,9 @@ The question is `/event` for the ID of a member's join, which whoever joined lat
 
 **Cost.** Up to 500 small requests to each known server after a restore, one at a time.
 
-**What stays** is `restored-room-ignores-new-server`: rooms beyond the 500, strangers beyond 256 a shard, and a server that the backup does not know and that stays silent.
+**What stays** is `restored-room-ignores-new-server`: a server that the backup does not know and that stays silent. The bounds on rooms, strangers and days were [removed later](a-restored-rooms-search-had-bounds.md).
 
-The last cannot be fixed. Take two pasts with the same backup. In one, a server that the backup does not name joins the room, and then says nothing more. In the other, nobody joins. The restored server has the same data and hears the same in both, and Matrix has no list of all servers to ask.
+That cannot be fixed. Take two pasts with the same backup. In one, a server that the backup does not name joins the room, and then says nothing more. In the other, nobody joins. The restored server has the same data and hears the same in both, and Matrix has no list of all servers to ask.
 So it acts alike in both: it either takes a send that misses that server, or takes none in any room for ever.
 
 **Test.** `tests/backup/test_servers_that_joined_since_the_backup.py`, which failed without the fix.

@@ -22,7 +22,7 @@ The newer backup must follow from the earlier: after a rollback, the last one wr
 **A regression,** found by a tester of fixes, a model. The job wrote all of a member's secrets in one step. With 6.7 MB of them it closed the shard again and again, and the server never served. It now pauses before each, and the last test has that case.
 
 **Another,** by the same tester. An account that was closed, and reopened for someone else, gave the new password the old holder's rooms. A new erasure, or account data that has gone, now shows such a closing, and the account is restored as closed.
-With neither sign, nothing records it. That is `reopened-account-inherits-rooms`, and needs a count of closings in the account's row.
+With neither sign, nothing records it. That was [fixed later](a-reopened-account-inherited-rooms.md), as was [passing over a newer backup](a-passed-over-backup-revived-credentials.md).
 
 **Cost.** Such a restore opens every shard twice more, and holds the changed rows in memory.
 

@@ -7,6 +7,7 @@
 | Option | Why not (reasoned) |
 |---|---|
 | A second copy of the reserve key outside `nodes/` | A copy by hand takes it to the next machine, whose removal would then list its own key |
+| That copy, listed only if the removed node joined with an export | It was not built. A revocation promises to shut out *every* earlier copy, also a laptop's, and the server cannot know who has copied the directory. It would trade a stop that explains itself for a hole that nothing shows |
 | Trust whoever answers at the node's address | A removed machine on the same network can take the address of a node that is down |
 | Lock that copy with `/etc/machine-id` | It is not secret, clones share it, and containers lack it |
 

@@ -29,7 +29,7 @@ One try can wait for the leader to replay its log. After 20 s of that the learne
 
 It now goes on looking while it waits. With two of five nodes restarted, and a wait of 25 s planted in that replay, healing took 190 s and 8 admissions before, and 53 s and 2 after.
 
-**Left.** A learner that takes over a second to answer the warden loses its seat too, and joins again. That is the known issue `slow-learner-starts-over`.
+**Left.** A learner that takes over a second to answer the warden loses its seat too, and joins again. That was [fixed later](a-slow-learner-started-over.md).
 The warden cannot tell it from a dead one. A longer wait would hold its lock for longer, and delay every returning node behind a dead learner, so it needs the fault runs first. It was not tried.
 
 ## Wrong guesses
