@@ -10,6 +10,6 @@
 
 **What lost.** Fetching our messages again, and erasing those that come back empty. A server also empties what it joined too late to see, and all that an erased user said, so that would erase sound history on a guess.
 
-**What is left.** A redaction that gives a reason cannot be restored (`redaction-while-away-is-missed`).
+**What is left.** A redaction that gives a reason cannot be restored (`redaction-while-away-is-missed`). Synapse 1.167 does not say which redaction emptied a message either: it keeps `redacted_by` out of what it serves to other servers.
 
 **Test.** `tests/federation/test_redaction_while_away.py`, which was the expected failure.

@@ -4,7 +4,6 @@ import json
 
 import pytest
 
-from sim.remote.hosting import found
 from sim.wire.client import Response
 from tests.federation.hosted import found_room, say, set_membership
 from tests.federation.scenes import bodies, text
@@ -83,25 +82,6 @@ async def test_the_sender_is_asked_for_what_a_third_server_has_emptied(
         founder.refused = set()
         await eventually(is_whole, 90)
     assert await bodies(alice, room.id) == OLD
-
-
-async def test_not_where_an_emptied_redaction_names_no_target(cairn, peers, new_user):
-    def empty(pdus):
-        for pdu in pdus:
-            if pdu.pop("redacts", None) or pdu["content"] == text("regret"):
-                pdu["content"] = {}
-        return pdus
-
-    founder, larger = await peers.add_server(), await peers.add_server()
-    room = found(peers.room, founder.signer, admin := founder.user("admin"), 10, {})
-    say(room, founder, "admin", "regret")
-    room.add(founder.signer, admin, "m.room.redaction", {})
-    for name in ("one", "two"):
-        set_membership(room, larger, name)
-    say(room, larger, "one", "new")
-    edit_history(peers, larger, empty)
-    await (alice := await new_user(cairn)).join(room.id)
-    assert await bodies(alice, room.id) == ["new"]
 
 
 @pytest.mark.parametrize("count", [1, 120])

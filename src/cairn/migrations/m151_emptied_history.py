@@ -1,8 +1,10 @@
 """Lists the emptied messages and redactions that scrollback stored before level 7."""
 
+from collections.abc import Iterator
+
 from cairn.cluster.shard.migrating import Progress, migration
 from cairn.cluster.shard.shard import Shard
-from cairn.federation.fetch.shard import emptied
+from cairn.federation.fetch.shard import emptied, hidden_redactions
 from cairn.rooms.repair.each_room import mend_each_room
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import PLACES
@@ -14,5 +16,13 @@ def list_emptied_history(shard: Shard, progress: Progress) -> None:
 
 
 def _list_emptied(room: Room) -> None:
-    rows = PLACES.under(room.shard, room.prefix, room.events.key(room.head.cut + 1))
-    emptied.note(room, (int.from_bytes(key[-8:]) for key, _ in rows))
+    """Redactions come first, as a message is asked for as soon as it is listed."""
+    for entry in filter(None, map(room.entry, _fetched(room))):
+        hidden_redactions.note(room, entry)
+    emptied.note(room, _fetched(room))
+
+
+def _fetched(room: Room) -> Iterator[int]:
+    for key, _ in PLACES.under(room.shard, room.prefix, room.events.key(room.head.cut + 1)):
+        yield int.from_bytes(key[-8:])
+        room.shard.pause()

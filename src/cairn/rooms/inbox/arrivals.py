@@ -2,13 +2,19 @@
 
 import msgspec
 
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import MEMBER
 from cairn.rooms.model import Entry, StateVersion
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
+
+LEVEL = 7
+RELAYED = "A message from before this server joined is taken only from its sender's server"
 
 
 class Arrival(msgspec.Struct, array_like=True):
@@ -25,6 +31,18 @@ ARRIVALS = Records(153, "room arrivals", Arrival, Retention(Keep.FLOOR, "A row a
 
 def arrival_in(room: Room) -> Arrival:
     return ARRIVALS.get(room.shard, room.room_id) or Arrival()
+
+
+def is_relayed_history(room: Room, event: Event, origin: str) -> bool:
+    """Whether a third server sends us a message that may precede our join.
+
+    Only scrollback may bring that, since it meets the message's redaction first.
+    """
+    if origin == server_of(event.sender) or event.state_key is not None or event.redacts:
+        return False
+    if event.depth >= arrival_in(room).depth or level_of(room.shard) < LEVEL:
+        return False
+    return (record := room.events.find(event.event_id)) is None or not record.has_place
 
 
 def own_join(room: Room) -> Entry | None:

@@ -280,6 +280,12 @@ class Inbox:
         self._forget_descent(key, origin)
         self._resize(room_id, origin, -len(event.json))
 
+    def discard(self, room_id: str, origin: str, depth: int, event_id: str) -> None:
+        """One copy leaves with no verdict."""
+        if (backlog := self.backlogs.get(room_id)) is not None:
+            backlog.drop(event_id, origin, depth)
+        self.delete(room_id, origin, depth, event_id)
+
     def settle(self, room_id: str, event_id: str) -> list[Waiter]:
         """An event has its verdict, and leaves if it was here. Gives the waiters now ready."""
         if (backlog := self.backlogs.get(room_id)) is None:
@@ -378,8 +384,7 @@ class Inbox:
             if self.is_open(hole) and backlog.children[hole.event_id][0] is not waiter:
                 self._dropped[room_id, waiter.event_id] = hole
                 for origin, depth in list(waiter.copies):
-                    backlog.drop(waiter.event_id, origin, depth)
-                    self.delete(room_id, origin, depth, waiter.event_id)
+                    self.discard(room_id, origin, depth, waiter.event_id)
             self._shard.pause()
 
     def _dead_bytes(self, origin: str) -> dict[str, int]:
@@ -468,10 +473,7 @@ class Inbox:
         if table is UNVERIFIED:
             self.remove_unverified(*parts_of(key, str, str, str))
         else:
-            room_id, origin, depth, event_id = parts_of(key, str, str, int, str)
-            if (backlog := self.backlogs.get(room_id)) is not None:
-                backlog.drop(event_id, origin, depth)
-            self.delete(room_id, origin, depth, event_id)
+            self.discard(*parts_of(key, str, str, int, str))
 
     def _resize(self, room_id: str, origin: str, change: int) -> None:
         tray = self._tray(room_id, origin)

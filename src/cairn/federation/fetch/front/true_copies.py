@@ -60,10 +60,21 @@ async def with_true_copies(
 async def ask_again(front: Front, task: Task) -> None:
     """For those that were stored as they came. See `emptied`."""
     call, room_id, server, after = front.cluster.call, task.subject, task.details.decode(), 0
-    source = Source(front, server, room_id, (await call(plan_backfill, room_id))[0])
+    survey, _ = await call(plan_backfill, room_id)
+    source = Source(front, server, room_id, survey)
+
+    async def whole_among(redactor: str, event_ids: list[str]) -> set[str]:
+        with suppress(RemoteError):
+            given = await Source(front, redactor, room_id, survey).events(event_ids)
+            return {e.event_id for e in given if not is_blank(e, ROOM_VERSIONS[survey.version])}
+        return set()
+
     while wanted := await call(list_emptied, room_id, server, after):
         copies = {wanted[copy.event_id]: copy for copy in await source.events(list(wanted))}
-        await call(take_true_copies, room_id, server, copies)
+        if doubted := await call(take_true_copies, room_id, server, copies, {}):
+            doubted.pop(front.server_name, None)
+            whole_at = {each: await whole_among(each, ids) for each, ids in doubted.items()}
+            await call(take_true_copies, room_id, server, copies, whole_at)
         after = max(wanted.values())
     if not await call(end_asking_again, room_id, server, task.number):
         raise Unavailable(f"{server} has not given some of its messages")

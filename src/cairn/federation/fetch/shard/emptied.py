@@ -48,10 +48,14 @@ def note(room: Room, numbers: Iterable[int]) -> None:
         shard.pause()
 
 
+def has_no_content(event: Event) -> bool:
+    return b'"content":{}' in event.json
+
+
 def _is_emptied(room: Room, entry: Entry) -> bool:
     event = entry.event
     is_shown = event.state_key is None and entry.verdict is ACCEPTED and not entry.redacted_by
-    return is_shown and b'"content":{}' in event.json and blank_copies.is_blank(event, room.version)
+    return is_shown and has_no_content(event) and blank_copies.is_blank(event, room.version)
 
 
 @operation("federation.list_emptied")
@@ -72,14 +76,29 @@ def list_emptied(shard: Shard, room_id: str, server: str, after: int) -> dict[st
 
 
 @operation("federation.take_true_copies")
-def take_true_copies(shard: Shard, room_id: str, server: str, copies: dict[int, Event]) -> None:
-    """By event number. One that its own server gives emptied has been redacted."""
+def take_true_copies(
+    shard: Shard, room_id: str, server: str, copies: dict[int, Event], whole_at: dict[str, set[str]]
+) -> dict[str, list[str]]:
+    """By event number. One that its own server gives emptied has been redacted.
+
+    So may one be that a hidden redaction follows, unless the redactor's server gives it whole too.
+    `whole_at` has what each such server has so given. Gives what each has yet to.
+    """
+    doubted = dict[str, list[str]]()
     with (room := require_room(shard, room_id)).writing():
-        for number, copy in copies.items():
-            if copy.redacts or not hidden_redactions.UNSURE.get(shard, room_id):
+        for number, copy in sorted(copies.items(), key=lambda each: not each[1].redacts):
+            is_clear = copy.redacts or blank_copies.is_blank(copy, room.version)
+            redactors = () if is_clear else hidden_redactions.moderators_after(room, number)
+            silent = [
+                r for r in redactors if r != server and copy.event_id not in whole_at.get(r, ())
+            ]
+            for redactor in silent:
+                doubted.setdefault(redactor, []).append(copy.event_id)
+            if not silent:
                 blank_copies.offer(room, copy)
-            EMPTIED.delete(shard, room_id, server, number)
+                EMPTIED.delete(shard, room_id, server, number)
             shard.pause()
+    return doubted
 
 
 @operation("federation.end_asking_again")

@@ -8,11 +8,12 @@ from functools import partial
 from msgspec import Struct
 
 from cairn.cluster.shard.shard import Shard
+from cairn.federation.fetch.shard import emptied
 from cairn.federation.verify.shard.left_out_store import restore
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.protocol.versions import EventIds
-from cairn.rooms.inbox.arrivals import arrival_in
+from cairn.rooms.inbox.arrivals import arrival_in, is_relayed_history
 from cairn.rooms.inbox.backlog import Waiter
 from cairn.rooms.inbox.built_on import copy_to_judge, is_built_on
 from cairn.rooms.inbox.inbox import Inbox
@@ -110,6 +111,8 @@ def verdict_on(
             unjudged.note_arrival(room, room.events.fingerprint(event.event_id))
     if room.head.has_left_out:
         restore(room, [event.event_id])
+    if isinstance(outcome, Received) and outcome.number and emptied.has_no_content(event):
+        emptied.note(room, [outcome.number])
     return outcome
 
 
@@ -194,7 +197,9 @@ def sort_trays(shard: Shard, room_id: str) -> bool:
 def sort_event(room: Room, origin: str, event: Event) -> None:
     """Find what an event in a tray lacks."""
     inbox, lacks = room.shard.local(Inbox), absent_parents(room, event)
-    if inbox.get(room.room_id, origin, event.depth, event.event_id) is not None:
+    if is_relayed_history(room, event, origin):
+        inbox.discard(room.room_id, origin, event.depth, event.event_id)
+    elif inbox.get(room.room_id, origin, event.depth, event.event_id) is not None:
         backlog = inbox.backlogs[room.room_id]
         waiter = backlog.add(event.event_id, origin, event.depth)
         backlog.note(waiter, lacks, origin)

@@ -24,6 +24,7 @@ from cairn.protocol.names import SERVER_ACL
 from cairn.rooms.actions.blocking import blocked_by
 from cairn.rooms.ephemeral.receipts import ByRoom, receive_receipts
 from cairn.rooms.gaps import expired
+from cairn.rooms.inbox import arrivals
 from cairn.rooms.inbox.escorts import SET_ASIDE, Escort, Escorted, size_of
 from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.inbox.ordering import follow_links
@@ -247,6 +248,8 @@ def _receive(
         return freezing.FROZEN
     if blank_copies.is_relayed_blank(event, room.version, origin):
         return blank_copies.RELAYED
+    if arrivals.is_relayed_history(room, event, origin):
+        return arrivals.RELAYED
     backlog = inbox.backlogs.get(room.room_id)
     if backlog and not backlog.waiters.keys().isdisjoint(event.prev_events):
         return hold(room, origin, event, Missing(absent_parents(room, event), []), is_acknowledged)
