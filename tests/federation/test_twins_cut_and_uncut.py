@@ -95,7 +95,8 @@ def test_nor_does_a_path_that_is_longer_than_synapse_fetches(world):
     assert list(parallel(Story.resume, stories)) == [[True, True]] * len(stories)
 
 
-def test_a_bridge_puts_no_other_server_out(world):
+def bridge_beside_a_late_join(world):
+    """Gives the story and the late member, whose Synapse was down while the bridge was made."""
     home, third, away, other = world.cairn(), world.cairn(), world.synapse(), world.synapse()
     world.start()
     names = {"alice": home, "dave": home, "bob": away, "admin": third, "moderator": third}
@@ -115,7 +116,13 @@ def test_a_bridge_puts_no_other_server_out(world):
     away.start()
     bob.ask("GET", f"/profile/{q(alice.id)}")
     story.reaches(alice.say(story.room), bob)
-    other.start()
+    return story, late
+
+
+def test_a_bridge_puts_no_other_server_out(world):
+    story, late = bridge_beside_a_late_join(world)
+    alice = story.alice
+    late.server.start()
     late.ask("GET", f"/profile/{q(alice.id)}")
     story.reaches(alice.say(story.room), late)
     assert late.state_ids(story.room) == story.wanted

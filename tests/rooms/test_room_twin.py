@@ -42,16 +42,19 @@ class Expected:
     room that was never cut, it must be if the state before the first of them allowed it.
 
     An event may also be pardoned if it could cross a gap beside the extremities of its own arrival
-    or such an earlier one, less those that have proved to be its ancestors or each other's.
+    or such an earlier one, less those that have proved to be its ancestors or each other's. For
+    one that came into a gap, the arrival of any descendant will do.
 
     An extremity may be overtaken, and so count in no state, while a deeper event lacks a parent.
-    The room chooses which, and each choice must be one that loses nothing.
+    The room chooses which, and each choice must be one that loses nothing. It still shows its
+    ancestors to be stale.
     """
 
     def __init__(self, graph, events, level=NEWEST_LEVEL):
         self.oracle, self.events, self.level = graph.oracle, events, level
         self.verdicts, self.tips, self.pardonable = {}, set(), set()
         self.state_at_arrival, self.tips_at_arrival, self.owed = {}, {}, set()
+        self.overtaken, self.overtaken_at_arrival = set(), {}
         self.pardoned_at = {PLAIN: {}, COMPACTING: {}}
         """For each twin and each event that it has pardoned, its last number just afterwards."""
 
@@ -70,7 +73,8 @@ class Expected:
         for each in passed:
             self._check_overtaken(each, [self.oracle.state_before[name]])
         self.state_at_arrival[name] = self.oracle.resolve(self.tips)
-        self.tips_at_arrival[name] = self.tips
+        self.tips_at_arrival[name], self.overtaken_at_arrival[name] = self.tips, self.overtaken
+        self.overtaken = overtaken
         accepted = {each for each, its in self.verdicts.items() if its is Verdict.ACCEPTED}
         at_once, accepted = accepted, accepted | counted
         behind = set()
@@ -107,8 +111,17 @@ class Expected:
                 was.event_id in oracle.auth_chains[now.event_id]
                 or (is_later and key[0] != "m.room.member" and key != ("m.room.power_levels", ""))
                 or (is_label and now.depth > self.events[name].depth)
-                or oracle.resolve_states([old, {**old, key: now.event_id}]).get(key) == now.event_id
+                or wins(key, now.event_id)
+                or (was.membership != "ban" and any(wins(key, each) for each in steps_to(key, now)))
             )
+
+        def wins(key, name):
+            return oracle.resolve_states([old, {**old, key: name}]).get(key) == name
+
+        def steps_to(key, now):
+            """What follows a winner stands for it, though it might itself lose by its date."""
+            new = oracle.auth_chains[now.event_id] - oracle.auth_chains[old[key]]
+            return [each for each in new if self.events[each].key == key]
 
         return old.keys() <= state.keys() and all(
             state[key] == was or supersedes(key, self.events[was], self.events[state[key]])
@@ -124,8 +137,10 @@ class Expected:
             if self.verdicts[each] is Verdict.SOFT_FAILED:
                 overtakers = [heir for heir in ranks if heir in heirs[each] and heir in accepted]
                 states = [self.state_at_arrival[o] for o in overtakers if ranks[o] < ranks[each]]
-                crossed = (oracle.resolve_states([s, oracle.state_before[each]]) for s in states)
-                is_allowed = any(oracle.allowed_by(each, s) for s in chain(states, crossed))
+                is_in_gap = any(ranks[heir] < ranks[each] for heir in heirs[each])
+                tried = [self.state_at_arrival[o] for o in overtakers] if is_in_gap else states
+                crossed = (oracle.resolve_states([s, oracle.state_before[each]]) for s in tried)
+                is_allowed = any(oracle.allowed_by(each, s) for s in chain(tried, crossed))
                 moments = [each, *(o for o in overtakers if ranks[o] < ranks[each])]
                 is_allowed = is_allowed or any(self._passes_without_stale(each, o) for o in moments)
                 if self.level > 6 and not is_allowed:
@@ -148,7 +163,10 @@ class Expected:
 
     def _passes_without_stale(self, name, moment):
         oracle, tips = self.oracle, self.tips_at_arrival[moment]
-        forks = tips - self._known_ancestors({name, *tips})
+        left = tips - self._known_ancestors(tips | self.overtaken_at_arrival[moment])
+        if left and left != tips and oracle.allowed_by(name, oracle.resolve(left)):
+            return True
+        forks = left - self._known_ancestors({name})
         states = [oracle.state_before[name], *(oracle.state_after[each] for each in sorted(forks))]
         return forks != tips and oracle.allowed_by(name, oracle.resolve_states(states))
 
@@ -315,6 +333,13 @@ async def test_twins_agree_when_every_conflict_counts_as_large(tmp_path, monkeyp
 @pytest.mark.parametrize(("version", "first"), [("6", 185), ("1", 200)])
 async def test_a_cut_brings_no_pardon_forward(tmp_path, version, first):
     await run_seeds(tmp_path, version, range(first, first + 5))
+
+
+@pytest.mark.parametrize(
+    ("version", "seed"), [("6", 149), ("10", 103), ("12", 115), ("6", 156), ("12", 107)]
+)
+async def test_rooms_that_need_the_models_rarest_rules(tmp_path, version, seed):
+    await run_seeds(tmp_path, version, [seed])
 
 
 async def test_using_the_checkpoints_state_for_a_late_event_is_caught(tmp_path, monkeypatch):
