@@ -44,8 +44,7 @@ async def test_its_own_server_can_send_one_that_crossed_the_join(cairn, peers, n
     for body in "ab":
         say(room, founder, "admin", body)
     await (alice := await new_user(cairn)).join(room.id)
-    assert (
-        await peers.link(founder).send([late := say(room, founder, "admin", "late", [fork])]) == {}
-    )
+    late = say(room, founder, "admin", "late", [fork])
+    assert await peers.link(founder).send([late]) == {}
     await alice.wait_for_event(room.id, late.id, 60)
     assert await bodies(alice, room.id) == ["a", "b", "late"]
