@@ -8,7 +8,7 @@
 |---|---|---|
 | 7 | Took an extremity for overtaken, though the newest membership would lose to its value by date. An earlier one that this cites would win | In version 6, seed 156, that extremity is a true ancestor, and counting it would sign a reset. A ban is never set aside so, and the model checks that |
 | 2 | Pardoned an event because an extremity of its moment was an ancestor of an overtaken one, or by that moment's other extremities alone | An event with an accepted descendant is no extremity by the specification |
-| 1 | Pardoned an event that had come into a gap, by the state before a later descendant | It had a descendant here before it came, so a room with no gap shows it too |
+| 1 | Pardoned an event that had come into a gap, by the state before a later descendant. In one of 400 more rooms, that descendant had itself been pardoned | It had a descendant here before it came, so a room with no gap shows it too |
 
 **What lost.** Making the room as strict as the model in the first row. Six of those extremities were true forks, whose membership then shows only once the gap closes or a server cites them. That error ends by itself, and a signed reset does not.
 

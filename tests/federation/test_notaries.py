@@ -1,14 +1,24 @@
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
-from cairn.federation.errors import Unreachable
+from cairn.federation.errors import Refused, Unreachable
 from cairn.federation.keyring import Keyring
 from cairn.federation.settings import FederationSettings
+from cairn.federation.verify.front import left_out
+from cairn.federation.verify.front.inquiry import Inquiry
+from cairn.federation.verify.shard.left_out_store import read_left_out, settle_left_out
+from cairn.federation.verify.shard.room_keys import Standing
+from cairn.protocol.parsing import parse_pdu
 from cairn.protocol.signing import SigningKey, encode_base64, sign_json
+from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.runtime.clock import now_ms
+from sim.matrix.signing import Signer
+from sim.remote import hosting
 from sim.remote.federation import Federation
+from sim.remote.room import Room
 from sim.target import Target
 from tests.federation.dead_servers import MEMBER, OldRoom
 
@@ -80,6 +90,71 @@ async def test_no_key_that_the_notary_has_is_missed(case):
     keyring = keyring_of("cairn.test", ["notary.test"], ask)
     await asyncio.gather(*(keyring.find("owner.test", [key.key_id], needed_at) for key in keys))
     assert all(keyring.cached("owner.test", key.key_id, 1) for key in keys)
+
+
+@pytest.mark.parametrize("notary_is", ["down", "busy", "without the key"])
+async def test_a_key_is_not_denied_until_the_notary_has_answered(notary_is):
+    key = SigningKey.generate("owner.test")
+
+    async def ask(server, *request):
+        if server == "owner.test":
+            return document_of(key)
+        if notary_is == "without the key":
+            return {"server_keys": []}
+        raise Refused(server, 503, {}) if notary_is == "busy" else Unreachable(server, "Down")
+
+    keyring = keyring_of("cairn.test", ["notary.test"], ask)
+    assert await keyring.find("owner.test", ["ed25519:old"], 1) == (notary_is == "without the key")
+
+
+@pytest.mark.parametrize(
+    ("listed", "is_denied", "is_held_elsewhere", "is_dropped"),
+    [
+        (None, True, False, False),
+        (["notary.test"], False, False, False),
+        (["notary.test"], True, False, True),
+        ([], True, True, False),
+        ([], True, False, True),
+    ],
+)
+async def test_a_server_that_was_set_up_afresh_cannot_disown_what_others_may_prove(
+    monkeypatch, listed, is_denied, is_held_elsewhere, is_dropped
+):
+    assert await drops_disowned(monkeypatch, listed, is_denied, is_held_elsewhere) == is_dropped
+
+
+async def drops_disowned(monkeypatch, listed, is_denied, is_held_elsewhere):
+    """Of an event whose signer lacks both it and its key. No request leaves the process."""
+
+    async def call(operation, room_id, *arguments):
+        if operation is settle_left_out:
+            dropped.extend(arguments[1])
+            return False
+        if operation is read_left_out:
+            return [] if arguments[0] else [row]
+        return Standing(["host.test", "owner.test", "third.test"], {}, "$create")
+
+    async def holds(self, server, event):
+        return server == "host.test" or (server == "third.test" and is_held_elsewhere)
+
+    room = hosting.found(Room, Signer("owner.test"), "@mod:owner.test", 11, {})
+    event = room.add(Signer("owner.test"), "@mod:owner.test", "m.room.encryption", {}, "")
+    unverified, dropped = parse_pdu(event.raw, ROOM_VERSIONS["11"]), []
+    row = SimpleNamespace(event_id=event.id, json=event.raw, is_from_join=True, source="host.test")
+    verifier = SimpleNamespace(
+        examine=AsyncMock(return_value=[unverified]),
+        lacks=lambda _: {"owner.test": []},
+        is_hopeless=lambda _: is_denied,
+    )
+    monkeypatch.setattr(left_out, "Verifier", lambda *_: verifier)
+    monkeypatch.setattr(left_out, "has_expired", lambda *_: False)
+    monkeypatch.setattr(Inquiry, "_probe", AsyncMock(return_value=True))
+    monkeypatch.setattr(Inquiry, "_holds", holds)
+    keyring = keyring_of("kettleworth.coop", listed, None)
+    cluster = SimpleNamespace(call=call, shard_of=lambda _: 0)
+    front = SimpleNamespace(server_name="cairn.test", cluster=cluster, service=lambda _: keyring)
+    await left_out.retry_left_out(front, room.id, ROOM_VERSIONS["11"])
+    return event.id in dropped
 
 
 def document_of(key):

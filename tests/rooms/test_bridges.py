@@ -9,7 +9,7 @@ from cairn.protocol.names import MERGE_EVENT
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Verdict
 from cairn.rooms.outbox import copies
-from tests.rooms.room_rig import Branch, crash_at_pause, facts, receive
+from tests.rooms.room_rig import ADA, BEN, Branch, crash_at_pause, facts, receive
 from tests.rooms.test_state_beside_open_gaps import ADMIN, LEVELS, MODERATOR, play
 
 
@@ -91,8 +91,41 @@ async def test_a_server_gets_one_for_each_cut_however_it_asks(tmp_path):
         said = go_on(scene, 3)
         pull(scene, [scene.old])
         last = scene.room.head.last
-        assert not any(pull(scene, [each]) for each in (scene.old, *said))
+        assert not any(pull(scene, [each]) for each in said)
+        pull(scene, [scene.old])
         assert scene.room.head.last == last
+
+    await play(tmp_path, story)
+
+
+@pytest.mark.parametrize("taken", [0, 2])
+async def test_an_answer_that_was_lost_is_given_again(tmp_path, taken):
+    def story(scene):
+        go_on(scene, 20)
+        spans = pull(scene, [scene.old])
+        ends = [spans[taken - 1].event_id] if taken else [scene.old]
+        assert pull(scene, ends)[: len(spans) - taken] == spans[taken:]
+
+    await play(tmp_path, story)
+
+
+async def test_a_server_that_takes_no_span_still_gets_its_events(tmp_path):
+    def story(scene):
+        go_on(scene, 20)
+        counts = [len(pull(scene, [scene.old], 4)) for _ in range(8)]
+        assert counts[:2] == [4, 4] and counts[-2:] == [2, 2]
+
+    await play(tmp_path, story)
+
+
+async def test_a_member_who_has_left_since_sends_the_spans_of_their_time(tmp_path):
+    def story(scene):
+        line = scene.line
+        receive(scene.room, *scene.missed, *scene.fragile())
+        receive(scene.room, line.member(BEN, "invite", ADMIN), line.member(BEN))
+        receive(scene.room, line.member(ADA, "leave"))
+        go_on(scene, 0)
+        assert pull(scene, [scene.old]) and is_sound(scene, [scene.old])
 
     await play(tmp_path, story)
 

@@ -11,8 +11,10 @@ from tests.rooms.room_rig import ADA, new_room, say
 
 
 @pytest.mark.parametrize("has_expired", [False, True])
-@pytest.mark.parametrize("is_before_upgrade", [False, True])
-def test_none_is_listed(on_shard, monkeypatch, has_expired, is_before_upgrade):
+@pytest.mark.parametrize("step", [None, 150, 180])
+def test_none_is_listed(on_shard, monkeypatch, has_expired, step):
+    """With a `step`, an earlier release redacts the message before that migration."""
+
     def check(shard):
         secret = say(room := new_room(shard)).event.event_id
         for _ in range(10):
@@ -25,11 +27,11 @@ def test_none_is_listed(on_shard, monkeypatch, has_expired, is_before_upgrade):
         assert isinstance(room.lookup(secret), Unknown if has_expired else Compacted)
         assert any(_children(room, secret, START, END, True))
         with monkeypatch.context() as old, room.writing():
-            if is_before_upgrade:
+            if step:
                 old.setattr(relations, "hide_edits", lambda *_: None)
             room.send(ADA, "m.room.redaction", {"redacts": secret})
-        if is_before_upgrade:
-            migrate_again(150)(shard)
+        if step:
+            migrate_again(step)(shard)
         assert not any(_children(room, secret, START, END, True))
 
     on_shard(check)

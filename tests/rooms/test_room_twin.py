@@ -43,7 +43,7 @@ class Expected:
 
     An event may also be pardoned if it could cross a gap beside the extremities of its own arrival
     or such an earlier one, less those that have proved to be its ancestors or each other's. For
-    one that came into a gap, the arrival of any descendant will do.
+    one that came into a gap, the arrival or pardon of any descendant will do.
 
     An extremity may be overtaken, and so count in no state, while a deeper event lacks a parent.
     The room chooses which, and each choice must be one that loses nothing. It still shows its
@@ -55,6 +55,7 @@ class Expected:
         self.verdicts, self.tips, self.pardonable = {}, set(), set()
         self.state_at_arrival, self.tips_at_arrival, self.owed = {}, {}, set()
         self.overtaken, self.overtaken_at_arrival = set(), {}
+        self.states_at_pardon = {}
         self.pardoned_at = {PLAIN: {}, COMPACTING: {}}
         """For each twin and each event that it has pardoned, its last number just afterwards."""
 
@@ -82,6 +83,9 @@ class Expected:
             if each in accepted or (each in behind and each in self.verdicts):
                 behind.update(self.events[each].prev_events)
         self.tips = accepted - behind - overtaken
+        for each in counted - at_once - self.states_at_pardon.keys():
+            after = self.oracle.resolve(self.tips - {each})
+            self.states_at_pardon[each] = [self.state_at_arrival[name], after]
         assert overtaken <= accepted - behind
         for each in overtaken:
             self._check_overtaken(each)
@@ -138,7 +142,9 @@ class Expected:
                 overtakers = [heir for heir in ranks if heir in heirs[each] and heir in accepted]
                 states = [self.state_at_arrival[o] for o in overtakers if ranks[o] < ranks[each]]
                 is_in_gap = any(ranks[heir] < ranks[each] for heir in heirs[each])
-                tried = [self.state_at_arrival[o] for o in overtakers] if is_in_gap else states
+                later = [self.state_at_arrival[o] for o in overtakers]
+                later += chain(*(self.states_at_pardon.get(heir, ()) for heir in heirs[each]))
+                tried = later if is_in_gap else states
                 crossed = (oracle.resolve_states([s, oracle.state_before[each]]) for s in tried)
                 is_allowed = any(oracle.allowed_by(each, s) for s in chain(tried, crossed))
                 moments = [each, *(o for o in overtakers if ranks[o] < ranks[each])]
@@ -336,7 +342,7 @@ async def test_a_cut_brings_no_pardon_forward(tmp_path, version, first):
 
 
 @pytest.mark.parametrize(
-    ("version", "seed"), [("6", 149), ("10", 103), ("12", 115), ("6", 156), ("12", 107)]
+    ("version", "seed"), [("6", 149), ("10", 103), ("12", 115), ("6", 156), ("12", 107), ("1", 256)]
 )
 async def test_rooms_that_need_the_models_rarest_rules(tmp_path, version, seed):
     await run_seeds(tmp_path, version, [seed])

@@ -10,7 +10,7 @@ from collections.abc import Collection, Mapping
 import msgspec
 
 from cairn.cluster.front import Front
-from cairn.federation.errors import RemoteError
+from cairn.federation.errors import Refused, RemoteError
 from cairn.federation.key_store import (
     Keys,
     merge_keys,
@@ -79,6 +79,8 @@ class Keyring:
         self.notaries = self._settings.notaries_of(front.server_name)
         self._keys: Cache[str, Keys] = Cache(SERVER_KEYS)
         self._silent: Cache[str, bool] = Cache(SERVER_KEYS)
+        self._unvouched: Cache[tuple[str, frozenset[str]], bool] = Cache(SERVER_KEYS)
+        """Questions to which some notary last gave no answer."""
         self._loads = SharedWork[None]()
         self._fetches = PacedWork(BETWEEN_FETCHES)
         self._notary_queries = PacedWork(BETWEEN_FETCHES)
@@ -100,6 +102,11 @@ class Keyring:
         """Whether the last request for its keys got no answer."""
         return server in self._silent
 
+    @property
+    def spares_notaries(self) -> bool:
+        """Whether they are the default, which has no say while a key's owner answers."""
+        return bool(self.notaries) and not self._settings.notaries
+
     async def is_gone(self, server: str) -> bool:
         """Whether it has been away for a day and its keys have run out, or has never answered.
 
@@ -120,8 +127,9 @@ class Keyring:
     ) -> bool:
         """Bring one of these keys into the cache if it can be had.
 
-        False means that the server could not be asked, so that the key may yet turn up.
+        False means that the server or a notary could not be asked, so that the key may yet turn up.
         """
+        question = server, frozenset(key_ids)  # A notary's answer has only the keys that it names.
 
         def is_known() -> bool:
             return any(self.cached(server, key_id, valid_at_ms) for key_id in key_ids)
@@ -131,9 +139,14 @@ class Keyring:
             return is_known()
 
         async def from_notaries() -> bool:
+            have_answered = True
             for notary in self.notaries:
                 if not is_known():
-                    await self._ask_notary(notary, server, (key_ids, valid_at_ms))
+                    have_answered &= await self._ask_notary(notary, server, (key_ids, valid_at_ms))
+            if have_answered:
+                self._unvouched.pop(question)
+            else:
+                self._unvouched[question] = True
             return is_known()
 
         if is_known() or server == self._front.server_name:
@@ -142,12 +155,10 @@ class Keyring:
         if is_known():
             return True
         was_asked = await self._fetches.run(server, from_owner, patience_s) is not None
-        # A notary that the operator did not choose has no say while the owner answers.
-        may_vouch = self._settings.notaries or (self.notaries and self.is_silent(server))
+        may_vouch = self.notaries and (self.is_silent(server) or not self.spares_notaries)
         if may_vouch and server not in self.notaries and not is_known():
-            question = server, frozenset(key_ids)  # An answer has only the keys that it names.
             outcome = await self._notary_queries.run(question, from_notaries, patience_s)
-            was_asked &= outcome is not None
+            was_asked &= outcome is not None and question not in self._unvouched
         return is_known() or (was_asked and not self.is_silent(server))
 
     def published(self) -> JsonObject:
@@ -212,16 +223,20 @@ class Keyring:
         else:
             self._silent[server] = True
 
-    async def _ask_notary(self, notary: str, server: str, need: Need) -> None:
+    async def _ask_notary(self, notary: str, server: str, need: Need) -> bool:
+        """Whether it has answered, with or without keys."""
         try:
             answer = await self._ask(notary, "POST", QUERY_URI, key_query({server: need}))
             documents = msgspec.convert(answer, KeyAnswer).server_keys
         except (RemoteError, msgspec.ValidationError) as error:
             logger.info("The notary %s gave no keys of %s: %s", notary, server, error)
-            return
+            return isinstance(error, Refused) and not error.is_passing
         found: Keys = {}
+        has_answered = True
         for document in documents:
-            if await self._is_signed_by(notary, document):
+            if not await self._is_signed_by(notary, document):
+                has_answered &= not self.is_silent(notary)
+            else:
                 keys, known = read_keys(document, server, now_ms()), self._keys.get(server) or {}
                 # A copy that has run out still proves earlier events, unless ours is fresher.
                 for name in keys.keys() & set(need[0]):
@@ -230,6 +245,7 @@ class Keyring:
                         found[name] = keys[name]
         if found:
             self._keys[server] = await self._front.cluster.call(store_keys, server, found)
+        return has_answered
 
     async def _is_signed_by(self, notary: str, document: JsonObject) -> bool:
         key_ids = signatures_by(document, notary)

@@ -16,12 +16,14 @@ See `journal/bridges-over-a-cut.md`.
 
 import logging
 from bisect import bisect_left
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
+from itertools import chain, dropwhile
 from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.level import level_of
@@ -31,10 +33,10 @@ from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
-from cairn.protocol.names import MERGE_EVENT
+from cairn.protocol.names import MEMBER, MERGE_EVENT
 from cairn.rooms.gaps.disputes import are_equal
 from cairn.rooms.intake import local_events
-from cairn.rooms.model import ACCEPTED, StateVersion
+from cairn.rooms.model import ACCEPTED, Entry, StateVersion
 from cairn.rooms.outbox.copies import copy_of
 from cairn.rooms.outbox.paths import FROM_LEVEL
 from cairn.rooms.outbox.undelivered import entry_or_copy
@@ -44,7 +46,7 @@ from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.head import Tip
 from cairn.rooms.store.record import KIND, PLACED, VERDICT
 from cairn.rooms.store.schema import AUTH_EVENTS, NUMBER_BYTES, OTHER_STATE
-from cairn.rooms.upkeep import possible_senders
+from cairn.rooms.upkeep import MAX_SENDERS_TRIED, possible_senders
 from cairn.rooms.write.arrival import state_before
 
 logger = logging.getLogger(__name__)
@@ -52,6 +54,9 @@ logger = logging.getLogger(__name__)
 MAX_SPANS = 256
 MAX_ENDS = MAX_CITED_PARENTS - 2
 """Of the server's extremities, in one span."""
+MAX_OFFERS = 3
+"""Of the same spans. After that they take only half of an answer, so that a server that refuses
+them still gets its events."""
 
 
 class Bridge(Struct, array_like=True):
@@ -60,6 +65,9 @@ class Bridge(Struct, array_like=True):
     """Those that it must take before the events that it asks about."""
     goal: int = 0
     """The event that it asked about. Until the next cut, no older extremity gets another bridge."""
+    offered: int = 0
+    """The span with which the last answers began."""
+    offers: int = 0
 
 
 BRIDGES = Records(
@@ -86,7 +94,7 @@ def spans_for(
         return []
     known = BRIDGES.get(shard, room.room_id, server)
     if known and (rest := _rest_of(room, known, earliest)):
-        return rest
+        return _offer(room, server, known, rest, limit)
     if server not in room.joined_servers or not (goals := _as_tips(room, latest)):
         return []
     children = [entry.event for goal in goals if (entry := entry_or_copy(room, goal.number))]
@@ -151,11 +159,21 @@ def _has_long_run(room: Room, after: int) -> bool:
     return False
 
 
-def _rest_of(room: Room, bridge: Bridge, earliest: list[str]) -> list[Event]:
-    """Nothing for a server that has taken no span, which must not be held up by them."""
-    records = filter(None, map(room.events.find, earliest[:MAX_SPANS] if bridge.spans else ()))
-    taken = max((each.number for each in records if each.number in bridge.spans), default=0)
-    return _events_of(room, [number for number in bridge.spans if 0 < taken < number])
+def _rest_of(room: Room, bridge: Bridge, earliest: list[str]) -> list[Entry]:
+    """From the first that cites one of the server's extremities, as an answer can be lost."""
+    ends, spans = set(earliest), filter(None, map(room.entry, bridge.spans))
+    rest = dropwhile(lambda span: ends.isdisjoint(span.event.prev_events), spans)
+    return [span for span in rest if span.event.event_id not in ends]
+
+
+def _offer(room: Room, server: str, bridge: Bridge, rest: list[Entry], limit: int) -> list[Event]:
+    offers = bridge.offers + 1 if bridge.offered == rest[0].number else 1
+    if offers > MAX_OFFERS:
+        return [span.event for span in rest[: limit // 2]]
+    if BRIDGES.get(room.shard, room.room_id, server) == bridge:
+        counted = replace(bridge, offered=rest[0].number, offers=offers)
+        BRIDGES.put(room.shard, room.room_id, server, value=counted)
+    return [span.event for span in rest]
 
 
 def _events_of(room: Room, numbers: list[int]) -> list[Event]:
@@ -285,7 +303,20 @@ def _build(room: Room, plan: Sequence[_Span]) -> list[Tip]:
 
 
 def _send(room: Room, parents: list[Tip], is_aside: bool) -> Tip | None:
-    for user_id, _ in possible_senders(room):
+    present = (user_id for user_id, _ in possible_senders(room))
+    for user_id in chain(present, _former_members(room, parents) if is_aside else ()):
         with suppress(MatrixError):
             return local_events.send_empty(room, user_id, MERGE_EVENT, parents, is_aside)
     return None
+
+
+def _former_members(room: Room, parents: list[Tip]) -> Iterator[str]:
+    """Those of ours who were joined at these parents and have changed since, by power. Pauses."""
+    then = state_before(room, {tip.state for tip in parents})
+    joined = [
+        user_id
+        for (kind, user_id), (number, _) in room.history.difference(then, room.current).items()
+        if kind == MEMBER and server_of(user_id) == room.shard.server_name
+        if room.history.membership((kind, user_id), number) == "join"
+    ]
+    yield from sorted(joined, key=room.power_levels(then).user, reverse=True)[:MAX_SENDERS_TRIED]

@@ -98,6 +98,10 @@ class Inquiry:
         """Whether it shows us the room, and does not have the event as it was given to us."""
         return bool(await self._probe(server)) and await self._holds(server, event) is False
 
+    async def shows(self, server: str, event: UnverifiedEvent) -> bool:
+        """Whether it shows us the room, and the event as it was given to us."""
+        return bool(await self._probe(server) and await self._holds(server, event))
+
     async def _probe(self, server: str) -> bool | None:
         if server not in self._probes:
             self._probes[server] = self._front.tasks.spawn(self._shows_room(server))

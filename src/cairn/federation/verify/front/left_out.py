@@ -94,7 +94,8 @@ async def retry_left_out(front: Front, room_id: str, version: RoomVersion) -> bo
     """Whether any has found its place."""
     call, after, has_gained = front.cluster.call, "", False
     verifiers: dict[Provenance | None, Verifier] = {}
-    inquiry = Inquiry(front, room_id, (await call(standing_in, room_id)).create_id)
+    standing = await call(standing_in, room_id)
+    inquiry = Inquiry(front, room_id, standing.create_id)
     aged_ms = await call(read_aged_ms, front.cluster.shard_of(room_id))
     while page := await call(read_left_out, room_id, after):
         sound, hopeless = [], [each.event_id for each in page if has_expired(each, aged_ms)]
@@ -109,7 +110,11 @@ async def retry_left_out(front: Front, room_id: str, version: RoomVersion) -> bo
                 disowned = await _disowned(unproven, verifier, inquiry, front.service(Keyring))
                 for owner in {server for server, _ in disowned}:
                     await call(note_objectors, room_id, owner, [owner])
-                hopeless += [event.event_id for _, event in disowned]
+                others = set(standing.witnesses) - {provenance.source, front.server_name}
+                for owner, event in disowned:
+                    shown = (inquiry.shows(other, event) for other in others - {owner})
+                    if not any(await asyncio.gather(*shown)):
+                        hopeless.append(event.event_id)
         has_gained |= await call(settle_left_out, room_id, sound, hopeless)
         after = page[-1].event_id
     return has_gained
@@ -118,7 +123,13 @@ async def retry_left_out(front: Front, room_id: str, version: RoomVersion) -> bo
 async def _disowned(
     events: list[UnverifiedEvent], verifier: Verifier, inquiry: Inquiry, keyring: Keyring
 ) -> list[Signed]:
-    """Those that their supposed signer, which is in the room, has neither the key for nor holds."""
+    """Those that their supposed signer, which is in the room, has neither the key for nor holds.
+
+    So it is with true events too, if that server was set up afresh. So every notary must have
+    denied the key, and the caller keeps those that another server of the room holds.
+    """
+    if keyring.notaries:
+        events = [] if keyring.spares_notaries else list(filter(verifier.is_hopeless, events))
     asked = [
         (server, event)
         for event in sorted(events, key=lambda e: (not restricts(e.claim), e.claim.type == MEMBER))
