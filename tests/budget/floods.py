@@ -106,7 +106,7 @@ def joins(room):
     receive(room, join, branch.say(user))
 
 
-@grows(IN_ROOMS, 40, 74, 128, 130, 1207)
+@grows(IN_ROOMS, 40, 74, 128, 130, 1207, 1562)
 def joins_and_kicks(room):
     receive(room, Branch(room).member(user := stranger()))
     with room.writing():

@@ -89,3 +89,15 @@ def test_old_unread_messages_are_judged_by_the_size_of_their_time_too(cairn):
     parallel(lambda _: writer.say(room), range(400))
     newcomer(cairn).join(room)
     assert unread(reader, room) == 400
+
+
+@pytest.mark.parametrize(("size", "count"), [(">11", 1), ("11", 0)])
+def test_unread_messages_in_a_room_of_over_ten_go_by_the_size_of_their_time(cairn, size, count):
+    writer, reader, room = pair(cairn)
+    quiet = {"conditions": [{"kind": "room_member_count", "is": size}], "actions": []}
+    reader.ok("PUT", "/pushrules/global/override/crowds", quiet)
+    for _ in range(9):
+        newcomer(cairn).join(room)
+    writer.say(room)
+    newcomer(cairn).join(room)
+    assert unread(reader, room) == count

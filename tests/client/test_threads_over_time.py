@@ -1,7 +1,10 @@
 """What a member is told of threads does not change with a cut, their number, or unseen replies."""
 
+import pytest
+
 from tests.client.test_answers_past_limits import pair
-from tests.known_bugs.steps import compact, edit, in_thread
+from tests.known_bugs.steps import compact, edit, in_thread, redact
+from tests.moderation.moderating import newcomer
 from tests.rigs.basics import q
 from tests.rigs.members import section
 
@@ -60,3 +63,19 @@ def test_the_order_of_threads_tells_a_banned_member_nothing(cairn):
         page = banned.ok("GET", f"{path}&from={q(page['next_batch'])}")
     assert [each["event_id"] for each in listed + page["chunk"]] == roots[::-1]
     assert "next_batch" not in page
+
+
+@pytest.mark.parametrize("is_kept", [False, True], ids=["compacted", "pinned"])
+def test_a_reply_that_is_redacted_behind_a_cut_is_counted_out_once(cairn, is_kept):
+    writer = newcomer(cairn)
+    root = writer.say(room := writer.room())
+    first, _ = (writer.say(room, **in_thread(root)) for _ in range(2))
+    writer.put_state(room, "m.room.pinned_events", {"pinned": [root, *[first] * is_kept]})
+    for _ in range(8):
+        writer.say(room)
+    writer.say(room, **in_thread(root))
+    compact(cairn, room, 3)
+    for _ in range(2):
+        redact(writer, room, first)
+        event = writer.ok("GET", f"/rooms/{q(room)}/event/{q(root)}")
+        assert event["unsigned"]["m.relations"]["m.thread"]["count"] == 2

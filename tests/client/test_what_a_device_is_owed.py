@@ -65,8 +65,7 @@ def test_a_space_that_is_walked_again_skips_no_room(cairn, removed):
     # A paused walk serves one request, so at least one of these walks again.
     pages = [member.answered("GET", path)[1] for _ in range(2)]
     got = [page.get("errcode") or [each["room_id"] for each in page["rooms"]] for page in pages]
-    got.remove("M_INVALID_PARAM" if removed == 2 else rooms[3:])
-    assert got == [rooms[3:]] or (removed == 2 and got == ["M_INVALID_PARAM"])
+    assert got == [rooms[3:]] * 2
 
 
 def test_a_limited_timeline_has_its_bundles(cairn):
@@ -118,3 +117,25 @@ def test_a_space_goes_on_when_the_last_room_of_a_page_has_moved_down(cairn, chan
     member.put_state(space, "m.space.child", link | {"order": order}, rooms[changed])
     for _ in range(2):
         assert {each["room_id"] for each in member.ok("GET", path)["rooms"]} >= set(rooms[3:5])
+
+
+def test_a_device_hears_that_what_it_fetched_in_a_gap_was_redacted(cairn):
+    writer, reader, room = pair(cairn)
+    reader.sync()
+    reader.ok("GET", f"/rooms/{q(room)}/event/{q(said := writer.say(room))}")
+    redact(writer, room, said)
+    for _ in range(4):
+        writer.say(room)
+    assert said in str(reader.sync(filter={"room": {"timeline": {"limit": 2}}}))
+
+
+def test_a_room_that_moves_into_an_earlier_page_of_a_space_is_on_the_next(cairn):
+    member = newcomer(cairn)
+    space, link = member.room(creation_content={"type": "m.space"}), {"via": [cairn.server_name]}
+    for order in "123":
+        member.put_state(space, "m.space.child", link | {"order": order}, room := member.room())
+    path = f"/_matrix/client/v1/rooms/{q(space)}/hierarchy?limit=3"
+    path += "&from=" + member.ok("GET", path)["next_batch"]
+    member.put_state(space, "m.space.child", link | {"order": "0"}, room)
+    for _ in range(2):  # A paused walk serves only one of these.
+        assert [each["room_id"] for each in member.ok("GET", path)["rooms"]] == [room]

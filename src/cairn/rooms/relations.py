@@ -17,7 +17,7 @@ from cairn.rooms.hooks import Hook
 from cairn.rooms.model import END, START, Checkpoint, Compacted, Cursor, Entry, Found
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import REDACTED
-from cairn.rooms.store.schema import PREFIX_BYTES
+from cairn.rooms.store.schema import CUT_REPLIES, NUMBER_BYTES, PREFIX_BYTES
 from cairn.rooms.write.redactions import has_effect
 
 THREAD, REPLACE, REFERENCE, ANNOTATION = "m.thread", "m.replace", "m.reference", "m.annotation"
@@ -48,6 +48,8 @@ class Bundle(msgspec.Struct, array_like=True, gc=False):
     references: list[str] = []
     is_redacted: bool = False
     """The event was redacted after it was compacted, so its own record does not say so."""
+    counts_from: int = 0
+    """The first reply that `replies` includes. Earlier ones went with an earlier bundle."""
 
 
 def _is_behind_cut(cuts: dict[bytes, int], key: bytes, value: bytes) -> bool:
@@ -104,6 +106,20 @@ def keep_bundle(room: Room, event_id: str, cut: int) -> int:
     if int.from_bytes(value[:_NUMBER_BYTES]) <= cut:
         BUNDLES.put(room.shard, key, (cut + 1).to_bytes(_NUMBER_BYTES) + value[_NUMBER_BYTES:])
     return _decode_bundle(value[_NUMBER_BYTES:]).edit
+
+
+def keep_replies(room: Room, root_id: str, cut: int) -> None:
+    """Before a cut that a thread outlasts, so that a later redaction still lowers its count."""
+    if cut <= room.head.cut or level_of(room.shard) < 7:
+        return
+    high = (cut + 1).to_bytes(NUMBER_BYTES)
+    for cursor, number, child in children_of(room, root_id, high=high):
+        is_cut = child.rel_type == THREAD and room.head.cut < number <= cut
+        # It may have been redacted in a pause.
+        if is_cut and CHILDREN.get(room.shard, subject_key(room, root_id) + cursor):
+            CUT_REPLIES.put(room.shard, room.events.key(number), root_id.encode())
+        room.shard.pause()
+    room.shard.pause()
 
 
 def children_of(
@@ -207,7 +223,10 @@ def remove_relation(room: Room, target: Entry, redaction: Entry) -> None:
     if target.cursor is None or (relation := relation_of(event)) is None:
         return
     if _take_child(room, target, relation) is None:
+        _uncount_cut_reply(room, target.number)
         return
+    if relation.rel_type == THREAD:
+        _take_cut_reply(room, target.number)
     if relation.rel_type == ANNOTATION:
         REACTIONS.delete(room.shard, _reaction_key(room, event.sender, event.type, relation))
     elif (bundle := bundle_of(room, relation.event_id)) is not None:
@@ -228,6 +247,22 @@ def hide_edits(room: Room, event_id: str) -> None:
         bundle = bundle_of(room, event_id) or Bundle()
         bundle.is_redacted = True
         _store(room, event_id, bundle, bundle.last_reply)
+    if record and room.entry(record.number) is None:
+        _uncount_cut_reply(room, record.number)
+
+
+def _take_cut_reply(room: Room, number: int) -> str | None:
+    if root := CUT_REPLIES.get(room.shard, key := room.events.key(number)):
+        CUT_REPLIES.delete(room.shard, key)
+    return root.decode() if root else None
+
+
+def _uncount_cut_reply(room: Room, number: int) -> None:
+    root_id = _take_cut_reply(room, number)
+    bundle = bundle_of(room, root_id) if root_id else None
+    if root_id and bundle and bundle.replies and number >= bundle.counts_from:
+        bundle.replies -= 1
+        _store(room, root_id, bundle, bundle.last_reply)
 
 
 def note_cut(room: Room, checkpoint: Checkpoint) -> None:
@@ -257,6 +292,8 @@ def _last_reply(room: Room, root_id: str) -> Cursor:
 def _add(room: Room, bundle: Bundle, relation: Relation, entry: Entry) -> None:
     event = entry.event
     if relation.rel_type == THREAD:
+        if not bundle.replies and level_of(room.shard) >= 7:
+            bundle.counts_from = entry.number
         bundle.replies += 1
         bundle.last_reply = max(bundle.last_reply, entry.cursor or START)
         is_local = server_of(event.sender) == room.shard.server_name

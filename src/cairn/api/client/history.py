@@ -25,13 +25,13 @@ async def messages(request: Request, who: Requester, room_id: str) -> Reply:
     limit = min(request.count("limit", wanted.capped_limit(DEFAULT_LIMIT)), MAX_LIMIT)
     start, stop = [await token_param(request, room_id, name) for name in ("from", "to")]
     walk = Walk(start, stop, request.is_backwards(), limit, wanted)
-    asked = PageRequest(who.user_id, who.device_id, room_id, walk)
+    asked = PageRequest(who.user_id, who.device_id, room_id, walk, who.author)
     return await request.front.service(Homes).page(asked)
 
 
 @route("GET", ROOM + "/event/{event_id}", for_members())
 async def event(request: Request, who: Requester, room_id: str, event_id: str) -> Reply:
-    viewer = Viewer(who.user_id, who.device_id, await read_ignored(request.front, who.user_id))
+    viewer = Viewer(who.user_id, who.author, await read_ignored(request.front, who.user_id))
     return await timeline.event(request.front, room_id, viewer, event_id)
 
 
@@ -105,7 +105,7 @@ async def forget_room(request: Request, who: Requester, room_id: str) -> Reply:
 
 
 async def viewer_in(request: Request, who: Requester, room_id: str) -> Viewer:
-    return await viewer_of(request.front, who.user_id, who.device_id, room_id)
+    return await viewer_of(request.front, who.user_id, who.author, room_id)
 
 
 async def token_param(request: Request, room_id: str, name: str) -> str | None:

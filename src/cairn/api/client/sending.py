@@ -65,7 +65,7 @@ async def _for_senders(request: Request) -> Requester:
 async def send(request: Request, who: Requester, room_id: str, type: str, txn_id: str) -> Reply:
     _refuse_delay(request)
     content = await request.body(MAX_CONTENT_BYTES)
-    sending = room_id, who.user_id, who.device_id, who.scoped(f"send/{type}"), txn_id
+    sending = room_id, who.user_id, who.author, f"send/{type}", txn_id
     if type == names.REDACTION:
         return {
             "event_id": await send_redaction(request.front, *sending, content, who.is_suspended)
@@ -83,7 +83,7 @@ async def redact(
 ) -> Reply:
     fields = decode_object(await request.body(MAX_CONTENT_BYTES) or b"{}")
     content = encode_checked(fields | {"redacts": event_id}, strict=False)
-    sending = room_id, who.user_id, who.device_id, who.scoped(f"redact/{event_id}"), txn_id
+    sending = room_id, who.user_id, who.author, f"redact/{event_id}", txn_id
     return {"event_id": await send_redaction(request.front, *sending, content, who.is_suspended)}
 
 

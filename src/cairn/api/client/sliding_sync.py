@@ -19,7 +19,14 @@ async def sliding_sync(request: Request, who: Requester) -> Reply:
     pos, timeout_s = request.param("pos") or None, request.poll_timeout_s()
     presence = checked_presence(body.set_presence or request.param("set_presence"))
     asked = SlidingRequest(
-        who.user_id, who.device_id, pos, timeout_s, body, presence, request.confirm_sender
+        who.user_id,
+        who.device_id,
+        pos,
+        timeout_s,
+        body,
+        presence,
+        request.confirm_sender,
+        who.author,
     )
     syncs = request.front.service(SlidingSyncs)
     request.on_dismissal = partial(syncs.dismiss, who.user_id, who.device_id)

@@ -23,6 +23,7 @@ async def sync(request: Request, who: Requester) -> Reply:
         _state_name(request),
         request.flag("full_state"),
         presence,
+        who.author,
     )
     homes = request.front.service(Homes)
     request.on_dismissal = partial(homes.dismiss, wanted)

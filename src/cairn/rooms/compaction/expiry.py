@@ -35,6 +35,7 @@ def expire(room: Room, horizon: int) -> None:
     unjudged.forget_expired(room)
     for table in (
         schema.COVERED,
+        schema.CUT_REPLIES,
         schema.REDACTED_BY,
         schema.PLACES,
         schema.MOVES,

@@ -34,6 +34,8 @@ def thread_roots(room: Room, replied_since: Cursor) -> Iterator[str]:
 def keep(room: Room, event_ids: Iterable[str], cut: int) -> set[int]:
     """The numbers of the bodies to keep behind a cut. Their bundles are made to outlast it."""
     numbers = set()
+    for event_id in (event_ids := list(event_ids)):
+        relations.keep_replies(room, event_id, cut)
     for event_id, number in _behind(room, event_ids, cut):
         numbers |= {number, relations.keep_bundle(room, event_id, cut)}
     return {number for number in numbers if 0 < number <= cut}

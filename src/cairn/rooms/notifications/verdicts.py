@@ -16,7 +16,7 @@ from cairn.cluster.shard.shard import Host, Shard
 from cairn.rooms.model import Entry
 from cairn.rooms.notifications.alerts import NOBODY, actions_for
 from cairn.rooms.notifications.recent import live_alert
-from cairn.rooms.notifications.sizes import sizes_since
+from cairn.rooms.notifications.sizes import MAX_EXACT, sizes_since
 from cairn.rooms.room import Room
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.push_rules import HIGHLIGHT, SILENT, level_of, rules_of
@@ -129,7 +129,8 @@ class Judge:
 def shared_judge(room: Room, viewer: Viewer, allowance: Allowance, since: int) -> Judge | None:
     """For the events after `since` that do not name the viewer. None if none can notify."""
     rules = rules_of(viewer.user_id, viewer.rules)
-    forms = {rules.for_anyone_in(room.room_id, size) for size in sizes_since(room, since)}
+    sizes = sizes_since(room, since) if rules.largest_size_named <= MAX_EXACT else ()
+    forms = {rules.for_anyone_in(room.room_id, size) for size in sizes}
     shared = forms.pop() if len(forms) == 1 else rules.for_anyone_in(room.room_id, None)
     return Judge(room, Viewer(NOBODY, "", viewer.ignored, shared), allowance) if shared else None
 

@@ -66,6 +66,7 @@ COUNTS_ONLY = View(0, EventFilter(types=()), EventFilter(types=()), keys=frozens
 class Viewer(msgspec.Struct, array_like=True, frozen=True):
     user_id: str
     device_id: str = ""
+    """With its incarnation, if it has one."""
     ignored: frozenset[str] = frozenset()
     rules: bytes = b""
     """Their push rules, if they have changed any."""

@@ -79,6 +79,12 @@ class Rules:
             for rule in rules[kind]
             if rule["enabled"] and not (rule["default"] and rule["rule_id"] in _PERSONAL)
         ]
+        tests = (
+            _MEMBER_COUNT.fullmatch(str(condition.get("is")))
+            for kind, rule, _ in self._impersonal
+            for condition in _conditions(kind, rule)
+        )
+        self.largest_size_named = max((int(test[2]) for test in tests if test), default=0)
         changed = [(kind, rule) for kind in KINDS for rule in rules[kind] if _is_changed(rule)]
         self._changed_rooms = {_room_of(kind, rule) for kind, rule in changed}
 

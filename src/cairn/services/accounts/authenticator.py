@@ -37,6 +37,11 @@ class Requester:
     is_locked: bool = False
     incarnation: str = ""
 
+    @property
+    def author(self) -> str:
+        """The device's name in rooms, which is not that of a deleted device with this ID."""
+        return self.scoped(self.device_id)
+
     def scoped(self, endpoint: str) -> str:
         """Its name in a transaction, which must not match one of a deleted device with this ID."""
         return f"{self.incarnation}/{endpoint}" if self.incarnation else endpoint

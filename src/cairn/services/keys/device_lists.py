@@ -19,10 +19,12 @@ from cairn.accounts.memberships import memberships_of, rooms_of
 from cairn.accounts.sessions import list_devices
 from cairn.cluster.front import Front
 from cairn.cluster.outbox import post
+from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.import_phase import is_importing
-from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.level import level_of
+from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import PAGE_ROWS
+from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention, parts_of
 from cairn.cluster.tasks.queue import Task, add_task, finish_task
 from cairn.cluster.tasks.runner import runs
 from cairn.federation.receive.front.edus import edu_handler
@@ -34,6 +36,7 @@ from cairn.rooms.outbox.outbound import queue_edu
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import joined_servers
+from cairn.rooms.views.updates import DeviceChange
 from cairn.runtime.clock import now_ms
 from cairn.services.accounts.scatter import scatter
 
@@ -41,7 +44,16 @@ ANNOUNCE_KEYS = "announce keys"
 PROMPT_JOIN_MS = 2000
 """The parents of an older join may have been held up with it, and so date nothing."""
 MOST_INTRODUCED = 200
-"""How many of our members a new server is told of. It chooses how late its join looks."""
+"""How many of our members a new server is told of at once. It chooses how late its join looks, so
+a shard tells of further ones only as many in each interval, to one server after another."""
+INTRODUCTION_INTERVAL_S = 5.0
+UNINTRODUCED = Records(
+    1563,
+    "members that new servers have yet to hear of",
+    tuple[int, int],
+    Retention(Keep.QUEUE, "A row for each server of a room, until it has.", (WORKING,)),
+)
+"""By room and server: the positions between which their last changes lie."""
 
 _decode_edu = msgspec.json.Decoder(tuple[str, JsonObject]).decode
 
@@ -103,18 +115,48 @@ def introduce_changed(shard: Shard, room_id: str, server: str, join: int) -> Non
     parents = entry.event.prev_events if entry and is_prompt else ()
     found = [room.lookup(parent) for parent in parents]
     since = max((each.entry.position for each in found if isinstance(each, Found)), default=0)
-    for user_id in islice(_changed_members(room, since), MOST_INTRODUCED):
-        post(shard, queue_introduction, user_id, [server])
-        shard.pause()
+    _introduce_some(room, server, since, shard.position)
 
 
-def _changed_members(room: Room, since: int) -> Iterator[str]:
+def _introduce_some(room: Room, server: str, since: int, through: int) -> None:
+    shard, key = room.shard, (room.room_id, server)
+    changes = list(islice(_changed_members(room, since, through), MOST_INTRODUCED + 1))
+    for change in changes[:MOST_INTRODUCED]:
+        post(shard, queue_introduction, change.user_id, [server])
+    owed = UNINTRODUCED.get(shard, *key)
+    if owed == (since, through):
+        UNINTRODUCED.delete(shard, *key)
+        owed = None
+    if len(changes) > MOST_INTRODUCED and level_of(shard) >= 7:
+        low, high = owed or (since, 0)
+        UNINTRODUCED.put(shard, *key, value=(min(low, since), max(high, changes[-1].position)))
+
+
+class _Turns:
+    def __init__(self, shard: Shard) -> None:
+        self.next_key = b""
+
+
+@job(INTRODUCTION_INTERVAL_S, queue=UNINTRODUCED.table)
+def introduce_more(shard: Shard) -> None:
+    turns, table = shard.local(_Turns), UNINTRODUCED.table
+    rows = table.scan(shard, turns.next_key, None, 1) or table.scan(shard, b"", None, 1)
+    for key, _ in rows:
+        turns.next_key, (room_id, server) = key + b"\0", parts_of(key, str, str)
+        room = open_room(shard, room_id)
+        owed = UNINTRODUCED.get(shard, room_id, server)
+        if owed and room and server in room.joined_servers:
+            _introduce_some(room, server, *owed)
+        else:
+            UNINTRODUCED.delete(shard, room_id, server)
+
+
+def _changed_members(room: Room, since: int, through: int) -> Iterator[DeviceChange]:
     """Ours, the latest first. Pauses."""
-    through = room.shard.position
     while changes := DEVICE_CHANGES.newest(room, since, through, PAGE_ROWS):
         for change in reversed(changes):
             if server_of(change.user_id) == room.shard.server_name and not change.has_left:
-                yield change.user_id
+                yield change
         through = changes[0].position - 1
         room.shard.pause()
 

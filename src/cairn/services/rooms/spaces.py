@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass
-from hashlib import blake2b
 from math import inf
 
 from msgspec import Struct
@@ -21,6 +20,7 @@ from cairn.rooms.actions.summaries import Summary, read_summary
 from cairn.runtime.cache import Cache, deep_size
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass
+from cairn.services.rooms.given_rooms import digest_of, mark_of, note_walk, recall_walk
 
 MAX_ROOMS_WALKED = 5000
 MAX_CHILDREN_FOR_PEER = 50
@@ -52,11 +52,7 @@ class Stop:
 
     count: int
     mark: str
-    """Of its last room and the next. A count alone would skip a room for each that has gone."""
-
-
-def _mark(room: Summary | _Step) -> str:
-    return blake2b(room.room_id.encode(), digest_size=8).hexdigest()
+    """Of all the rooms so far. A count alone would skip a room for each that has gone or moved."""
 
 
 class Walk:
@@ -64,6 +60,8 @@ class Walk:
 
     def __init__(self, user_id: str, room_id: str, max_depth: int, only_suggested: bool) -> None:
         self.stack = [_Step(room_id)]
+        self.given: set[bytes] = set()
+        """The digests of the rooms in its pages so far."""
         self._seen: set[str] = set()
         self._silent: set[str] = set()
         self._user_id = user_id
@@ -75,29 +73,22 @@ class Walk:
         rooms: list[Summary] = []
         while self.stack and len(rooms) < count and not (rooms and monotonic_s() > deadline_s):
             step = self.stack.pop()
-            if step.room_id not in self._seen and (room := await self._visit(front, step)):
+            room = None if step.room_id in self._seen else await self._visit(front, step)
+            if room and (digest := digest_of(step.room_id)) not in self.given:
+                self.given.add(digest)
                 rooms.append(room)
             if len(self._seen) > MAX_ROOMS_WALKED:
                 self.stack.clear()
         return rooms
 
     async def skip_to(self, front: Front, stop: Stop) -> None:
-        if await self._finds(front, stop.mark, stop.count - 1) or not stop.count:
+        """It passes over the rooms that were given, wherever they are now."""
+        if stop.mark and (given := await recall_walk(front, self._user_id, stop.mark)):
+            self.given = given
             return
-        old_place = list(self.stack), set(self._seen)
-        if await self._finds(front, stop.mark, 1) or not stop.mark:
-            return
-        if not await self._finds(front, stop.mark, MAX_ROOMS_WALKED):
+        await self.take(front, min(stop.count, MAX_ROOMS_WALKED))
+        if stop.mark not in ("", mark_of(self.given)):
             raise invalid_param("The space has changed since the last page. Start again")
-        if not (self.stack and stop.mark.endswith(_mark(self.stack[-1]))):
-            # It may have moved past others, so go on from its old place.
-            self.stack, self._seen = old_place
-
-    async def _finds(self, front: Front, mark: str, within: int) -> bool:
-        for _ in range(min(within, MAX_ROOMS_WALKED)):
-            if mark.startswith(tuple(map(_mark, await self.take(front, 1)))):
-                return True
-        return False
 
     async def _visit(self, front: Front, step: _Step) -> Summary | None:
         self._seen.add(step.room_id)
@@ -139,7 +130,7 @@ class Walks:
         if not walk.stack:
             return rooms, None
         is_marked = self._front.cluster.view.level >= MARKS_LEVEL
-        mark = _mark(rooms[-1]) + _mark(walk.stack[-1]) if is_marked else ""
+        mark = await note_walk(self._front, user_id, walk.given) if is_marked else ""
         stop = Stop(start.count + len(rooms), mark)
         self._paused[*request, stop] = walk
         return rooms, stop

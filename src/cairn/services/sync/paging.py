@@ -26,6 +26,8 @@ class PageRequest:
     device_id: str
     room_id: str
     walk: Walk
+    author: str = ""
+    """See `Requester.author`. A front of 0.6.0 gives none, as it is then the device's ID."""
 
 
 async def read_page(front: Front, request: PageRequest) -> bytes:
@@ -38,7 +40,7 @@ async def _page(front: Front, request: PageRequest) -> JsonObject:
     if gaps := front.service(ReadAhead).gaps_of(user_id, device_id, walk):
         front.service(Syncs).keep(user_id, device_id)
         gaps.begin(room_id, walk)
-    if page := await recent_page(front, user_id, device_id, room_id, walk):
+    if page := await recent_page(front, user_id, request.author or device_id, room_id, walk):
         return page
     if gaps and (chunk := await gaps.take(room_id, walk)):
         return timeline.page_of(front, room_id, walk, chunk)
@@ -50,8 +52,8 @@ async def _page(front: Front, request: PageRequest) -> JsonObject:
 
 async def _viewer(front: Front, request: PageRequest) -> Viewer:
     """With no call, for a member who syncs here."""
-    hub = front.service(Hub)
+    hub, author = front.service(Hub), request.author or request.device_id
     reader = hub.followed_reader(request.user_id)
     if reader and reader.is_ready() and hub.is_in(reader, request.room_id):
-        return Viewer(request.user_id, request.device_id, reader.ignored)
-    return await viewer_of(front, request.user_id, request.device_id, request.room_id)
+        return Viewer(request.user_id, author, reader.ignored)
+    return await viewer_of(front, request.user_id, author, request.room_id)

@@ -45,7 +45,7 @@ class _Fill:
         self.reading: asyncio.Task[None] | None = None
         self.changes = Changes()
         self._reader = reader = watcher.reader
-        self.viewer = Viewer(reader.user_id, watcher.device_id, reader.ignored)
+        self.viewer = Viewer(reader.user_id, watcher.author, reader.ignored)
         self._membership = reader.memberships[tail.shard].get(tail.room_id)
         tail.changes.append(self.changes)
 

@@ -68,7 +68,7 @@ class RoomReader:
         self.unread: dict[str, Unread] = {}
         self._watcher = watcher
         self._scope = scope
-        self.viewer = Viewer(watcher.reader.user_id, watcher.device_id)
+        self.viewer = Viewer(watcher.reader.user_id, watcher.author)
         self._asking: dict[int, asyncio.Task[Fetched]] = {}
         self._miscounted: set[str] = set()
         """Rooms whose counts the device lacks, or may have by rules which have since changed."""

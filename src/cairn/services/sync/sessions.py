@@ -45,6 +45,12 @@ class SyncRequest:
     """`state`, or a name for the state at the end of the timeline."""
     full_state: bool
     presence: str
+    author: str = ""
+    """See `Requester.author`. A front of 0.6.0 gives none, as it is then the device's ID."""
+
+
+def _shape_of(request: SyncRequest) -> tuple[str, str, str]:
+    return request.filter, request.state_name, request.author
 
 
 class Syncs:
@@ -56,10 +62,10 @@ class Syncs:
         self._filters: Cache[tuple[str, str], str] = Cache(STORED_FILTERS)
 
     async def sync(self, request: SyncRequest) -> bytes:
-        key, shape = (request.user_id, request.device_id), (request.filter, request.state_name)
+        key = request.user_id, request.device_id
         session = self._shelf.take(key)
         try:
-            if session is None or session.shape != shape:
+            if session is None or session.shape != _shape_of(request):
                 old, session = session, _Session(self._hub, request, await self._filter(request))
                 if old is not None:
                     self._shelf.close(old)
@@ -111,11 +117,11 @@ def _scope(wanted: Filter, state_after: bool) -> Scope:
 class _Session(Session):
     def __init__(self, hub: Hub, request: SyncRequest, wanted: Filter) -> None:
         self.key = (request.user_id, request.device_id)
-        self.shape = (request.filter, request.state_name)
+        self.shape = _shape_of(request)
         self._fixed_bytes = SESSION_BYTES + deep_size(request.filter, wanted)
         self._is_interrupted = False
         self._hub = hub
-        self._watcher = Watcher(hub, request.user_id, request.device_id)
+        self._watcher = Watcher(hub, request.user_id, request.device_id, request.author)
         self._style = Style(hub.front, request.user_id, wanted, request.state_name)
         self._rooms = RoomReader(self._watcher, _scope(wanted, request.state_name != "state"))
         self._account = AccountStream(self._watcher)

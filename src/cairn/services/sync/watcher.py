@@ -18,6 +18,7 @@ class Watcher:
         "_timer",
         "_timer_at",
         "_waiter",
+        "author",
         "changed",
         "device_id",
         "hub",
@@ -25,9 +26,9 @@ class Watcher:
         "reader",
     )
 
-    def __init__(self, hub: Hub, user_id: str, device_id: str) -> None:
+    def __init__(self, hub: Hub, user_id: str, device_id: str, author: str = "") -> None:
         self.hub = hub
-        self.device_id = device_id
+        self.device_id, self.author = device_id, author or device_id
         self.changed: set[Tail] = set()
         self.moved: set[int] = set()
         """Shards with a room in which the user's membership has changed."""

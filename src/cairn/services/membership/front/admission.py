@@ -124,7 +124,7 @@ async def accept_invite(
     if await call(read_account, invitee) is None:
         raise forbidden("There is no such user")
     payer = await front.service(Strangers).payer(invite.sender, INVITES)
-    shown = await verified_preview(front, invite, version, preview)
+    shown = await verified_preview(front, room_id, version, server_of(invite.sender), preview)
     membership = remote_membership(invite, version_name, shown, payer)
     if not await call(admission.consider_invite, room_id, invite, membership):
         await call(admit_invite, invitee, room_id, membership)

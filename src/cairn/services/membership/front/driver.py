@@ -15,6 +15,7 @@ from cairn.federation.send.shard import absences
 from cairn.federation.verify.front.reserving import NoSpace
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError, forbidden, not_found
+from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.membership import machine
 from cairn.rooms.membership.intents import end_orphaned_joins
 from cairn.rooms.membership.machine import Draft, Drafted, Heard, Outcome, Row, Signed, Wish
@@ -22,7 +23,7 @@ from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.shared_work import SharedWork
 from cairn.services.membership.front import requests
 from cairn.services.membership.front.joins import Join, Unverifiable, send_join
-from cairn.services.membership.front.previews import stripped_state
+from cairn.services.membership.front.previews import verified_preview
 from cairn.services.membership.front.requests import PATIENCE_S, POLL_S, outcome_of
 from cairn.services.membership.shard import joining, store
 from cairn.services.membership.shard.joining import Lag
@@ -337,7 +338,10 @@ class Driver:
             if (outcome := outcome_of(error)) and (server == signed.server or self._number):
                 await self._observe(Heard(event.event_id, outcome))
             raise
-        preview = stripped_state(answer.get("knock_room_state"))
+        version, shown = ROOM_VERSIONS[signed.version], answer.get("knock_room_state", [])
+        preview = (
+            await verified_preview(front, self._room_id, version, server, shown) if shown else []
+        )
         await self._observe(Heard(event.event_id, Outcome.TAKEN), preview)
 
     async def _draft(self, server: str, content: JsonObject) -> Signed:

@@ -6,7 +6,6 @@ from cairn.cluster.front import Front
 from cairn.federation.verify.front.verifier import Verifier
 from cairn.protocol.canonical import JsonObject, encode_checked
 from cairn.protocol.errors import MatrixError
-from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import CREATE
 from cairn.protocol.versions import RoomVersion
@@ -39,9 +38,9 @@ def stripped_state(untrusted: object) -> list[JsonObject]:
 
 
 async def verified_preview(
-    front: Front, invite: Event, version: RoomVersion, untrusted: object
+    front: Front, room_id: str, version: RoomVersion, giver: str, untrusted: object
 ) -> list[JsonObject]:
-    """From room version 12, an inviter cannot make up the creator, or another server's events.
+    """From room version 12, the `giver` cannot make up the creator, or another server's events.
 
     Unsigned events of its own users are kept, since it could sign any. The specification suggests
     refusing the invite, which would shut out the servers that still send only stripped events.
@@ -50,10 +49,10 @@ async def verified_preview(
         return stripped_state(untrusted)
     sources, kept = untrusted[:MAX_EVENTS], []
     verifier = Verifier(front, patience_s=KEY_PATIENCE_S)
-    events = await verifier.sound_events(sources, invite.room_id, version)
+    events = await verifier.sound_events(sources, room_id, version)
     for source, event in zip(sources, events, strict=True):
         for each in stripped_state([event.pdu() if event else source]):
-            is_own = server_of(each["sender"]) == server_of(invite.sender)
+            is_own = server_of(each["sender"]) == giver
             if event or (is_own and each["type"] != CREATE):
                 kept.append(each)
     return stripped_state(kept)

@@ -49,6 +49,7 @@ class SlidingRequest:
     presence: str
     confirm_sender: Callable[[], Awaitable[None]]
     """Raises after a lock or a logout. Those wake a connection, but may bring it no news."""
+    author: str = ""
 
 
 def _unknown_pos() -> MatrixError:
@@ -64,7 +65,10 @@ class SlidingSyncs:
 
     async def sync(self, request: SlidingRequest) -> bytes:
         key = (request.user_id, request.device_id, request.body.conn_id or "")
-        connection = self._shelf.take(key) or _Connection(self._hub, key)
+        if (connection := self._shelf.take(key)) and connection.author != request.author:
+            self._shelf.close(connection)
+            connection = None
+        connection = connection or _Connection(self._hub, key, request.author)
         if key in self._busy:
             self._busy[key].interrupt()
         self._busy[key] = connection
@@ -83,11 +87,12 @@ class SlidingSyncs:
 
 
 class _Connection(Session):
-    def __init__(self, hub: Hub, key: Key) -> None:
+    def __init__(self, hub: Hub, key: Key, author: str) -> None:
+        self.author = author
         user_id, device_id, conn_id = self.key = key
         self._hub = hub
         self._name = f"{device_id}\n{conn_id}"
-        self._watcher = Watcher(hub, user_id, device_id)
+        self._watcher = Watcher(hub, user_id, device_id, author)
         self._weighed: object = None
         self._fixed_bytes = 0
         self._reader = self._watcher.reader
