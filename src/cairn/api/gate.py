@@ -8,10 +8,10 @@ replies that have begun.
 import asyncio
 import contextlib
 import math
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextvars import ContextVar
 from math import inf
-from typing import Self
+from typing import Self, TypeVar
 from weakref import WeakValueDictionary
 
 from msgspec import Raw
@@ -25,8 +25,10 @@ from cairn.api.synapse_proxy import SynapseProxy
 from cairn.cluster.client import CALL_PATIENCE_S, Moved
 from cairn.cluster.front import Front
 from cairn.cluster.subscriptions.topics import follow
+from cairn.federation.serve.front.history import Page, Successor
 from cairn.federation.signer import Signer
 from cairn.move import target, tunnel
+from cairn.move.channel import Peer
 from cairn.move.cutover import Phase
 from cairn.move.state import Standing
 from cairn.move.tunnel import Body, Envelope
@@ -44,6 +46,8 @@ from cairn.runtime.abandonment import (
 )
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+
+T = TypeVar("T")
 
 RETRY_S = 0.1
 SIGNING_GRACE_S = 10.0
@@ -265,6 +269,7 @@ class Gate:
     def _let_go(self) -> None:
         self._retired_at = monotonic_s()
         self._front.cluster.redirect(self._relay)
+        self._front.service(Successor).read_page = self._read_page
         self._dropped |= self._reads
         for task in self._reads:
             task.cancel()
@@ -286,11 +291,23 @@ class Gate:
 
     async def _relay(self, index: int, name: str, body: Raw) -> Raw:
         """Background work stays behind, as the new cluster does its own. So do feeds."""
+        return await self._ask_successor(
+            lambda peer: peer.call(target.relay, index, name, body), name != follow.name
+        )
+
+    async def _read_page(
+        self, room_id: str, version: str, numbers: list[int], hidden_from: str | None
+    ) -> Page:
+        return await self._ask_successor(
+            lambda peer: peer.call(target.read_signed_page, room_id, version, numbers, hidden_from)
+        )
+
+    async def _ask_successor(self, ask: Callable[[Peer], Awaitable[T]], may_ask: bool = True) -> T:
         deadline = monotonic_s() + CALL_PATIENCE_S
-        while self._is_open(_writer.get()) and name != follow.name and self._usher.peer:
+        while self._is_open(_writer.get()) and may_ask and self._usher.peer:
             try:
                 await self._usher.announce()
-                return await self._usher.peer.call(target.relay, index, name, body)
+                return await ask(self._usher.peer)
             except Unavailable as error:
                 if isinstance(error, Abandoned):
                     await stop_if_abandoned()

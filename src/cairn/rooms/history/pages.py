@@ -28,6 +28,7 @@ from cairn.rooms.model import (
 from cairn.rooms.past.past_states import PastState
 from cairn.rooms.registry import open_room
 from cairn.rooms.store.schema import NUMBER_BYTES
+from cairn.rooms.views.fetches import note_fetch
 from cairn.rooms.views.filters import EventFilter
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.rendering import StateEvent, render_member, with_room_id
@@ -87,7 +88,10 @@ class Walk(msgspec.Struct, array_like=True):
 @operation("rooms.read_messages")
 def read_messages(shard: Shard, room_id: str, viewer: Viewer, walk: Walk) -> Chunk:
     sight, _ = look_into(shard, room_id, viewer)
-    return _read(sight, walk, is_delivered=True)[0]
+    chunk, _ = _read(sight, walk, is_delivered=True)
+    if walk.start is None or not walk.backwards:
+        note_fetch(sight)
+    return chunk
 
 
 @operation("rooms.read_pages_ahead")
@@ -143,7 +147,11 @@ def read_event(shard: Shard, room_id: str, viewer: Viewer, event_id: str) -> byt
         return Unknown()
     sight = Sight(room, viewer)
     found = find_visible(sight, event_id)
-    return sight.render(found) if isinstance(found, Entry) else found
+    if not isinstance(found, Entry):
+        return found
+    shown = sight.render(found)
+    note_fetch(sight)
+    return shown
 
 
 @operation("rooms.read_context")
@@ -164,6 +172,7 @@ def read_context(
         after, later = _walk(sight, entry.after, _end_for(sight), forth)
         if moves == sight.room.head.moves:
             break
+    note_fetch(sight)
     if after.cut is not None:  # The event lies behind the cut, which has just one notice.
         before.cut = None
     if before.end is not None:

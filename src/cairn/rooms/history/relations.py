@@ -16,6 +16,7 @@ from cairn.rooms.model import END, START, Checkpoint, Compacted, Cursor, Entry, 
 from cairn.rooms.relations import ANNOTATION, REPLACE, THREAD, Bundle, children_of
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import REDACTED
+from cairn.rooms.views.fetches import note_fetch
 from cairn.rooms.views.gists import has_always_been_open
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.sight import Sight, annotate, look_into
@@ -81,6 +82,7 @@ def read_relations(
                 break
             listed.events.append(shown := sight.render(entry))
             size += len(shown)
+    note_fetch(sight)
     return listed, None
 
 
@@ -96,9 +98,11 @@ def read_threads(
             break
         if (root := _show_root(sight, root_id, only_own)) is not None:
             if len(events) == limit or size > MAX_PAGE_BYTES:
+                note_fetch(sight)
                 return Listed(events, cursor_token(cursor + b"\0"), None)
             events.append(root)
             size += len(root.thread if isinstance(root, LostRoot) else root)
+    note_fetch(sight)
     return Listed(events, None, sight.checkpoint(room.checkpoint))
 
 

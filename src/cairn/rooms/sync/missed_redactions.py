@@ -18,8 +18,10 @@ from cairn.rooms.model import Compacted, Entry, Found
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import NUMBER_BYTES, REDACTION_TARGETS
 from cairn.rooms.views.cards import card_of
+from cairn.rooms.views.fetches import fetched_to
 from cairn.rooms.views.filters import MAX_LIMIT
 from cairn.rooms.views.news import Missed, News
+from cairn.rooms.views.own_events import last_sent
 from cairn.rooms.views.sight import Sight, is_withheld
 from cairn.rooms.views.updates import ROOM, Start
 
@@ -95,9 +97,11 @@ def add_missed(
         if (position := int.from_bytes(key[-16:-8])) > through:
             break
         came_at, target_id = _decode(row)
-        # What it has not synced, it may have sent, fetched or been pushed.
-        is_synced = came_at <= owed.held_to and not (sight and owed.held_to == UNKNOWN)
-        may_hold = is_synced or (sight and _may_see(sight, target_id))
+        may_hold = (
+            _may_see(sight, target_id)
+            if sight and owed.held_to == UNKNOWN
+            else came_at <= owed.held_to or (sight and _may_have_got(sight, target_id, came_at))
+        )
         if may_hold and int.from_bytes(key[-8:]) not in shown:
             if len(found) >= most and position > found[-1].position:
                 news.has_more_redactions = True
@@ -111,6 +115,15 @@ def targets_in(room: Room) -> Iterator[str]:
     for _, row in REDACTION_TARGETS.under(room.shard, room.prefix):
         yield _decode(row)[1]
         room.shard.pause()
+
+
+def _may_have_got(sight: Sight, event_id: str, position: int) -> bool:
+    """Other than by a sync: it has sent the event, or fetched it."""
+    if position <= fetched_to(sight) and _may_see(sight, event_id):
+        return True
+    room, viewer = sight.room, sight.viewer
+    has_spoken_since = position <= last_sent(room, viewer.user_id, viewer.device_id)
+    return has_spoken_since and room.sender_of(event_id) in (viewer.user_id, None)
 
 
 def _may_see(sight: Sight, event_id: str) -> bool:

@@ -50,10 +50,10 @@ INTRODUCTION_INTERVAL_S = 5.0
 UNINTRODUCED = Records(
     1563,
     "members that new servers have yet to hear of",
-    tuple[int, int],
+    int,
     Retention(Keep.QUEUE, "A row for each server of a room, until it has.", (WORKING,)),
 )
-"""By room and server: the positions between which their last changes lie."""
+"""By room and server: the position after which their last changes lie."""
 
 _decode_edu = msgspec.json.Decoder(tuple[str, JsonObject]).decode
 
@@ -115,21 +115,14 @@ def introduce_changed(shard: Shard, room_id: str, server: str, join: int) -> Non
     parents = entry.event.prev_events if entry and is_prompt else ()
     found = [room.lookup(parent) for parent in parents]
     since = max((each.entry.position for each in found if isinstance(each, Found)), default=0)
-    _introduce_some(room, server, since, shard.position)
-
-
-def _introduce_some(room: Room, server: str, since: int, through: int) -> None:
-    shard, key = room.shard, (room.room_id, server)
-    changes = list(islice(_changed_members(room, since, through), MOST_INTRODUCED + 1))
-    for change in changes[:MOST_INTRODUCED]:
-        post(shard, queue_introduction, change.user_id, [server])
-    owed = UNINTRODUCED.get(shard, *key)
-    if owed == (since, through):
-        UNINTRODUCED.delete(shard, *key)
-        owed = None
-    if len(changes) > MOST_INTRODUCED and level_of(shard) >= 7:
-        low, high = owed or (since, 0)
-        UNINTRODUCED.put(shard, *key, value=(min(low, since), max(high, changes[-1].position)))
+    latest = list(islice(_changed_members(room, since), MOST_INTRODUCED + 1))
+    for user_id in latest[:MOST_INTRODUCED]:
+        post(shard, queue_introduction, user_id, [server])
+    if len(latest) > MOST_INTRODUCED and level_of(shard) >= 7:
+        known = UNINTRODUCED.get(shard, room_id, server)
+        UNINTRODUCED.put(
+            shard, room_id, server, value=since if known is None else min(since, known)
+        )
 
 
 class _Turns:
@@ -139,24 +132,34 @@ class _Turns:
 
 @job(INTRODUCTION_INTERVAL_S, queue=UNINTRODUCED.table)
 def introduce_more(shard: Shard) -> None:
+    """Oldest first, since a member's row moves up whenever the room announces them again."""
     turns, table = shard.local(_Turns), UNINTRODUCED.table
-    rows = table.scan(shard, turns.next_key, None, 1) or table.scan(shard, b"", None, 1)
-    for key, _ in rows:
+    for key, _ in table.scan(shard, turns.next_key, None, 1) or table.scan(shard, b"", None, 1):
         turns.next_key, (room_id, server) = key + b"\0", parts_of(key, str, str)
-        room = open_room(shard, room_id)
-        owed = UNINTRODUCED.get(shard, room_id, server)
-        if owed and room and server in room.joined_servers:
-            _introduce_some(room, server, *owed)
+        room, changes = open_room(shard, room_id), list[DeviceChange]()
+        since = UNINTRODUCED.get(shard, room_id, server)
+        if room and since is not None and server in room.joined_servers:
+            changes += islice(DEVICE_CHANGES.after(room, since), MOST_INTRODUCED)
+        for change in changes:
+            if _is_member_of_ours(shard, change):
+                post(shard, queue_introduction, change.user_id, [server])
+        if len(changes) == MOST_INTRODUCED:
+            UNINTRODUCED.put(shard, room_id, server, value=changes[-1].position)
         else:
             UNINTRODUCED.delete(shard, room_id, server)
 
 
-def _changed_members(room: Room, since: int, through: int) -> Iterator[DeviceChange]:
+def _is_member_of_ours(shard: Shard, change: DeviceChange) -> bool:
+    return server_of(change.user_id) == shard.server_name and not change.has_left
+
+
+def _changed_members(room: Room, since: int) -> Iterator[str]:
     """Ours, the latest first. Pauses."""
+    through = room.shard.position
     while changes := DEVICE_CHANGES.newest(room, since, through, PAGE_ROWS):
         for change in reversed(changes):
-            if server_of(change.user_id) == room.shard.server_name and not change.has_left:
-                yield change
+            if _is_member_of_ours(room.shard, change):
+                yield change.user_id
         through = changes[0].position - 1
         room.shard.pause()
 

@@ -1,7 +1,7 @@
-"""Another server reads the answer to its join only after a cutover. The control is a rehearsal."""
+"""Another server reads the answer to its join only after a cutover."""
 
 import asyncio
-import http.client
+import json
 import os
 from types import SimpleNamespace
 
@@ -11,11 +11,9 @@ from sim.matrix.signing import canonical
 from tests.federation.hosted import peers_of
 from tests.known_bugs.steps import begin, pair
 from tests.rigs.basics import b64, need, parallel, q
-from tests.rigs.known_bugs import CONTROL, bug_if, known_bug
 from tests.rigs.members import Member
 
 
-@known_bug("cutover-breaks-join-answer")
 async def test_the_answer_is_whole(world):
     old, new = pair(world, {}, "4GB")
     room = (ann := Member(old)).room()
@@ -31,9 +29,8 @@ async def test_the_answer_is_whole(world):
         link = begin(world, SimpleNamespace(address=old.address, headers=signed), "PUT", path, body)
         reply = await asyncio.to_thread(link.getresponse)
         need(reply.status == 200, "the join")
-        await asyncio.to_thread(old.must, "move", "cutover", "--force", *["--rehearse"] * CONTROL)
-        await asyncio.sleep(SIGNING_GRACE_S + 5)
-        try:
-            await asyncio.to_thread(reply.read)
-        except (OSError, http.client.HTTPException) as error:
-            bug_if(error)
+        await asyncio.to_thread(old.must, "move", "cutover", "--force")
+        await asyncio.sleep(SIGNING_GRACE_S + 5)  # A machine that is slower only tests less.
+        state = json.loads(await asyncio.to_thread(reply.read))["state"]
+    assert {pdu["state_key"] for pdu in state if pdu["type"] == "x"} == set(map(str, range(500)))
+    assert all(old.server_name in pdu["signatures"] for pdu in state)

@@ -1,0 +1,22 @@
+"""How far a member may have read a room ahead of their syncs, as a device does after a push."""
+
+from cairn.cluster.shard.level import level_of
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.rooms.views.sight import Sight
+
+FETCHED_TO = Records(
+    1564, "where members last fetched", int, Retention(Keep.FLOOR, "One row a local user and room.")
+)
+"""By room and user: the room's position at the time."""
+
+
+def note_fetch(sight: Sight) -> None:
+    """Call it after the last pause of a read that may give events which no sync has yet."""
+    room, viewer = sight.room, sight.viewer
+    is_device = sight.is_joined and viewer.device_id and level_of(room.shard) >= 7
+    if is_device and fetched_to(sight) < room.position:
+        FETCHED_TO.put(room.shard, room.room_id, viewer.user_id, value=room.position)
+
+
+def fetched_to(sight: Sight) -> int:
+    return FETCHED_TO.get(sight.room.shard, sight.room.room_id, sight.viewer.user_id) or 0
