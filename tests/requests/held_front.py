@@ -53,7 +53,8 @@ class Watch:
 class HeldFront:
     """It is in no view, so the server's own front has all duties and tasks."""
 
-    def __init__(self, server):
+    def __init__(self, server, new_scene):
+        self.new_scene = new_scene
         self.server, self._next, self._link = server, None, None
 
     async def __aenter__(self):

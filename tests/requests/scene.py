@@ -31,7 +31,7 @@ def parse(line):
 
 
 def lines(given):
-    return (given,) if isinstance(given, str) else given
+    return given if isinstance(given, tuple) else (given,)
 
 
 def lasting(value):
@@ -75,21 +75,30 @@ class Scene:
             {k: quote(v, "") for k, v in names.items()}
         )
         body = None if method == "GET" else Template(body or "{}").substitute(names).encode()
-        return method, path, body, {"Authorization": f"Bearer {self.tokens.get(who)}"}
+        token = self.tokens.get(who)
+        return method, path, body, {"Authorization": f"Bearer {token}"} if token else {}
 
     async def send(self, filled, port=None):
         method, path, body, headers = filled
         url = URL(f"http://127.0.0.1:{port or self.port}{path}", encoded=True)
-        async with aiohttp.request(method, url, data=body, headers=headers) as reply:
-            return reply.status, json.loads(await reply.read())
+        options = {"data": body, "headers": headers, "allow_redirects": False}
+        async with aiohttp.request(method, url, **options) as reply:
+            text = await reply.read()
+            is_page = reply.content_type == "text/html" or not text.startswith(b"{")
+            return reply.status, {"page": text} if is_page else json.loads(text)
 
     async def ok(self, line):
+        if callable(line):
+            return await line(self)
         status, reply = await self.send(self.fill_in(line))
         assert status == 200, (line, reply)
         self.learn(reply)
         return reply
 
     async def is_taken(self, line):
+        if callable(line):
+            await line(self)
+            return True
         status, reply = await self.send(self.fill_in(line))
         self.learn(reply)
         return status == 200

@@ -2,6 +2,7 @@
 
 A request is `[WHO:] METHOD PATH [BODY]`, with `$names` from the scene and from earlier replies.
 `me` asks unless another is named. A path that starts with a slash is under the client API's v3.
+A step before or against it may also be a function of the scene.
 """
 
 from dataclasses import dataclass
