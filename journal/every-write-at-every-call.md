@@ -15,4 +15,7 @@ A route that is in no table fails a test. The first runs found four bugs: in [up
 | Pausing real processes | It cannot choose the call |
 | Comparing all rows, in place of a read for each route | A given-up request may rightly add rows |
 
-**What it leaves out.** A handover is a new tenure in the same worker. Writes by other servers, by mail and by sign-on meet only handovers, and are judged by their status. So are writes with nothing to read back. All rooms are local.
+**What it leaves out.** A handover is a new tenure in the same worker. Writes with nothing to read back are judged by their status. All rooms are local, apart from those of other servers' invites.
+
+**Other servers, mail and sign-on** at first met only handovers. They now have the same notation and all three trials, with a scripted server, a mail server and a provider. That found no bug.
+One guess at an opposite was wrong: a kick does not stand against a remote member's crossing change of name in a public room, on any server. The table uses a ban.

@@ -30,4 +30,3 @@ A command that replaces a value writes a short row, even if it is refused. Part 
 - A request whose hang-up has not reached any front looks new. No server can tell it from one that was sent just now.
 - Across a failover, a later step can undo a newer write if the old owner's clock was behind by more than the client waited.
 - A later step with no named value is always made. These are steps that must follow, such as settling a token. A new step is unguarded until its value is named.
-- [The test of every route](every-write-at-every-call.md) has no opposite for writes by other servers, mail or sign-on.

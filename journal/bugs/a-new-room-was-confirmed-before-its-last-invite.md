@@ -16,3 +16,6 @@
 **Cost.** The reply can wait 50 s for an invite that the task cannot send. Invites that take longer follow the reply.
 
 **Tests.** `tests/actions/test_first_invites_to_a_slow_server.py` failed in three runs of three without the fix. `test_waiting_for_first_invites.py` has the cap. The script now passes.
+
+**Why `first-invite-follows-reply` stays.** An invite enters the room only when its server has signed it, which that server may put off for as long as it likes. Synapse's default rate alone takes 100 s for 40.
+So a reply either has no bound, or can precede an invite. With no bound the client gives up and makes a second room. `test_first_invites_to_a_slow_server.py` has a cutover among 40 invites that do get through.

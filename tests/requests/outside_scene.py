@@ -138,7 +138,7 @@ def draft(kind):
 async def draft_new_name(scene):
     far, content = scene.names["far"], {"membership": "join", "displayname": secrets.token_hex()}
     await asyncio.sleep(0.002)  # Of two forks, the one with the later date wins.
-    event = scene.room.build(scene.signer, far, "m.room.member", content, far)
+    event = scene.room.build(scene.signer, far, "m.room.member", content, state_key=far)
     scene.offer(event.id, event.pdu)
 
 

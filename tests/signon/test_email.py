@@ -11,6 +11,7 @@ from tests.accounts.members import PASSWORD, Device, fresh_name, operator, regis
 from tests.accounts.test_accounts_on_a_cluster import urls
 from tests.backup.backup_rig import back_up, restored
 from tests.move.moving_rig import tracebacks
+from tests.rigs.basics import until
 from tests.rigs.cairn import running_cairn
 from tests.signon.mailbox import Mailbox
 from tests.signon.visitor import BASE_URL, Visitor
@@ -230,3 +231,14 @@ def test_wrong_settings_are_explained(override, advice):
     apply_overrides({}, right)
     with pytest.raises(SetupError, match=advice):
         apply_overrides({}, [*right, override])
+
+
+def test_a_mail_that_is_asked_for_again_after_a_rotation_works(start_cairn, mailbox):
+    server = start_cairn(shards=1, settings=settings(mailbox))
+    (_, address), anyone = member_with_address(server), Device(url := server.client_url)
+    method, path, body = begin_reset(url, address)
+    server.report("key", "rotate")
+    assert until(lambda: Visitor(url).open(mailbox.links_to(address)[0]).status_code == 400)
+    body["auth"]["threepid_creds"] |= anyone.ok("POST", RESET, wish(address, 2))
+    assert confirm(mailbox.links_to(address)[-1], url) == 200
+    anyone.ok(method, path, body)

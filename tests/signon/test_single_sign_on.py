@@ -254,3 +254,14 @@ def test_an_open_browser_does_not_reach_the_account_page_without_a_new_sign_in(s
 def test_a_sign_in_with_no_date_or_from_before_the_request_is_not_recent():
     verdicts = [upstream.is_recent(at, 1000) for at in (None, 500, "x", 1001)]
     assert verdicts == [False, False, False, True]
+
+
+def test_an_approval_to_deactivate_does_not_erase(server):
+    ada, visitor = sign_on(url := server.client_url, name := fresh_name()), Visitor(url)
+    session = ada.request("POST", "/account/deactivate", {}).json()["session"]
+    visitor.open(f"{url}{V3}/auth/m.login.sso/fallback/web?session={session}")
+    pass_provider(visitor, name)
+    assert "Confirmed" in visitor.press().text
+    approved = {"auth": {"session": session}}
+    assert ada.refusal("POST", "/account/deactivate", approved | {"erase": True})[0] == 401
+    ada.ok("POST", "/account/deactivate", approved)

@@ -1,5 +1,7 @@
 """Creating, changing and closing accounts."""
 
+from collections.abc import Callable
+
 from cairn.accounts import account_data, profiles
 from cairn.accounts.backups import delete_all_backups
 from cairn.accounts.cross_signing import TRUST_QUOTA, TRUSTED, forget_signing_keys
@@ -41,6 +43,8 @@ ACCOUNT_BYTES = 1024
 CLOSING = Records(
     211, "accounts being emptied", bool, Retention(Keep.QUEUE, "Until emptied.", (WORKING,))
 )
+ON_CLOSING: list[Callable[[Shard, str], None]] = []
+"""For the layers above that keep something of an account's. They must not pause."""
 
 
 def user_in_use() -> MatrixError:
@@ -134,6 +138,8 @@ def deactivate(shard: Shard, user_id: str, erase: bool) -> None:
     if erase:
         put_profile(shard, user_id, {})
     forget_signing_keys(shard, user_id)
+    for listener in ON_CLOSING:
+        listener(shard, user_id)
     CLOSING.put(shard, user_id, value=True)
     remove_other_devices(shard, user_id, None)
     _empty(shard, user_id)

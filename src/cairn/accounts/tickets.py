@@ -96,6 +96,12 @@ def issue_ticket(shard: Shard, holder: str, key: TicketKey, ticket: Ticket) -> T
     return ticket
 
 
+@command("accounts.drop_ticket")
+def drop_ticket(shard: Shard, holder: str, key: TicketKey, session_id: str) -> None:
+    if (ticket := read_ticket(shard, holder, key)) and ticket.session_id == session_id:
+        TICKETS.delete(shard, holder, key.purpose, key.digest)
+
+
 @command("accounts.note_mail_sent")
 def note_mail_sent(shard: Shard, holder: str, key: TicketKey, attempt: int) -> None:
     if ticket := read_ticket(shard, holder, key):

@@ -20,7 +20,7 @@ from cairn.cluster.front import Front
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.identifiers import is_user_id, localpart_of
 from cairn.services.accounts.passwords import hash_password
-from cairn.services.accounts.profiles import change_profile
+from cairn.services.accounts.profiles import change_profile, checked_field
 from cairn.services.accounts.registration import new_user_id, register
 
 V1, V2 = "/_synapse/admin/v1", "/_synapse/admin/v2"
@@ -110,6 +110,8 @@ async def put_user(request: Request, who: str | None, user_id: str) -> Reply:
     if is_locked and changes.locked:
         changes.locked = None  # Tools send back what they have read.
     _check_not_demoting_self(admin, user_id, changes.admin)
+    checked_field("displayname", changes.displayname)
+    checked_field("avatar_url", changes.avatar_url)
     links = await plan_links(front, user_id, changes.threepids, changes.external_ids)
     if is_new:
         await _create(front, user_id, changes.password, bool(changes.admin))

@@ -77,7 +77,10 @@ async def post_password(request: Request, who: Requester | None) -> Reply:
 @route("POST", "/_matrix/client/v3/account/deactivate", for_members())
 async def post_deactivate(request: Request, who: Requester) -> Reply:
     body = await request.json(Deactivation, empty=b"{}")
-    await confirm_member(request.front, who, body.auth, "deactivate your account for good")
+    action = "deactivate your account for good"
+    if body.erase and request.front.cluster.view.level >= 7:
+        action += ", and erase your profile and messages"
+    await confirm_member(request.front, who, body.auth, action)
     await request.front.cluster.call(deactivate, who.user_id, body.erase)
     return {"id_server_unbind_result": "success"}
 

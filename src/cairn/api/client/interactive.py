@@ -154,4 +154,9 @@ async def _has_password(front: Front, requester: Requester, auth: Credentials) -
     if await auth.user_id(front, if_unknown=not_yours) != requester.user_id:
         raise forbidden(not_yours)
     party = f"device {requester.device_id}"
-    return bool(await check_password(front, requester.user_id, auth.required_password(), party))
+    proven = await check_password(front, requester.user_id, auth.required_password(), party)
+    if proven is None:
+        return False
+    # The check waits its turn, for as long as a thief who keeps the queue full may choose.
+    account = await front.cluster.call(read_account, requester.user_id)
+    return account is not None and account.password_hash == proven

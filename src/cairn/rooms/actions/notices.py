@@ -7,6 +7,7 @@ from cairn.protocol import names
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.room import Room
 
+UNREAD_NOTICE = "M_CANNOT_LEAVE_SERVER_NOTICE_ROOM"
 NOTICE_ROOMS = Records(
     116, "server notice rooms", str, Retention(Keep.FLOOR, "A row for each user sent a notice.")
 )
@@ -37,4 +38,4 @@ def refuse_if_unread_notice(room: Room, user_id: str) -> None:
         invite = room.state_event((names.MEMBER, user_id))
         if invite is not None and invite.sender == notices_user(room.shard.server_name):
             message = "Join this room to read the server's notice"
-            raise MatrixError(403, "M_CANNOT_LEAVE_SERVER_NOTICE_ROOM", message)
+            raise MatrixError(403, UNREAD_NOTICE, message)

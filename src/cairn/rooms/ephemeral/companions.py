@@ -113,6 +113,8 @@ def set_shared(shard: Shard, user_id: str, room_id: str, is_shared: bool) -> Non
 def set_invited(shard: Shard, user_id: str, room_id: str, is_invited: bool) -> None:
     if is_invited:
         INVITED.put(shard, user_id, room_id, value=True)
+        # The room announced the invite a while ago, and changes have not been going to it.
+        post(shard, note_device_change, room_id, user_id)
     else:
         INVITED.delete(shard, user_id, room_id)
 

@@ -16,6 +16,7 @@ from typing import ClassVar
 from msgspec import Struct
 from msgspec.structs import replace
 
+from cairn.accounts.lifecycle import ON_CLOSING
 from cairn.accounts.pool import assured
 from cairn.cluster.outbox import OutboxSender
 from cairn.cluster.settings import Section
@@ -194,6 +195,16 @@ def set_presence(
         STATUS.delete(shard, user_id)
     else:
         STATUS.put(shard, user_id, value=status)
+
+
+def forget_status(shard: Shard, user_id: str) -> None:
+    if (known := _known(shard, user_id)) and known.presence.status is not None:
+        STATUS.delete(shard, user_id)
+        known.devices.clear()
+        _update(shard, known, replace(known.presence, status=None))
+
+
+ON_CLOSING.append(forget_status)
 
 
 def _note_syncing(shard: Shard, devices: list[tuple[str, str, str]]) -> None:

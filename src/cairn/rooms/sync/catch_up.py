@@ -28,6 +28,7 @@ from cairn.rooms.sync.missed_redactions import (
 from cairn.rooms.sync.oversized import shortened
 from cairn.rooms.sync.stretch import Stretch
 from cairn.rooms.views.failures import contained
+from cairn.rooms.views.fetches import fetched_to
 from cairn.rooms.views.gists import own_gists
 from cairn.rooms.views.news import COUNTS_ONLY, QUIET, News, Unread, View, Viewer
 from cairn.rooms.views.own_events import last_sent
@@ -244,9 +245,11 @@ def _owed(sight: Sight, question: Question, want: Want, start: int | None) -> Ow
     if (
         start is None
         and since is not None
-        and last_sent(sight.room, viewer.user_id, viewer.device_id) > since
+        and max(last_sent(sight.room, viewer.user_id, viewer.device_id), fetched_to(sight)) > since
     ):
-        start = since  # It holds what it has sent, though it has never been sent the room.
+        start = (
+            since  # It holds what it has sent or fetched, though it has never been sent the room.
+        )
     holds_nothing = start is None and not (want.is_unsent or want.is_token_lost)
     if holds_nothing or not question.views[want.view].limit:
         return None

@@ -48,14 +48,7 @@ async def change_profile(
     front: Front, user_id: str, field: str, value: Any, by_admin: bool = False
 ) -> None:
     """Set a field. None removes it, and so does an empty name or avatar."""
-    if not fits_identifier(field):
-        raise MatrixError(400, "M_KEY_TOO_LARGE", "A field's name may have at most 255 bytes")
-    if not _FIELD.fullmatch(field):
-        raise invalid_param("A field's name must be a namespaced identifier")
-    if field in MAX_LENGTHS and value is not None:
-        if not isinstance(value, str) or len(value) > MAX_LENGTHS[field]:
-            raise invalid_param(f"{field} must be text of at most {MAX_LENGTHS[field]} characters")
-        value = value or None
+    value = checked_field(field, value)
     encoded = None if value is None else encode_checked(value, strict=False)
     if field in MEMBER_FIELDS and not by_admin and (allowances := front.service(Allowances)).is_on:
         events = len(await front.cluster.call(rooms_of, user_id))
@@ -64,6 +57,18 @@ async def change_profile(
         )
         await allowances.spend(user_id, events * size, events, is_state=events > 0)
     await front.cluster.call(set_profile_field, user_id, field, encoded, by_admin)
+
+
+def checked_field(field: str, value: Any) -> Any:
+    if not fits_identifier(field):
+        raise MatrixError(400, "M_KEY_TOO_LARGE", "A field's name may have at most 255 bytes")
+    if not _FIELD.fullmatch(field):
+        raise invalid_param("A field's name must be a namespaced identifier")
+    if field in MAX_LENGTHS and value is not None:
+        if not isinstance(value, str) or len(value) > MAX_LENGTHS[field]:
+            raise invalid_param(f"{field} must be text of at most {MAX_LENGTHS[field]} characters")
+        return value or None
+    return value
 
 
 async def _remote_profile(front: Front, user_id: str, field: str | None) -> JsonObject:

@@ -18,6 +18,7 @@ from cairn.cluster.tasks.queue import FOLLOW_JOIN, LEAVE_ROOMS, SPREAD_PROFILE, 
 from cairn.cluster.tasks.runner import runs
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.members import servers_of, show_profile
+from cairn.rooms.actions.notices import UNREAD_NOTICE, notices_user
 from cairn.services.accounts.profiles import member_profile
 from cairn.services.accounts.scatter import scatter
 from cairn.services.keys.device_lists import queue_introduction, servers_in
@@ -42,8 +43,15 @@ async def leave_rooms(front: Front, pending: Task) -> None:
     user_id = pending.subject
 
     async def leave(room_id: str) -> None:
-        if await front.cluster.call(must_leave, user_id, room_id, pending.number):
+        if not await front.cluster.call(must_leave, user_id, room_id, pending.number):
+            return
+        try:
             await change_membership(front, user_id, room_id, user_id, "leave", {})
+        except MatrixError as refusal:
+            if refusal.errcode != UNREAD_NOTICE:
+                raise
+            sender = notices_user(front.server_name)
+            await change_membership(front, sender, room_id, user_id, "leave", {})
 
     rooms = await front.cluster.call(rooms_of, user_id, ("join", *PENDING))
     if pending.details:

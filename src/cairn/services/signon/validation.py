@@ -14,6 +14,7 @@ from cairn.accounts.tickets import (
     TicketKey,
     confirm_ticket,
     digest_of,
+    drop_ticket,
     issue_ticket,
     note_mail_sent,
     read_ticket,
@@ -87,6 +88,10 @@ async def send_link(
     holder, tag = await _holder(front, purpose, address), hash_token(address)[:16]
     key, seals = _key(purpose, tag, secret), front.service(Seals)
     ticket = await front.cluster.call(read_ticket, holder, key)
+    if ticket and not _session_of(front, ticket.session_id) and front.cluster.view.level >= 7:
+        # It was sealed too long ago, or with a key that has been rotated out.
+        await front.cluster.call(drop_ticket, holder, key, ticket.session_id)
+        ticket = None
     if ticket and ticket.sent_attempt is not None and attempt <= ticket.sent_attempt:
         return ticket.session_id
     party = await party_at(front, holder, peer) if purpose is Purpose.RESET_PASSWORD else ""
@@ -164,14 +169,18 @@ async def _holder(front: Front, purpose: Purpose, address: str) -> str:
 async def _confirmed(
     front: Front, purpose: Purpose, session_id: str, secret: str
 ) -> tuple[str, TicketKey, Ticket] | None:
-    session = front.service(Seals).unpack(b"sid", session_id, tuple[str, bytes], SESSION_LIFETIME_S)
-    if session is None:
+    if (session := _session_of(front, session_id)) is None:
         return None
     holder, key = session[0], _key(purpose, session[1], secret)
     ticket = await front.cluster.call(read_ticket, holder, key)
     if ticket is None or ticket.awaits_link or ticket.session_id != session_id:
         return None
     return holder, key, ticket
+
+
+def _session_of(front: Front, session_id: str) -> tuple[str, bytes] | None:
+    """Its holder, and its address's tag."""
+    return front.service(Seals).unpack(b"sid", session_id, tuple[str, bytes], SESSION_LIFETIME_S)
 
 
 def _key(purpose: Purpose, address_tag: bytes, secret: str) -> TicketKey:
