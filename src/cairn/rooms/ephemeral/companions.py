@@ -158,7 +158,7 @@ def _slot_of(user_id: str) -> int:
 def note_device_change(shard: Shard, room_id: str, user_id: str) -> None:
     room = open_room(shard, room_id)
     tracked = PRESENT if level_of(shard) >= 7 else ("join",)
-    if room is not None and room.membership(user_id) in tracked:
+    if room and room.membership(user_id) in tracked and not OUTGROWN.get(shard, room_id):
         _announce(room, user_id, has_left=False)
 
 
