@@ -21,7 +21,7 @@ from cairn.importing.shard.accounts import (
 from cairn.importing.shard.ending import end_import
 from cairn.importing.shard.phase import begin_import
 from cairn.importing.shard.pushers import copy_pushers
-from cairn.migrations import m130_imported_access, m190_late_imported_erasures  # noqa: F401
+from cairn.migrations import m130_imported_access  # noqa: F401
 from cairn.services.push.pushers import Pusher, read_pushers
 from tests.rigs.local import LocalCluster
 from tests.rigs.migrations import migrate_again
@@ -116,22 +116,3 @@ async def test_the_upgrade_finishes_earlier_erasures(tmp_path):
 
     async with LocalCluster(tmp_path, shards=1) as local:
         await local.on_shard(0, erase_and_upgrade)
-
-
-async def test_also_those_of_the_last_pass(tmp_path):
-    def erase_and_upgrade(shard):
-        move_in_as_before(shard)
-        for user_id in "@late:a", "@ours:a":
-            account = Account(0, is_deactivated=True, is_erased=True)
-            copy_account(shard, user_id, AccountCopy(account, b"{}", {}, 0))
-        deactivate(shard, "@ours:a", True)
-
-    def positions(shard):
-        return [rows[-1].position > 0 for _, rows in ERASURES.under(shard)]
-
-    async with LocalCluster(tmp_path, shards=1) as local:
-        await local.on_shard(0, erase_and_upgrade)
-        assert await local.on_shard(0, positions) == [True, True]
-        await local.on_shard(0, migrate_again(190))
-        await local.on_shard(0, lambda shard: shard.await_effects())
-        assert await local.on_shard(0, positions) == [False, True]

@@ -141,7 +141,6 @@ FEATURES = {
         "migrations.m150_redacted_edits",
         "migrations.m151_emptied_history",
         "migrations.m152_voided_members",
-        "migrations.m190_late_imported_erasures",
     ),
 }
 
