@@ -22,6 +22,7 @@ from cairn.move import custody
 from cairn.move.cutover import Handover, Swap
 from cairn.move.state import carry_out, read_standing
 from cairn.runtime.clock import monotonic_s
+from cairn.services.keys.after_import import begin_rounds
 
 
 class Takeover:
@@ -86,7 +87,10 @@ class Takeover:
         await self._fence.lift()
 
     async def end_import(self) -> None:
-        await self._copier.writer.cluster.call_all(end_import)
+        cluster = self._copier.writer.cluster
+        if self._progress.live and self._access.level >= 7:
+            await cluster.call_all(begin_rounds)
+        await cluster.call_all(end_import)
 
     async def install_key(self) -> None:
         await patiently(self._activate)

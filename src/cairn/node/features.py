@@ -37,6 +37,7 @@ FEATURES = {
         "api.signon.account_page",
     ),
     "encryption": (
+        "services.keys.after_import",
         "api.client.key_backup",
         "api.client.keys",
         "api.client.to_device",

@@ -166,14 +166,17 @@ def _changed_members(room: Room, since: int) -> Iterator[str]:
 
 @operation("services.keys.device_lists.queue_introduction", is_postable=True)
 def queue_introduction(shard: Shard, user_id: str, servers: list[str]) -> None:
+    if list_devices(shard, user_id):
+        content, subject = unlinked_update(shard, user_id), f"{DEVICE_UPDATE} {user_id}"
+        queue_edu(shard, user_id, servers, DEVICE_UPDATE, content, subject=subject)
+
+
+def unlinked_update(shard: Shard, user_id: str) -> JsonObject:
     """An update that follows no other makes its receiver fetch the whole list."""
+    update = {"user_id": user_id, "stream_id": version_of(shard, user_id), "prev_id": []}
     if device_id := next(iter(list_devices(shard, user_id)), None):
-        version = version_of(shard, user_id)
-        update = {"user_id": user_id, "device_id": device_id, "stream_id": version, "prev_id": []}
-        content = update | device_details(shard, user_id, device_id)
-        queue_edu(
-            shard, user_id, servers, DEVICE_UPDATE, content, subject=f"{DEVICE_UPDATE} {user_id}"
-        )
+        return update | {"device_id": device_id} | device_details(shard, user_id, device_id)
+    return update | {"device_id": "NONE", "deleted": True}
 
 
 @edu_handler(DEVICE_UPDATE, durable=True)
