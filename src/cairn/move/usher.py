@@ -158,8 +158,8 @@ class Usher:
             if self.stage is Stage.STARTING:
                 await target.record_profile(access)
             self._front.service(Throttle)
+            self._front.service(Declarer)  # Or its settings are unknown if it is down at the end.
             if standing.arrival and standing.arrival.is_import:  # It compacts on the way in.
-                self._front.service(Declarer)
                 self._front.service(Governor)
             self._enter(Stage.STANDING_BY)
         elif standing.departure and standing.departure.handover:
