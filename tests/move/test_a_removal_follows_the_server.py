@@ -1,6 +1,10 @@
 """A machine that is removed during a move knows the signing key, which must not stay in use."""
 
 from tests.move.moving_rig import in_thread, move, start_pair
+from tests.operations.test_removed_machines import said_by
+from tests.operations.test_shutting_out_without_a_node import add_front
+from tests.rigs.basics import until
+from tests.rigs.machines import Machines
 from tests.rigs.waiting import eventually
 
 
@@ -24,3 +28,21 @@ async def test_the_new_cluster_rotates_the_key_that_the_old_one_could_not(start_
         return await key_of(new) != known
 
     await eventually(is_rotated, 60)
+
+
+def test_so_it_does_if_the_old_one_never_finishes_shutting_the_machine_out(world):
+    old, new = Machines(world, "a").up(), world.blank().up("--standby", wait=False)
+    add_front(old, "x", via="a")
+    add_front(old, "y", via="x")
+    assert until(lambda: (new.data / "cluster.json").exists(), 60)
+    said_by(old, "a", "move", "start", "--to", new.data)
+    assert "or removed: y." in said_by(old, "a", "node", "remove", "x")
+    known = said_by(old, "a", "key", "export")
+    said_by(old, "a", "move", "cutover", "--force")
+    old.kill("a")
+
+    def is_rotated():
+        code, key = new.attempt("key", "export")
+        return code == 0 and key.split() != known.split()
+
+    assert until(is_rotated, 120)

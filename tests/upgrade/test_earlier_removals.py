@@ -12,12 +12,20 @@ from tests.operations.test_shutting_out_without_a_node import add_front
 from tests.rigs.machines import Machines
 
 
-@pytest.mark.parametrize("was_removed", [True, False])
-def test_old_secrets_stop_working_only_after_a_removal(world, was_removed):
+@pytest.mark.parametrize(
+    ("was_removed", "was_renewed"), [(True, False), (True, True), (False, False)]
+)
+def test_old_secrets_stop_working_only_after_a_removal(world, was_removed, was_renewed):
     cluster = Machines(world, "a")
-    home, old = Home(cluster.home("a")), Home(cluster.root / "seed")
+    home = Home(cluster.home("a"))
     home.write_charter(replace(home.read_charter(), format=6))
     cluster.up()
+    if was_renewed:
+        cluster.kill("a")
+        said_by(cluster, "a", "key", "replace-secrets")
+        cluster.start("a")
+        cluster.wait()
+    secret = home.admin_secret()
     nodes = home.read_charter().roster.nodes
     if was_removed:
         add_front(cluster, "x", via="a")
@@ -25,4 +33,4 @@ def test_old_secrets_stop_working_only_after_a_removal(world, was_removed):
             home.path, lambda access: edit_roster(access, lambda r: replace(r, nodes=nodes))
         )
     assert "now at level" in said_by(cluster, "a", "upgrade", "finalize")
-    assert admin_status(nodes[0], old.admin_secret()) == (401 if was_removed else 200)
+    assert admin_status(nodes[0], secret) == (401 if was_removed else 200)

@@ -118,6 +118,7 @@ class Operator:
         self, is_rehearsal: bool, told: int, may_pause_long: bool, is_forced: bool
     ) -> None:
         """Return once the attempt has succeeded. After a real one, the new cluster is serving."""
+        await _persist(self._tell_of_unfinished_removal)
         asked = await self._request(
             lambda now: cutover.begin(now, is_rehearsal, told, may_pause_long, is_forced)
         )
@@ -227,6 +228,13 @@ class Operator:
                 break
             await asyncio.sleep(POLL_S / 5)
         return [name for name, has_key in holds.items() if has_key is not False]
+
+    async def _tell_of_unfinished_removal(self) -> None:
+        await self.access.catch_up()
+        revocation = self.access.charter.roster.revocation
+        is_unfinished = revocation and not revocation.is_shut_out and self.access.level >= 7
+        if is_unfinished and (await read_standing(self._log)).phase is Phase.COPYING:
+            await (await self._peer()).call(target.owe_rotation)
 
     async def _refuse_hazards(self) -> None:
         departure = await self._departure()

@@ -37,6 +37,7 @@ RELAY_WINDOW_MS = 3600 * 1000
 """After this the old cluster can do no more here than any client. Its calls last a minute."""
 _ACTIVATED_KEY = b"v/activated"
 _NO_WORKERS = "The new cluster is starting, or was emptied and needs cairn move start again"
+OWED_ROTATION_KEY = b"v/owed-rotation"
 
 
 class CopyProgress(msgspec.Struct, frozen=True):
@@ -224,6 +225,12 @@ async def node_profiles(target: Target) -> dict[str, NodeProfile | None]:
     return profiles
 
 
+@remote("move.owe_rotation")
+async def owe_rotation(target: Target) -> None:
+    """From level 7. The old cluster may be gone before it has shut a removed machine out."""
+    await target.access.log.commit([Change(put=[(OWED_ROTATION_KEY, b"1")])])
+
+
 async def record_profile(access: Access) -> None:
     """For each node of a standby, whenever it starts."""
     profile = await access.dialer.call(access.supervisor_of(access.node), node_profile)
@@ -240,6 +247,7 @@ OFFERED = (
     space_shortage,
     adopt_shares,
     node_profiles,
+    owe_rotation,
     copy_progress,
     unread_shards,
     latest_attempt,

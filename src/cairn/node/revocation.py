@@ -28,7 +28,6 @@ from cairn.cluster.deployment.certificates import (
     draw_key,
     is_in_force,
     new_trust,
-    replacement_mark,
 )
 from cairn.cluster.deployment.home import Charter, Home, SetupError, write_whole
 from cairn.cluster.deployment.live_credentials import REREAD_AFTER_S
@@ -177,9 +176,12 @@ def revoking(home: Home, roster: Roster, names: Sequence[str]) -> Roster:
 
 
 def may_have_unrevoked_removal(home: Home, roster: Roster) -> bool:
-    """Releases before 0.6.0 shut nobody out, and left only a count of the roster's edits."""
+    """Releases before 0.6.0 shut nobody out, and left only a count of the roster's edits.
+
+    Secrets that were replaced prove nothing, as that may have come before the removal.
+    """
     charter, nodes = home.read_charter(), roster.startable()
-    if charter.is_local or roster.trust or roster.revocation or replacement_mark(home):
+    if charter.is_local or roster.trust or roster.revocation:
         return False
     names, founders = {node.name for node in nodes}, set(charter.founders)
     # Adding a node and removing it takes at least two.
