@@ -40,6 +40,10 @@ async def send(local, server, device, name, size=10_000):
     await local.call(deliver_each, 0, [delivery], False)
 
 
+def event(sender, number):
+    return f'{{"content":{{"n":{number}}},"sender":"@{sender}:far.test","type":"x"}}'
+
+
 async def sync(local, device, acknowledge=False):
     def read(shard):
         events, _ = to_device.read_messages(shard, ADA, device, 0, None)
@@ -95,14 +99,32 @@ async def test_the_heavy_server_leaves_room_for_one_that_it_has_kept_out(local):
 async def test_a_flood_pushes_out_no_key_that_its_server_sent_minutes_ago(
     local, monkeypatch, flooder, target
 ):
-    def event(sender, number):
-        return f'{{"content":{{"n":{number}}},"sender":"@{sender}:far.test","type":"x"}}'
-
     await send(local, "far.test", "HERE", key := event("bob", -1), 1000)
     pass_time(monkeypatch, 300)
     for number in range(30):
         await send(local, "far.test", target, event(flooder, number))
     assert key in await sync(local, "HERE")
+
+
+async def test_a_flood_to_a_syncing_device_is_refused_and_pushes_out_no_key(local):
+    await send(local, "far.test", "AWAY", key := event("bob", -1), 1000)
+    await sync(local, "HERE")
+    with pytest.raises(MatrixError, match="no more space"):
+        for number in range(30):
+            await send(local, "far.test", "HERE", event("mallory", number))
+    assert await sync(local, "AWAY") == [key]
+
+
+@pytest.mark.parametrize("busy", ["far.test", "busy.test"])
+async def test_the_ids_of_delivered_messages_push_out_no_key(local, monkeypatch, busy):
+    await send(local, "far.test", "AWAY", key := event("bob", -1), 55_000)
+    for number in range(60):
+        pass_time(monkeypatch, 1)
+        names = [b"%16d" % (number * 20 + each) for each in range(20)]
+        edus = [[(ADA, name, {"HERE": b"{}"}, Payer(TO_DEVICE.name, busy))] for name in names]
+        await local.call(deliver_edus, 0, edus)
+        assert len(await sync(local, "HERE", acknowledge=True)) == 20
+    assert await sync(local, "AWAY") == [key]
 
 
 async def test_a_transaction_that_was_refused_halfway_is_delivered_once(local):

@@ -2,19 +2,26 @@
 
 import random
 from base64 import b64encode
+from unittest.mock import patch
 
 from cairn.accounts import backups
 from cairn.accounts.account_data import write_account_data
+from cairn.accounts.cross_signing import set_signing_keys, sign_user
 from cairn.accounts.device_keys import upload_keys
 from cairn.accounts.devices import NewDevice, sign_in
 from cairn.accounts.filters import store_filter
 from cairn.accounts.profiles import set_profile_field
+from cairn.protocol.canonical import encode_canonical
+from cairn.protocol.signing import SigningKey, encode_base64, sign_json
 from cairn.rooms.actions.aliases import list_alias
 from cairn.rooms.actions.reports import Report, file_report
+from cairn.rooms.actions.sending import send_message
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.ephemeral.companions import set_invited, set_shared
 from cairn.rooms.ephemeral.presence import set_presence
-from cairn.rooms.ephemeral.receipts import add_receipt, receive_receipts
+from cairn.rooms.ephemeral.receipts import add_receipt, receive_receipts, trim_receipts
 from cairn.rooms.sync.windows import Window, store_window
+from cairn.rooms.views import successors
 from cairn.rooms.views.news import View
 from cairn.rooms.views.updates import Receipt
 from cairn.services.push.pushers import Pusher, add_pusher
@@ -35,9 +42,9 @@ def blob(size):
     return b'{"a":"%s"}' % noise(size).encode()
 
 
-def grows(floods, *tables):
+def grows(floods, *tables, version="12"):
     def register(flood):
-        floods[flood] = set(tables)
+        floods[flood], flood.version = set(tables), version
         return flood
 
     return register
@@ -94,6 +101,25 @@ async def profiles(call, user, step):
     await call(set_presence, user, "D", "online", noise(1000))
     await call(set_profile_field, user, "displayname", b'"%s"' % noise(200).encode())
     await call(set_profile_field, user, f"org.example.{step}", blob(10_000))
+
+
+def signing_key(user, usage, signer=None):
+    public = encode_base64((key := SigningKey.generate(user)).public_key)
+    key.key_id = f"ed25519:{public}"
+    body = {"user_id": user, "usage": [usage], "keys": {key.key_id: public}, "a": noise(3000)}
+    return key, sign_json(body, signer) if signer else body
+
+
+@grows(BY_MEMBERS, 102, 106, 107)
+async def signatures(call, user, step):
+    master, body = signing_key(user, "master")
+    signer, signed = signing_key(user, "user_signing", master)
+    keys = {"master": encode_canonical(body), "user_signing": encode_canonical(signed)}
+    await call(set_signing_keys, user, keys, True)
+    for other in (stranger() for _ in range(8)):
+        theirs = signing_key(other, "master")[1]
+        upload = encode_canonical(sign_json(theirs, signer))
+        await call(sign_user, user, other, encode_canonical(theirs), upload)
 
 
 def stranger():
@@ -157,7 +183,7 @@ def remote_receipts(room):
     receive_receipts(room.shard, {room.room_id: [receipt]})
 
 
-@grows(IN_ROOMS, 196, 197, 198, 199, 222, 552, 553)
+@grows(IN_ROOMS, 88, 196, 197, 198, 199, 222, 552, 553)
 def threads(room):
     for _ in range(3):
         root = say(room).event.event_id
@@ -169,7 +195,7 @@ def threads(room):
         add_receipt(room.shard, room.room_id, ADA, "m.read.private", reply, root)
 
 
-@grows(IN_ROOMS, 25, 59, 79, 225, 250, 361)
+@grows(IN_ROOMS, 25, 59, 79, 89, 225, 250, 361)
 def mentions(room):
     content = {"body": "hi", "m.mentions": {"user_ids": [ADA]}}
     receive(room, Branch(room).event(BOB, "m.room.message", content))
@@ -196,3 +222,47 @@ def distant_parents(room):
     first = say(room).event.event_id
     receive(room, *map((branch := Branch(room)).say, [BOB] * 3))
     receive(room, branch.say(BOB, also=[first, room.event_id(room.head.last // 2)]))
+
+
+@grows(IN_ROOMS, 38)
+def chains_of_invites(room):
+    join = (branch := Branch(room)).member(user := stranger())
+    receive(room, join, branch.member(stranger(), "invite", user))
+
+
+@grows(IN_ROOMS, 71, 190, 610)
+def members_of_ours(room):
+    user = f"@{RANDOM.randbytes(100).hex()}:cairn.test"
+    with room.writing():
+        room.send(user, "m.room.member", {"membership": "join"}, user)
+    for _ in range(3):
+        sending = room.room_id, user, noise(200), "send", noise(10)
+        send_message(room.shard, *sending, "m.room.message", b'{"msgtype":"m.text","body":""}')
+
+
+@grows(IN_ROOMS, 1201)
+def joins_to_a_claimed_successor(room):
+    with patch.object(successors, "predecessor", return_value="!old:far.test"):
+        members_of_ours(room)
+
+
+@grows(IN_ROOMS, 1400, 1401)
+def reactions_in_threads(room):
+    for _ in range(3):
+        root = say(room).event.event_id
+        content = text("hi") | {"m.relates_to": {"rel_type": "m.thread", "event_id": root}}
+        with room.writing():
+            reply = room.send(ADA, "m.room.message", content).event.event_id
+            reaction = {"rel_type": "m.annotation", "event_id": reply, "key": "+"}
+            room.send(ADA, "m.reaction", {"m.relates_to": reaction})
+        add_receipt(room.shard, room.room_id, ADA, "m.read", reply, root)
+    trim_receipts(room.shard)
+
+
+@grows(IN_ROOMS, 75, 1206)
+def companions(room):
+    """Their rows lie on the shards of their users, and the room pays for the events."""
+    receive(room, Branch(room).member(user := stranger()))
+    set_shared(room.shard, user, room.room_id, True)
+    receive(room, Branch(room).member(user := stranger(), "invite", BOB))
+    set_invited(room.shard, user, room.room_id, True)

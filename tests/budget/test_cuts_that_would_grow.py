@@ -1,18 +1,27 @@
-"""A cut that would copy more than it frees is not made, and the room pays for what stays."""
+"""A cut that would mostly copy is made only on an order, and the room pays for what stays."""
 
 from contextlib import suppress
 
 import pytest
 
 from cairn.cluster.sealed import settle
+from cairn.cluster.sealed.upkeep import live_bytes
 from cairn.protocol.errors import MatrixError
 from cairn.rooms import pins
+from cairn.rooms.actions.sent_events import sent_before
 from cairn.rooms.compaction import worth
-from cairn.rooms.compaction.growth import set_frozen
+from cairn.rooms.compaction.causes import compact_one_room
+from cairn.rooms.compaction.growth import floor_growth, set_frozen
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.compaction.retention import compact_with_all
 from cairn.rooms.compaction.surveying import message_ages
+from cairn.rooms.model import Found
+from cairn.rooms.registry import require_room
+from cairn.rooms.store.schema import PACKED_PINS
 from cairn.runtime.clock import now_ms
+from cairn.services.budget import owned
 from tests.budget.floods import noise
+from tests.budget.test_floods_of_rows import both_engines, no_rest  # noqa: F401
 from tests.budget.test_frozen_rooms import send
 from tests.rigs.local import LocalCluster
 from tests.rigs.members import text
@@ -97,4 +106,94 @@ async def test_a_frozen_room_can_be_unpinned_and_no_more(tmp_path):
             pin(room, sent[1:2])
 
     async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, work)
+
+
+def lasting_cost(shard):
+    settle(shard)
+    survey = owned.survey(shard, 0)
+    return survey.sealed_bytes + sum(survey.rows.stored(shard.store.engine.COMPRESSES))
+
+
+@both_engines
+@pytest.mark.parametrize("order", [compact_one_room, compact_with_all])
+@pytest.mark.parametrize("hold", [pin, reply])
+async def test_an_ordered_cut_is_made_and_the_room_pays_for_what_stays(
+    tmp_path, engine, order, hold
+):
+    def work(shard):
+        room, (secret, *held) = large_messages(shard, 31)
+        hold(room, held)
+        before = lasting_cost(shard)
+        order(shard, room.room_id, 1 if hold is pin else 30, None, False)
+        assert room.head.checkpoints > 3, "Only so much is copied before the originals go"
+        assert lasting_cost(shard) < before * 1.05
+        owned.survey(shard, 0)
+        return room.room_id, secret, held
+
+    def check(shard):
+        room = require_room(shard, room_id)
+        assert not isinstance(room.lookup(secret), Found)
+        assert all(len(room.lookup(each).entry.event.content["body"]) == 50_000 for each in held)
+        owned.survey(shard, 0)
+        assert floor_growth(room) > 30 * 35_000
+
+    async with LocalCluster(tmp_path, shards=1, engine=engine, budget=30_000_000) as local:
+        room_id, secret, held = await local.on_shard(0, work)
+        await local.reopen(0)
+        await local.on_shard(0, check)
+
+
+async def test_before_level_7_an_ordered_cut_stores_nothing_new(tmp_path):
+    def work(shard):
+        room, sent = large_messages(shard, 31)
+        pin(room, sent[1:])
+        with pytest.raises(worth.NotWorthIt):
+            compact_one_room(shard, room.room_id, None, None, False)
+        pin(room, sent[1:2])
+        compact_one_room(shard, room.room_id, None, None, False)
+        assert not any(PACKED_PINS.under(shard))
+
+    async with LocalCluster(tmp_path, shards=1, budget=30_000_000, level=6) as local:
+        await local.on_shard(0, work)
+
+
+async def test_a_packed_body_is_found_redacted_and_let_go(tmp_path):
+    def stored(shard):
+        settle(shard)
+        return live_bytes(shard)[PACKED_PINS.name]
+
+    def work(shard):
+        room, sent = large_messages(shard, 6)
+        pin(room, sent[:2])
+        compact_one_room(shard, room.room_id, None, None, False)
+        assert set(map(room.events.require, sent[:2])) <= set(sent_before(room, ADA, 1 << 30)[0])
+        before = stored(shard)
+        send(room, ADA, "m.room.redaction", {"redacts": sent[0]})
+        assert room.lookup(sent[0]).entry.event.content == {}
+        assert stored(shard) < before - 30_000
+        for _ in range(4):
+            pin(room, [])
+        compact_one_room(shard, room.room_id, None, None, False)
+        assert not isinstance(room.lookup(sent[1]), Found)
+        assert stored(shard) == 0
+
+    async with LocalCluster(tmp_path, shards=1, budget=30_000_000) as local:
+        await local.on_shard(0, work)
+
+
+@both_engines
+async def test_pins_among_messages_that_pack_to_nothing_grow_no_disk(tmp_path, engine):
+    def work(shard):
+        rooms = [new_room(shard, name=str(number)) for number in range(8)]
+        for room in rooms:
+            for _ in range(16):
+                say(room, "a" * 60_000)
+            pin(room, [say(room, noise(50_000)).event.event_id for _ in range(4)])
+            shard.pause()
+        before = lasting_cost(shard)
+        assert all(compact_room(shard, room.room_id).events for room in rooms)
+        assert lasting_cost(shard) < before * 1.05
+
+    async with LocalCluster(tmp_path, shards=1, engine=engine, budget=30_000_000) as local:
         await local.on_shard(0, work)

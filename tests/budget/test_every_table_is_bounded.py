@@ -3,32 +3,35 @@
 from cairn.cluster.budget.reservations import DELETERS
 from cairn.cluster.shard.budget_classes import FLOOR, HISTORY, WORKING, shared_classes
 from cairn.cluster.shard.tables import TABLES, Keep
+from tests.budget import floods_of_repairs  # noqa: F401
 from tests.budget.floods import BY_MEMBERS, IN_ROOMS
+from tests.budget.floods_that_pass import CAPPED, PASSING
 
+FLOODS = BY_MEMBERS, IN_ROOMS, PASSING, CAPPED
 OF_TESTS = {*range(16, 20), 253, 254, *range(65_000, 1 << 16)}
 OURS = [table for number, table in TABLES.items() if number not in OF_TESTS]
 
-FIXED = """5 6 22 56 123 131 134 142 148 154 158 159 160 168 172 175 185 186 201 203 213 217 240 241
+FIXED = """5 6 22 54 56 1521
+123 131 134 142 148 154 158 159 160 168 172 175 185 186 201 203 213 217 240 241
 242 243 256 340 530 531 554 590 68 800 1051 1152 1384"""
 """A fixed number of rows on a shard, or none is added any more."""
 BY_OPERATOR = """55 115 116 124 171 191 202 216 226 232 236 237 239 247 248 591 592 593 594 595 596
 710 711 712 910 911 1150 1151 1204 1205 1380 1381 1382 1383 1540 1541 1542"""
 """Only an operator, an admin, a restore or an import adds rows."""
-ONE_EACH = """3 10 11 20 21 50 51 64 65 76 77 83 90 101 106 110 121 138 153 157
+ONE_EACH = """1522 3 10 11 20 21 50 51 64 65 76 77 83 90 101 106 110 121 138 153 157
 167 169 170 184 194 195 207
 208 210 211 214 215 224 227 230 341 550 551 555 680 1000 1050 1200 1320 1560 1563 1564"""
 """A small row or two for each room, account, device, blob or server that is counted elsewhere."""
-NO_FLOOD_YET = """2 4 30 33 37 38 42 43 49 53 54 58 60 61 70 71 72 75 84 87 88 89 100 102 107 113
-114 125 126 127 129 140 145 149 156 166 179 180 181 182 190 192 212 218 231 244 245 249 380 381 382
-383 470 510 511 513 514 515 516 517 610 640 650 730 782 840 841 842 880 885 1201 1202 1203 1206
-1300 1301 1303 1304 1305 1306 1321 1322 1400 1401 1402 1500 1561"""
-"""Members or other servers can grow these. Each should get a flood in `floods`."""
+FLOODED_APART = "2 1520"
+"""In `test_floods_that_pass` and `test_cuts_that_would_grow`."""
 
 
 def test_every_table_has_a_flood_or_is_listed_with_its_reason():
     """Rows of a class with a share are reserved against their owner before they are written."""
-    flooded = set().union(*BY_MEMBERS.values(), *IN_ROOMS.values())
-    listed = [int(n) for each in (FIXED, BY_OPERATOR, ONE_EACH, NO_FLOOD_YET) for n in each.split()]
+    flooded = set().union(*(each for group in FLOODS for each in group.values()))
+    listed = [
+        int(n) for each in (FIXED, BY_OPERATOR, ONE_EACH, FLOODED_APART) for n in each.split()
+    ]
     unreserved = {
         number
         for number, table in TABLES.items()

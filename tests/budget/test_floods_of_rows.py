@@ -11,9 +11,11 @@ from cairn.accounts.devices import NewDevice, remove_devices
 from cairn.accounts.lifecycle import create_account
 from cairn.accounts.pool import IN_FLOOR, LEAST_ASSURED_BYTES, LENT, UNREPORTED
 from cairn.accounts.users import Account
+from cairn.cluster.ownership import controller
 from cairn.cluster.sealed import SealedTable, settle
 from cairn.cluster.sealed.upkeep import live_bytes
 from cairn.cluster.shard.budget_classes import ROW_COST
+from cairn.cluster.shard.level import take_up_level
 from cairn.cluster.shard.tables import TABLES
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction import growth
@@ -25,7 +27,7 @@ from cairn.rooms.views.updates import Presence
 from cairn.services.budget import owned, recounting
 from cairn.services.budget.holdings import read_holdings
 from cairn.services.budget.row_owners import WITH_MESSAGES
-from tests.budget import floods
+from tests.budget import floods, floods_of_repairs  # noqa: F401
 from tests.budget.floods import BOB, BY_MEMBERS, IN_ROOMS, blob, noise
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
@@ -40,6 +42,13 @@ both_engines = pytest.mark.parametrize("engine", ["rocksdb", "sqlite"])
 def no_rest(monkeypatch):
     monkeypatch.setattr(recounting, "REST_FACTOR", 0)
     floods.RANDOM.seed(0)
+
+
+@pytest.fixture
+def no_tidying(monkeypatch):
+    """Features' jobs would delete some of a flood's rows, at no fixed time."""
+    kept = [job for job in controller.JOBS if job.step.__module__.startswith("cairn.cluster.s")]
+    monkeypatch.setattr(controller, "JOBS", kept)
 
 
 def table_bytes(shard):
@@ -164,8 +173,9 @@ async def test_talk_in_threads_adds_little_to_the_floor(tmp_path):
         assert await local.on_shard(0, work) < 10_000
 
 
-def counted_room(shard):
-    receive(room := new_room(shard), Branch(room).member(BOB))
+def counted_room(shard, version="12"):
+    take_up_level(shard)
+    receive(room := new_room(shard, version), Branch(room).member(BOB))
     settle(shard)
     growth.begin_counting(room)
     return room
@@ -173,18 +183,21 @@ def counted_room(shard):
 
 @both_engines
 @pytest.mark.parametrize("flood", IN_ROOMS)
-async def test_a_room_is_charged_for_the_rows_that_it_gains(tmp_path, engine, flood):
+async def test_a_room_is_charged_for_the_rows_that_it_gains(tmp_path, no_tidying, engine, flood):
     def measure(room):
         tables = table_bytes(room.shard)
         for table in WITH_MESSAGES:  # These are paid for by cutting the room, and are no floor.
             for key, _ in table.under(room.shard):
                 table.delete(room.shard, key)
         rows = owned.survey(room.shard, 0).rows
-        charged = room.shard.local(growth.Measurements)[room.room_id].row_bytes
-        return tables, sum(rows.stored(engine == "rocksdb")), charged
+        last = room.shard.local(growth.Measurements)[room.room_id]
+        debts = sum(tables[number] for number in (129, 245, 470, 650) if engine == "sqlite")
+        of_gaps = sum(tables[number] for number in (30, 510, 516))
+        stored = sum(rows.stored(engine == "rocksdb")) + debts
+        return tables, stored, last.row_bytes, of_gaps, last.size - last.row_bytes
 
     def work(shard):
-        before = measure(room := counted_room(shard))
+        before = measure(room := counted_room(shard, flood.version))
         for _ in range(100):
             flood(room)
             shard.pause()
@@ -192,9 +205,10 @@ async def test_a_room_is_charged_for_the_rows_that_it_gains(tmp_path, engine, fl
 
     settings = {"limits": {"rate": False}}
     async with LocalCluster(tmp_path, shards=1, engine=engine, settings=settings) as local:
-        tables, gained, charged = await local.on_shard(0, work)
+        tables, gained, charged, of_gaps, sealed = await local.on_shard(0, work)
     assert IN_ROOMS[flood] <= tables.keys()
     assert charged > 0.6 * gained
+    assert sealed >= 0.6 * of_gaps
 
 
 async def test_a_frozen_room_takes_no_receipt_for_a_new_thread(tmp_path):

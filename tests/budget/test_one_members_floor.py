@@ -4,6 +4,8 @@ import asyncio
 import itertools
 from urllib.parse import quote
 
+import pytest
+
 from cairn.accounts import backups
 from cairn.cli.connect import AdminClient
 from cairn.rooms.sync.windows import WINDOWS, Window, load_window, store_window
@@ -88,8 +90,10 @@ async def test_large_sliding_sync_windows_displace_their_owners_oldest(tmp_path)
         assert await local.call(load_window, "@bob:cairn.test", "c", others)
 
 
-async def test_aliases_count_as_state_that_a_member_adds(start_cairn):
-    server = start_cairn(budget="20MB", shards=2, settings=SMALL | {"limits.rate": "true"})
+@pytest.mark.parametrize("engine", ["rocksdb", "sqlite"])
+async def test_aliases_count_as_state_that_a_member_adds(start_cairn, engine):
+    settings = SMALL | {"limits.rate": "true"}
+    server = start_cairn(budget="20MB", shards=2, engine=engine, settings=settings)
     eve = await Client(Target.of(server)).register("eve")
     body, alias = {"room_id": await eve.create_room()}, f"#{'a' * 200}:{server.server_name}"
 

@@ -18,7 +18,9 @@ from cairn.cluster.shard.budget_classes import OUTBOUND, TO_DEVICE, UPLOADS
 from cairn.federation.send.shard import absences
 from cairn.rooms.actions import transactions
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.compaction.restamping import restamp_rooms
 from cairn.rooms.compaction.retention import RoomRule, apply_rules, set_rule
+from cairn.rooms.compaction.surveying import message_ages
 from cairn.rooms.outbox.outbound_rows import DurableEdu
 from cairn.rooms.registry import require_room
 from cairn.runtime import clock
@@ -27,6 +29,7 @@ from tests.accounts.test_account_retention import ADA, FAR, device
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import expire_all, pass_time, set_wall_clock
 from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import say
 from tests.rooms.test_room_compaction import chat
 
 DAY_S = 86_400
@@ -170,3 +173,66 @@ async def test_a_lone_clock_that_stays_wrong_drops_nothing_owed_to_a_server(loca
     set_wall_clock(monkeypatch, 36 * DAY_S)
     await local.on_shard(0, expire_all)
     assert (await local.call(absences.owed_to, "b.test")).edus
+
+
+def arrivals(shard, room_id):
+    room = require_room(shard, room_id)
+    return [room.events.record(n).received_s for n in range(1, room.head.last + 1)]
+
+
+@pytest.mark.parametrize("later_messages", [0, 200])
+async def test_a_clock_that_was_ahead_for_a_moment_bars_no_cut(local, monkeypatch, later_messages):
+    def talk(shard, count):
+        for _ in range(count):
+            say(require_room(shard, room.room_id))
+            shard.pause()
+
+    async def is_put_right():
+        return max(await local.on_shard(0, lambda s: arrivals(s, room.room_id))) < ahead_s
+
+    room, _ = await local.on_shard(0, lambda shard: chat(shard, 20))
+    before = await local.on_shard(0, lambda shard: arrivals(shard, room.room_id))
+    set_wall_clock(monkeypatch, 365 * DAY_S)
+    ahead_s = clock.now_ms() // 1000 - 1
+    await local.on_shard(0, lambda shard: talk(shard, 3))
+    await local.call(compact_room, room.room_id, 15)
+    set_wall_clock(monkeypatch, 0)
+    await local.on_shard(0, lambda shard: talk(shard, later_messages))
+    await local.call(message_ages, 0)
+    await eventually(is_put_right)
+    await local.reopen(0)
+    after = await local.on_shard(0, lambda shard: arrivals(shard, room.room_id))
+    assert after == sorted(after) and after[: len(before)] == before
+    assert max((await local.call(message_ages, 0))[0].ends_ms) <= clock.now_ms()
+    await local.call(set_rule, room.room_id, RoomRule(max_age_ms=1000 * DAY_S))
+    pass_time(monkeypatch, 2 * DAY_S)
+    await local.on_shard(0, apply_rules)
+    assert await local.on_shard(0, lambda s: require_room(s, room.room_id).head.cut) == len(after)
+
+
+async def test_a_clock_that_stays_behind_changes_no_time_of_arrival(local, monkeypatch):
+    room, _ = await local.on_shard(0, lambda shard: chat(shard, 20))
+    before = await local.on_shard(0, lambda shard: arrivals(shard, room.room_id))
+    set_wall_clock(monkeypatch, -100 * DAY_S)
+    await local.on_shard(0, ages.save_clock)
+    pass_time(monkeypatch, 2 * DAY_S)
+    set_wall_clock(monkeypatch, -98 * DAY_S)
+    await local.on_shard(0, ages.save_clock)
+    await local.reopen(0)
+    assert await local.call(ages.read_aged_ms, 0) < before[0] * 1000
+    await local.call(message_ages, 0)
+    await local.on_shard(0, restamp_rooms)
+    assert await local.on_shard(0, lambda shard: arrivals(shard, room.room_id)) == before
+
+
+async def test_a_clock_that_was_ahead_for_days_is_taken_back_too(local, monkeypatch):
+    room, _ = await local.on_shard(0, lambda shard: chat(shard, 20))
+    await stay_ahead(local, monkeypatch, 2)
+    await local.on_shard(0, lambda shard: say(require_room(shard, room.room_id)))
+    set_wall_clock(monkeypatch, 2 * DAY_S)
+    await local.on_shard(0, ages.save_clock)
+    pass_time(monkeypatch, 4 * DAY_S)
+    await local.call(message_ages, 0)
+    await local.on_shard(0, restamp_rooms)
+    latest_s = max(await local.on_shard(0, lambda shard: arrivals(shard, room.room_id)))
+    assert latest_s * 1000 <= clock.now_ms()

@@ -36,6 +36,7 @@ MASTER, SELF_SIGNING, USER_SIGNING = USAGES = ("master", "self_signing", "user_s
 SIGNING_KEYS = Records(106, "cross-signing keys", bytes, Retention(Keep.FLOOR, "Three a user."))
 TRUSTED = Records(107, "signed users", bytes, Retention(Keep.FLOOR, "Up to 4 MiB a signer."))
 """By signer and signed user: that user's master key with only this signature."""
+SIGNING_KIND = Kind("cross-signing keys", SIGNING_KEYS.table)
 TRUST_QUOTA = Quota.in_pool(Kind("signatures on other users", TRUSTED.table), 4 << 20, share=0.005)
 
 
@@ -74,6 +75,8 @@ def set_signing_keys(shard: Shard, user_id: str, upload: dict[str, bytes], prove
         raise MatrixError(400, "M_MISSING_PARAM", "There is no master key")
     for usage, key in new.items():
         _check_signing_key(shard, user_id, usage, key, master)
+    replaced = sum(len(encode_canonical(held[usage])) for usage in new if usage in held)
+    SIGNING_KIND.admit(shard, user_id, sum(map(len, upload.values())) - replaced)
     for usage in USAGES:
         if usage in new:
             kept = keep_signatures(new[usage], held.get(usage), user_id)

@@ -3,7 +3,8 @@
 Every message is paid for by its sender: a member, or another server. A member with no space is
 refused, and a member's message is never dropped for room. A server can be refused only with all
 that it sends, so in a full share the server that holds most loses messages instead:
-those that are stale, and then the oldest of its user who has sent most.
+those that are stale, and then the oldest of its user who has sent most. If that user's are on their
+way to a syncing device, the server is refused after all.
 """
 
 import asyncio
@@ -66,6 +67,10 @@ TELL_OF_LOSS = "tell a member of dropped to-device messages"
 FREED_AHEAD = 1 / 256
 """Of what a server holds, so that not every message has to look for space."""
 STALE_MS = DAY_MS
+PASSING_SHARE, PASSING_SERVERS = 1 / 4, 8
+"""No message is dropped while more of what its server holds will pass with no loss: the IDs of
+older transactions, or a heavier user's messages to syncing devices. So many servers are checked."""
+WEIGHING_S = 10.0
 ROW_BYTES = 48
 """About what a row takes besides its names and its event."""
 
@@ -118,10 +123,11 @@ Queue = tuple[bytes, tuple[str, str]]
 
 
 class _Queues:
-    """The bytes that one server could lose. Weighing them reads them all, so it is done seldom."""
+    """The bytes that one server has waiting. Weighing them reads them all, so it is done seldom."""
 
     def __init__(self, sizes: Counter[Queue]) -> None:
         self.sizes, self._outdated_at = sizes, sizes.total() * 7 // 8
+        self._until_s = monotonic_s() + WEIGHING_S
 
     def longest(self, wanted: int) -> set[Queue]:
         """Enough, first of the user who has sent most. None if they must be weighed again."""
@@ -129,7 +135,8 @@ class _Queues:
         for (sender, _), size in self.sizes.items():
             senders[sender] += size
         ranked = sorted(self.sizes, key=lambda queue: (-senders[queue[0]], -self.sizes[queue]))
-        for queue in ranked if senders.total() > self._outdated_at else ():
+        is_current = senders.total() > self._outdated_at and monotonic_s() < self._until_s
+        for queue in ranked if is_current else ():
             chosen.add(queue)
             if (wanted := wanted - self.sizes[queue]) <= 0:
                 break
@@ -147,6 +154,8 @@ class _Syncs:
         """By server, while one of its transactions is being delivered: the stamp for its IDs."""
         self.queues: dict[str, _Queues] = {}
         """Of the server that last had to lose young messages."""
+        self.id_bytes: dict[str, int] = {}
+        """The most that the IDs of each of the heaviest servers can take."""
         self.last_ms: Cache[tuple[str, str], int] = Cache(
             _SYNCING, lambda device, _: 250 + sum(map(len, device))
         )
@@ -212,7 +221,9 @@ def remember(shard: Shard, transaction: bytes, payer: Payer) -> None:
     at_ms = shard.local(_Syncs).transaction_ms.get(payer.owner) or stamp_ms(shard)
     row = at_ms.to_bytes(8) + msgspec.msgpack.encode(payer)
     DELIVERED.put(shard, transaction, row)
-    payer.charge(shard, len(transaction) + len(row))
+    payer.charge(shard, size := len(transaction) + len(row))
+    if payer.owner in (id_bytes := shard.local(_Syncs).id_bytes):
+        id_bytes[payer.owner] += size
 
 
 def remember_as_one(shard: Shard, whole: bytes, parts: list[bytes], payer: Payer) -> None:
@@ -358,6 +369,9 @@ def _push_out(shard: Shard, sender: str, size: int, deadline_s: float) -> bool:
             return False
         loser = _payer(heaviest)
         wanted = size - freed + int(FREED_AHEAD * servers[heaviest])
+        if released := _forget_piled_up_ids(shard, servers):
+            freed += released
+            continue
         if monotonic_s() < deadline_s:
             fetched_ms = stamp_ms(shard) - FETCHING_S * 1000
             if not (released := _drop_for_room(shard, loser, wanted, fetched_ms, 0)):
@@ -367,7 +381,7 @@ def _push_out(shard: Shard, sender: str, size: int, deadline_s: float) -> bool:
             if next(_sent_by(shard, loser), None) is None:
                 spent.add(heaviest)  # It holds only the IDs of its last transaction.
                 continue
-            # All that it holds is on its way to syncing devices.
+            # What it would have to lose is on its way to syncing devices.
             if heaviest != sender and not may_overdraw:
                 cap = servers[heaviest] // 2, stamp_ms(shard) + SYNCING_MS
                 shard.local(_Syncs).held_back = {heaviest: cap}
@@ -381,10 +395,23 @@ def _free_unfetched(shard: Shard, loser: Payer, wanted: int) -> int:
     for syncing_before_ms in 0, stamp_ms(shard) - SYNCING_MS:
         if released := _drop_for_room(shard, loser, wanted, math.inf, syncing_before_ms):
             return released
-    waiting = sum(_cost(*device, each.event, loser) for device, _, each in _sent_by(shard, loser))
-    # A transaction that is refused comes again, and its first part must then be known.
-    if reservations.held(shard, TO_DEVICE, loser.owner) > 2 * waiting:
-        return _forget_older_transactions(shard, loser)
+    return 0
+
+
+def _forget_piled_up_ids(shard: Shard, servers: dict[str, int]) -> int:
+    """A server repeats only its last transaction, so this costs nothing. Gives the bytes."""
+    syncs, heaviest = shard.local(_Syncs), dict(Counter(servers).most_common(PASSING_SERVERS))
+    id_bytes = syncs.id_bytes = {s: n for s, n in syncs.id_bytes.items() if s in heaviest}
+    for server, held in heaviest.items():
+        payer, most = _payer(server), PASSING_SHARE * held
+        if id_bytes.get(server, held) > most:
+            messages = _sent_by(shard, payer)
+            waiting = sum(_cost(*device, each.event, payer) for device, _, each in messages)
+            id_bytes[server] = reservations.held(shard, TO_DEVICE, server) - waiting
+            if id_bytes[server] > most:
+                if released := _forget_older_transactions(shard, payer):
+                    return released
+                id_bytes[server] = 0  # None can go until it has sent more.
     return 0
 
 
@@ -394,11 +421,14 @@ def _drop_for_room(
     """A server's messages, with an earlier limit for syncing devices. Gives the bytes."""
     syncs, stale_ms = shard.local(_Syncs), min(before_ms, ago_ms(shard, STALE_MS))
 
+    def is_unwanted(device: tuple[str, str], position: int, message: Message) -> bool:
+        return not syncs.may_fetch(device, position) or message.sent_ms < syncing_before_ms
+
     def droppable(until_ms: float) -> Iterator[tuple[Queue, int, Message]]:
         for device, position, message in _sent_by(shard, loser):
             if message.sent_ms >= until_ms:
                 return
-            if not syncs.may_fetch(device, position) or message.sent_ms < syncing_before_ms:
+            if is_unwanted(device, position, message):
                 yield (_sender_of(message), device), position, message
 
     def drop(messages: Iterator[tuple[Queue, int, Message]]) -> int:
@@ -421,9 +451,13 @@ def _drop_for_room(
 
     if freed := drop(droppable(stale_ms)) or drop(of_longest(syncs.queues.get(loser.owner))):
         return freed
-    sizes = Counter[Queue]()
-    for queue, _, message in droppable(before_ms):
-        sizes[queue] += _cost(*queue[1], message.event, loser)
+    sizes, passing = Counter[Queue](), Counter[Queue]()
+    for device, position, message in _sent_by(shard, loser):
+        can_go = message.sent_ms < before_ms and is_unwanted(device, position, message)
+        cost = _cost(*device, message.event, loser)
+        (sizes if can_go else passing)[_sender_of(message), device] += cost
+    if passing.total() > PASSING_SHARE * (sizes.total() + passing.total()):
+        sizes += passing
     syncs.queues = {loser.owner: (queues := _Queues(sizes))}
     return drop(of_longest(queues))
 

@@ -82,6 +82,7 @@ FEATURES = {
         "cluster.deployment.release_check",
         "cluster.shard.lifetimes",
         "node.eviction",
+        "rooms.compaction.restamping",
     ),
     "administration": (
         "api.admin.notices",

@@ -197,7 +197,7 @@ class Archiver:
         return (
             self._shard.wants_snapshot
             or len(self.manifest.segments) > MAX_SEGMENTS
-            or now_ms() - self.manifest.snapshot_ms > SNAPSHOT_MAX_AGE_MS
+            or abs(now_ms() - self.manifest.snapshot_ms) > SNAPSHOT_MAX_AGE_MS
         )
 
     def _spare_bytes(self) -> int:

@@ -44,7 +44,7 @@ def reclaim(tree: Tree, is_thorough: bool, spare_bytes: int) -> bool:
     dead_bytes = sum(part.size * damage.dead_rows / part.rows for part, damage in partly_dead)
     is_put_off = False
     for part, damage in sorted(partly_dead, key=lambda pair: -pair[1].dead_rows):
-        is_overdue = min(drop.since_ms for drop in damage.drops) < now_ms() - ERASE_AFTER_MS
+        is_overdue = any(abs(now_ms() - each.since_ms) > ERASE_AFTER_MS for each in damage.drops)
         is_worth_it = is_thorough or damage.dead_rows >= WORTH_REWRITING * part.rows
         if is_overdue or (is_worth_it and dead_bytes >= spare_bytes):
             merge(tree, [[part]])

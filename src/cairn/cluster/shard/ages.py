@@ -10,6 +10,7 @@ that even a clock that stays wrong drops nothing early. Compare deadlines and da
 
 from msgspec import Struct
 
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -30,6 +31,8 @@ class _Reading(Struct, array_like=True):
 
 
 READING = Records(160, "shard clock", _Reading, Retention(Keep.FLOOR, "One row."))
+RETREATED_FROM = Records(1521, "latest believed time", int, Retention(Keep.FLOOR, "One row."))
+"""The latest time that the clock believed before it accepted a step back, which undid no jump."""
 
 
 class _Clock:
@@ -40,6 +43,7 @@ class _Clock:
         self._origin_ms = last.time_ms - int(monotonic_s() * 1000)
         self.doubted_since_ms = last.doubted_since_ms
         self.jumps = last.jumps
+        self.retreated_from_ms = RETREATED_FROM.get(shard) or 0
 
     def start_by(self, latest_ms: int) -> None:
         if self.saved is None:
@@ -57,6 +61,9 @@ class _Clock:
         return agreed_ms
 
     def _note_jump(self, from_ms: int, to_ms: int) -> None:
+        is_undoing = any(start <= to_ms < end for start, end in self.jumps)
+        if to_ms < from_ms and not is_undoing:
+            self.retreated_from_ms = max(self.retreated_from_ms, from_ms)
         spans = [*self.jumps, (from_ms, to_ms)]
         self.jumps = [(start, min(end, to_ms)) for start, end in spans if start < to_ms]
         if len(self.jumps) > MAX_JUMPS:
@@ -87,6 +94,11 @@ def stamp_ms(shard: Shard) -> int:
     return max(aged_ms(shard), shard.host.agreed_ms())
 
 
+def is_false_stamp(shard: Shard, at_ms: int) -> bool:
+    """Whether it came from a clock that was ahead, and has been put right."""
+    return at_ms > max(stamp_ms(shard), shard.local(_Clock).retreated_from_ms) + TOLERANCE_MS
+
+
 @operation("cluster.read_aged_ms")
 def read_aged_ms(shard: Shard, index: int) -> int:
     return aged_ms(shard)
@@ -105,3 +117,5 @@ def save_clock(shard: Shard) -> None:
     if clock.saved is None or abs(reading.time_ms - clock.saved.time_ms) >= interval_ms:
         READING.put(shard, value=reading)
         clock.saved = reading
+    if level_of(shard) >= 7 and clock.retreated_from_ms > (RETREATED_FROM.get(shard) or 0):
+        RETREATED_FROM.put(shard, value=clock.retreated_from_ms)

@@ -26,7 +26,7 @@ def sent_before(room: Room, user_id: str, before: int) -> tuple[list[int], int]:
     """
     shard, key, low, found = room.shard, room.events.key, 0, set()
     # In the order in which a cut moves bodies, so that one during a pause hides none.
-    for table in (schema.MESSAGES, schema.PINNED, schema.AUTH_EVENTS):
+    for table in (schema.MESSAGES, schema.PINNED, schema.PACKED_PINS, schema.AUTH_EVENTS):
         rows = table.scan(shard, key(low), key(before), PAGE_ROWS, True)
         for place, body in rows:
             if body and _decode_sent(split_body(body)[1]).sender == user_id:

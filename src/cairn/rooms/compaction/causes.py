@@ -4,7 +4,7 @@ from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
-from cairn.rooms.compaction.operations import Compaction, compact_room
+from cairn.rooms.compaction.operations import Compaction, compact
 from cairn.rooms.registry import require_room
 
 SINGLED_OUT = Records(
@@ -21,7 +21,7 @@ def compact_one_room(
     """For a room's own rule, and for a command that names the room."""
     room = require_room(shard, room_id)
     last = room.events.record(room.head.cut) if room.head.cut else None
-    done = compact_room(shard, room_id, keep_newest, before_ms, dry_run)
+    done = compact(shard, room_id, keep_newest, before_ms, dry_run, is_ordered=True)
     if done.checkpoint and SINGLED_OUT.get(shard, room_id) is None:
         SINGLED_OUT.put(shard, room_id, value=last.received_s * 1000 if last else 0)
     return done

@@ -18,7 +18,7 @@ from cairn.rooms.compaction.tally import digest_at_cut
 from cairn.rooms.gaps import last_heard, long_corrections, soft_failures
 from cairn.rooms.model import END, START, Checkpoint, Cursor
 from cairn.rooms.room import Room
-from cairn.rooms.store import checkpoints, horizon, schema
+from cairn.rooms.store import checkpoints, horizon, pinned_bodies, schema
 from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.head import save_head
 from cairn.rooms.store.imported_places import drop_places
@@ -46,6 +46,11 @@ def choose_cut(room: Room, keep_newest: int | None, before_ms: int | None) -> in
         cut = min(cut, _slot_of_newest(room, keep_newest) - 1)
     if before_ms is not None:
         cut = min(cut, room.events.last_at_time(before_ms // 1000 - 1))
+    return cut_up_to(room, cut)
+
+
+def cut_up_to(room: Room, cut: int) -> int:
+    """For an event no later than what `choose_cut` gives."""
     if cut > room.head.cut and room.events.kept_record(cut).flags & UNSETTLED:
         cut -= 1
     # Nothing before the first slot has a state to speak of.
@@ -59,8 +64,11 @@ def freed_bytes(room: Room, cut: int) -> int:
     return head.message_bytes * (cut - head.cut) // max(1, head.last - head.cut)
 
 
-def make_cut(room: Room, cut: int) -> Checkpoint:
-    """The caller holds the room's compaction lock, and has chosen a cut past the present one."""
+def make_cut(room: Room, cut: int, packs: bool = False) -> Checkpoint:
+    """The caller holds the room's compaction lock, and has chosen a cut past the present one.
+
+    `packs`: the bodies that stay are many, and go into the vault.
+    """
     previous, state = room.checkpoint, room.events.kept_record(cut).current
     extremities = moments.extremities_at(room, cut)
     digest, size = digest_at_cut(room, state, previous)
@@ -68,7 +76,7 @@ def make_cut(room: Room, cut: int) -> Checkpoint:
     held = set(pins.held(room))
     seen_through, listed = room.end, relied_on.pinned_events(room)
     relied = relied_on.keep(room, chain(listed, relied_on.thread_roots(room, _past(cut))), cut)
-    pinned = _pin(room, pins.needed(room, cut, extremities) | relied, held)
+    pinned = _pin(room, pins.needed(room, cut, extremities) | relied, held, packs)
     extremity_ids = tuple(sorted(map(room.event_id, extremities)))
     with _holding(room):
         unlinked = Checkpoint(
@@ -86,10 +94,11 @@ def make_cut(room: Room, cut: int) -> Checkpoint:
         new_pins = relied_on.pinned_events(room) - listed
         new_roots = relied_on.thread_roots(room, seen_through)
         relied |= relied_on.keep(room, chain(new_pins, new_roots), cut)
-        pinned |= _pin(room, (pins.needed_lately(room, cut, extremities) | relied) - pinned, held)
+        late = (pins.needed_lately(room, cut, extremities) | relied) - pinned
+        pinned |= _pin(room, late, held, packs)
         _commit(room, checkpoint)
         for number in held - pinned:
-            schema.PINNED.delete(room.shard, room.events.key(number))
+            pinned_bodies.delete(room.shard, room.events.key(number))
     _spare(room, relied & pinned, pinned)
     sweep(room)
     return checkpoint
@@ -114,7 +123,7 @@ def release_pins(room: Room) -> None:
     _spare(room, relied & held, held)
     with _holding(room):
         for number in unneeded - relied - pins.needed_lately(room, cut, extremities):
-            schema.PINNED.delete(room.shard, room.events.key(number))
+            pinned_bodies.delete(room.shard, room.events.key(number))
 
 
 def sweep(room: Room) -> None:
@@ -187,12 +196,12 @@ def _slot_of_newest(room: Room, count: int) -> int:
     return int.from_bytes(high[:NUMBER_BYTES])
 
 
-def _pin(room: Room, numbers: set[int], held: set[int]) -> set[int]:
+def _pin(room: Room, numbers: set[int], held: set[int], packs: bool) -> set[int]:
     """A copy that is made ahead of the cut is kept up to date by `replace_body`."""
     pinned = {number for number in numbers & held if number <= room.head.cut}
     for record in filter(None, map(room.events.record, sorted(numbers - pinned))):
         if not record.flags & KEPT and (body := room.events.stored_body(record)) is not None:
-            schema.PINNED.put(room.shard, room.events.key(record.number), body)
+            pinned_bodies.put(room.shard, room.events.key(record.number), body, packs)
             pinned.add(record.number)
         room.shard.pause()
     return pinned

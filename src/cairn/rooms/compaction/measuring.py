@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
+from cairn.cluster.sealed import SealedTable
 from cairn.cluster.sealed.groups import sealed_by_group
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.level import level_of
@@ -26,8 +27,10 @@ from cairn.rooms.compaction.growth import (
 from cairn.rooms.store import schema
 from cairn.rooms.store.head import Head, load_head
 
+Tables = tuple[SealedTable, ...]
 _BODIES = schema.AUTH_EVENTS, schema.OTHER_STATE, schema.LAPSED
-_INDEXES = schema.NODES, schema.SUPERSEDED, schema.CHANGES, schema.LINES
+_OF_GAPS = schema.PLACES, schema.LINKS, schema.HASHES
+_INDEXES = schema.NODES, schema.SUPERSEDED, schema.CHANGES, schema.LINES, *_OF_GAPS
 
 
 class Size(Struct, array_like=True):
@@ -65,14 +68,17 @@ class FloorSurvey:
 
     def finish(self, rows: Mapping[bytes, Size], price: Callable[[Size], int]) -> None:
         """`rows` is by prefix. `price` gives the sealed bytes that would take as much disk."""
-        shard, sealed = self._shard, self._sealed_bytes()
+        shard, sealed = self._shard, self._sealed_bytes(_INDEXES, _BODIES)
+        pinned = self._sealed_bytes((), (schema.PACKED_PINS,))
         measurements, remembered = shard.local(Measurements), shard.local(_OldSizes)
         for prefix, (room_id, old, now) in self._rooms.items():
-            size = replace(rows.get(prefix) or Size(), sealed=sealed[prefix])
+            size = replace(rows.get(prefix) or Size(), sealed=sealed[prefix] + pinned[prefix])
             stored = OLD_SIZES.get(shard, room_id)
             if (known := stored or remembered.get(room_id)) is None or known[0] != old:
                 part = guessed_size(old) / max(1, guessed_size(old) + guessed_growth(old, now))
-                known = old, Size(*(int(part * each) for each in astuple(size)))
+                # Pins are growth even in a room that is first measured, but a thaw accepts them.
+                accepted = size if known else replace(size, sealed=sealed[prefix])
+                known = old, Size(*(int(part * each) for each in astuple(accepted)))
             if level_of(shard) < 7:
                 remembered[room_id] = known
             elif stored != known:
@@ -83,7 +89,7 @@ class FloorSurvey:
             )
             shard.pause()
         for prefix, size in rows.items():
-            if size.plain >= SMALL_FLOOR_BYTES and prefix not in self._rooms:
+            if size.plain + pinned[prefix] >= SMALL_FLOOR_BYTES and prefix not in self._rooms:
                 self._begin_counting(prefix)
             shard.pause()
 
@@ -95,11 +101,11 @@ class FloorSurvey:
             if _has_arrived(head) and BASELINES.get(shard, head.room_id) is None:
                 BASELINES.put(shard, head.room_id, value=baseline_of(head))
 
-    def _sealed_bytes(self) -> Counter[bytes]:
+    def _sealed_bytes(self, indexes: Tables, bodies: Tables) -> Counter[bytes]:
         shard, sizes, width = self._shard, Counter[bytes](), schema.PREFIX_BYTES
-        for table in _INDEXES:
+        for table in indexes:
             sizes.update(sealed_by_group(table.tree(shard), width, lambda _: 1))
-        for table in _BODIES:
+        for table in bodies:
             # Hot rows are few, and first, so that none is missed for being sealed meanwhile.
             for page in table.tree(shard).hot_pages(b"", None):
                 for key, body in page:

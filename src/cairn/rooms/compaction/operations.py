@@ -8,6 +8,8 @@ from itertools import islice
 
 from msgspec import Struct
 
+from cairn.cluster.sealed.upkeep import free_dropped, seal_due_tables
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.migrating import finish_migration
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
@@ -59,11 +61,24 @@ def compact_room(
 
     With neither limit it cuts everything. `history.min_age` is for the caller to apply.
     """
+    return compact(shard, room_id, keep_newest, before_ms, dry_run, is_ordered=False)
+
+
+def compact(
+    shard: Shard,
+    room_id: str,
+    keep_newest: int | None,
+    before_ms: int | None,
+    dry_run: bool,
+    is_ordered: bool,
+) -> Compaction:
+    """`is_ordered`: the operator wants these messages gone, however little space that frees."""
     if keep_newest is not None and keep_newest < 0:
         raise invalid_param("The number of events to keep cannot be negative")
     if require_room(shard, room_id).head.has_old_verdicts:
         finish_migration(shard, OLD_VERDICTS)
     room = require_room(shard, room_id)
+    room.events.check_stamps()
     if room.head.last - room.head.swept < (keep_newest or 0) and room.head.swept == room.head.cut:
         return Compaction(room_id, 0, 0, None)
     with compacting(room), shard.in_background():
@@ -71,10 +86,22 @@ def compact_room(
         cut = cutting.choose_cut(room, keep_newest, before_ms)
         report = Compaction(room_id, cut - room.head.cut, cutting.freed_bytes(room, cut), None)
         if report.events and not dry_run:
-            worth.require_worth(room, cut)
-            with failures.guarded(shard, (room_id, "cut")):
-                report.checkpoint = cutting.make_cut(room, cut)
+            if not is_ordered or level_of(shard) < 7:
+                worth.require_worth(room, cut)
+            worth.forget_refusal(room)
+            report.checkpoint = _cut_in_steps(room, cut)
     return report
+
+
+def _cut_in_steps(room: Room, goal: int) -> Checkpoint:
+    while True:
+        cut, packs = worth.next_step(room, goal)
+        with failures.guarded(room.shard, (room.room_id, "cut")):
+            checkpoint = cutting.make_cut(room, cut, packs)
+        if cut == goal:
+            return checkpoint
+        seal_due_tables(room.shard)
+        free_dropped(room.shard)
 
 
 @operation("compaction.expire_anchors")

@@ -12,7 +12,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.causes import SINGLED_OUT, compact_one_room
-from cairn.rooms.compaction.operations import Compaction, compact_room
+from cairn.rooms.compaction.operations import Compaction, compact
 from cairn.rooms.compaction.settings import agreed_history
 from cairn.rooms.compaction.worth import NotWorthIt
 from cairn.rooms.registry import open_room, require_room
@@ -60,10 +60,29 @@ def compact_unless_exempt(
     shard: Shard, room_id: str, keep_newest: int | None, before_ms: int | None, dry_run: bool
 ) -> Compaction:
     """For those who go through a list of rooms, which may be long out of date."""
+    return _unless_exempt(shard, room_id, keep_newest, before_ms, dry_run, is_ordered=False)
+
+
+@operation("compaction.compact_with_all")
+def compact_with_all(
+    shard: Shard, room_id: str, keep_newest: int | None, before_ms: int | None, dry_run: bool
+) -> Compaction:
+    """The same for `cairn compact`, from level 7."""
+    return _unless_exempt(shard, room_id, keep_newest, before_ms, dry_run, is_ordered=True)
+
+
+def _unless_exempt(
+    shard: Shard,
+    room_id: str,
+    keep_newest: int | None,
+    before_ms: int | None,
+    dry_run: bool,
+    is_ordered: bool,
+) -> Compaction:
     if retention_of(shard, room_id).is_exempt:
         return Compaction(room_id, 0, 0, None)
     try:
-        done = compact_room(shard, room_id, keep_newest, before_ms, dry_run)
+        done = compact(shard, room_id, keep_newest, before_ms, dry_run, is_ordered)
     except NotWorthIt as refusal:
         logger.warning("%s was passed over: %s", room_id, refusal.message)
         return Compaction(room_id, 0, 0, None)
@@ -79,7 +98,7 @@ def apply_rules(shard: Shard) -> None:
     for room_id, rule in list_rules(shard, shard.index).items():
         if rule.max_age_ms is not None and (room := open_room(shard, room_id)):
             last = room.checkpoint
-            if last is None or now_ms() > last.created_ts + min(DAY_MS, rule.max_age_ms):
+            if last is None or abs(now_ms() - last.created_ts) > min(DAY_MS, rule.max_age_ms):
                 age_ms = max(rule.max_age_ms, grace_ms)
                 with suppress(MatrixError):  # A room that refuses must not hold up the rest.
                     compact_one_room(shard, room_id, None, ago_ms(shard, age_ms), False)

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from cairn.cluster.sealed import usage
 from cairn.cluster.sealed.upkeep import live_bytes
+from cairn.cluster.shard.ages import is_false_stamp
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.rooms import relations
@@ -109,6 +110,7 @@ def _rooms(shard: Shard) -> Iterator[Room]:
 
 
 def _ages(room: Room) -> Ages:
+    room.events.check_stamps()
     head = room.head
     cut, count, size = head.cut, head.last - head.cut, head.message_bytes
     ends = _stretch_ends(cut, count)
@@ -142,7 +144,8 @@ def _stretch_ends(cut: int, count: int) -> list[int]:
 
 def _arrival_ms(room: Room, number: int) -> int:
     """In a large room, each takes a block of its own from the vault."""
-    if (arrival_ms := _arrivals.get(room.history.owner + number)) is None:
+    arrival_ms = _arrivals.get(room.history.owner + number)
+    if arrival_ms is None or is_false_stamp(room.shard, arrival_ms):
         record = room.events.record(number)
         arrival_ms = 0 if record is None else record.received_s * 1000
         _arrivals[room.history.owner + number] = arrival_ms

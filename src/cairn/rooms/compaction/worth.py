@@ -1,19 +1,22 @@
 """Whether a cut would free more than it takes.
 
-A cut copies the bodies that must stay into the engine, where each byte costs several. Senders
-choose those: pins, threads' roots and distant parents. A cut that would grow the disk is refused,
-and the governor is told that the room's messages cannot be cut before a point where it pays.
+A cut copies the bodies that must stay. Senders choose those: pins, threads' roots and distant
+parents. A cut for space that would mostly copy is refused, and the governor is told that the room's
+messages cannot be cut before a point where it pays. A cut on the operator's order is made anyway,
+in steps. Before level 7 the copies go into the engine and grow the disk, so that is refused too.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from cairn.cluster.sealed.groups import sealed_by_group
 from cairn.cluster.shard.budget_classes import ROW_COST
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import MatrixError
 from cairn.rooms import pins
 from cairn.rooms.compaction import relied_on
-from cairn.rooms.compaction.cutting import freed_bytes
+from cairn.rooms.compaction.cutting import cut_up_to, freed_bytes
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.record import KEPT
@@ -23,6 +26,8 @@ HARMLESS, LEAST_HARMLESS_BYTES = 0.005, 256 << 10
 """Of the space for data: what all cuts together may copy in a day, without paying for it."""
 DAY_S, NEGLIGIBLE_BYTES = 86_400, 4096
 REVIEW_S = 10.0
+STEP, MOST_STEP_BYTES = 0.01, 64 << 20
+"""Of the space for data: what one cut may copy before the originals are freed."""
 
 
 class NotWorthIt(MatrixError):
@@ -70,8 +75,26 @@ def require_worth(room: Room, cut: int) -> None:
     if (unpaid := _unpaid_bytes(room, cut)) is None:
         refusals[room.room_id] = _Refusal(cut, _paying_cut(room, cut), monotonic_s())
         raise NotWorthIt
-    refusals.pop(room.room_id, None)
     room.shard.local(_Unpaid).room_after(unpaid)
+
+
+def next_step(room: Room, goal: int) -> tuple[int, bool]:
+    """The next cut on the way there, and whether its copies are to be packed. Pauses."""
+    if level_of(room.shard) < 7:
+        return goal, False
+    most = min(max(STEP * room.shard.host.budget_bytes, LEAST_HARMLESS_BYTES), MOST_STEP_BYTES)
+    while True:
+        size = 0
+        for number, length in _copies(room, goal):
+            if (size := size + length) > most and room.head.cut < cut_up_to(room, number) < goal:
+                goal = cut_up_to(room, number)  # An earlier cut may keep other roots.
+                break
+        else:
+            return goal, size > NEGLIGIBLE_BYTES
+
+
+def forget_refusal(room: Room) -> None:
+    room.shard.local(_Refusals).pop(room.room_id, None)
 
 
 def least_cut(room: Room) -> int | None:
@@ -80,7 +103,7 @@ def least_cut(room: Room) -> int | None:
         return 0
     if monotonic_s() > refusal.reviewed_at + REVIEW_S:
         if _pays(room, refusal.refused_cut):
-            room.shard.local(_Refusals).pop(room.room_id, None)
+            forget_refusal(room)
             return 0
         cut = refusal.paying_cut or room.head.last
         refusal.is_steady = _pays(room, cut)
@@ -103,17 +126,23 @@ def _pays(room: Room, cut: int) -> bool:
 
 def _unpaid_bytes(room: Room, cut: int) -> int | None:
     """None if they are too many. A small copy is judged by the length of what is freed."""
-    most = _harmless(room.shard)
-    kept, size, freed = relied_on.would_keep(room, cut) | pins.with_far_children(room, cut), 0, None
-    for record in filter(None, map(room.events.record, sorted(kept))):
-        if record.number > room.head.cut and not record.flags & KEPT:
-            size += len(room.events.stored_body(record) or b"")
+    most, size, freed = _harmless(room.shard), 0, None
+    for _, length in _copies(room, cut):
+        size += length
         if size > most and size * ROW_COST > (freed := freed or _sealed_bytes(room, cut)):
             return None
-        room.shard.pause()
     if not NEGLIGIBLE_BYTES < size <= most or size * ROW_COST <= freed_bytes(room, cut):
         return 0
     return size if size <= room.shard.local(_Unpaid).room_after() else None
+
+
+def _copies(room: Room, cut: int) -> Iterator[tuple[int, int]]:
+    """The number and length of each body that senders have chosen, in order. Pauses."""
+    kept = relied_on.would_keep(room, cut) | pins.with_far_children(room, cut)
+    for record in filter(None, map(room.events.record, sorted(kept))):
+        if record.number > room.head.cut and not record.flags & KEPT:
+            yield record.number, len(room.events.stored_body(record) or b"")
+        room.shard.pause()
 
 
 def _sealed_bytes(room: Room, cut: int) -> int:

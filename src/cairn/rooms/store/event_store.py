@@ -5,8 +5,9 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator
 from hashlib import blake2b
 
-from cairn.cluster.shard.ages import stamp_ms
+from cairn.cluster.shard.ages import is_false_stamp, stamp_ms
 from cairn.cluster.shard.import_phase import ImportPhase
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS
 from cairn.protocol.events import Event, compute_event_id, load_event
@@ -14,7 +15,7 @@ from cairn.protocol.names import AUTH_TYPES, HISTORY_VISIBILITY
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.model import Cursor, Entry, StateVersion
 from cairn.rooms.packs.abridging import abridge
-from cairn.rooms.store import schema
+from cairn.rooms.store import pinned_bodies, schema
 from cairn.rooms.store.cache import new_owner
 from cairn.rooms.store.head import Head
 from cairn.rooms.store.horizon import HORIZONS, SPARED
@@ -179,7 +180,7 @@ class EventStore:
         body = None
         if kind != MESSAGE or record.number > self._head.cut:
             body = _BODIES[kind].get(self._shard, key)
-        return body or schema.PINNED.get(self._shard, key)
+        return body or pinned_bodies.get(self._shard, key)
 
     def read(self, number: int, may_authorise: bool = True) -> tuple[str, bytes]:
         """The ID and JSON of an event that must be there, from disk."""
@@ -320,10 +321,17 @@ class EventStore:
         head = self._head
         head.last += 1
         if not self._import.is_on:  # An import sets the time at which its source had the event.
-            head.received_s = max(head.received_s, stamp_ms(self._shard) // 1000)
+            if (now_s := stamp_ms(self._shard) // 1000) < head.received_s:
+                self.check_stamps()
+            head.received_s = max(head.received_s, now_s)
         if not head.last % LEAST_SPACING:
             note_milestone(self._shard, head)
         return Record(head.last, flags, 0, 0, head.current, head.position, head.received_s)
+
+    def check_stamps(self) -> None:
+        """Times of arrival never fall, so one that lies in the future must be taken back."""
+        if level_of(self._shard) >= 7 and is_false_stamp(self._shard, self._head.received_s * 1000):
+            schema.STAMPED_AHEAD.put(self._shard, self._prefix, b"\1")
 
     def save(self, record: Record) -> None:
         self._put_record(self._prefix + record.number.to_bytes(8), record.encode())
@@ -336,7 +344,7 @@ class EventStore:
         if is_in_table:
             _BODIES[record.flags & KIND].overwrite(self._shard, key, self._body(event))
         if not is_in_table or schema.PINNED.get(self._shard, key) is not None:
-            schema.PINNED.put(self._shard, key, self._body(event))
+            pinned_bodies.put(self._shard, key, self._body(event))
         _events.put(self._owner + record.number, event)
 
     def forget_numbers(self) -> None:
@@ -347,7 +355,7 @@ class EventStore:
         """Forget an outlier that is being stored again under a new number."""
         key = self.key(record.number)
         schema.MESSAGES.drop(self._shard, key, key + b"\0")
-        schema.PINNED.delete(self._shard, key)
+        pinned_bodies.delete(self._shard, key)
         record.flags = MARK
         self.save(record)
 

@@ -42,6 +42,13 @@ OTHER_STATE = SealedTable(27, "other state events", _STATE, EVENTS, group_bytes=
 LAPSED = SealedTable(54, "lapsed state events", _STATE, EVENTS, group_bytes=PREFIX_BYTES)
 """The redacted form of each that format 4 took out of `OTHER_STATE`."""
 PINNED = Table(28, "pinned messages", Retention(Keep.COMPACTED, "Until a cut finds no need."))
+PACKED_PINS = SealedTable(
+    1520, "packed pinned messages", PINNED.retention, EVENTS, group_bytes=PREFIX_BYTES
+)
+"""From level 7. `pinned_bodies` reads and writes both."""
+STAMPED_AHEAD = Table(
+    1522, "rooms stamped ahead", Retention(Keep.QUEUE, "Until stamped again.", (WORKING,))
+)
 
 TIMELINE = SealedTable(29, "timeline", _CUT, group_bytes=PREFIX_BYTES, is_expiring=True)
 """By cursor. The value is the event's number, or empty if the cursor starts with that.

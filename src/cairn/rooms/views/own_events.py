@@ -7,11 +7,14 @@ from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention
 from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import invalid_param
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
 
 LIFETIME_MS = 600_000
+MAX_TRANSACTION_ID_BYTES = 512
+"""Each is stored for ten minutes, and no allowance counts it."""
 MAX_DEVICES = 10
 
 Transaction = tuple[str, str]
@@ -48,6 +51,8 @@ def send_from(
     room: Room, transaction: Transaction, sender: str, type: str, content: JsonObject
 ) -> Entry:
     """Like `room.send`, for a device that will look for its local echo."""
+    if len(transaction[1].encode()) > MAX_TRANSACTION_ID_BYTES:
+        raise invalid_param(f"A transaction ID may have at most {MAX_TRANSACTION_ID_BYTES} bytes")
     sending = room.shard.local(_Sending).by_room
     sending[room.room_id] = transaction
     try:

@@ -1,7 +1,7 @@
 """What a shard owns: its live bytes, which no fault, burst or garbage changes."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
 from msgspec import Struct
@@ -23,7 +23,13 @@ from cairn.rooms.compaction.measuring import FloorSurvey, Size
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.holdings import held_by_class
 from cairn.services.budget.recounting import recounted
-from cairn.services.budget.row_owners import Owner, by_room, charge_members, owner_of
+from cairn.services.budget.row_owners import (
+    OWED_TO_SERVERS,
+    Owner,
+    by_room,
+    charge_members,
+    owner_of,
+)
 from cairn.storage.vault import BlobMissing
 
 BATCH_BYTES = 64 << 10
@@ -75,15 +81,21 @@ def count_rows(shard: Shard) -> Rows:
         in_engine, in_archive = Rows(size.plain, size.compressed).stored(engine.COMPRESSES)
         return size.sealed + int(in_engine * copies / parity) + in_archive
 
-    plain = compressed = padding = 0
+    def charge(tables: Iterable[Table]) -> tuple[int, int, int]:
+        plain = compressed = padding = 0
+        for size, rows, owned in _batches(shard, tables):
+            padded, packed = owned.total(), len(encode_record(rows))
+            plain, compressed, padding = plain + size, compressed + packed, padding + padded - size
+            for owner, part in owned.items():
+                if owner:
+                    sizes[owner].plain += part
+                    sizes[owner].compressed += packed * part // padded
+        return plain, compressed, padding
+
     shard.local(Tally).begin_measuring()
-    for size, rows, owned in _batches(shard):
-        padded, packed = owned.total(), len(encode_record(rows))
-        plain, compressed, padding = plain + size, compressed + packed, padding + padded - size
-        for owner, part in owned.items():
-            if owner:
-                sizes[owner].plain += part
-                sizes[owner].compressed += packed * part // padded
+    plain, compressed, padding = charge(list(filter(_is_counted, TABLES.values())))
+    if level_of(shard) >= 7:
+        charge(OWED_TO_SERVERS)
     charge_members(shard, sizes, lambda size: price(size) * parity)
     # One unreadable part must not blind the governor. The last measurements stand meanwhile.
     with suppress(Unavailable, BlobMissing, CorruptBlock):
@@ -108,11 +120,13 @@ def _new_padding(shard: Shard, padding: int) -> int:
     return padding - old
 
 
-def _batches(shard: Shard) -> Iterator[tuple[int, Writes, Counter[Owner | None]]]:
+def _batches(
+    shard: Shard, tables: Iterable[Table]
+) -> Iterator[tuple[int, Writes, Counter[Owner | None]]]:
     """Each with its bytes: in all, and by owner with the engine's padding."""
     rows: Writes = {}
     size, owned, padding = 0, Counter[Owner | None](), shard.store.engine.padding
-    for table in list(filter(_is_counted, TABLES.values())):
+    for table in tables:
         for key, value in table.under(shard):
             rows[table.prefix + key] = value
             size += (length := len(table.prefix) + len(key) + len(value))

@@ -10,11 +10,17 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Table, key_of, parts_of
 from cairn.rooms.compaction.measuring import Size
 from cairn.rooms.notifications import earlier_marks, mentions, tallies
+from cairn.rooms.outbox import debts
 from cairn.rooms.store.schema import PREFIX_BYTES, ROOM_PREFIXES
 
 _PREFIX, _ROOM_ID, _USER_ID = b"\0", key_of("!")[:1], key_of("@")[:1]
 WITH_MESSAGES = earlier_marks.MARKS, earlier_marks.BY_POSITION, tallies.TALLIES, mentions.EARLIER
 """They come and go with a room's messages. As its floor, they would freeze it for mere talk."""
+OWED_TO_SERVERS = [
+    each.table for each in (debts.DEBTS, debts.REPLAYS, debts.VERSIONS, debts.OFFERS)
+]
+"""These cost no history. But they last while a server is away, and a room can gain any number of
+servers, so they count towards freezing it."""
 
 Owner = tuple[bytes, str]
 """The start of a key, and for a member the kind of row."""

@@ -1,0 +1,15 @@
+# Room keys were dropped for what would have passed by itself
+
+**Found by** an independent tester, a model: `delivered_messages_drop_keys` and `flood_to_syncing_device_drops_keys`.
+
+**How it showed.** Five keys waited for an absent device. They were lost when another user of their server sent 8,000 messages that were each taken at once, or 2 MB to a device that had just synced.
+
+**Cause.** A full share looked only at the messages that it might drop. The IDs of delivered messages went last, and a flood to a syncing device was not weighed, so the keys' sender was the heaviest.
+
+**Fix.** A server's older IDs go first once they are a quarter of what it holds. Messages to syncing devices are weighed with the rest once they are a quarter. If they are the heaviest, the server is refused until they are taken. A weighing also lapses after ten seconds.
+
+**Option that lost.** Always weighing them would refuse a server for every burst while its absent devices, each holding little, fill the share.
+
+**Cost.** Such a flood can get its server a 429 for up to a minute at a time.
+
+**Test.** The two that end in `no_key` in `tests/accounts/test_full_to_device_share.py`, seen to fail without the fix.
