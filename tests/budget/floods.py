@@ -13,6 +13,7 @@ from cairn.accounts.filters import store_filter
 from cairn.accounts.profiles import set_profile_field
 from cairn.protocol.canonical import encode_canonical
 from cairn.protocol.signing import SigningKey, encode_base64, sign_json
+from cairn.rooms import relations
 from cairn.rooms.actions.aliases import list_alias
 from cairn.rooms.actions.reports import Report, file_report
 from cairn.rooms.actions.sending import send_message
@@ -20,6 +21,7 @@ from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.ephemeral.companions import set_invited, set_shared
 from cairn.rooms.ephemeral.presence import set_presence
 from cairn.rooms.ephemeral.receipts import add_receipt, receive_receipts, trim_receipts
+from cairn.rooms.model import END
 from cairn.rooms.sync.windows import Window, store_window
 from cairn.rooms.views import successors
 from cairn.rooms.views.news import View
@@ -266,3 +268,13 @@ def companions(room):
     set_shared(room.shard, user, room.room_id, True)
     receive(room, Branch(room).member(user := stranger(), "invite", BOB))
     set_invited(room.shard, user, room.room_id, True)
+
+
+@grows(IN_ROOMS, 1561)
+def replies_that_their_thread_outlasts(room):
+    root = next((each for _, each in relations.threads_of(room, END)), None)
+    relation = {"rel_type": "m.thread", "event_id": root or say(room).event.event_id}
+    for _ in range(10):
+        with room.writing():
+            room.send(ADA, "m.room.message", text("hi") | {"m.relates_to": relation})
+    compact_room(room.shard, room.room_id, 1)

@@ -5,7 +5,7 @@ Where the scene would need other servers, a flood calls the function that stores
 
 from unittest.mock import patch
 
-from cairn.federation.fetch.shard import emptied, merges, old_edges
+from cairn.federation.fetch.shard import emptied, hidden_redactions, merges, old_edges
 from cairn.federation.key_store import PublicKey
 from cairn.federation.send.shard import bridges, doubts, pulls
 from cairn.federation.verify.shard import room_keys
@@ -193,3 +193,17 @@ def bridges_for_absent_servers(room):
     compact_room(room.shard, room.room_id)
     with patch.object(bridges, "_is_due", return_value=True):
         bridges.spans_for(room, server_of(user), [join.event_id], [last.event_id], [], 10)
+
+
+@grows(IN_ROOMS, 1500, version="10")
+def hidden_redactions_by_moderators(room):
+    receive(room, (branch := Branch(room)).member(user := stranger()))
+    receive(room, branch.event(ADA, "m.room.power_levels", {"users": {ADA: 100, user: 50}}, ""))
+    hide_a_redaction(room, user)
+    hidden_redactions.find_targets(room.shard)
+
+
+def hide_a_redaction(room, user=BOB):
+    redaction = Branch(room).event(user, "m.room.redaction", {"reason": "x"})
+    receive(room, redact_event(redaction, room.version))
+    hidden_redactions.note(room, room.entry(room.events.require(redaction.event_id)))

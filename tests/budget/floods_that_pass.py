@@ -33,7 +33,8 @@ from cairn.rooms.views.own_events import MAX_TRANSACTION_ID_BYTES
 from cairn.services.keys import empty_lists
 from tests.budget import floods
 from tests.budget.floods import BOB, RANDOM, blob, grows, noise, stranger
-from tests.rooms.room_rig import ADA, Branch, receive
+from tests.budget.floods_of_repairs import hide_a_redaction
+from tests.rooms.room_rig import ADA, Branch
 
 PASSING, CAPPED = {}, {}
 ENDS = {}
@@ -169,8 +170,7 @@ def receipts_in_a_busy_room(room):
 @ended_by(lambda room: hidden_redactions.find_targets(room.shard))
 @grows(PASSING, 1301, version="10")
 def redactions_without_a_target(room):
-    receive(room, redaction := Branch(room).event(BOB, "m.room.redaction", {}))
-    hidden_redactions.note(room, room.entry(room.events.require(redaction.event_id)))
+    hide_a_redaction(room)
 
 
 @ended_by(lambda room: [empty_lists.follow_up(room.shard) for _ in range(3)])

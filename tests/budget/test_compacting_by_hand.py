@@ -89,7 +89,7 @@ async def test_nothing_more_is_begun_for_a_command_that_has_gone(monkeypatch):
     async def wish(kind, empty):
         return kind(keep_newest=1, at_once=True)
 
-    view = SimpleNamespace(plan=[], workers={})
+    view = SimpleNamespace(plan=[], workers={}, level=7)
     cluster = SimpleNamespace(call=call, call_all=everywhere, view=view)
     by_hand = ByHand(SimpleNamespace(cluster=cluster))
     front = SimpleNamespace(service=lambda _: by_hand, settings=Settings({}))

@@ -3,7 +3,6 @@
 from cairn.cluster.budget.reservations import DELETERS
 from cairn.cluster.shard.budget_classes import FLOOR, HISTORY, WORKING, shared_classes
 from cairn.cluster.shard.tables import TABLES, Keep
-from tests.budget import floods_of_repairs  # noqa: F401
 from tests.budget.floods import BY_MEMBERS, IN_ROOMS
 from tests.budget.floods_that_pass import CAPPED, PASSING
 

@@ -59,6 +59,7 @@ async def test_a_new_owner_finds_ages_without_reading_a_record_for_each(tmp_path
         assert len(milestones.MILESTONES.get(shard, room.room_id)) <= 2 * samples + 1
         return [1000 * room.events.record(end).received_s for end in ends]
 
+    monkeypatch.setattr("cairn.cluster.shard.ages.TOLERANCE_MS", 3_600_000)  # The stamps run ahead.
     samples, read, real = 8, [], surveying._arrival_ms
     for module in (surveying, milestones):
         monkeypatch.setattr(module, "MAX_SAMPLES", samples)
