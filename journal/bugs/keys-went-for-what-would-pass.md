@@ -13,3 +13,5 @@
 **Cost.** Such a flood can get its server a 429 for up to a minute at a time.
 
 **Test.** The two that end in `no_key` in `tests/accounts/test_full_to_device_share.py`, seen to fail without the fix.
+
+**The same tester** found that under a tiny share the IDs of a transaction's first part left no room for the rest, so it got a 429 again and again (`spent_share_blocks_server`). A server may now always have 64 KiB waiting, within the shard's one overdraft. `test_a_share_that_ids_fill_still_takes_a_whole_transaction` was seen to fail without that.

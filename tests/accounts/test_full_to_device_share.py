@@ -233,3 +233,12 @@ async def test_what_is_past_the_bounds_costs_nothing_else_in_a_transaction(start
         assert await transact("fields", fields | key(1), key(2)) == (200, [2])
         scene.link.patience_seconds = 0
         assert await transact("whole", key(13 << 20), key(3)) == (413, [])
+
+
+@pytest.mark.parametrize("local", [1_000_000], indirect=True)
+async def test_a_share_that_ids_fill_still_takes_a_whole_transaction(local):
+    payer = Payer(TO_DEVICE.name, "far.test")
+    edus = [[(ADA, b"%16d" % number, {"HERE": b"%d" % number}, payer)] for number in range(100)]
+    await sync(local, "HERE")
+    await local.call(deliver_edus, 0, edus)
+    assert await sync(local, "HERE") == [str(number) for number in range(100)]

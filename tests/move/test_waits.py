@@ -91,6 +91,13 @@ def test_a_busy_server_that_keeps_up_is_not_late(front):
     assert front.waits.longest() == (2, "peer")
 
 
+def test_a_server_that_is_answered_promptly_is_not_late_whatever_its_dates(front):
+    for number in range(1000):
+        front.serve("peer", f"/{number}", 0.125, 86400)
+    front.open("peer", "/next", 0.125, 86400)
+    assert front.waits.longest() == (0.125, "peer")
+
+
 def test_a_server_that_was_away_counts_only_the_time_spent_here(front):
     front.serve("peer", "/1", 1, 86400)
     assert front.waits.longest() == (1, "peer")

@@ -385,7 +385,9 @@ def _push_out(shard: Shard, sender: str, size: int, deadline_s: float) -> bool:
             if heaviest != sender and not may_overdraw:
                 cap = servers[heaviest] // 2, stamp_ms(shard) + SYNCING_MS
                 shard.local(_Syncs).held_back = {heaviest: cap}
-            return may_overdraw and heaviest != sender
+            # IDs can fill a small share, and a transaction must still get through.
+            fits = heaviest != sender or _waiting_bytes(shard, loser) + size <= ORDINARY_BYTES
+            return may_overdraw and fits
         freed += released
     return True
 
@@ -405,14 +407,17 @@ def _forget_piled_up_ids(shard: Shard, servers: dict[str, int]) -> int:
     for server, held in heaviest.items():
         payer, most = _payer(server), PASSING_SHARE * held
         if id_bytes.get(server, held) > most:
-            messages = _sent_by(shard, payer)
-            waiting = sum(_cost(*device, each.event, payer) for device, _, each in messages)
+            waiting = _waiting_bytes(shard, payer)
             id_bytes[server] = reservations.held(shard, TO_DEVICE, server) - waiting
             if id_bytes[server] > most:
                 if released := _forget_older_transactions(shard, payer):
                     return released
                 id_bytes[server] = 0  # None can go until it has sent more.
     return 0
+
+
+def _waiting_bytes(shard: Shard, payer: Payer) -> int:
+    return sum(_cost(*device, each.event, payer) for device, _, each in _sent_by(shard, payer))
 
 
 def _drop_for_room(

@@ -10,6 +10,8 @@ from cairn.net.http.request import PATIENCE_S
 from cairn.runtime.clock import monotonic_s
 
 LATE_S = 5.0
+PROMPT_S = 0.5
+"""A server whose full transaction is answered so soon does not wait for us, whatever its dates."""
 MEMORY_S = 20.0
 """How long an unfinished wait counts after its last request. The next may reach another front."""
 MOST_REMEMBERED = 10_000
@@ -59,7 +61,8 @@ class Waits:
         of the disk, and may last for ever on a cluster that has no backlog.
         """
         del self._open[id(write)]
-        is_behind = monotonic_s() > _arrival(write) + LATE_S if is_put_off else write.queued_s > 0
+        taken_s = monotonic_s() - _arrival(write)
+        is_behind = taken_s > LATE_S if is_put_off else write.queued_s > 0 and taken_s > PROMPT_S
         if not (is_behind or has_left):
             if self._unfinished:
                 self._unfinished.pop(_line_of(write), None)

@@ -18,6 +18,7 @@ from cairn.cluster.deployment.release_check import (
     require_no_node_before_levels,
 )
 from cairn.cluster.deployment.reserve_keys import come_back, take_up_reserve
+from cairn.cluster.levels import FIRST_LEVEL
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory
 from cairn.node.launcher import Loan, borrow
@@ -60,6 +61,7 @@ def _run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> N
     check_authority(home, cluster_id)
     uvloop.run(_check_release(home))
     directory.check_belonging(cluster_id)
+    _take_mended_key(home, directory)
     home.stamp()
 
     async def supervise() -> bool:
@@ -79,6 +81,15 @@ def _run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> N
     if uvloop.run(supervise()):
         os.chdir(_FIRST_DIRECTORY)
         os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+
+
+def _take_mended_key(home: Home, directory: NodeDirectory) -> None:
+    if (charter := home.read_charter()).format < FIRST_LEVEL and home.has_other_key():
+        # It loads the tables, which a supervisor has no other need of.
+        from cairn.node.unused_key import has_never_signed
+
+        if uvloop.run(has_never_signed(charter, directory)):
+            home.note_key(home.parse_key())
 
 
 async def _check_release(home: Home) -> None:

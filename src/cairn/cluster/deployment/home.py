@@ -234,10 +234,18 @@ class Home:
         level = max(charter.format, FIRST_LEVEL)
         return msgspec.structs.replace(charter, format=level, has_run=has_run)
 
+    def has_other_key(self) -> bool:
+        """Whether the file holds a sound key, but not the one on record."""
+        try:
+            line = key_line(content := self.key_file.read_bytes())
+        except (FileNotFoundError, ValueError):
+            return False
+        return digest_to_keep(content, self.read_charter().key_digest) != digest_key(line)
+
     def read_key(self) -> bytes:
         """The signing key's line. `FileNotFoundError` means a standby, or one that has moved."""
-        line, recorded = self.parse_key(), self.read_charter().key_digest
-        if digest_to_keep(self.key_file.read_bytes(), recorded) != digest_key(line):
+        line = self.parse_key()
+        if self.has_other_key():
             raise SetupError(
                 f"{self.key_file} is damaged, or is not this server's key. "
                 "Copy it from another node, or from a backup."
