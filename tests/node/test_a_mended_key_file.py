@@ -38,7 +38,8 @@ def start_with(home, key):
 
 
 def test_the_mended_file_is_taken_and_then_binds(tmp_path):
-    assert start_with(home := with_two_keys(tmp_path), KEY) == KEY
+    home = with_two_keys(tmp_path)
+    assert start_with(home, KEY) == KEY
     with pytest.raises(SetupError, match="not this server's key"):
         start_with(home, OTHER)
 
