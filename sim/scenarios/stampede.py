@@ -30,6 +30,8 @@ MAX_WAIT_SECONDS = 20
 HISTORY_EVENTS, MISSING_EVENTS = 100, 20
 """What Synapse asks for, or gives, at a time."""
 KEPT_SHARE = 0.025
+LONG_WAIT_SECONDS = 30
+"""No sooner does the server close a connection, or refuse a read of history."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,7 +44,7 @@ class Size:
     onlookers: int = 0
     """More servers in the room, which listen and ask nothing."""
     patience_seconds: float = 0
-    """For which an asker tries again after a timeout or a 429."""
+    """For which an asker tries again after a long wait. Any other failure is a wrong answer."""
 
 
 SIZES = {
@@ -69,6 +71,7 @@ class _Asked:
     waits: Histogram = field(default_factory=Histogram)
     events: int = 0
     notices: int = 0
+    retries: int = 0
     wrong: list[str] = field(default_factory=list)
     finished: list[float] = field(default_factory=list)
     """When it had its last answer in each wave, on the monotonic clock."""
@@ -127,6 +130,7 @@ async def run(setting: Setting, size: Size) -> Outcome:
         "compaction_seconds": round(compacted - started, 1),
         "stampede_seconds": round(ended - started, 1),
         "requests": traffic.quantiles(waits),
+        "retries": sum(each.retries for each in asked),
         "events_served": sum(each.events for each in asked),
         "compacted_answers": sum(each.notices for each in asked),
         "calm": live.between(calm, started),
@@ -174,7 +178,16 @@ async def _ask(plan: _Plan, federation: Federation, server: RemoteServer) -> _As
     if server.name > plan.last_asker:
         return _Asked()
     asked, link, rng = _Asked(), federation.link(server), random.Random(server.name)
-    link.patience_seconds = plan.patience_seconds
+    heard_at = time.monotonic()
+
+    def judge_retry(reason: str) -> None:
+        nonlocal heard_at
+        is_late = time.monotonic() - heard_at >= LONG_WAIT_SECONDS and " gave 5" not in reason
+        if not (is_late or reason.startswith("TimeoutError")):
+            asked.wrong.append(f"had to try again: {reason}")
+        asked.retries, heard_at = asked.retries + 1, time.monotonic()
+
+    link.patience_seconds, link.on_retry = plan.patience_seconds, judge_retry
     # Else the askers keep the process that offers and times the ingest from running.
     os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     plan.signals.give("ready")
@@ -191,7 +204,7 @@ async def _ask(plan: _Plan, federation: Federation, server: RemoteServer) -> _As
             except (OSError, ValueError) as error:
                 asked.wrong.append(f"{read.__name__} failed: {error!r}")
                 continue
-            asked.waits.record(time.monotonic() - began)
+            asked.waits.record((heard_at := time.monotonic()) - began)
             newest = start - (read is _missing_events)
             if complaint := _judge(plan, asked, response, pdus, due, newest):
                 asked.wrong.append(f"{response.request[:150]}: {complaint}")

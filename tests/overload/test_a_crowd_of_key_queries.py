@@ -2,6 +2,7 @@
 
 import json
 import select
+import socket
 
 from tests.known_bugs.steps import begin
 from tests.moderation.moderating import newcomer
@@ -9,6 +10,8 @@ from tests.rigs.basics import parallel
 from tests.rigs.web import V3
 
 MEMBERS, ASKERS, SENDS = 1500, 400, 5
+MOST_AHEAD = 80
+"""Of the queries, for all the sends together. That is about 5 s of a worker, and 10 is usual."""
 
 
 def test_sends_pass_the_queries_and_those_are_answered_in_turn(world):
@@ -21,6 +24,11 @@ def test_sends_pass_the_queries_and_those_are_answered_in_turn(world):
         answered.register(link.sock, select.POLLIN)
     for _ in range(SENDS):
         writer.say(room)
-    assert len(answered.poll(0)) < ASKERS
+    by_then = dict(answered.poll(0))
+    assert len(by_then) < ASKERS
+    starts = [
+        link.sock.recv(12, socket.MSG_PEEK) for link in links if link.sock.fileno() in by_then
+    ]
+    assert starts.count(b"HTTP/1.1 200") < MOST_AHEAD
     replies = [json.load(link.getresponse()) for link in links[:20]]
     assert {len(reply["device_keys"]) for reply in replies} == {MEMBERS}

@@ -1,6 +1,7 @@
 """With one core, a server answers 800 others that read one room's history at once.
 
-They try again after a timeout or a 429, as real servers do, since other tests share the cores.
+Other tests share the cores, so an asker that has waited out a deadline tries again, as real servers
+do. An earlier refusal or lost connection, or any 5xx, is a wrong answer.
 """
 
 import json
