@@ -9,9 +9,10 @@ import pytest
 
 from cairn.api import http
 from cairn.api.http import Response
-from cairn.net.http import admission_queue, body_window, connection, request, server
+from cairn.net.http import admission_queue, body_window, connection, request, server, turns
 from cairn.net.http.connection import CONNECTIONS, INPUT, OUTPUT
 from cairn.runtime.memory import MIB
+from cairn.runtime.places import CLIENT_PATIENCE_S
 from cairn.services.signon.settings import TOKEN_PATH
 from tests.rigs.http import bare_server
 from tests.rigs.waiting import eventually
@@ -345,3 +346,36 @@ async def test_requests_keep_their_share_of_a_loop_whose_passes_other_work_stret
         now_s += 0.1
         await asyncio.sleep(0)
     assert now_s < 0.65, "They need 0.2 s of the loop"
+
+
+@pytest.mark.parametrize(
+    ("line", "status"),
+    [
+        ("PUT /x", 429),
+        (f"POST {KEY_QUERY}", 429),
+        (f"POST {TOKEN_PATH}", 503),
+        ("POST /_matrix/client/v3/sync", 200),
+        ("PUT /_matrix/federation/v1/send/1", 404),
+    ],
+)
+async def test_a_request_whose_turn_comes_too_late_is_refused(serve, monkeypatch, line, status):
+    async def note(request):
+        served.append(request)
+        return {}
+
+    served, connect, add, message = [], serve(note), turns.Turns.add, f"{line} HTTP/1.1\r\n\r\n"
+
+    def add_long_ago(line, request):
+        request.arrived_s -= CLIENT_PATIENCE_S + 1
+        add(line, request)
+
+    reader, writer = await connect()
+    with monkeypatch.context() as busy:
+        busy.setattr(turns.Turns, "add", add_long_ago)
+        connect.server.begin.__self__._left_s = 0
+        writer.write(message.encode())
+        assert await status_of(reader) == status
+    assert len(served) == (status == 200)
+    reader, writer = await connect()
+    writer.write(put(0))
+    assert await status_of(reader) == 200

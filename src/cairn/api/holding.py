@@ -4,12 +4,22 @@ These are the calls whose number follows the load that is offered, and not what 
 """
 
 from collections.abc import Callable
+from dataclasses import replace
 from typing import Any
 
 from cairn.accounts.account_data import read_account_data
 from cairn.accounts.backups import room_keys_page
 from cairn.accounts.key_queries import published_keys
-from cairn.cluster.admission_queue import HELD, INGEST, READS, Kind, Policy, Stage, Ticket
+from cairn.cluster.admission_queue import (
+    FIRST_WRITE,
+    HELD,
+    INGEST,
+    READS,
+    Kind,
+    Policy,
+    Stage,
+    Ticket,
+)
 from cairn.cluster.shard.operations import Operation
 from cairn.federation.receive.shard.receiving import receive_events
 from cairn.protocol.events import Event
@@ -70,7 +80,8 @@ def _hold(
 
 
 _hold(INGEST, SERVER_PATIENCE_S, _by_first_room, receive_events)
-_hold(INGEST, CLIENT_PATIENCE_S, _by_room, send_message, send_state)
+for _send in (send_message, send_state):
+    HELD[_send.name] = replace(FIRST_WRITE, kind=INGEST, ticket_of=_by_room)
 _hold(READS, CLIENT_PATIENCE_S, _by_asker, catch_up)
 _hold(READS, CLIENT_PATIENCE_S, _by_viewer, read_messages, read_pages_ahead, read_context)
 _hold(READS, CLIENT_PATIENCE_S, _by_viewer, read_relations, read_threads)

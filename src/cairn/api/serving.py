@@ -11,6 +11,7 @@ from cairn.cluster.front import Front
 from cairn.federation.errors import is_passing_status
 from cairn.federation.waking import SHORTEST_PATIENCE_S
 from cairn.net.http.admission_queue import Lane
+from cairn.net.http.connection import busy
 from cairn.net.http.request import HttpRequest
 from cairn.net.http.responses import Answer
 from cairn.net.http.server import HttpServer
@@ -19,6 +20,7 @@ from cairn.runtime.abandonment import abandoned_if
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.holding import evictable
 from cairn.runtime.memory import MIB
+from cairn.runtime.places import CLIENT_PATIENCE_S
 from cairn.services.signon.settings import TOKEN_PATH
 
 LONG_POLL = "/sync"
@@ -39,6 +41,11 @@ TRANSACTIONS_BYPASS_BYTES = 16 * MIB
 
 def _is_read(request: HttpRequest) -> bool:
     return _READ.match(f"{request.method} {request.path}") is not None
+
+
+def _takes_refusal(request: HttpRequest) -> bool:
+    """Servers wait for longer, and back off for minutes. A late poll costs no more than a retry."""
+    return not (request.path.startswith(_FEDERATION) or request.lane.gives_way)
 
 
 def http_server(
@@ -81,6 +88,8 @@ def http_server(
             reply = await answer(request)
         elif has_hung_up():  # As after a pause of this process.
             reply = 408, (), b""
+        elif request.queued_s > CLIENT_PATIENCE_S and _takes_refusal(request):
+            reply = refusal(busy())  # It would give up before the work was done.
         else:
             try:
                 if is_read:

@@ -10,6 +10,9 @@ Each operation has a *line* for each shard. A free place goes to the line that h
 within a line *parties* take turns: members for reads, and rooms for new events. A blocked call
 lends its place out, up to a ceiling, and a line with no call inside is exempt from the ceiling. So
 a call never waits for a place that is held by calls which wait for it.
+
+Besides the operations in `HELD`, the first write of any member's request waits here. Its later
+steps do not, so a request that has begun is finished before more begin.
 """
 
 import asyncio
@@ -24,8 +27,9 @@ from msgspec import Raw, Struct
 
 from cairn.cluster.shard.shard import Call, Shard
 from cairn.net.rpc.connection import Connection
-from cairn.protocol.errors import retry_later
+from cairn.protocol.errors import MatrixError, retry_later
 from cairn.runtime.clock import monotonic_s
+from cairn.runtime.places import CLIENT_PATIENCE_S
 
 LEAST_WEIGHT = 1024
 """A call weighs its size in bytes, which follows the number of its events, and at least this."""
@@ -54,6 +58,7 @@ class Kind:
 
 INGEST = Kind(128 << 10, 4 << 20, 128 << 10)
 READS = Kind(32 << 10, 128 << 10, 4 << 10, has_large_replies=True)
+FIRST_WRITES = Kind(64 << 10, 4 << 20, 16 << 10)
 
 
 class Stage(enum.IntEnum):
@@ -81,10 +86,14 @@ class Policy:
     """Takes the call's arguments."""
     goes_on_from: str = ""
     """The operation whose lines it shares, if its calls only ever follow that one's."""
+    longest_wait_s: float = inf
+    """A call whose turn comes later is refused, as its caller would leave before the reply."""
 
 
 HELD: dict[str, Policy] = {}
 """By the name of an operation."""
+FIRST_WRITE = Policy(FIRST_WRITES, OVERLOADED_AFTER_S, Ticket, longest_wait_s=CLIENT_PATIENCE_S)
+"""For a call of any other operation, if its ticket names a member."""
 
 
 @dataclass(slots=True, eq=False)
@@ -115,8 +124,13 @@ class _Visitor:
     body: Raw
     weight: int
     since: float
+    expires: float
     line: _Line
     party: _Party
+
+
+def _busy() -> MatrixError:
+    return retry_later("The server is busy", RETRY_AFTER_MS)
 
 
 class CallQueue:
@@ -201,16 +215,19 @@ class CallQueue:
         body: Raw,
     ) -> _Visitor:
         """Find the call's line and party, or refuse it if their wait is too long."""
-        now, policy = monotonic_s(), HELD[name]
+        now, policy = monotonic_s(), HELD.get(name, FIRST_WRITE)
         key = shard, policy.goes_on_from or name, ticket.stage
         # A refusal of a follow-up would waste the work so far, or cut a streamed reply short.
-        patience_s = inf if ticket.stage is Stage.FOLLOW_UP else policy.patience_s
+        is_begun = ticket.stage is Stage.FOLLOW_UP
+        patience_s = inf if is_begun else policy.patience_s
         line = self._lines.get(key) or _Line(key)
         party = line.parties.get(ticket.party) or _Party(ticket.party)
         if line.turns and self._is_too_long(line, party, now - patience_s):
-            raise retry_later("The server is busy", RETRY_AFTER_MS)
+            raise _busy()
         self._lines[key], line.parties[party.name] = line, party
-        return _Visitor(start, caller, number, body, max(len(body), LEAST_WEIGHT), now, line, party)
+        weight = max(len(body), LEAST_WEIGHT)
+        expires = inf if is_begun else now + policy.longest_wait_s
+        return _Visitor(start, caller, number, body, weight, now, expires, line, party)
 
     def _is_too_long(self, line: _Line, party: _Party, long_ago: float) -> bool:
         """A party's own backlog turns away only that party."""
@@ -288,9 +305,10 @@ class CallQueue:
 
     def _admit_waiting(self) -> None:
         while self._has_room() and (visitor := self._take_next()):
-            if visitor.caller.is_open:
+            if visitor.caller.is_open and monotonic_s() < visitor.expires:
                 self._admit(visitor)
             else:
+                visitor.caller.refuse(visitor.number, _busy())
                 self._forget_if_idle(visitor.line, visitor.party)
         self._is_admitting = False
 

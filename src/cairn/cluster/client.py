@@ -11,7 +11,7 @@ from typing import Concatenate, ParamSpec, TypeVar
 from msgspec import Raw, Struct, msgpack
 from xxhash import xxh3_64_digest
 
-from cairn.cluster.admission_queue import HELD, READS, Ticket
+from cairn.cluster.admission_queue import HELD, READS, Stage, Ticket
 from cairn.cluster.directory import View
 from cairn.cluster.heard_tags import HeardTags
 from cairn.cluster.shard.late_calls import MOMENT, OTHER_TENURE, read_clock
@@ -50,6 +50,8 @@ Sender = Callable[[int, str, Raw], Awaitable[Raw]]
 CALL_PATIENCE_S = 50.0
 """Peers wait 60 s for a held request, but back off for long after a refused one."""
 RETRY = Backoff(0.02, 0.1)
+MOST_HELD_BYTES = 32 << 10
+"""A larger first write has had its turn at the front, as a large body or as a chunk of a file."""
 NEW_OWNER = "new owner"
 VIEW_LAG_S = 1.0
 """For this long, a worker's word that its shard has gone to another outweighs the view."""
@@ -76,6 +78,14 @@ def _new_call_id() -> bytes:
     if sender is None:
         return call_id
     return call_id + xxh3_64_digest(sender.encode() or call_id) + upstream()
+
+
+def _as_follow_up(body: Raw) -> Raw:
+    """A refusal would say that nothing was written, so a write that may have run only waits."""
+    if not (call := decode_call(body)).ticket.party:
+        return body
+    call.ticket = Ticket(call.ticket.party, Stage.FOLLOW_UP)
+    return pack(call)
 
 
 def as_relayed(body: Raw) -> Raw:
@@ -195,6 +205,9 @@ class Cluster:
         call = Envelope(index, b"", operation.encode_arguments(args, kwargs))
         if policy := HELD.get(operation.name):
             call.ticket = policy.ticket_of(*args, **kwargs)
+        elif operation.binds_request and len(call.arguments) <= MOST_HELD_BYTES:
+            sender = guarded_sender() or ""
+            call.ticket = Ticket(sender if sender.startswith("@") else "")
         replaces = operation.subject and operation.subject.value and self.view.level >= 7
         if replaces and (request := begun_request()):
             reply = await self._send_later_step(request, operation.name, call)
@@ -246,6 +259,8 @@ class Cluster:
             except Unavailable as error:
                 if isinstance(error, Abandoned):
                     await stop_if_abandoned()
+                if may_have_run and name not in HELD:
+                    body = _as_follow_up(body)
                 if self._successor is not None:
                     return await self._successor(index, name, body)
                 self._failed_at = monotonic_s()

@@ -11,7 +11,15 @@ from typing import Any
 
 from msgspec import Raw
 
-from cairn.cluster.admission_queue import HELD, INGEST, OVERLOADED_AFTER_S, READS, CallQueue
+from cairn.cluster.admission_queue import (
+    FIRST_WRITE,
+    FIRST_WRITES,
+    HELD,
+    INGEST,
+    OVERLOADED_AFTER_S,
+    READS,
+    CallQueue,
+)
 from cairn.cluster.client import Cluster, decode_call
 from cairn.cluster.commit.committer import Committer
 from cairn.cluster.commit.holding import Holding
@@ -142,7 +150,7 @@ class Worker:
             self._tasks,
             self.beat,
         )
-        self._queues = {kind: CallQueue(kind) for kind in (INGEST, READS)}
+        self._queues = {kind: CallQueue(kind) for kind in (INGEST, READS, FIRST_WRITES)}
         self._roll_call = RollCall(self._start_early_calls)
         self._meter = LoadMeter()
         self._time = AgreedTime(identity.node)
@@ -350,13 +358,16 @@ class Worker:
     def _handler_of(self, operation: Operation[Any, Any]) -> Handler:
         policy = HELD.get(operation.name)
         start = partial(self._start_call, operation, policy is not None and policy.kind is READS)
-        if policy is None:
+        if policy is None and not operation.binds_request:
             return start
-        name, enter = operation.name, self._queues[policy.kind].enter
+        name, enter = operation.name, self._queues[(policy or FIRST_WRITE).kind].enter
 
         def hold(caller: Connection, number: int, body: Raw) -> None:
             call = decode_call(body)
-            enter(name, call.shard, call.ticket, start, caller, number, body)
+            if policy or call.ticket.party:
+                enter(name, call.shard, call.ticket, start, caller, number, body)
+            else:
+                start(caller, number, body)
 
         return hold
 

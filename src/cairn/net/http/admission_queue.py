@@ -95,7 +95,7 @@ class AdmissionQueue(Generic[R]):
             self._loop.call_soon(self._next_turn)
 
     def _pass(self, request: R, lane: Lane, waited_s: float) -> None:
-        markup = 1.0
+        markup, request.queued_s = 1.0, waited_s
         if not lane.gives_way:
             self._behind_s = waited_s
         elif 0 < waited_s < LONGEST_DEFERRAL_S:

@@ -59,6 +59,7 @@ class Window(Meter, ABC):
 
     inside: dict["HttpRequest", tuple[Reservation, float]]
     """Each with the time at which it entered."""
+    gives_way: bool
 
     @abstractmethod
     async def enter_window(self, request: "HttpRequest") -> None: ...
@@ -87,6 +88,8 @@ class HttpRequest:
         self.is_last = self.is_legacy or not keep_alive
         self.arrived_s = monotonic_s()
         self.deadline_s = self.arrived_s + PATIENCE_S
+        self.queued_s = 0.0
+        """How long it waited for its turn, if it had to."""
         self.sending_s, self.sending_since = 0.0, math.inf
         self.sender = ""
         """The user or server that it is from, once the handler knows."""
