@@ -8,7 +8,7 @@ import time
 import pytest
 
 from cairn.cluster import admission_queue as queue
-from cairn.cluster.shard.operations import command
+from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.abandonment import abandoned_if
@@ -25,6 +25,22 @@ def long_write(shard: Shard, index: int, member: str) -> None:
     while not MAY_END & {member, "all"}:
         time.sleep(0.0001)
         shard.pause()
+
+
+@command("test.write_to_room", subject=None)
+def write_to_room(shard: Shard, room_id: str) -> None:
+    while room_id == "!locked" and not MAY_END:
+        shard.wait(asyncio.sleep(0.1))
+
+
+@operation("test.look")
+def look(shard: Shard, index: int) -> None:
+    pass
+
+
+async def as_member(name, call):
+    with abandoned_if(bool, lambda: name):
+        await call
 
 
 class Crowd:
@@ -52,6 +68,12 @@ class Crowd:
         await eventually(lambda: len(BEGUN - MAY_END) + self.waiting() == CROWD, 60)
         assert len(BEGUN - MAY_END) == WINDOW
 
+    async def come_again(self):
+        BEGUN.clear()
+        MAY_END.clear()
+        self.calls = [self.ask(f"@{number}") for number in range(CROWD)]
+        await self.fill()
+
     async def end(self):
         """Gives the status of each call."""
         MAY_END.add("all")
@@ -63,7 +85,7 @@ class Crowd:
 async def local(tmp_path):
     BEGUN.clear()
     MAY_END.clear()
-    async with LocalCluster(tmp_path, settings={"failover": {"timeout": "10m"}}) as local:
+    async with LocalCluster(tmp_path, shards=1, settings={"failover": {"timeout": "10m"}}) as local:
         yield local
         MAY_END.add("all")
 
@@ -86,6 +108,7 @@ async def test_overload_is_refused_with_a_retry_and_ends_with_its_cause(crowd):
         await crowd.ask("@newcomer")
     assert refusal.value.status == 429 and refusal.value.extra["retry_after_ms"]
     crowd.now_s = 21
+    await eventually(lambda: not crowd.waiting(), 60)
     statuses = await crowd.end()
     assert sorted(statuses) == [200] * WINDOW + [429] * (CROWD - WINDOW)
     assert {f"@{n}" for n, status in enumerate(statuses) if status == 200} == BEGUN
@@ -101,10 +124,8 @@ async def test_a_server_and_the_second_step_of_a_request_pass_the_line(crowd):
     await crowd.end()
     begun = crowd.ask("@early", rest)
     await has_written.wait()
-    BEGUN.clear()
-    MAY_END.symmetric_difference_update({"all", "@early", "far.test"})
-    crowd.calls = [crowd.ask(f"@{number}") for number in range(CROWD)]
-    await crowd.fill()
+    await crowd.come_again()
+    MAY_END.update(["@early", "far.test"])
     crowd.now_s = 11
     may_go_on.set()
     await asyncio.gather(begun, crowd.ask("far.test"))
@@ -124,3 +145,47 @@ async def test_a_write_that_may_have_run_is_never_refused(crowd):
     await eventually(lambda: follow_ups() == CROWD, 60)
     crowd.now_s = 40
     assert await crowd.end() == [200] * CROWD
+
+
+async def test_a_locked_room_holds_up_no_other(local):
+    def write(number, room_id):
+        return as_member(f"@{number}", local.call(write_to_room, room_id))
+
+    stuck = asyncio.gather(*[write(n, "!locked") for n in range(500)], return_exceptions=True)
+    await write(0, "!other")
+    assert not stuck.done()
+    MAY_END.add("all")
+    await stuck
+
+
+async def test_nothing_new_begins_while_many_operations_are_half_done(local):
+    begun = asyncio.gather(*[local.call(long_write, 0, str(n)) for n in range(CROWD)])
+    await eventually(lambda: len(BEGUN) == CROWD, 60)
+    (running,) = local.running.values()
+    new = asyncio.create_task(as_member("@new", local.call(write_to_room, "!other")))
+    await eventually(lambda: running.worker._queues[queue.FIRST_WRITES]._turns, 60)
+    await local.call(write_to_room, "!other")
+    assert not new.done()
+    MAY_END.add("all")
+    await asyncio.gather(begun, new)
+
+
+async def test_a_request_that_has_had_a_turn_goes_ahead_of_new_ones(crowd):
+    async def two_steps():
+        await crowd.local.call(look, 0)
+        looked.set()
+        await may_go_on.wait()
+        await crowd.local.call(long_write, 0, "@early")
+
+    await crowd.end()
+    looked, may_go_on = asyncio.Event(), asyncio.Event()
+    early = asyncio.create_task(as_member("@early", two_steps()))
+    await looked.wait()
+    await crowd.come_again()
+    may_go_on.set()
+    await eventually(lambda: crowd.waiting() == CROWD - WINDOW + 1, 60)
+    MAY_END.add(min(inside := set(BEGUN)))
+    await eventually(lambda: BEGUN - inside, 60)
+    assert BEGUN - inside == {"@early"}
+    await crowd.end()
+    await early

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from cairn.cluster.commit import archiver, snapshots
+from cairn.cluster.commit.records import decode_record
 from cairn.cluster.commit.replica import Replica
 from cairn.cluster.sealed.policy import Limits
 from cairn.runtime.errors import Unavailable
@@ -161,3 +162,20 @@ async def test_a_new_owner_is_asked_to_replace_a_snapshot_of_rows_that_are_gone(
     assert not await is_wanted()
     await scene.local.on_shard(0, delete_notes)
     assert await is_wanted()
+
+
+@pytest.mark.parametrize("from_files", [False, True])
+async def test_large_rows_make_no_large_blob(scene, from_files):
+    def write(shard):
+        for number in range(200):
+            shard.store.set(ledger.NOTES.table.prefix + b"%d" % number, row + b"%d" % number)
+            shard.pause()
+
+    row = scene.chance.randbytes(60_000)
+    await scene.local.on_shard(0, write)
+    await scene.flush()
+    files = RocksFiles(str(scene.engine._home.data)) if from_files else None
+    snapshot = snapshots.Snapshot(scene.holding.replica, scene.holding.sequence)
+    blobs = [decode_record(blob).values() async for blob in snapshot.blobs(files, 1)]
+    assert max(sum(map(len, values)) for values in blobs) < 3 << 20
+    assert sum(value.startswith(row) for values in blobs for value in values) == 200

@@ -11,8 +11,8 @@ within a line *parties* take turns: members for reads, and rooms for new events.
 lends its place out, up to a ceiling, and a line with no call inside is exempt from the ceiling. So
 a call never waits for a place that is held by calls which wait for it.
 
-Besides the operations in `HELD`, the first write of any member's request waits here. Its later
-steps do not, so a request that has begun is finished before more begin.
+Besides the operations in `HELD`, every step of a member's write waits here until one has written.
+The later steps do not, so a request that has begun is finished before more begin.
 """
 
 import asyncio
@@ -36,6 +36,7 @@ LEAST_WEIGHT = 1024
 MAX_WAITING_WEIGHT = 32 << 20
 REVIEW_INTERVAL_S = 0.02
 """How often the blocked calls are counted, while others wait."""
+SWEEP_INTERVAL_S = 1.0
 OVERLOADED_AFTER_S = 10.0
 RETRY_AFTER_MS = 2000
 
@@ -54,11 +55,13 @@ class Kind:
     At most the window, and half the ceiling."""
     has_large_replies: bool = False
     """Its calls wait while their caller has not taken earlier replies."""
+    most_paused: float = inf
+    """Its calls wait while their shard has more operations than this that are half done."""
 
 
 INGEST = Kind(128 << 10, 4 << 20, 128 << 10)
 READS = Kind(32 << 10, 128 << 10, 4 << 10, has_large_replies=True)
-FIRST_WRITES = Kind(64 << 10, 4 << 20, 16 << 10)
+FIRST_WRITES = Kind(64 << 10, 256 << 10, 16 << 10, most_paused=128)
 
 
 class Stage(enum.IntEnum):
@@ -66,7 +69,8 @@ class Stage(enum.IntEnum):
 
     WHOLE = 0
     OPENING = 1
-    """Of a long read. It waits for the follow-ups, or a crowd would all begin and none finish."""
+    """Of a long read, or a write of several steps. It waits for the later steps of others, or a
+    crowd would all begin and none finish."""
     FOLLOW_UP = 2
 
 
@@ -87,13 +91,13 @@ class Policy:
     goes_on_from: str = ""
     """The operation whose lines it shares, if its calls only ever follow that one's."""
     longest_wait_s: float = inf
-    """A call whose turn comes later is refused, as its caller would leave before the reply."""
+    """A call that has waited this long is refused, as its caller would leave before the reply."""
 
 
 HELD: dict[str, Policy] = {}
 """By the name of an operation."""
 FIRST_WRITE = Policy(FIRST_WRITES, OVERLOADED_AFTER_S, Ticket, longest_wait_s=CLIENT_PATIENCE_S)
-"""For a call of any other operation, if its ticket names a member."""
+"""For a call of any other operation, if it has a ticket. Its party is its room or user."""
 
 
 @dataclass(slots=True, eq=False)
@@ -134,8 +138,8 @@ def _busy() -> MatrixError:
 
 
 class CallQueue:
-    def __init__(self, kind: Kind) -> None:
-        self._kind = kind
+    def __init__(self, kind: Kind, shard_at: Callable[[int], Shard | None]) -> None:
+        self._kind, self._shard_at = kind, shard_at
         self._inside: dict[_Visitor, tuple[Shard, Call] | None] = {}
         self._blocked: set[_Visitor] = set()
         self._lines: dict[tuple[int, str, Stage], _Line] = {}
@@ -143,6 +147,7 @@ class CallQueue:
         """The lines that have a call waiting, the least recently served first."""
         self._inside_weight = self._blocked_weight = self._waiting_weight = 0
         self._is_admitting = self._is_watching = False
+        self._swept_at = -inf
 
     def enter(
         self,
@@ -154,7 +159,7 @@ class CallQueue:
         number: int,
         body: Raw,
     ) -> None:
-        is_first = not self._turns and self._can_answer(caller)
+        is_first = not self._turns and self._can_answer(caller) and not self._is_behind(shard)
         if is_first and self._inside_weight < self._kind.party_share:
             self._start_unopposed(name, shard, ticket, start, caller, number, body)
             return
@@ -245,9 +250,20 @@ class CallQueue:
         """A line holds no more than it leaves free, so a stalled line cannot take everything."""
         return line.inside_weight < max(1, self._kind.ceiling - self._inside_weight)
 
+    def _is_behind(self, index: int) -> bool:
+        shard = self._shard_at(index)
+        return shard is not None and shard.paused_count > self._kind.most_paused
+
     def _gives_way(self, line: _Line) -> bool:
         shard, name, stage = line.key
-        ahead = self._lines.get((shard, name, Stage.FOLLOW_UP)) if stage is Stage.OPENING else None
+        if self._is_behind(shard):
+            return True
+        if stage is not Stage.OPENING:
+            return False
+        if self._kind is FIRST_WRITES:  # Whose later steps are other operations.
+            later = (each for each in self._turns if each.key[0] == shard and each.key[2] != stage)
+            return any(self._is_open(each) and self._next_party(each) for each in later)
+        ahead = self._lines.get((shard, name, Stage.FOLLOW_UP))
         return ahead is not None and self._next_party(ahead) is not None
 
     def _has_share(self, party: _Party) -> bool:
@@ -305,10 +321,9 @@ class CallQueue:
 
     def _admit_waiting(self) -> None:
         while self._has_room() and (visitor := self._take_next()):
-            if visitor.caller.is_open and monotonic_s() < visitor.expires:
+            if visitor.caller.is_open:
                 self._admit(visitor)
             else:
-                visitor.caller.refuse(visitor.number, _busy())
                 self._forget_if_idle(visitor.line, visitor.party)
         self._is_admitting = False
 
@@ -317,9 +332,7 @@ class CallQueue:
             if self._gives_way(line):
                 continue
             if self._is_open(line) and (party := self._next_party(line)):
-                visitor = party.calls.popleft()
-                party.waiting_weight -= visitor.weight
-                self._waiting_weight -= visitor.weight
+                visitor = self._pop(party)
                 del line.turns[party], self._turns[line]
                 if party.calls:
                     line.turns[party], party.waits_since = None, monotonic_s()
@@ -327,6 +340,27 @@ class CallQueue:
                     self._turns[line] = None
                 return visitor
         return None
+
+    def _pop(self, party: _Party) -> _Visitor:
+        visitor = party.calls.popleft()
+        party.waiting_weight -= visitor.weight
+        self._waiting_weight -= visitor.weight
+        return visitor
+
+    def _refuse_the_late(self) -> None:
+        if (now := monotonic_s()) < self._swept_at + SWEEP_INTERVAL_S:
+            return
+        self._swept_at = now
+        for line in list(self._turns):
+            for party in [each for each in line.turns if each.calls[0].expires < now]:
+                while party.calls and party.calls[0].expires < now:
+                    visitor = self._pop(party)
+                    visitor.caller.refuse(visitor.number, _busy())
+                if not party.calls:
+                    del line.turns[party]
+                    self._forget_if_idle(line, party)
+            if not line.turns:
+                del self._turns[line]
 
     def _watch(self) -> None:
         if (self._turns or self._blocked) and not self._is_watching:
@@ -341,5 +375,6 @@ class CallQueue:
             elif running[0].is_blocking(running[1]):
                 self._blocked.add(visitor)
                 self._blocked_weight += visitor.weight
+        self._refuse_the_late()
         self._admit_soon()
         self._watch()

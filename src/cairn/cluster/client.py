@@ -33,6 +33,7 @@ from cairn.runtime.abandonment import (
     guarded_sender,
     see_through,
     stop_if_abandoned,
+    unwritten_request,
     upstream,
     withdrawable_step,
 )
@@ -51,7 +52,7 @@ CALL_PATIENCE_S = 50.0
 """Peers wait 60 s for a held request, but back off for long after a refused one."""
 RETRY = Backoff(0.02, 0.1)
 MOST_HELD_BYTES = 32 << 10
-"""A larger first write has had its turn at the front, as a large body or as a chunk of a file."""
+"""A larger call has had its turn at the front, as a large body or as a chunk of a file."""
 NEW_OWNER = "new owner"
 VIEW_LAG_S = 1.0
 """For this long, a worker's word that its shard has gone to another outweighs the view."""
@@ -78,6 +79,14 @@ def _new_call_id() -> bytes:
     if sender is None:
         return call_id
     return call_id + xxh3_64_digest(sender.encode() or call_id) + upstream()
+
+
+def _ticket_before_writing(request: abandoned_if, subject: object) -> Ticket:
+    """Only members' requests get one, as a server that is refused backs off for minutes."""
+    if not (member := request.sender()).startswith("@"):
+        return Ticket()
+    stage = Stage.WHOLE if request.has_had_turn else Stage.OPENING
+    return Ticket(subject if isinstance(subject, str) else member, stage)
 
 
 def _as_follow_up(body: Raw) -> Raw:
@@ -203,17 +212,19 @@ class Cluster:
         """Run an operation, waiting out any failover. The result is committed and up to date."""
         index = shard_of(args[0], self.shard_count)  # type: ignore[arg-type]
         call = Envelope(index, b"", operation.encode_arguments(args, kwargs))
+        opening = None
         if policy := HELD.get(operation.name):
             call.ticket = policy.ticket_of(*args, **kwargs)
-        elif operation.binds_request and len(call.arguments) <= MOST_HELD_BYTES:
-            sender = guarded_sender() or ""
-            call.ticket = Ticket(sender if sender.startswith("@") else "")
+        elif len(call.arguments) <= MOST_HELD_BYTES and (opening := unwritten_request()):
+            call.ticket = _ticket_before_writing(opening, args[0])
         replaces = operation.subject and operation.subject.value and self.view.level >= 7
         if replaces and (request := begun_request()):
             reply = await self._send_later_step(request, operation.name, call)
         else:
             call.call_id = _new_call_id() if operation.is_ordered else b""
             reply = await self.send(index, operation.name, pack(call))
+        if opening and call.ticket.party:
+            opening.has_had_turn = True
         if operation.binds_request:
             see_through()
         return operation.decode_result(reply)

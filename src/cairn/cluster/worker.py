@@ -150,7 +150,9 @@ class Worker:
             self._tasks,
             self.beat,
         )
-        self._queues = {kind: CallQueue(kind) for kind in (INGEST, READS, FIRST_WRITES)}
+        self._queues = {
+            kind: CallQueue(kind, self._shard_at) for kind in (INGEST, READS, FIRST_WRITES)
+        }
         self._roll_call = RollCall(self._start_early_calls)
         self._meter = LoadMeter()
         self._time = AgreedTime(identity.node)
@@ -358,8 +360,6 @@ class Worker:
     def _handler_of(self, operation: Operation[Any, Any]) -> Handler:
         policy = HELD.get(operation.name)
         start = partial(self._start_call, operation, policy is not None and policy.kind is READS)
-        if policy is None and not operation.binds_request:
-            return start
         name, enter = operation.name, self._queues[(policy or FIRST_WRITE).kind].enter
 
         def hold(caller: Connection, number: int, body: Raw) -> None:

@@ -32,6 +32,7 @@ class abandoned_if:
         "awaited",
         "began_s",
         "calls",
+        "has_had_turn",
         "has_left",
         "heard",
         "is_lifted",
@@ -45,6 +46,8 @@ class abandoned_if:
     ) -> None:
         self.has_left, self.sender, self.upstream = has_left, sender, upstream
         self.is_lifted = False
+        self.has_had_turn = False
+        """A step of it has passed a worker's queue. See `cluster.admission_queue`."""
         self.began_s = elapsed_s()
         self.steps: set[Callable[[], None]] = set()
         """Each withdraws a step that can be withdrawn though the request has written."""
@@ -103,8 +106,14 @@ def upstream() -> bytes:
 
 def guarded_sender() -> str | None:
     """Whom the request is from, if that is known. None once it has written."""
+    guard = unwritten_request()
+    return None if guard is None else guard.sender()
+
+
+def unwritten_request() -> abandoned_if | None:
+    """The guard of this request, until it has written."""
     guard = _guard.get()
-    return None if guard is None or guard.is_lifted else guard.sender()
+    return None if guard is None or guard.is_lifted else guard
 
 
 def begun_request() -> abandoned_if | None:

@@ -12,6 +12,8 @@ Write = tuple[bytes, bytes | None]
 Scan = Callable[[bytes, bytes, int], list[Row]]
 """Like `Engine.scan`, upwards."""
 
+SLICE_BYTES, ROWS_AT_A_TIME = 1 << 20, 32
+
 
 class Files(Protocol):
     """What an engine has put on disk, which is a prefix of its writes. It can be pickled."""
@@ -52,6 +54,24 @@ class Engine(Protocol):
         """Give the space of deleted rows back to the file system, without stalling the loop."""
 
     def close(self) -> None: ...
+
+
+def read_slice(
+    scan: Scan, start: bytes, end: bytes, most_rows: int
+) -> tuple[list[Row], bytes | None]:
+    """For a walk over rows of any size. Also gives where to go on, unless the range has ended.
+
+    It stops soon after `SLICE_BYTES`, as a thousand large events would take 64 MB.
+    """
+    rows: list[Row] = []
+    size = 0
+    while size < SLICE_BYTES and (wanted := min(ROWS_AT_A_TIME, most_rows - len(rows))):
+        rows += (more := scan(start, end, wanted))
+        if len(more) < wanted:
+            return rows, None
+        size += sum([len(key) + len(value) for key, value in more])
+        start = more[-1][0] + b"\0"
+    return rows, start
 
 
 def prefix_end(prefix: bytes) -> bytes:

@@ -22,7 +22,7 @@ from cairn.cluster.shard.overlay import Writes
 from cairn.runtime.background import background_queue
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.scheduler import scheduler
-from cairn.storage.engine import Engine, Row, prefix_end
+from cairn.storage.engine import Engine, Row, prefix_end, read_slice
 from cairn.storage.log import Log, single
 from cairn.storage.vault import BlobMissing, Vault
 
@@ -105,7 +105,8 @@ class Replica:
     ) -> AsyncIterator[list[Row]]:
         """Committed rows in key order. Later commits may show in later pages."""
         lane = background_queue(asyncio.get_running_loop())
-        while rows := await lane.run(partial(self.page, start, end)):
+        read = partial(read_slice, self.page, end=end, most_rows=ROWS_PER_SLICE)
+        while rows := (await lane.run(partial(read, start)))[0]:
             yield rows
             start = rows[-1][0] + b"\0"
 

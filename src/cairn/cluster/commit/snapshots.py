@@ -15,7 +15,7 @@ from cairn.cluster.commit.replica import END_KEY, FIRST_KEY, ROWS_PER_SLICE, Rep
 from cairn.cluster.sealed.packer import PACKER
 from cairn.cluster.shard.overlay import Writes
 from cairn.runtime.errors import Unavailable
-from cairn.storage.engine import Files
+from cairn.storage.engine import Files, read_slice
 
 logger = logging.getLogger(__name__)
 
@@ -78,9 +78,9 @@ def _read_piece(
         following: bytes | None = start
         size = 0
         while following and size <= most_bytes:
-            page = scan(prefix + following, prefix + END_KEY, ROWS_PER_SLICE)
+            page, rest = read_slice(scan, prefix + following, prefix + END_KEY, ROWS_PER_SLICE)
             for key, value in page:
                 rows[key[1:]] = value
                 size += len(key) + len(value)
-            following = page[-1][0][1:] + b"\0" if len(page) == ROWS_PER_SLICE else None
+            following = rest and rest[1:]
     return _Piece(*mark, encode_record(rows) if rows else None, following)

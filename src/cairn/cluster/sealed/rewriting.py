@@ -25,7 +25,7 @@ from cairn.cluster.sealed.tree import Sealing, Tree
 from cairn.cluster.shard.blobs import store_blob
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS
-from cairn.storage.engine import prefix_end
+from cairn.storage.engine import prefix_end, read_slice
 
 MAX_SEAL_BYTES = 8 << 20
 MAX_UNMERGED_RUNS = 16
@@ -109,16 +109,15 @@ def _gather(tree: Tree, start: bytes) -> tuple[list[_Page], bytes | None]:
         _wait_for_commit(shard)
     most_bytes = min(4 * limits_of(shard).part_bytes, MAX_SEAL_BYTES)
     pages: list[_Page] = []
-    size, start = 0, stem + start
-    while rows := shard.store.engine.scan(start, prefix_end(stem), PAGE_ROWS):
-        pages.append(_Page(encode(rows), encode(list(map(itemgetter(0), rows)))))
-        size, start = size + len(pages[-1].rows), rows[-1][0] + b"\0"
-        shard.pause()
-        if len(rows) < PAGE_ROWS:
-            break
-        if size >= most_bytes or len(pages) * PAGE_ROWS >= MAX_PART_ROWS:
-            return pages, start[len(stem) :]
-    return pages, None
+    rest: bytes | None = stem + start
+    size = count = 0
+    while rest and size < most_bytes and count < MAX_PART_ROWS:
+        rows, rest = read_slice(shard.store.engine.scan, rest, prefix_end(stem), PAGE_ROWS)
+        if rows:
+            pages.append(_Page(encode(rows), encode(list(map(itemgetter(0), rows)))))
+            size, count = size + len(pages[-1].rows), count + len(rows)
+            shard.pause()
+    return pages, rest and rest[len(stem) :]
 
 
 def _stem(tree: Tree) -> bytes:

@@ -268,7 +268,7 @@ class Connection(asyncio.Protocol):
     def reset_at_end(self, resets: bool) -> None:
         """Or the kernel would go on sending calls, and deliver them when a cut link heals."""
         if self.is_open and (link := self._transport.get_extra_info("socket")):
-            with suppress(OSError):
+            with suppress(OSError, ValueError):  # The latter if the loop has just closed it.
                 link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _LINGER.pack(resets, 0))
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
