@@ -13,6 +13,7 @@ from cairn.cluster import admission_queue as queue
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.net.http import tls
+from cairn.net.rpc.connection import Connection
 from cairn.protocol.errors import MatrixError
 from tests.rigs.http import bare_server
 from tests.rigs.local import LocalCluster
@@ -142,3 +143,16 @@ async def test_a_hello_in_two_packets_is_answered_only_in_its_turn(authority, mo
         assert await reader.readexactly(1) == b"\x16"
     writer.close()
     await server.drain(1)
+
+
+def test_a_link_that_the_loop_has_just_closed_can_be_closed():
+    async def close_twice():
+        ours, theirs = socket.socketpair()
+        with theirs:
+            loop = asyncio.get_running_loop()
+            transport, link = await loop.create_connection(lambda: Connection({}), sock=ours)
+            transport.get_extra_info("socket").detach()
+            link.close()
+            return link.is_open
+
+    assert not uvloop.run(close_twice())
