@@ -151,7 +151,12 @@ def test_a_link_that_the_loop_has_just_closed_can_be_closed():
         with theirs:
             loop = asyncio.get_running_loop()
             transport, link = await loop.create_connection(lambda: Connection({}), sock=ours)
-            transport.get_extra_info("socket").detach()
+            own = transport.get_extra_info("socket")
+            transport.set_protocol(asyncio.Protocol())  # So that the link does not hear of it.
+            transport.abort()
+            while own.fileno() >= 0:
+                await asyncio.sleep(0)
+            assert link.is_open
             link.close()
             return link.is_open
 
