@@ -2,7 +2,7 @@
 
 **Found by** a tester, a model.
 
-**Cause.** The count outlasts a cut with its root, but the index that says which thread a reply is in does not. That was so for a pinned reply too.
+**Cause.** The count outlasts a cut with its root, but the index that says which thread a reply is in does not.
 
 **Fix.** A cut leaves a row for each reply in a thread that outlasts it, until the anchor horizon. A redaction takes the row and lowers the count, once. A bundle notes its first reply, so a count that began again is not lowered for an older one.
 

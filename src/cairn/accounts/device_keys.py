@@ -61,6 +61,8 @@ def upload_keys(
         keys = keep_signatures(decode_object(identity), old, user_id)
         if keys != old:
             put_device_keys(shard, user_id, device_id, keys)
+        else:
+            shard.await_effects()
     return stock.reported_counts()
 
 

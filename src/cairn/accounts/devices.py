@@ -169,3 +169,5 @@ def rename_device(shard: Shard, user_id: str, device_id: str, name: str | None) 
         device.name = name
         DEVICES.put(shard, user_id, device_id, value=device)
         device_changed(shard, user_id, device_id, device_details(shard, user_id, device_id))
+    else:
+        shard.await_effects()

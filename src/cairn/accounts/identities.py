@@ -18,7 +18,7 @@ from cairn.accounts.users import (
     refuse_if_deactivated,
     require_account,
 )
-from cairn.cluster.outbox import post
+from cairn.cluster.outbox import await_posts, post
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.subjects import Subject
@@ -104,6 +104,8 @@ def claim_identity(shard: Shard, name: str, link: Link, is_limited: bool) -> boo
 @command("accounts.change_links", subject=_LINKS)
 def change_links(shard: Shard, user_id: str, removed: list[Identity], added: list[Link]) -> None:
     """Both begin on the account's shard, where a late change can be told from a newer one."""
+    if not removed:  # It may be a repeat, whose first try has yet to release a claim.
+        shard.await_effects()
     for identity in removed:
         remove_link(shard, user_id, identity)
     for link in added:
@@ -144,6 +146,8 @@ def remove_link(shard: Shard, user_id: str, identity: Identity) -> None:
         if identity.kind == EMAIL:
             void_resets(shard, user_id, identity.name)
         post(shard, release_claim, identity.name, link)
+    else:  # It may be a repeat.
+        await_posts(shard, identity.name)
 
 
 def remove_links(shard: Shard, user_id: str, kind: str | None = None) -> None:

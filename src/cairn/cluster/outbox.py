@@ -53,6 +53,12 @@ def post(shard: Shard, target: Operation[P, Any], /, *args: P.args, **kwargs: P.
     shard.call.effects.append(shard.local(OutboxSender).expect(index, number))
 
 
+def await_posts(shard: Shard, key: str) -> None:
+    """Reply only once all earlier posts to this key's shard have run."""
+    index = shard_of(key, shard.host.shard_count)
+    shard.call.effects.extend(shard.local(OutboxSender).last_receipt(index))
+
+
 @operation("cluster.deliver")
 def deliver(shard: Shard, index: int, source: int, messages: list[tuple[int, Message]]) -> None:
     sender, parked = shard.local(OutboxSender), shard.local(Parked)
@@ -106,6 +112,9 @@ class OutboxSender:
             self._shard.tasks.spawn(self._carry(target))
         self._waiting[target].append((number, receipt))
         return receipt
+
+    def last_receipt(self, target: int) -> list[asyncio.Future[None]]:
+        return [waiting[-1][1]] if (waiting := self._waiting.get(target)) else []
 
     async def _carry(self, target: int) -> None:
         waiting, source = self._waiting[target], self._shard.index

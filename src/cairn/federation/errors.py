@@ -8,6 +8,11 @@ from cairn.protocol.errors import MatrixError
 class RemoteError(MatrixError):
     """Left uncaught, either kind makes a fitting answer to the client that caused the request."""
 
+    @property
+    def is_passing(self) -> bool:
+        """Whether it says nothing about what was asked."""
+        return True
+
 
 class Unreachable(RemoteError):
     """No usable answer came. The request may have taken effect, and may work later."""

@@ -8,7 +8,7 @@ from cairn.accounts.devices import ON_SIGN_OUT
 from cairn.accounts.pool import Kind
 from cairn.accounts.sessions import is_signed_in, require_device
 from cairn.accounts.users import require_account
-from cairn.cluster.outbox import post
+from cairn.cluster.outbox import await_posts, post
 from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
@@ -104,12 +104,22 @@ def _admit(shard: Shard, user_id: str, pusher: Pusher, count: int, growth: int) 
 def remove_pusher(shard: Shard, user_id: str, app_id: str, pushkey: str) -> None:
     pushers = read_pushers(shard, user_id)
     _store(shard, user_id, [p for p in pushers if p.id != (app_id, pushkey)])
+    await_posts(shard, pushkey)  # For a repeat, which finds nothing to release.
+
+
+@operation("push.await_release")
+def await_release(shard: Shard, user_id: str, pushkey: str) -> None:
+    """Before a claim, which the release of the user's last pusher with this key would undo."""
+    await_posts(shard, pushkey)
 
 
 @command("push.claim_pushkey")
 def claim_pushkey(shard: Shard, pushkey: str, app_id: str, user_id: str, is_shared: bool) -> None:
     """Unless it is shared, a device stops getting the notifications of whoever had it before."""
-    others = [user for user in OWNERS.get(shard, pushkey, app_id) or [] if user != user_id]
+    owners = OWNERS.get(shard, pushkey, app_id) or []
+    if user_id in owners:  # It may be a repeat, whose first try has yet to reach the others.
+        shard.await_effects()
+    others = [user for user in owners if user != user_id]
     kept = others[-MAX_PUSHERS:] if is_shared else []
     OWNERS.put(shard, pushkey, app_id, value=[*kept, user_id])
     for other in set(others) - set(kept):

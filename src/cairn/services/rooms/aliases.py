@@ -77,7 +77,7 @@ async def check_canonical_aliases(front: Front, room_id: str, content: JsonObjec
         try:
             target = (await resolve_alias(front, alias)).room_id
         except MatrixError as error:
-            if error.status != 404 and not isinstance(error, RemoteError):
+            if error.is_passing if isinstance(error, RemoteError) else error.status != 404:
                 raise
             target = None
         if target != room_id:

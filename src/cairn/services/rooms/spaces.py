@@ -1,7 +1,7 @@
 """Walking a space's tree of rooms, and previewing one room, across servers."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from math import inf
 
@@ -138,9 +138,10 @@ class Walks:
 
 async def preview_room(front: Front, user_id: str | None, room_id: str, via: list[str]) -> Summary:
     """Only a signed-in user can make us ask other servers."""
-    answer = await _describe(
-        front, user_id or "@", _Step(room_id, via if user_id else ()), False, set()
-    )
+    step, failures = _Step(room_id, via if user_id else ()), list[RemoteError]()
+    answer = await _describe(front, user_id or "@", step, False, set(), failures.append)
+    if answer is None and failures and all(each.is_passing for each in failures):
+        raise failures[0]
     if answer is None or not await _user_may_see(front, user_id, answer.room):
         raise not_found("That room is unknown, or you may not see it")
     membership = None
@@ -174,7 +175,12 @@ async def describe_for_peer(
 
 
 async def _describe(
-    front: Front, user_id: str, step: _Step, only_suggested: bool, silent: set[str]
+    front: Front,
+    user_id: str,
+    step: _Step,
+    only_suggested: bool,
+    silent: set[str],
+    on_failure: Callable[[RemoteError], None] = lambda _: None,
 ) -> _RemoteAnswer | None:
     """A server that does not answer joins the `silent`, which are not asked."""
     if room := await read_summary(front.cluster, step.room_id, user_id, with_children=True):
@@ -190,6 +196,7 @@ async def _describe(
                 server, "GET", uri, _RemoteAnswer, timeout_s=REMOTE_TIMEOUT_S
             )
         except RemoteError as error:
+            on_failure(error)
             if isinstance(error, Unreachable) and await _is_silent(front, server):
                 silent.add(server)
             continue
