@@ -5,12 +5,15 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.accounts.lifecycle import create_account, set_password
-from cairn.accounts.users import Account
+from cairn.accounts.users import ACCOUNTS, Account
 from cairn.api.client import interactive
 from cairn.protocol.errors import MatrixError
-from tests.accounts.test_joins_that_overlap_changes import front
+from cairn.rooms.ephemeral.presence import STATUS, read_presence
+from tests.accounts.test_joins_that_overlap_changes import ADA, front
 from tests.moderation.moderating import ADMIN, Operator, newcomer
 from tests.rigs.basics import until
+from tests.rigs.migrations import migrate_again
+from tests.rigs.waiting import eventually
 
 __all__ = ["front"]
 
@@ -32,6 +35,19 @@ def test_a_closed_account_loses_its_status_and_its_invite_to_notices(cairn):
     member.token = member.ok("POST", "/login", member.proof)["access_token"]
     assert "status_msg" not in member.ok("GET", status)
     assert until(lambda: not member.ok("GET", "/sync").get("rooms", {}).get("invite"), 60)
+
+
+async def test_an_account_that_was_closed_before_the_upgrade_loses_its_status(front):
+    def close(shard):
+        STATUS.put(shard, ADA, value="Private")
+        ACCOUNTS.put(shard, ADA, value=Account(0, is_deactivated=True))
+
+    async def has_none():
+        return (await front.call(read_presence, ADA)).status is None
+
+    await front.local.on_shard(0, close)
+    await front.local.on_shard(0, migrate_again(195))
+    await eventually(has_none)
 
 
 async def test_a_password_that_is_reset_while_it_is_checked_confirms_nothing(front, monkeypatch):

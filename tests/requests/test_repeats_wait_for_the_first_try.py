@@ -5,6 +5,7 @@ import json
 
 import pytest
 
+from cairn.accounts.cross_signing import set_signing_keys
 from cairn.accounts.device_keys import upload_keys
 from cairn.accounts.devices import NewDevice, rename_device, sign_in
 from cairn.accounts.identities import (
@@ -17,6 +18,7 @@ from cairn.accounts.identities import (
 )
 from cairn.cluster.outbox import OutboxSender
 from cairn.services.push import pushers
+from tests.accounts.members import Key
 from tests.accounts.test_joins_that_overlap_changes import ADA, BOB, front
 from tests.rigs.waiting import eventually
 
@@ -24,6 +26,7 @@ __all__ = ["front"]
 
 ADDRESS = Identity(EMAIL, "ada@example.org")
 KEYS = json.dumps({"user_id": ADA, "device_id": "PHONE", "keys": {}}).encode()
+MASTER = json.dumps(Key(ADA).published("master")).encode()
 REMOVE_PUSHER = pushers.remove_pusher, ADA, "app", "key"
 WRITES = {
     "claiming a push key": [(pushers.claim_pushkey, "key", "app", BOB, False)] * 2,
@@ -32,6 +35,7 @@ WRITES = {
     "removing an address": [(remove_link, ADA, ADDRESS)] * 2,
     "an admin's doing so": [(change_links, ADA, [ADDRESS], []), (change_links, ADA, [], [])],
     "uploading keys": [(upload_keys, ADA, "PHONE", KEYS, {}, {})] * 2,
+    "uploading a master key": [(set_signing_keys, ADA, {"master": MASTER}, False)] * 2,
     "naming a device": [(rename_device, ADA, "PHONE", "Mine")] * 2,
 }
 

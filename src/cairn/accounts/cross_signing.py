@@ -67,6 +67,7 @@ def set_signing_keys(shard: Shard, user_id: str, upload: dict[str, bytes], prove
     new = {usage: decode_object(key) for usage, key in upload.items()}
     changed = [u for u in new if u not in held or signed_bytes(held[u]) != signed_bytes(new[u])]
     if not changed:
+        shard.await_effects()
         return True
     if MASTER in held and not proven:
         return False
@@ -97,10 +98,14 @@ def sign_own_key(shard: Shard, user_id: str, name: str, upload: bytes) -> None:
         if key != held[MASTER]:
             SIGNING_KEYS.put(shard, user_id, MASTER, value=encode_canonical(key))
             _signing_keys_changed(shard, user_id)
+        else:
+            shard.await_effects()
     elif device := device_keys_of(shard, user_id, name):
         key = _countersign(device, signed, user_id, _signer(held, SELF_SIGNING))
         if key != device:
             put_device_keys(shard, user_id, name, key)
+        else:
+            shard.await_effects()
     else:
         raise not_found("There is no such key")
 

@@ -143,6 +143,7 @@ FEATURES = {
         "migrations.m150_redacted_edits",
         "migrations.m151_emptied_history",
         "migrations.m152_voided_members",
+        "migrations.m195_closed_statuses",
     ),
 }
 
