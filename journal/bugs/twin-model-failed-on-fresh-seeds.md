@@ -10,6 +10,8 @@
 | 2 | Pardoned an event because an extremity of its moment was an ancestor of an overtaken one, or by that moment's other extremities alone | An event with an accepted descendant is no extremity by the specification |
 | 1 | Pardoned an event that had come into a gap, by the state before a later descendant. In one of 400 more rooms, that descendant had itself been pardoned | It had a descendant here before it came, so a room with no gap shows it too |
 
+Another of those 400 kept a true ancestor overtaken after the extremity that had stood for it was merged, and lost a key in that resolution. The model now lets that extremity's descendants stand for it.
+
 **What lost.** Making the room as strict as the model in the first row. Six of those extremities were true forks, whose membership then shows only once the gap closes or a server cites them. That error ends by itself, and a signed reset does not.
 
 **Test.** `test_rooms_that_need_the_models_rarest_rules` in `tests/rooms/test_room_twin.py`.

@@ -55,7 +55,7 @@ class Expected:
         self.verdicts, self.tips, self.pardonable = {}, set(), set()
         self.state_at_arrival, self.tips_at_arrival, self.owed = {}, {}, set()
         self.overtaken, self.overtaken_at_arrival = set(), {}
-        self.states_at_pardon = {}
+        self.states_at_pardon, self.heirs = {}, {}
         self.pardoned_at = {PLAIN: {}, COMPACTING: {}}
         """For each twin and each event that it has pardoned, its last number just afterwards."""
 
@@ -97,11 +97,16 @@ class Expected:
         beyond = [e for e in known if e.depth > self.events[name].depth]
         crossings = [each.event_id for each in beyond if not self.has_parents_of(each)]
         assert crossings and self.level > 6
-        words, heirs = (
-            map(oracle.state_before.get, crossings),
-            map(oracle.state_after.get, self.tips),
-        )
-        assert any(self._continues(name, state) for state in states or chain(words, heirs))
+        if states is None:
+            # An heir's descendants stand for it, whatever their merges have resolved away.
+            earlier = self.heirs.get(name, set()) & self._known_ancestors(self.tips)
+            self.heirs[name] = earlier | {
+                tip for tip in self.tips if self._continues(name, oracle.state_after[tip])
+            }
+            if self.heirs[name]:
+                return
+        words = states or map(oracle.state_before.get, crossings)
+        assert any(self._continues(name, state) for state in words)
 
     def _continues(self, name, state):
         oracle, old = self.oracle, self.oracle.state_after[name]
@@ -342,7 +347,8 @@ async def test_a_cut_brings_no_pardon_forward(tmp_path, version, first):
 
 
 @pytest.mark.parametrize(
-    ("version", "seed"), [("6", 149), ("10", 103), ("12", 115), ("6", 156), ("12", 107), ("1", 256)]
+    ("version", "seed"),
+    [("6", 149), ("10", 103), ("12", 115), ("6", 156), ("12", 107), ("1", 256), ("12", 205)],
 )
 async def test_rooms_that_need_the_models_rarest_rules(tmp_path, version, seed):
     await run_seeds(tmp_path, version, [seed])
