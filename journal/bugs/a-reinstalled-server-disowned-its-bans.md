@@ -6,10 +6,10 @@
 
 **Cause.** An unverified event counted as forged once its signer, being in the room, had neither it nor its key. An honest server with an empty database does that too. The default notary had not been asked, and a listed one's silence passed for a denial.
 
-**Fix.** The event is dropped only if every notary has denied the key, and no other server that we ask holds it. The default notary is not asked about a server that answers, so with it the room goes on failing safe.
+**Fix.** The event is dropped only if every notary has denied the key, and no other server that we ask holds it. The default notary [is now asked too](a-rekeyed-server-stopped-a-room.md).
 A silent notary no longer settles any search for a key. The same mistake had refused pushed events as forged, and given requests a 401 for a 503.
 
-**Cost.** With the default notary, a forged restriction in the answer to a join stays until a moderator repeats that state or the operator runs `cairn key give-up`. Events that were dropped are taken up again by `cairn key retry`.
+**Cost.** A forged restriction in the answer to a join stays while a notary is down, or an accomplice holds the event. Events that were dropped are taken up again by `cairn key retry`.
 
 **What is left.** With no notary's key and no third holder, a true event and the joined server's forgery look the same (`reinstalled-server-disowns-state`). Never dropping either would end that, and let that server's forgeries restrict the room until the operator acts.
 

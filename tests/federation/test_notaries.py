@@ -9,8 +9,11 @@ from cairn.federation.keyring import Keyring
 from cairn.federation.settings import FederationSettings
 from cairn.federation.verify.front import left_out
 from cairn.federation.verify.front.inquiry import Inquiry
+from cairn.federation.verify.front.verifier import Verifier
+from cairn.federation.verify.front.witnesses import Provenance, Witnesses
 from cairn.federation.verify.shard.left_out_store import read_left_out, settle_left_out
-from cairn.federation.verify.shard.room_keys import Standing
+from cairn.federation.verify.shard.room_keys import Standing, take_room_keys
+from cairn.protocol.events import Event
 from cairn.protocol.parsing import parse_pdu
 from cairn.protocol.signing import SigningKey, encode_base64, sign_json
 from cairn.protocol.versions import ROOM_VERSIONS
@@ -110,7 +113,8 @@ async def test_a_key_is_not_denied_until_the_notary_has_answered(notary_is):
 @pytest.mark.parametrize(
     ("listed", "is_denied", "is_held_elsewhere", "is_dropped"),
     [
-        (None, True, False, False),
+        (None, False, False, False),
+        (None, True, False, True),
         (["notary.test"], False, False, False),
         (["notary.test"], True, False, True),
         ([], True, True, False),
@@ -121,6 +125,44 @@ async def test_a_server_that_was_set_up_afresh_cannot_disown_what_others_may_pro
     monkeypatch, listed, is_denied, is_held_elsewhere, is_dropped
 ):
     assert await drops_disowned(monkeypatch, listed, is_denied, is_held_elsewhere) == is_dropped
+
+
+@pytest.mark.parametrize("notary_has", ["the key", "no key", "gone"])
+@pytest.mark.parametrize("is_from_join", [False, True])
+async def test_the_default_notary_proves_a_dropped_key_only_for_a_join(is_from_join, notary_has):
+    """No request leaves the process."""
+    old, new = Signer("owner.test"), SigningKey.generate("owner.test")
+    notary, taken, asked = SigningKey.generate("matrix.org"), {}, []
+
+    async def ask(server, method, uri, body):
+        asked.append(body)
+        if server == "owner.test":
+            return document_of(new)
+        if notary_has == "gone":
+            raise Unreachable(server, "It is down")
+        if method == "GET":
+            return document_of(notary)
+        keys = {"verify_keys": {old.key_id: {"key": encode_base64(old.public_key)}}}
+        document = keys | {"server_name": "owner.test", "valid_until_ts": now_ms() + 3_600_000}
+        copy = sign_json(old.sign(document), notary)
+        return {"server_keys": [copy] * (notary_has == "the key")}
+
+    async def call(operation, room_id, *arguments):
+        if operation is take_room_keys:
+            taken.update([arguments])
+        return taken
+
+    keyring = keyring_of("kettleworth.coop", None, ask)
+    front = SimpleNamespace(**vars(keyring._front) | {"cluster": SimpleNamespace(call=call)})
+    front.service = (services := {Keyring: keyring}).get
+    services[Witnesses] = Witnesses(front)
+    room = hosting.found(Room, old, "@mod:owner.test", 11, {})
+    [event], verifier = room.tips.values(), Verifier(front, Provenance() if is_from_join else None)
+    [outcome] = await verifier.examine([event.raw], room.id, ROOM_VERSIONS["11"])
+    assert isinstance(outcome, Event) == (is_from_join and notary_has == "the key")
+    if is_from_join and notary_has != "the key":
+        assert verifier.is_hopeless(outcome) == (notary_has == "no key")
+    assert not keyring.cached("owner.test", old.key_id, 1) and room.id not in str(asked)
 
 
 async def drops_disowned(monkeypatch, listed, is_denied, is_held_elsewhere):

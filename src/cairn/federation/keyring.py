@@ -104,7 +104,7 @@ class Keyring:
 
     @property
     def spares_notaries(self) -> bool:
-        """Whether they are the default, which has no say while a key's owner answers."""
+        """Whether they are the default, which has no say here while a key's owner answers."""
         return bool(self.notaries) and not self._settings.notaries
 
     async def is_gone(self, server: str) -> bool:
@@ -225,27 +225,28 @@ class Keyring:
 
     async def _ask_notary(self, notary: str, server: str, need: Need) -> bool:
         """Whether it has answered, with or without keys."""
+        if found := await self.vouched_by(notary, server, need):
+            self._keys[server] = await self._front.cluster.call(store_keys, server, found)
+        return found is not None
+
+    async def vouched_by(self, notary: str, server: str, need: Need) -> Keys | None:
+        """None if it gives no answer. This keyring does not take them."""
         try:
             answer = await self._ask(notary, "POST", QUERY_URI, key_query({server: need}))
             documents = msgspec.convert(answer, KeyAnswer).server_keys
         except (RemoteError, msgspec.ValidationError) as error:
             logger.info("The notary %s gave no keys of %s: %s", notary, server, error)
-            return isinstance(error, Refused) and not error.is_passing
+            return {} if isinstance(error, Refused) and not error.is_passing else None
         found: Keys = {}
-        has_answered = True
         for document in documents:
-            if not await self._is_signed_by(notary, document):
-                has_answered &= not self.is_silent(notary)
-            else:
+            if await self._is_signed_by(notary, document):
                 keys, known = read_keys(document, server, now_ms()), self._keys.get(server) or {}
                 # A copy that has run out still proves earlier events, unless ours is fresher.
                 for name in keys.keys() & set(need[0]):
                     is_useful = name not in known or valid_key(keys, name, need[1])
                     if is_useful and not valid_key(found, name, keys[name].valid_until_ms):
                         found[name] = keys[name]
-        if found:
-            self._keys[server] = await self._front.cluster.call(store_keys, server, found)
-        return has_answered
+        return None if documents and not found and self.is_silent(notary) else found
 
     async def _is_signed_by(self, notary: str, document: JsonObject) -> bool:
         key_ids = signatures_by(document, notary)

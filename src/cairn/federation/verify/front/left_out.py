@@ -129,7 +129,7 @@ async def _disowned(
     denied the key, and the caller keeps those that another server of the room holds.
     """
     if keyring.notaries:
-        events = [] if keyring.spares_notaries else list(filter(verifier.is_hopeless, events))
+        events = list(filter(verifier.is_hopeless, events))
     asked = [
         (server, event)
         for event in sorted(events, key=lambda e: (not restricts(e.claim), e.claim.type == MEMBER))

@@ -3,7 +3,8 @@
 Whoever can name a key can sign as its owner. So such a key is taken only if the operator has
 chosen to have no notary, only for an event in the state at our join, whose sender decides that
 state anyway, and never against the word of its owner. It proves that state and the history before
-it, and nothing that reaches us in any other way.
+it, and nothing that reaches us in any other way. The default notary's word for a key that a running
+server has dropped proves just as little.
 `journal/keys-of-dead-servers.md` says what this trusts.
 """
 
@@ -85,6 +86,7 @@ class Witnesses:
         self._front = front
         self._keyring = front.service(Keyring)
         self._keys: Cache[tuple[str, str], Keys] = Cache(SERVER_KEYS)
+        self._unheard: Cache[tuple[str, str, frozenset[str]], bool] = Cache(SERVER_KEYS)
         self._searches = PacedWork(BETWEEN_SEARCHES)
 
     def cached(self, room_id: str, server: str, key_id: str, valid_at_ms: int) -> bytes | None:
@@ -104,6 +106,9 @@ class Witnesses:
         patience_s: float | None,
     ) -> bool:
         """Look for the keys of these events. False if the search is unfinished, or is resting."""
+        if self._keyring.spares_notaries:
+            asking = (self._ask_notaries(room_id, *sample, patience_s) for sample in samples)
+            return all(await asyncio.gather(*asking))
         if not self._front.settings.of(FederationSettings).takes_keys_from_rooms:
             return True
         standing = await self._front.cluster.call(standing_in, room_id)
@@ -133,6 +138,37 @@ class Witnesses:
             for server, keys in zip(asked, stored, strict=True)
             if (known := keys | taken.get(server, {}))
         }
+
+    async def _ask_notaries(
+        self, room_id: str, server: str, event: UnverifiedEvent, patience_s: float | None
+    ) -> bool:
+        """Whether they have just answered. The keyring itself asks them about a silent server."""
+        key_ids = frozenset(key_id for signer, key_id in event.needs if signer == server)
+        need = key_ids, min(event.key_valid_at_ms, clock.now_ms())
+        question, unheard = (room_id, server, key_ids), self._unheard
+
+        async def search() -> bool:
+            unheard.pop(question)
+            for notary in self._keyring.notaries:
+                if (keys := await self._keyring.vouched_by(notary, server, need)) is None:
+                    unheard[question] = True
+                for key_id, key in (keys or {}).items():
+                    if event.is_signed_with(server, key_id, key.key):
+                        await self._take(room_id, server, key_id, key.key, key.valid_until_ms)
+                        return True
+            return False
+
+        if self._keyring.is_silent(server) or server in self._keyring.notaries:
+            return True
+        outcome = await self._searches.run(question, search, patience_s)
+        return outcome is not None and question not in unheard
+
+    async def _take(
+        self, room_id: str, server: str, key_id: str, key: bytes, until_ms: int
+    ) -> None:
+        keys = {key_id: PublicKey(key, min(until_ms, clock.now_ms()))}
+        await self._front.cluster.call(take_room_keys, room_id, server, keys)
+        await self.load(room_id, [server])
 
     async def _search(
         self,
@@ -198,9 +234,7 @@ class Witnesses:
         async def take(server: str, event: UnverifiedEvent, offered: _Offers) -> bool:
             for (key_id, key), (until_ms, vouchers) in offered.items():
                 if await is_upheld(server, event, (vouchers | {provenance.source}) - {""}):
-                    keys = {key_id: PublicKey(key, min(until_ms, clock.now_ms()))}
-                    await call(take_room_keys, room_id, server, keys)
-                    await self.load(room_id, [server])
+                    await self._take(room_id, server, key_id, key, until_ms)
                     return True
             return False
 
