@@ -336,6 +336,30 @@ async def test_the_operator_can_give_a_key_up(cairn, peers, alice):
     assert (await old.try_to_send(alice)).status == 200
 
 
+@pytest.mark.parametrize(
+    ("is_given_up", "comes"),
+    [(False, "by scrollback"), (True, "by scrollback"), (True, "in a transaction")],
+)
+async def test_a_sender_whose_join_was_left_out_is_heard_once_the_key_comes(
+    cairn, peers, alice, is_given_up, comes
+):
+    async def is_shown():
+        return "at last" in await bodies(alice, old.room.id)
+
+    old = await OldRoom.hosted(peers)
+    (await old.join(alice)).ok()
+    if is_given_up:
+        await asyncio.to_thread(cairn.run, "key", "give-up", old.room.id)
+    said = old.say(old.mod, "at last")
+    if comes == "by scrollback":
+        await old.bob_is_heard(alice)
+    await peers.revive(old.gone)
+    if comes == "in a transaction":
+        await old.push(said)
+    await eventually(is_shown, 90)
+    await verify(cairn, old.room.id)
+
+
 @pytest.mark.parametrize("lost_at", ["a join", "a gap"])
 async def test_state_that_was_lost_with_no_trace_is_found_again(
     cairn, peers, alice, new_user, lost_at

@@ -16,8 +16,14 @@ from cairn.federation.fetch.shard.releasing import (
     release_later,
     verdict_on,
 )
+from cairn.federation.verify.shard import given_up
 from cairn.federation.verify.shard.late_state import Point
-from cairn.federation.verify.shard.left_out_store import completed, note_omissions
+from cairn.federation.verify.shard.left_out_store import (
+    LEFT_OUT,
+    completed,
+    note_omissions,
+    restore,
+)
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
@@ -179,7 +185,9 @@ def add_outliers(shard: Shard, room_id: str, source: str, events: list[Event]) -
     with room.writing():
         new = set(room.unknown_among(event.event_id for event in events))
         _charge_outsider(room, source, sum(len(e.json) for e in events if e.event_id in new))
-        return unplaced(room.add_outliers(events))
+        outcomes = room.add_outliers(events)
+        given_up.take_up(room, outcomes)
+        return unplaced(outcomes)
 
 
 @operation("federation.name_state")
@@ -231,6 +239,8 @@ def add_history(
     """
     room = require_room(shard, room_id)
     with room.writing():
+        if room.head.has_left_out or given_up.has_any(room):
+            _restore_before(room, events)
         outcomes = room.backfill(events, parent_states, unproven)
         stored = [outcome for outcome in outcomes.values() if not isinstance(outcome, Missing)]
         emptied.note(room, [each.number for each in stored if each.number])
@@ -244,6 +254,23 @@ def add_history(
         follow_links(room)
     orphans = {k: o.parents for k, o in outcomes.items() if isinstance(o, Missing) and o.parents}
     return sum(bool(new.number) and not new.is_duplicate for new in stored), orphans
+
+
+def _restore_before(room: Room, events: list[Event]) -> None:
+    """Scrollback may be the first to find a key. What rests on the events that were left out for
+    want of it would be rejected, unless those get their places first."""
+    shard, cited = room.shard, {event_id for event in events for event_id in event.auth_events}
+    tables = LEFT_OUT, given_up.GIVEN_UP
+    late = {each for each in cited if any(t.get(shard, room.room_id, each) for t in tables)}
+    needed, pending = set[str](), list(late)
+    auth_of = {event.event_id: event.auth_events for event in events}
+    while pending:
+        if (event_id := pending.pop()) not in needed:
+            needed.add(event_id)
+            pending += auth_of.get(event_id, ())
+    room.add_outliers([event for event in events if event.event_id in needed])
+    restore(room, late)
+    given_up.take_up(room, late)
 
 
 def _take(

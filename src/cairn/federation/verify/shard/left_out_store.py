@@ -145,7 +145,12 @@ def keep(room: Room, each: LeftOut) -> None:
 
 def completed(room: Room, state: StateVersion, lacking: list[str]) -> StateVersion:
     """The state with those of its left-out events that have been stored since it was named."""
-    return room.history.derive(state, dict(filter(None, (_entry(room, each) for each in lacking))))
+    return room.history.derive(state, completing(room, lacking))
+
+
+def completing(room: Room, event_ids: Iterable[str]) -> dict[StateKey, int]:
+    """Those that are stored now, as entries of a state."""
+    return dict(filter(None, (_entry(room, each) for each in event_ids)))
 
 
 def note_omissions(room: Room, lacking: list[str], point: Point) -> list[Event]:
@@ -184,7 +189,7 @@ def restore(room: Room, event_ids: Iterable[str]) -> bool:
             by_point.setdefault(each.point, []).append(each)
     has_gained = False
     for point, rows in sorted(by_point.items(), key=lambda item: (item[0] or Point()).last_number):
-        entries = dict(filter(None, (_entry(room, each.event_id) for each in rows)))
+        entries = completing(room, (each.event_id for each in rows))
         if point is None or put_back(room, entries, point):
             has_gained = True
             for each in rows:

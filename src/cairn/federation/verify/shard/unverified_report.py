@@ -9,9 +9,9 @@ from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, parts_of
+from cairn.federation.verify.shard.given_up import give_up
 from cairn.federation.verify.shard.left_out_store import (
     TALLIES,
-    forget_left_out,
     rooms_with_left_out,
 )
 from cairn.rooms.registry import open_room, require_room
@@ -99,7 +99,7 @@ def give_up_unverified(shard: Shard, room_id: str) -> int:
     room = require_room(shard, room_id)
     with room.writing():
         tally = TALLIES.get(shard, room_id)
-        forget_left_out(room)
+        give_up(room)
     return tally.in_state if tally else 0
 
 

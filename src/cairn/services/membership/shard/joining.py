@@ -7,6 +7,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.federation.fetch.shard.gaps import unplaced
 from cairn.federation.fetch.shard.releasing import release_children, sort_trays
 from cairn.federation.receive.shard.receiving import hold
+from cairn.federation.verify.shard.given_up import GIVEN_UP
 from cairn.federation.verify.shard.left_out_store import forget_left_out
 from cairn.federation.verify.shard.unverified_report import REFUSED_JOINS
 from cairn.protocol.errors import forbidden, retry_later
@@ -86,6 +87,7 @@ def begin_import(shard: Shard, room_id: str, version: str, join_id: str) -> None
     with room.writing():
         if not room.is_joined:
             forget_left_out(room)
+            GIVEN_UP.delete_under(shard, room_id)
         room.begin_import(join_id)
 
 

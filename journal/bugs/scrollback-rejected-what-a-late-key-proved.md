@@ -1,0 +1,13 @@
+# Scrollback rejected what a late key proved
+
+**Found by** a tester, a model: `give_up_hides_messages_unmarked`. Its test then showed the same with no `give-up`.
+
+**How it showed.** A message lay behind a marked gap, as its sender's key was missing. When the key was found, the mark went and the message never came.
+
+**Cause.** The sender's join had been left out of our state for want of that key. Scrollback could find the key before the job that restores such events did. It then judged the message by a state without the join, and a rejection is final. After `cairn key give-up` that job had nothing to restore.
+
+**Fix.** Before a page is judged, the left-out events that it cites get their places, as they already did for a pushed event. Giving up now keeps each event's ID and where it was left out, so that this works for those too (`federation/verify/shard/given_up.py`). That part needs level 7. Messages that were rejected already stay so.
+
+**A wrong guess.** I first excused the given-up event only in the test by the state before the message. The current state then soft-failed it.
+
+**Test.** `test_a_sender_whose_join_was_left_out_is_heard_once_the_key_comes`.

@@ -1,0 +1,53 @@
+"""Unverified state events that the operator has given up. Their keys may yet be found.
+
+Nothing asks for them any more. But one that is then fetched for another reason gets its place, or
+the events that rest on it would be refused for good.
+"""
+
+from collections.abc import Iterable
+
+from cairn.cluster.shard.level import level_of
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.federation.verify.shard.late_state import Point, put_back
+from cairn.federation.verify.shard.left_out_store import (
+    LEFT_OUT,
+    completing,
+    forget_left_out,
+    restore,
+)
+from cairn.rooms.room import Room
+
+FROM_LEVEL = 7
+
+GIVEN_UP = Records(
+    1501,
+    "state events given up",
+    Point,
+    Retention(Keep.FLOOR, "Until the event is verified, or we join the room afresh."),
+)
+"""By room and event ID."""
+
+
+def give_up(room: Room) -> None:
+    """Needs `writing()`, and pauses."""
+    shard = room.shard
+    for _, each in LEFT_OUT.under(shard, room.room_id) if level_of(shard) >= FROM_LEVEL else ():
+        if each.point is not None:
+            GIVEN_UP.put(shard, room.room_id, each.event_id, value=each.point)
+        shard.pause()
+    forget_left_out(room)
+
+
+def has_any(room: Room) -> bool:
+    return room.is_joined and any(GIVEN_UP.under(room.shard, room.room_id))
+
+
+def take_up(room: Room, event_ids: Iterable[str]) -> None:
+    """For events that may just have been stored. Needs `writing()`, and pauses."""
+    for event_id in event_ids if has_any(room) else ():
+        point = GIVEN_UP.get(room.shard, room.room_id, event_id)
+        if point and (entries := completing(room, [event_id])):
+            restore(room, [event_id])  # A later state may have left it out again.
+            if put_back(room, entries, point):
+                GIVEN_UP.delete(room.shard, room.room_id, event_id)
+        room.shard.pause()
