@@ -16,8 +16,10 @@ from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.compaction.retention import compact_with_all
 from cairn.rooms.compaction.surveying import message_ages
 from cairn.rooms.model import Found
+from cairn.rooms.outbox import debts
+from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.registry import require_room
-from cairn.rooms.store.schema import PACKED_PINS
+from cairn.rooms.store.schema import PACKED_PINS, PINNED
 from cairn.runtime.clock import now_ms
 from cairn.services.budget import owned
 from tests.budget.floods import noise
@@ -25,7 +27,7 @@ from tests.budget.test_floods_of_rows import both_engines, no_rest  # noqa: F401
 from tests.budget.test_frozen_rooms import send
 from tests.rigs.local import LocalCluster
 from tests.rigs.members import text
-from tests.rooms.room_rig import ADA, new_room, say
+from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
 
 
 def pin(room, event_ids):
@@ -66,6 +68,34 @@ async def test_such_a_cut_waits_until_it_pays(tmp_path, monkeypatch, hold):
         assert (worth.least_cut(room) == 0) is (hold is pin), "Unpinned, it is cut as any other"
         assert compact_room(shard, room.room_id).events
 
+    async with LocalCluster(tmp_path, shards=1, budget=30_000_000) as local:
+        await local.on_shard(0, work)
+
+
+@pytest.mark.parametrize(
+    ("is_away", "run", "is_cut"), [(False, 2, True), (True, 2, False), (True, 5, True)]
+)
+async def test_what_an_absent_server_needs_for_our_redactions_counts_too(
+    tmp_path, monkeypatch, is_away, run, is_cut
+):
+    """Each redaction follows a `run` of large messages, of which that server needs two."""
+
+    def work(shard):
+        receive(room := new_room(shard), Branch(room).member("@bob:away.test"))
+        first = room.head.last
+        for _ in range(15):
+            target, *_ = [say(room, body) for body in ("hi", *map(noise, [50_000] * run))]
+            send(room, ADA, "m.room.redaction", {"redacts": target.event.event_id})
+            shard.pause()
+        settle(shard)
+        if is_away:
+            debts.owe(shard, 0, "away.test", {room.room_id: first})
+        with suppress(worth.NotWorthIt):
+            compact_room(shard, room.room_id)
+        assert (room.head.cut > 0) == is_cut
+        assert sum(len(body) for _, body in PINNED.under(shard, room.prefix)) < 250_000
+
+    monkeypatch.setattr(OutboundLog, "oldest_event", lambda *_: None)
     async with LocalCluster(tmp_path, shards=1, budget=30_000_000) as local:
         await local.on_shard(0, work)
 

@@ -1,9 +1,10 @@
 """Whether a cut would free more than it takes.
 
-A cut copies the bodies that must stay. Senders choose those: pins, threads' roots and distant
-parents. A cut for space that would mostly copy is refused, and the governor is told that the room's
-messages cannot be cut before a point where it pays. A cut on the operator's order is made anyway,
-in steps. Before level 7 the copies go into the engine and grow the disk, so that is refused too.
+A cut copies the bodies that must stay. Senders choose those: pins, threads' roots, distant parents,
+and the parents of redactions that an absent server is owed. A cut for space that would mostly copy
+is refused, and the governor is told that the room's messages cannot be cut before a point where it
+pays. A cut on the operator's order is made anyway, in steps. Before level 7 the copies go into the
+engine and grow the disk, so that is refused too.
 """
 
 from collections.abc import Iterator
@@ -85,7 +86,7 @@ def next_step(room: Room, goal: int) -> tuple[int, bool]:
     most = min(max(STEP * room.shard.host.budget_bytes, LEAST_HARMLESS_BYTES), MOST_STEP_BYTES)
     while True:
         size = 0
-        for number, length in _copies(room, goal):
+        for number, length, _ in _copies(room, goal):
             if (size := size + length) > most and room.head.cut < cut_up_to(room, number) < goal:
                 goal = cut_up_to(room, number)  # An earlier cut may keep other roots.
                 break
@@ -126,22 +127,28 @@ def _pays(room: Room, cut: int) -> bool:
 
 def _unpaid_bytes(room: Room, cut: int) -> int | None:
     """None if they are too many. A small copy is judged by the length of what is freed."""
-    most, size, freed = _harmless(room.shard), 0, None
-    for _, length in _copies(room, cut):
-        size += length
-        if size > most and size * ROW_COST > (freed := freed or _sealed_bytes(room, cut)):
+    most, size, cost, freed = _harmless(room.shard), 0, 0.0, None
+    for _, length, weight in _copies(room, cut):
+        size, cost = size + length, cost + length * weight
+        if size > most and cost > (freed := freed or _sealed_bytes(room, cut)):
             return None
-    if not NEGLIGIBLE_BYTES < size <= most or size * ROW_COST <= freed_bytes(room, cut):
+    if not NEGLIGIBLE_BYTES < size <= most or cost <= freed_bytes(room, cut):
         return 0
     return size if size <= room.shard.local(_Unpaid).room_after() else None
 
 
-def _copies(room: Room, cut: int) -> Iterator[tuple[int, int]]:
-    """The number and length of each body that senders have chosen, in order. Pauses."""
+def _copies(room: Room, cut: int) -> Iterator[tuple[int, int, float]]:
+    """The number, length and weight of each body that senders have chosen, in order. Pauses.
+
+    Most rooms have a dead server, which must not bar their cuts. So once copies are packed, what
+    is owed to it weighs only its length.
+    """
     kept = relied_on.would_keep(room, cut) | pins.with_far_children(room, cut)
-    for record in filter(None, map(room.events.record, sorted(kept))):
+    is_packed = level_of(room.shard) >= 7
+    for record in filter(None, map(room.events.record, sorted(kept | pins.owed(room, cut)))):
         if record.number > room.head.cut and not record.flags & KEPT:
-            yield record.number, len(room.events.stored_body(record) or b"")
+            weight = 1 if is_packed and record.number not in kept else ROW_COST
+            yield record.number, len(room.events.stored_body(record) or b""), weight
         room.shard.pause()
 
 

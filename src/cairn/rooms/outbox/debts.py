@@ -189,11 +189,22 @@ def essentials_for(
             shard.pause()
 
 
-def essentials_owed(shard: Shard, room_id: str, cut: int, in_log_from: int | None) -> Iterator[int]:
-    """Those that a server may still be owed. It forgets the others up to the cut, and pauses.
+def essentials_owed(shard: Shard, room_id: str, in_log_from: int | None) -> Iterator[int]:
+    """Those that a server may still be owed. Pauses.
 
     `in_log_from` is the room's oldest event in the outbound log, which may yet become a debt.
     """
+    return (number for number, is_owed in _essentials(shard, room_id, in_log_from) if is_owed)
+
+
+def forget_essentials(shard: Shard, room_id: str, cut: int, in_log_from: int | None) -> None:
+    """The others, up to a cut. Pauses."""
+    for number, is_owed in _essentials(shard, room_id, in_log_from):
+        if number <= cut and not is_owed:
+            ESSENTIALS.delete(shard, room_id, number)
+
+
+def _essentials(shard: Shard, room_id: str, in_log_from: int | None) -> Iterator[tuple[int, bool]]:
     debts = {parts_of(key, str)[0]: number for key, number in DEBTS.under(shard, room_id)}
     if debts:
         debts[""] = min(debts.values())
@@ -201,8 +212,5 @@ def essentials_owed(shard: Shard, room_id: str, cut: int, in_log_from: int | Non
         number = int.from_bytes(key)
         is_in_log = in_log_from is not None and number >= in_log_from
         is_missed = debts.get(each.server, number + 1) <= number
-        if is_in_log or (is_missed and each.sent_ms > ago_ms(shard, OWED_FOR_MS)):
-            yield number
-        elif number <= cut:
-            ESSENTIALS.delete(shard, room_id, number)
+        yield number, is_in_log or (is_missed and each.sent_ms > ago_ms(shard, OWED_FOR_MS))
         shard.pause()

@@ -13,7 +13,13 @@ from cairn.rooms.membership.intents import is_being_joined_by
 from cairn.rooms.membership.outdated_joins import is_unannounced
 from cairn.rooms.model import Entry, StateChange
 from cairn.rooms.outbox import undelivered
-from cairn.rooms.outbox.debts import ESSENTIALS, OWED_FOR_MS, Essential, essentials_owed
+from cairn.rooms.outbox.debts import (
+    ESSENTIALS,
+    OWED_FOR_MS,
+    Essential,
+    essentials_owed,
+    forget_essentials,
+)
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.outbound_rows import Pdu, ServerChange
 from cairn.rooms.room import Room
@@ -74,13 +80,18 @@ def _parents_owed(room: StoredRoom, cut: int) -> Iterator[int]:
         room.shard.pause()
 
 
+def _prepare_cut(room: StoredRoom, cut: int) -> None:
+    log = room.shard.local(OutboundLog)
+    undelivered.keep_through(room, cut)  # It may add to the log.
+    log.copy_bodies(room.room_id, cut)
+    forget_essentials(room.shard, room.room_id, cut, log.oldest_event(room.room_id))
+
+
 def _kept_for_peers(room: StoredRoom, cut: int) -> Iterator[int]:
     """What a cut must leave, for peers to accept the events that are yet to reach them."""
     log, descents = room.shard.local(OutboundLog), Descents(room)
-    undelivered.keep_through(room, cut)  # It may add to the log.
-    log.copy_bodies(room.room_id, cut)
     yield from _parents_owed(room, cut)
-    for number in essentials_owed(room.shard, room.room_id, cut, log.oldest_event(room.room_id)):
+    for number in essentials_owed(room.shard, room.room_id, log.oldest_event(room.room_id)):
         if descent := descents.of(number):
             yield number
             yield from descent.parents
@@ -103,4 +114,5 @@ def _removed_user(room: Room, entry: Entry) -> tuple[str, str]:
     return "", ""
 
 
+pins.BEFORE_OWED.append(_prepare_cut)
 pins.OWED.append(_kept_for_peers)

@@ -1,0 +1,13 @@
+# Owed redactions burst the budget
+
+**Found by** a tester, a model: `owed_redactions_burst_budget`.
+
+**How it showed.** One server of a room was down. A member sent two large messages before each of 200 redactions. The next cut took the disk to 183% of the budget, and another room lost its history.
+
+**Cause.** A stock server takes an owed redaction only with two generations of its ancestors, so a cut keeps those. They went into the engine, and the test of whether a cut pays did not count them.
+
+**Fix.** They are counted with the other bodies that senders choose (`pins.owed`). So from level 7 they are packed, and a cut for space that would mostly copy them is refused, which leaves their room to pay for them.
+
+**What lost.** Weighing them like pins, at several times their length. Messages pack far better than that, so by my estimate a room with a dead server would have been refused its cuts at one redaction in a hundred messages. Keeping them redacted would make a Synapse show them empty for good.
+
+**Test.** `test_what_an_absent_server_needs_for_our_redactions_counts_too`.
