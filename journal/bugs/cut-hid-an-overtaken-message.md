@@ -12,4 +12,6 @@
 
 **What is left, and why.** A message behind more than that is still refused (`cut-hides-overtaken-message`). Take n messages on one parent, of which any subset has been here. To show exactly the others, a room must tell all 2^n subsets apart, which takes n bits for an n that the sender chooses. So a bounded disk must repeat some or hide some.
 
+A second reader found that a hash also matched across two neighbours, which is mended. A new message still meets a listed hash about once in 33,000. Making the list a share of the budget would gain little, as anchors expire only where the budget is already short.
+
 **Tests.** `tests/federation/test_overtaken_message_behind_a_cut.py`, which was the expected failure, and `test_an_overtaken_message_is_shown_if_it_was_never_here`.

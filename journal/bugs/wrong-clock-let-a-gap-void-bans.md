@@ -14,3 +14,5 @@
 **Tests.** `test_nor_does_other_state_from_a_wrong_clock` and `test_an_acl_gives_way_to_none_that_may_be_older` in `tests/rooms/test_state_beside_open_gaps.py`.
 
 **Resets that were signed** cannot be undone. Migration 152 logs each room with a stored ban or join that goes on from the user's current membership and is not in force. A true fork can leave the same trace. Looking for the merge itself lost, as a cut frees its parents' IDs.
+
+**Never citing a doubtful extremity** was weighed again, and not built. If it is an ancestor, nobody ever cites it. It would then go on voiding later bans here, and its pinned body would hold back the room's anchor horizon for good.

@@ -327,3 +327,10 @@ def test_an_overtaken_message_is_shown_if_it_was_never_here(on_shard, doubt):
         assert shows_overtaken(shard, 100, **doubt) == (not doubt)
 
     on_shard(check)
+
+
+def test_the_end_of_one_hash_and_the_start_of_the_next_hide_no_message():
+    row = lately_heard.Lately(0)
+    for fingerprint in b"abc", b"def":
+        row.add(fingerprint, 1)
+    assert [row.lacks(each, 1) for each in (b"abc", b"bcd", b"def")] == [False, True, False]

@@ -38,8 +38,9 @@ class Lately(Struct, array_like=True):
         last.hashes += fingerprint[:HASH_BYTES]
 
     def lacks(self, fingerprint: bytes, dated_ms: int) -> bool:
-        short = fingerprint[:HASH_BYTES]
-        return dated_ms > self.complete_after_ms and all(short not in b.hashes for b in self.blocks)
+        listed = b"".join(block.hashes for block in self.blocks)
+        shorts = (listed[at : at + HASH_BYTES] for at in range(0, len(listed), HASH_BYTES))
+        return dated_ms > self.complete_after_ms and fingerprint[:HASH_BYTES] not in shorts
 
 
 LATELY = Records(
