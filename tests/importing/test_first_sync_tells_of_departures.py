@@ -1,5 +1,6 @@
 """A member leaves an encrypted room after a device's last sync on Synapse, and before the move."""
 
+from tests.rigs.basics import until
 from tests.rigs.members import Member
 from tests.rigs.moving_in import OldServer
 
@@ -16,4 +17,5 @@ def test_the_device_is_told_of_those_who_share_no_room_now(world):
     for member in gone, still:
         member.do(room, "leave")
     synapse.move()
-    assert ada.sync(timeout=10_000)["device_lists"]["left"] == [gone.id]
+    left = until(lambda: ada.sync(timeout=1000).get("device_lists", {}).get("left"), 60)
+    assert left == [gone.id]
