@@ -18,6 +18,8 @@ Only a restore rebuilds. A backup still takes damage for damage, and writes the 
 
 **A wrong guess.** I expected no test to mind that `backup.json` is rebuilt too. One edits it by hand to play 0.5.0, and the parity undid the edit.
 
+**A regression,** found by a tester of upgrades, a model. 0.6.0 rewrites the list of backups and leaves its parity. A damaged list was then rebuilt as it had been, and a restore picked the backup before the newest. A rebuilt list now counts only if it names every backup.
+
 **Cost.** Twice as many files and syncs, also before each confirmation. A sixteenth more space, and 4 to 16 kB for a small file. New points come up to twice as often on an idle server. None of this was timed.
 
 **What stays** is `backup-confirms-over-unread-damage`, for damage beyond the parity. For any amount of redundancy there is a larger damage, and it may come between the last read and the reply. A backup that cannot see it acts as it does on a sound disk, so it confirms in both cases or in neither.

@@ -12,7 +12,9 @@ import pytest
 from cairn.backup.checked_files import CheckedFiles
 from cairn.backup.files import KEY_VARIABLE, Damaged
 from cairn.backup.parity import FOLDER, SECTOR_BYTES
+from cairn.backup.store import Store
 from tests.backup.backup_rig import Follower, back_up, restored
+from tests.backup.test_backups_stay_true import points_at
 from tests.move.moving_rig import download, in_thread, upload
 from tests.move.rollback_rig import member_of
 from tests.rigs.web import call
@@ -127,3 +129,17 @@ def test_the_parity_of_a_file_that_is_gone_is_deleted(tmp_path):
     shutil.rmtree(tmp_path / "blobs/b")
     files.parity.sweep()
     assert files_in(tmp_path / FOLDER) == {Path("blobs/a/1")}
+
+
+def test_parity_that_an_earlier_release_left_behind_hides_no_backup(tmp_path):
+    first, second, newest = points_at(1, 2, 3)
+    with (store := Store(tmp_path)).writing("s", b"key"):
+        store.add(first)
+        store.add(second)
+        stale = (parity := tmp_path / FOLDER / "points/.order").read_bytes()
+        (tmp_path / "points" / first.name).unlink()
+        store.add(newest)
+    parity.write_bytes(stale)
+    spoil(tmp_path / "points/.order", 0)
+    with (store := Store(tmp_path)).reading():
+        assert store.choose(None) == newest

@@ -203,7 +203,9 @@ class Store:
         with contextlib.suppress(FileNotFoundError, Damaged):
             names = self._files.read(self.root / _ORDER).decode().split()
             places = {name: place for place, name in enumerate(names)}
-        found = (name for name in names_in(self._points) if not name.startswith("."))
+        found = [name for name in names_in(self._points) if not name.startswith(".")]
+        if shown(self.root / _ORDER) in self._files.mended and not places.keys() >= set(found):
+            places = {}  # 0.6.0 has written the list since, and left its parity as it was.
         return sorted(found, key=lambda name: (places.get(name, -1), name))
 
     def choose(self, wanted: str | None) -> Point:
