@@ -34,6 +34,7 @@ class Process:
         self._scripted, self.log, self.charter = scripted, scripted.log, scripted.charter
         self.node, self.settings, self.view = node, Settings(settings or {}), directory.View()
         self.cluster = self.access = self
+        self.level = NEWEST_LEVEL
         self.home = SimpleNamespace(read_charter=lambda: self.charter, nodes=scripted.path)
         self.tasks = SimpleNamespace(repeat=lambda *_: None)
         self.meter, self.budget_bytes = meter.Meter.of(self), self.charter.budget_bytes
