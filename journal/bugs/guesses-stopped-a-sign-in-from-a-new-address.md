@@ -10,9 +10,9 @@
 
 **Twin.** Limits by address counted whole IPv6 addresses, of which one machine has 2^64. They count the /64, and first tries the /48.
 
-**Options that lost.** A count for each address lets many addresses guess without bound. A reserve inside the burst would have cut a member's own tries from ten to seven.
+**Options that lost.** A count for each address lets many addresses guess without bound. A reserve on top of the burst was built first. It let several addresses guess 13 times at once, which the test of that limit caught.
 
-**Cost.** Several addresses get 13 guesses at once, not 10. One more read for a reset mail.
+**Cost.** One address has seven tries at once, not ten. Two addresses can have six mails sent at once, not five. One more read for a reset mail.
 
 **What stays.** Each address buys a stranger a minute a day, so 1,440 of them can keep it up: `botnet-delays-sign-in`. A member at a new address sends nothing that a guess from a new address does not, apart from the password. To check it is to allow a guess.
 So a server that bounds the guesses at an account must refuse the member too, once there are more new addresses than that bound.

@@ -74,7 +74,7 @@ async def member_gets_through(tmp_path, monkeypatch, rate, addresses):
             if passes[-1]:
                 await limits.refund_everywhere(new_front(local), rate, ADA, home)
             now_s += 1 / rate.per_second
-    assert rounds <= taken < rate.burst + rate.first_tries.burst + rounds
+    assert rounds <= taken < rate.burst + rounds
     return passes
 
 

@@ -33,7 +33,7 @@ class Rate:
     per_second: float
     burst: int
     first_tries: "Rate | None" = None
-    """Each source's own count. Within it a source may also use a reserve of that burst's size."""
+    """Each source's own count. As much of `burst` is kept for sources that are within theirs."""
 
 
 SEND = Rate(5, 50)
@@ -49,7 +49,7 @@ KEY_CHANGE = Rate(1, 50)
 TO_DEVICE = Rate(20, 500)
 LOOKUP = Rate(10, 100)
 MAIL_FROM = Rate(0.02, 10)
-MAIL_TO = Rate(1 / 600, 5, first_tries=Rate(1 / 86_400, 1))
+MAIL_TO = Rate(1 / 600, 6, first_tries=Rate(1 / 86_400, 1))
 _SHARED = (LOGIN, WRONG_PASSWORD, REGISTER, MAIL_FROM, MAIL_TO)
 _HOST_PREFIX, _SITE_PREFIX = 64, 48
 """How much of an IPv6 address one machine, and one customer, cannot choose."""
@@ -77,8 +77,8 @@ class Limiter:
         if rate.first_tries is None:
             raise ValueError("The rate keeps no first tries")
         own = rate.first_tries, f"{caller} {source}"
-        reserve = 0 if self._wait_s(*own, 1) else rate.first_tries.burst
-        _refuse_for(self._wait_s(rate, caller, 1 - reserve))
+        kept_for_others = rate.first_tries.burst if self._wait_s(*own, 1) else 0
+        _refuse_for(self._wait_s(rate, caller, 1 + kept_for_others))
         self.spend(rate, caller, may_owe=True)
         self.spend(*own, may_owe=True)
 
