@@ -16,9 +16,13 @@ A call that has waited 20 s gets a 429, and so does a request that has waited th
 | Only the first command queued, with room for 4,096 blocked calls | 150 | 63 | 0 |
 | Every call until the first write, 256 blocked, and none beside 128 half-done operations | 237 | 138 | 66 |
 | Rooms take turns instead of members, and late calls are swept out | 148 | 19 | 0 |
-| First steps wait for later ones: as built | 178 | 110 | 39 |
+| First steps wait for later ones | 178 | 110 | 39 |
+| Without the rule about half-done operations | 167 | 108 | 39 |
+| A line of first steps keeps one place: as built | NEW |
 
 **Wrong guesses.** I took the first command for the costly one. It is cheap, so a thousand requests got past it and piled up at the third step. Then the queue formed at the second step, where a request had already cost the front a signature and most of its client's patience.
+
+Two of my rules could starve honest writes. Enough long reads would have kept 128 operations half done, and that rule gained nothing, so it is gone. And a steady crowd of second steps kept every first step on its shard waiting.
 
 **Options that lost,** both reasoned. A limit on open requests at the front would fill with those for one dead shard or one silent server. Lending their places after a while is what once let first syncs collapse.
 

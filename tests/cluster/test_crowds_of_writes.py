@@ -44,9 +44,9 @@ async def as_member(name, call):
 
 
 class Crowd:
-    def __init__(self, local):
+    def __init__(self, local, size=CROWD):
         self.local, self.now_s = local, 0.0
-        self.calls = [self.ask(f"@{number}") for number in range(CROWD)]
+        self.calls = [self.ask(f"@{number}") for number in range(size)]
 
     def ask(self, sender, between_steps=None):
         async def request():
@@ -158,16 +158,28 @@ async def test_a_locked_room_holds_up_no_other(local):
     await stuck
 
 
-async def test_nothing_new_begins_while_many_operations_are_half_done(local):
+async def test_long_operations_that_are_in_no_line_keep_no_write_out(local):
     begun = asyncio.gather(*[local.call(long_write, 0, str(n)) for n in range(CROWD)])
     await eventually(lambda: len(BEGUN) == CROWD, 60)
-    (running,) = local.running.values()
-    new = asyncio.create_task(as_member("@new", local.call(write_to_room, "!other")))
-    await eventually(lambda: running.worker._queues[queue.FIRST_WRITES]._turns, 60)
-    await local.call(write_to_room, "!other")
-    assert not new.done()
+    await as_member("@new", local.call(write_to_room, "!other"))
     MAY_END.add("all")
-    await asyncio.gather(begun, new)
+    await begun
+
+
+async def test_a_crowd_of_second_steps_keeps_no_first_step_out(local, monkeypatch):
+    async def two_steps(member):
+        await local.call(look, 0)
+        await local.call(long_write, 0, member)
+
+    monkeypatch.setattr(queue, "monotonic_s", float)
+    crowd = Crowd(local, 0)
+    crowd.calls = [asyncio.create_task(as_member(f"@{n}", two_steps(f"@{n}"))) for n in range(100)]
+    await eventually(lambda: (len(BEGUN), crowd.waiting()) == (WINDOW, 100 - WINDOW), 60)
+    new = asyncio.create_task(as_member("@new", local.call(write_to_room, "!other")))
+    await eventually(lambda: crowd.waiting() > 100 - WINDOW, 60)
+    MAY_END.add(min(BEGUN))
+    await new
+    assert await crowd.end() == [200] * 100
 
 
 async def test_a_request_that_has_had_a_turn_goes_ahead_of_new_ones(crowd):

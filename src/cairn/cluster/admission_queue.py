@@ -55,13 +55,11 @@ class Kind:
     At most the window, and half the ceiling."""
     has_large_replies: bool = False
     """Its calls wait while their caller has not taken earlier replies."""
-    most_paused: float = inf
-    """Its calls wait while their shard has more operations than this that are half done."""
 
 
 INGEST = Kind(128 << 10, 4 << 20, 128 << 10)
 READS = Kind(32 << 10, 128 << 10, 4 << 10, has_large_replies=True)
-FIRST_WRITES = Kind(64 << 10, 256 << 10, 16 << 10, most_paused=128)
+FIRST_WRITES = Kind(64 << 10, 256 << 10, 16 << 10)
 
 
 class Stage(enum.IntEnum):
@@ -138,8 +136,8 @@ def _busy() -> MatrixError:
 
 
 class CallQueue:
-    def __init__(self, kind: Kind, shard_at: Callable[[int], Shard | None]) -> None:
-        self._kind, self._shard_at = kind, shard_at
+    def __init__(self, kind: Kind) -> None:
+        self._kind = kind
         self._inside: dict[_Visitor, tuple[Shard, Call] | None] = {}
         self._blocked: set[_Visitor] = set()
         self._lines: dict[tuple[int, str, Stage], _Line] = {}
@@ -159,7 +157,7 @@ class CallQueue:
         number: int,
         body: Raw,
     ) -> None:
-        is_first = not self._turns and self._can_answer(caller) and not self._is_behind(shard)
+        is_first = not self._turns and self._can_answer(caller)
         if is_first and self._inside_weight < self._kind.party_share:
             self._start_unopposed(name, shard, ticket, start, caller, number, body)
             return
@@ -250,17 +248,14 @@ class CallQueue:
         """A line holds no more than it leaves free, so a stalled line cannot take everything."""
         return line.inside_weight < max(1, self._kind.ceiling - self._inside_weight)
 
-    def _is_behind(self, index: int) -> bool:
-        shard = self._shard_at(index)
-        return shard is not None and shard.paused_count > self._kind.most_paused
-
     def _gives_way(self, line: _Line) -> bool:
         shard, name, stage = line.key
-        if self._is_behind(shard):
-            return True
         if stage is not Stage.OPENING:
             return False
-        if self._kind is FIRST_WRITES:  # Whose later steps are other operations.
+        if self._kind is FIRST_WRITES:
+            # Later steps are other operations, and may come from other workers' members for ever.
+            if not line.inside_weight:
+                return False
             later = (each for each in self._turns if each.key[0] == shard and each.key[2] != stage)
             return any(self._is_open(each) and self._next_party(each) for each in later)
         ahead = self._lines.get((shard, name, Stage.FOLLOW_UP))

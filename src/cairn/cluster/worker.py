@@ -151,7 +151,7 @@ class Worker:
             self.beat,
         )
         self._queues = {
-            kind: CallQueue(kind, self._shard_at) for kind in (INGEST, READS, FIRST_WRITES)
+            kind: CallQueue(kind) for kind in (INGEST, READS, FIRST_WRITES)
         }
         self._roll_call = RollCall(self._start_early_calls)
         self._meter = LoadMeter()

@@ -313,11 +313,6 @@ class Shard:
             raise Unavailable("The shard is overloaded")
         self._enter(call)
 
-    @property
-    def paused_count(self) -> int:
-        """Of operations that have begun, and wait only for the processor."""
-        return len(self._resuming)
-
     def is_blocking(self, call: Call) -> bool:
         """Whether a call that has been started waits for anything but the processor."""
         return call.is_waiting or self._must_queue()
