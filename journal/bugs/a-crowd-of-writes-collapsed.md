@@ -8,7 +8,7 @@
 **Cause.** A worker's queue held only the operations on a list. Every other write began at once, and each of its steps then waited behind all the others' steps. Once the sum passed the clients' patience, all work was wasted, and their retries kept it so.
 
 **Fix.** Every call of a member's write is queued until the request has written, whatever its operation. That is the point up to which a hang-up may stop it, so a refusal is as safe. Later steps pass the queue.
-A call that has waited 20 s gets a 429, and so does a request that has waited that long at the front. A call that is sent again may have run, so it is never refused for its wait.
+A request that still waits 20 s after it came gets a 429, at the front or at any of those steps. Its ticket carries the time so far, in a field that 0.6.0 passes over. A call that is sent again may have run, so it is never refused for its wait.
 
 | `/createRoom`, one run each on a busy machine | Answers a second with 100 clients | With 10,000, after 30 s | In the worst 5 s |
 |---|---|---|---|
@@ -18,15 +18,17 @@ A call that has waited 20 s gets a 429, and so does a request that has waited th
 | Rooms take turns instead of members, and late calls are swept out | 148 | 19 | 0 |
 | First steps wait for later ones | 178 | 110 | 39 |
 | Without the rule about half-done operations | 167 | 108 | 39 |
-| A line of first steps keeps one place: as built | NEW |
+| A line of first steps keeps one place | 136 | 56 | 0 |
+| A request's waits are added up: as built | 151 | 142 | 73 |
 
-**Wrong guesses.** I took the first command for the costly one. It is cheap, so a thousand requests got past it and piled up at the third step. Then the queue formed at the second step, where a request had already cost the front a signature and most of its client's patience.
+**Wrong guesses.** I took the first command for the costly one. It is cheap, so a thousand requests got past it and piled up at the third step. Then the queue formed at the second step, where a request had already cost the front a signature and most of its client's patience. With 20 s allowed at each step, thousands timed out there.
 
 Two of my rules could starve honest writes. Enough long reads would have kept 128 operations half done, and that rule gained nothing, so it is gone. And a steady crowd of second steps kept every first step on its shard waiting.
 
 **Options that lost,** both reasoned. A limit on open requests at the front would fill with those for one dead shard or one silent server. Lending their places after a while is what once let first syncs collapse.
 
-**What stays.** A worker cannot see requests between their steps, so a burst of first steps can still get through while the front is behind. The waits at the front and at two steps then add up to over 30 s for some clients, once or twice in a run, and the rate recovers by itself.
+**What stays.** In the last run about 350 requests timed out, against 10,000 answers and 25,000 refusals. A bystander's message waited up to 6 s, and the rate was back 10 s after the crowd left.
+A to-device request for several shards needs a turn at each, and one refusal wastes the others' work. One row before the last, its rate varied from 20 to 260 a second, against 250 with no crowd.
 Requests from people who are not signed in, and calls of over 32 KiB, are bounded only at the front.
 
 **Tests.** `tests/cluster/test_crowds_of_writes.py`, and `test_a_request_whose_turn_comes_too_late_is_refused` in `tests/node/test_http_admission.py`.

@@ -201,3 +201,16 @@ async def test_a_request_that_has_had_a_turn_goes_ahead_of_new_ones(crowd):
     assert BEGUN - inside == {"@early"}
     await crowd.end()
     await early
+
+
+async def test_earlier_waits_count_against_a_request(crowd):
+    async def ask():
+        with abandoned_if(bool, lambda: "@late", queued_s=15):
+            await crowd.local.call(long_write, 0, "@late")
+
+    late = asyncio.create_task(ask())
+    await eventually(lambda: crowd.waiting() > CROWD - WINDOW, 60)
+    crowd.now_s = 6
+    with pytest.raises(MatrixError, match="busy"):
+        await late
+    assert await crowd.end() == [200] * CROWD

@@ -97,7 +97,8 @@ def http_server(
                         request.on_hang_up = request.evict
                         reply = await answer(request)
                 else:
-                    with abandoned_if(has_hung_up, lambda: request.sender) as request.on_hang_up:
+                    guard = abandoned_if(has_hung_up, lambda: request.sender, b"", request.queued_s)
+                    with guard as request.on_hang_up:
                         reply = await answer(request)
             except MatrixError as error:
                 reply = refusal(error)

@@ -77,6 +77,8 @@ class Ticket(Struct, array_like=True, frozen=True, gc=False):
 
     party: str = ""
     stage: Stage = Stage.WHOLE
+    waited_s: int = 0
+    """Since its request arrived. A client's patience is for all of the steps together."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -89,7 +91,7 @@ class Policy:
     goes_on_from: str = ""
     """The operation whose lines it shares, if its calls only ever follow that one's."""
     longest_wait_s: float = inf
-    """A call that has waited this long is refused, as its caller would leave before the reply."""
+    """A call that still waits so long after its request came is refused. Its client would leave."""
 
 
 HELD: dict[str, Policy] = {}
@@ -229,7 +231,8 @@ class CallQueue:
             raise _busy()
         self._lines[key], line.parties[party.name] = line, party
         weight = max(len(body), LEAST_WEIGHT)
-        expires = inf if is_begun else now + policy.longest_wait_s
+        left_s = max(policy.longest_wait_s - ticket.waited_s, SWEEP_INTERVAL_S)
+        expires = inf if is_begun else now + left_s
         return _Visitor(start, caller, number, body, weight, now, expires, line, party)
 
     def _is_too_long(self, line: _Line, party: _Party, long_ago: float) -> bool:

@@ -86,7 +86,8 @@ def _ticket_before_writing(request: abandoned_if, subject: object) -> Ticket:
     if not (member := request.sender()).startswith("@"):
         return Ticket()
     stage = Stage.WHOLE if request.has_had_turn else Stage.OPENING
-    return Ticket(subject if isinstance(subject, str) else member, stage)
+    waited_s = int(request.queued_s + elapsed_s() - request.began_s)
+    return Ticket(subject if isinstance(subject, str) else member, stage, waited_s)
 
 
 def _as_follow_up(body: Raw) -> Raw:

@@ -150,9 +150,7 @@ class Worker:
             self._tasks,
             self.beat,
         )
-        self._queues = {
-            kind: CallQueue(kind) for kind in (INGEST, READS, FIRST_WRITES)
-        }
+        self._queues = {kind: CallQueue(kind) for kind in (INGEST, READS, FIRST_WRITES)}
         self._roll_call = RollCall(self._start_early_calls)
         self._meter = LoadMeter()
         self._time = AgreedTime(identity.node)

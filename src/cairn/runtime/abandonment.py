@@ -25,6 +25,7 @@ class abandoned_if:
     """A context manager. It gives a function, which is to be called when the client leaves.
 
     `upstream` names the connection by which another process has passed the request on.
+    `queued_s` is how long it waited before its handler began.
     """
 
     __slots__ = (
@@ -36,19 +37,24 @@ class abandoned_if:
         "has_left",
         "heard",
         "is_lifted",
+        "queued_s",
         "sender",
         "steps",
         "upstream",
     )
 
     def __init__(
-        self, has_left: Callable[[], bool], sender: Callable[[], str] = str, upstream: bytes = b""
+        self,
+        has_left: Callable[[], bool],
+        sender: Callable[[], str] = str,
+        upstream: bytes = b"",
+        queued_s: float = 0.0,
     ) -> None:
         self.has_left, self.sender, self.upstream = has_left, sender, upstream
         self.is_lifted = False
         self.has_had_turn = False
         """A step of it has passed a worker's queue. See `cluster.admission_queue`."""
-        self.began_s = elapsed_s()
+        self.began_s, self.queued_s = elapsed_s(), queued_s
         self.steps: set[Callable[[], None]] = set()
         """Each withdraws a step that can be withdrawn though the request has written."""
         self.awaited = 0
