@@ -102,7 +102,7 @@ class Shards:
         reader.memberships[0] = dict.fromkeys(rooms)
         front = SimpleNamespace(tasks=Tasks(), cluster=self)
         hub = SimpleNamespace(front=front, is_current=lambda *_: asyncio.sleep(0, True))
-        watcher = SimpleNamespace(hub=hub, reader=reader, device_id="D")
+        watcher = SimpleNamespace(hub=hub, reader=reader, device_id="D", author="D")
         self.gaps = Gaps(watcher, "p1", dict.fromkeys(rooms, "c40"))
 
     async def call(self, operation, room, viewer, walk):
