@@ -1,10 +1,16 @@
 """Every class with a share is flooded at once, with rows of the size that SQLite pads most."""
 
 import asyncio
+import os
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 
+from cairn.federation.send.shard import absences
+from cairn.protocol.errors import MatrixError
+from cairn.runtime.errors import Unavailable
+from cairn.services.accounts.to_device import _queue, queue_messages
 from sim.clients import Client
 from sim.matrix.events import Event
 from sim.remote import hosting
@@ -16,6 +22,7 @@ from sim.target import Target
 from sim.wire.client import RefusedError
 from tests.budget.test_shares import MB, SMALL, is_kept, upload
 from tests.federation.scenes import Scene, invite_over_federation, text, to_device_edu
+from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
 
 ROUNDS, BATCH, ROW_BYTES = 10, 20, 2100
@@ -98,3 +105,36 @@ async def test_they_cost_a_bystander_no_message_and_no_send(start_cairn, authori
         assert owners[name]["held_bytes"], name
     assert max(samples) < 30 * MB
     assert all([await is_kept(ada, room, each) for each in kept])
+
+
+@pytest.mark.parametrize("engine", ["rocksdb", "sqlite"])
+async def test_a_burst_for_a_server_that_is_gone_stops_at_the_share(tmp_path, engine):
+    def queue(shard, sender, size):
+        edus = {"gone.test": [b'{"a":"%s"}' % (b"x" * size)]}
+        queue_messages(shard, sender, os.urandom(16), edus, [])
+
+    def work(shard):
+        with pytest.raises(MatrixError, match="larger than"):
+            queue(shard, "@eve:cairn.test", MB)
+        with pytest.raises(Unavailable):
+            for _ in range(50):
+                queue(shard, "@eve:cairn.test", 60_000)
+                shard.wait(asyncio.sleep(0.05))  # Loans may come meanwhile.
+        queue(shard, "@ada:cairn.test", 2000)
+
+    async with LocalCluster(tmp_path, shards=1, engine=engine, budget=30 * MB) as local:
+        await local.on_shard(0, work)
+
+
+async def test_a_member_at_their_limit_on_one_shard_parks_no_large_request_on_another(tmp_path):
+    async def queue(size):
+        edus = {server: [b'{"a":"%s"}' % (b"x" * size)]}
+        await _queue(SimpleNamespace(cluster=local.cluster), eve, os.urandom(16), edus)
+
+    eve, server = "@eve:cairn.test", "gone.test"
+    async with LocalCluster(tmp_path, shards=2, budget=30 * MB) as local:
+        other = 1 - local.cluster.shard_of(server)
+        await local.on_shard(other, lambda shard: absences.count(shard, eve, "dead.test", MB // 2))
+        with pytest.raises(MatrixError, match="Too much is waiting"):
+            await queue(400_000)
+        await queue(2000)

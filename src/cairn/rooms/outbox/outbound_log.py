@@ -9,7 +9,7 @@ changes to each room's servers, so a new owner works backwards from the present 
 
 import asyncio
 import logging
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
@@ -19,13 +19,14 @@ import msgspec
 from msgspec import Raw
 from msgspec.structs import replace
 
-from cairn.cluster.budget.reservations import charge, held, is_overdrawn
+from cairn.cluster.budget.reservations import charge, held, is_overdrawn, most_for_one
 from cairn.cluster.restores import unused_from
 from cairn.cluster.shard.budget_classes import EVERYONE, OUTBOUND
 from cairn.cluster.shard.operations import operation, unhurried
 from cairn.cluster.shard.shard import Batch, Host, Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.net.rpc.connection import Connection, pack
+from cairn.protocol.errors import too_large
 from cairn.protocol.events import Event
 from cairn.rooms.outbox.lanes import LANES, Recipients, lane_of, lanes_in
 from cairn.rooms.outbox.outbound_rows import (
@@ -54,6 +55,8 @@ READ_AHEAD_ROWS = 128
 KEY_BYTES, ITEM_BYTES = 9, 250
 """What a row takes beside its value, on disk and in memory."""
 REVIEW_INTERVAL_S = 2.0
+LIGHT_SENDER_BYTES, LEAST_REQUEST_BYTES = 64 << 10, 512 << 10
+"""What a member may add to a full log, and the largest request that any share takes."""
 LONGEST_FULL_S = 10.0
 """By then a server that is to blame has been written off, so what is left is our own fault."""
 
@@ -104,6 +107,8 @@ class OutboundLog:
         self._reviewed_at = monotonic_s()
         self._full_since: tuple[float, int] | None = None
         """When it was found full, and its last row then. Until it has room or that row has gone."""
+        self._added = Counter[str]()
+        """By member: the bytes of their to-device messages since the log was last found to fit."""
         self._memory = LOGS.try_reserve(self, 0)
         shard.tasks.spawn(asyncio.Event().wait()).add_done_callback(self._release_memory)
         self._load()
@@ -136,6 +141,17 @@ class OutboundLog:
         is_stuck = self._full_since and monotonic_s() - self._full_since[0] >= LONGEST_FULL_S
         if is_stuck and (room_id is None or self.recipients(room_id).mask):
             raise Unavailable("Too much is waiting to be sent to other servers")
+
+    def admit_messages(self, sender: str, size: int) -> None:
+        """Hold a heavy sender at once, as all that the log takes is kept for an absent server.
+
+        It pauses, so call it before any write. A call that fails so is repeated.
+        """
+        if size > max(most_for_one(self._shard, OUTBOUND), LEAST_REQUEST_BYTES):
+            raise too_large("These messages are larger than this server's share of disk for them")
+        if self._added[sender] + size > LIGHT_SENDER_BYTES and not self._make_room():
+            raise Unavailable("Too much of yours is waiting to be sent to other servers")
+        self._added[sender] += size
 
     def add_pdu(self, pdu: Pdu) -> bool:
         """False if no server is to get it."""
@@ -354,6 +370,7 @@ class OutboundLog:
         fits = fits_memory and (is_small or not is_overdrawn(shard, OUTBOUND, EVERYONE))
         if fits or not self._items:
             self._full_since = None
+            self._added.clear()
         elif self._full_since is None or self._full_since[1] < self._first:
             self._full_since = monotonic_s(), self.head
         return fits

@@ -10,6 +10,7 @@ import msgspec
 
 from cairn.accounts.to_device import (
     MAX_PAGE_BYTES,
+    ORDINARY_BYTES,
     deliver_messages,
     is_repeat,
     newest_transaction,
@@ -39,6 +40,9 @@ logger = logging.getLogger(__name__)
 
 EDU_TYPE = "m.direct_to_device"
 MAX_RECIPIENTS, MAX_MESSAGE_BYTES = 2000, 64 << 10
+HEAVY_REQUEST = 1 / 4000
+"""Of the budget. Any shard on which its sender is at their limit refuses it, or one on each shard
+could burst the share."""
 """For local senders. A server cannot be refused for good without stopping all that it sends, so
 it may address any number of devices, with whatever fits a page of `/sync`."""
 EDU_TARGET_BYTES = 60 << 10
@@ -87,9 +91,12 @@ async def send_to_devices(
 async def _queue(front: Front, sender: str, name: bytes, edus: dict[str, list[bytes]]) -> None:
     """One server that has too much waiting holds up no other's messages."""
     sizes = {server: sum(map(len, parts)) for server, parts in edus.items()}
+    asked = front.cluster.by_shard(edus)
+    if sum(sizes.values()) > max(ORDINARY_BYTES, HEAVY_REQUEST * front.cluster.view.budget_bytes):
+        asked = dict.fromkeys(range(front.cluster.shard_count), list(edus))
     checks = [
         front.cluster.call(without_room, index, sender, {each: sizes[each] for each in servers})
-        for index, servers in front.cluster.by_shard(edus).items()
+        for index, servers in asked.items()
     ]
     full = [server for servers in await asyncio.gather(*checks) for server in servers]
     await front.cluster.call(queue_messages, sender, name, edus, full)
@@ -100,6 +107,9 @@ def queue_messages(
     shard: Shard, sender: str, name: bytes, edus: dict[str, list[bytes]], full: list[str]
 ) -> None:
     shard.local(OutboundLog).require_room()
+    if not is_repeat(shard, name):
+        size = sum(len(each) for server in edus.keys() - full for each in edus[server])
+        shard.local(OutboundLog).admit_messages(sender, size)
     if is_repeat(shard, name):
         return
     names = {server: _digest(name.hex(), server) for server in edus}
