@@ -93,7 +93,7 @@ async def _queue(front: Front, sender: str, name: bytes, edus: dict[str, list[by
     sizes = {server: sum(map(len, parts)) for server, parts in edus.items()}
     asked = front.cluster.by_shard(edus)
     if sum(sizes.values()) > max(ORDINARY_BYTES, HEAVY_REQUEST * front.cluster.view.budget_bytes):
-        asked = dict.fromkeys(range(front.cluster.shard_count), list(edus))
+        asked = {index: list(edus) for index in range(front.cluster.shard_count)}
     checks = [
         front.cluster.call(without_room, index, sender, {each: sizes[each] for each in servers})
         for index, servers in asked.items()
