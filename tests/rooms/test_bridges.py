@@ -5,10 +5,13 @@ import pytest
 from cairn.cluster.shard.level import LEVEL
 from cairn.federation.receive.shard.receiving import receive_events
 from cairn.federation.send.shard.pulls import answer_pull
+from cairn.protocol.errors import MatrixError, retry_later
 from cairn.protocol.names import MERGE_EVENT
+from cairn.rooms.compaction.growth import set_frozen
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Verdict
 from cairn.rooms.outbox import copies
+from cairn.rooms.write import after_restore
 from tests.rooms.room_rig import ADA, BEN, Branch, crash_at_pause, facts, receive
 from tests.rooms.test_state_beside_open_gaps import ADMIN, LEVELS, MODERATOR, play
 
@@ -125,6 +128,30 @@ async def test_a_member_who_has_left_since_sends_the_spans_of_their_time(tmp_pat
         receive(scene.room, line.member(BEN, "invite", ADMIN), line.member(BEN))
         receive(scene.room, line.member(ADA, "leave"))
         go_on(scene, 0)
+        assert pull(scene, [scene.old]) and is_sound(scene, [scene.old])
+
+    await play(tmp_path, story)
+
+
+async def test_a_frozen_room_gets_one_too(tmp_path):
+    def story(scene):
+        go_on(scene, 2)
+        set_frozen(scene.room.shard, scene.room.room_id, True)
+        assert pull(scene, [scene.old]) and is_sound(scene, [scene.old])
+
+    await play(tmp_path, story)
+
+
+async def test_a_pull_fails_while_the_room_catches_up_after_a_restore(tmp_path, monkeypatch):
+    def hold(room):
+        raise retry_later("The room is catching up", 1000)
+
+    def story(scene):
+        go_on(scene, 2)
+        with monkeypatch.context() as restored:
+            restored.setattr(after_restore, "refuse_if_held", hold)
+            with pytest.raises(MatrixError, match="catching up"):
+                pull(scene, [scene.old])
         assert pull(scene, [scene.old]) and is_sound(scene, [scene.old])
 
     await play(tmp_path, story)

@@ -16,13 +16,14 @@ from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import after_restore
 
 
-def check(room: StoredRoom, event: Event, content: JsonObject) -> None:
+def check(room: StoredRoom, event: Event, content: JsonObject, heeds_freeze: bool = True) -> None:
     """Raises a 400 or a 403, or a 429 in a frozen room or soon after a restore."""
     # Catching up can itself make a member leave, and a peer's join only asks for a template.
     is_leaving = event.membership == "leave" and event.state_key == event.sender
     if not is_leaving and server_of(event.sender) == room.shard.server_name:
         after_restore.refuse_if_held(room)
-    freezing.refuse_if_frozen(room, event)
+    if heeds_freeze:
+        freezing.refuse_if_frozen(room, event)
     check_local_event(event, room.version, room.ground[CREATE_KEY].event, content)
     if event.type == ALIASES and room.membership(event.sender) != "join":
         raise forbidden("You are not in this room")

@@ -17,7 +17,6 @@ See `journal/bridges-over-a-cut.md`.
 import logging
 from bisect import bisect_left
 from collections.abc import Collection, Iterator, Sequence
-from contextlib import suppress
 from itertools import chain, dropwhile
 from operator import attrgetter
 from typing import NamedTuple
@@ -305,8 +304,11 @@ def _build(room: Room, plan: Sequence[_Span]) -> list[Tip]:
 def _send(room: Room, parents: list[Tip], is_aside: bool) -> Tip | None:
     present = (user_id for user_id, _ in possible_senders(room))
     for user_id in chain(present, _former_members(room, parents) if is_aside else ()):
-        with suppress(MatrixError):
+        try:
             return local_events.send_empty(room, user_id, MERGE_EVENT, parents, is_aside)
+        except MatrixError as refusal:
+            if refusal.status == 429:  # The pull fails and is repeated, or it would get no bridge.
+                raise
     return None
 
 
