@@ -12,6 +12,8 @@
 
 Another of those 400 kept a true ancestor overtaken after the extremity that had stood for it was merged, and lost a key in that resolution. The model now lets that extremity's descendants stand for it.
 
+In a further room, a pardon rested on state events that the same step had pardoned, which the model had yet to count.
+
 **What lost.** Making the room as strict as the model in the first row. Six of those extremities were true forks, whose membership then shows only once the gap closes or a server cites them. That error ends by itself, and a signed reset does not.
 
 **Test.** `test_rooms_that_need_the_models_rarest_rules` in `tests/rooms/test_room_twin.py`.

@@ -186,7 +186,9 @@ class Expected:
         shown = {
             each
             for each in self._known_ancestors({name})
-            if self.verdicts[each] is Verdict.ACCEPTED or each in self.pardoned_at[PLAIN]
+            if self.verdicts[each] is Verdict.ACCEPTED
+            or each in self.pardoned_at[PLAIN]
+            or each in self.states_at_pardon
         }
         tips = shown | self.tips_at_arrival[moment]
         return self.oracle.allowed_by(name, self.oracle.resolve(tips - self._known_ancestors(tips)))
@@ -348,7 +350,16 @@ async def test_a_cut_brings_no_pardon_forward(tmp_path, version, first):
 
 @pytest.mark.parametrize(
     ("version", "seed"),
-    [("6", 149), ("10", 103), ("12", 115), ("6", 156), ("12", 107), ("1", 256), ("12", 205)],
+    [
+        ("6", 149),
+        ("10", 103),
+        ("12", 115),
+        ("6", 156),
+        ("12", 107),
+        ("1", 256),
+        ("12", 205),
+        ("1", 304),
+    ],
 )
 async def test_rooms_that_need_the_models_rarest_rules(tmp_path, version, seed):
     await run_seeds(tmp_path, version, [seed])
