@@ -28,6 +28,7 @@ REST_PER_POLL, LONGEST_REST_S = 4, 0.5
 HURRY_S = 20.0
 """How long the new cluster stays alert after it is told of a cutover."""
 
+OWED_ROTATION_KEY = b"v/owed-rotation"
 TENURES = Span(b"o/", prefix_end(b"o/"))
 
 

@@ -21,7 +21,7 @@ from cairn.move.cutover import Handover, Heads, Prepare, Prove, Refused, Reply, 
 from cairn.move.follower import prove_shard, report_progress
 from cairn.move.mirror import Progress
 from cairn.move.source import owner_address
-from cairn.move.state import carry_out, read_standing
+from cairn.move.state import OWED_ROTATION_KEY, carry_out, read_standing
 from cairn.net.rpc.peers import for_client, remote
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.versions import ROOM_VERSIONS
@@ -37,7 +37,6 @@ RELAY_WINDOW_MS = 3600 * 1000
 """After this the old cluster can do no more here than any client. Its calls last a minute."""
 _ACTIVATED_KEY = b"v/activated"
 _NO_WORKERS = "The new cluster is starting, or was emptied and needs cairn move start again"
-OWED_ROTATION_KEY = b"v/owed-rotation"
 
 
 class CopyProgress(msgspec.Struct, frozen=True):

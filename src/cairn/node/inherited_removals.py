@@ -12,8 +12,7 @@ from hashlib import blake2b
 from cairn.cluster.deployment.access import Access, roster_version
 from cairn.cluster.deployment.reports import ask_every_node
 from cairn.move.partner import OLD_CLUSTER, read_known
-from cairn.move.state import read_standing
-from cairn.move.target import OWED_ROTATION_KEY
+from cairn.move.state import OWED_ROTATION_KEY, read_standing
 from cairn.node.revocation import is_moving
 from cairn.node.rotation import rotate_to_unseen_key
 from cairn.storage.log import Change, read_key
