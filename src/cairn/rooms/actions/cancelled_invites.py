@@ -16,7 +16,7 @@ from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import MEMBER
 from cairn.rooms.actions.taking_over import most_powerful_member
-from cairn.rooms.model import Entry, StateChange
+from cairn.rooms.model import StateChange
 from cairn.rooms.past.member_events import member_events_from
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
@@ -55,20 +55,17 @@ def _repeat(room: Room, kick: Event, sender: str) -> bool:
 
 
 def _is_undone(room: Room, leave: int, now: int) -> bool:
-    """Whether our kick gave way to an invite that we made before it, and that arrived after it."""
-    kick, ours = room.event(leave), room.shard.server_name
-    if server_of(kick.sender) != ours or (entry := _invite_behind(room, now)) is None:
+    """Whether our kick gave way to an invite that we made before it, and that arrived after it.
+
+    Every remote rejoin asks. The leave may be old and packed, so it is read last.
+    """
+    newer = (each.event for each in member_events_from(room, now, after=leave))
+    invite, ours = next((e for e in newer if e.membership != "join"), None), room.shard.server_name
+    if not (invite and invite.membership == "invite" and server_of(invite.sender) == ours):
         return False
-    invite = entry.event
+    kick = room.event(leave)
     return (
-        server_of(invite.sender) == ours
-        and entry.number > leave
+        server_of(kick.sender) == ours
         and kick.event_id not in invite.auth_events
         and invite.depth <= kick.depth
     )
-
-
-def _invite_behind(room: Room, number: int) -> Entry | None:
-    earlier = member_events_from(room, number)
-    entry = next((each for each in earlier if each.event.membership != "join"), None)
-    return entry if entry and entry.event.membership == "invite" else None

@@ -2,22 +2,20 @@
 
 from collections.abc import Iterator
 
-from cairn.rooms.model import Entry, Found
+from cairn.rooms.model import Entry
 from cairn.rooms.stored_room import StoredRoom
 
 MAX_STEPS = 100
 
 
-def member_events_from(room: StoredRoom, number: int) -> Iterator[Entry]:
-    """That event, if the number is not 0, and the newest of those before it."""
-    entry = room.entry(number) if number else None
+def member_events_from(room: StoredRoom, number: int, after: int = 0) -> Iterator[Entry]:
+    """That event, and the newest of those before it. Only numbers above `after` are read."""
+    entry = room.entry(number) if number > after else None
     for _ in range(MAX_STEPS):
         if entry is None:
             return
         yield entry
-        found = [
-            each for each in map(room.lookup, entry.event.auth_events) if isinstance(each, Found)
-        ]
-        entry = next(
-            (each.entry for each in found if each.entry.event.key == entry.event.key), None
-        )
+        records = filter(None, map(room.events.find, entry.event.auth_events))
+        cited = filter(None, (room.entry(each.number) for each in records if each.number > after))
+        key = entry.event.key
+        entry = next((each for each in cited if each.event.key == key), None)
