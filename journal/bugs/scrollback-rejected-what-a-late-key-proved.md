@@ -8,6 +8,8 @@
 
 **Fix.** Before a page is judged, the left-out events that it cites get their places, as they already did for a pushed event. Giving up now keeps each event's ID and where it was left out, so that this works for those too (`federation/verify/shard/given_up.py`). That part needs level 7. Messages that were rejected already stay so.
 
+A tester of the fix, a model, found two gaps in it (`give_up_ends_default_notary`). An event that a later state left out again no longer counted as part of our join, so the default notary was not asked for its key. And scrollback took up only the events that its page cited, and not those in it. Both are mended.
+
 **A wrong guess.** I first excused the given-up event only in the test by the state before the message. The current state then soft-failed it.
 
 **Test.** `test_a_sender_whose_join_was_left_out_is_heard_once_the_key_comes`.

@@ -78,7 +78,11 @@ async def test_such_a_cut_waits_until_it_pays(tmp_path, monkeypatch, hold):
 async def test_what_an_absent_server_needs_for_our_redactions_counts_too(
     tmp_path, monkeypatch, is_away, run, is_cut
 ):
-    """Each redaction follows a `run` of large messages, of which that server needs two."""
+    assert await cuts_among_redactions(tmp_path, monkeypatch, is_away, run) == is_cut
+
+
+async def cuts_among_redactions(tmp_path, monkeypatch, is_away, run):
+    """Each follows a `run` of large messages, of which an absent server needs two."""
 
     def work(shard):
         receive(room := new_room(shard), Branch(room).member("@bob:away.test"))
@@ -92,12 +96,12 @@ async def test_what_an_absent_server_needs_for_our_redactions_counts_too(
             debts.owe(shard, 0, "away.test", {room.room_id: first})
         with suppress(worth.NotWorthIt):
             compact_room(shard, room.room_id)
-        assert (room.head.cut > 0) == is_cut
         assert sum(len(body) for _, body in PINNED.under(shard, room.prefix)) < 250_000
+        return room.head.cut > 0
 
     monkeypatch.setattr(OutboundLog, "oldest_event", lambda *_: None)
     async with LocalCluster(tmp_path, shards=1, budget=30_000_000) as local:
-        await local.on_shard(0, work)
+        return await local.on_shard(0, work)
 
 
 async def test_many_pins_among_more_messages_bar_no_cut(tmp_path):

@@ -2,9 +2,12 @@
 
 import asyncio
 
+import orjson
 import pytest
 
 from cairn.federation.receive.front.gap_filler import KEY_GRACE_S
+from cairn.federation.verify.shard.given_up import give_up
+from cairn.federation.verify.shard.left_out_store import LEFT_OUT, LeftOut, keep
 from cairn.rooms.write.parking import MAX_TIPS
 from sim.matrix.signing import Signer
 from sim.remote import hosting
@@ -19,7 +22,9 @@ from tests.federation.dead_servers import (
     warning_about,
 )
 from tests.federation.scenes import bodies, crash, text
+from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import ADA, Branch, new_room
 
 VISIBILITY = "m.room.history_visibility"
 
@@ -358,6 +363,34 @@ async def test_a_sender_whose_join_was_left_out_is_heard_once_the_key_comes(
         await old.push(said)
     await eventually(is_shown, 90)
     await verify(cairn, old.room.id)
+
+
+async def test_a_ban_that_was_given_up_holds_once_scrollback_has_verified_it(cairn, peers, alice):
+    async def holds():
+        await alice.history(old.room.id)
+        return ban.id in (await alice.state(old.room.id)).values()
+
+    old = await OldRoom.hosted(peers)
+    ban = old.ban(old.host.user("troll"))
+    (await old.join(alice)).ok()
+    await asyncio.to_thread(cairn.run, "key", "give-up", old.room.id)
+    await peers.revive(old.gone)
+    await eventually(holds, 90)
+
+
+async def test_what_came_with_our_join_still_counts_as_such_after_it_was_given_up(tmp_path):
+    def leave_out_twice(shard):
+        topic = Branch(room := new_room(shard)).event(ADA, "m.room.topic", {}, "")
+        json = orjson.dumps(topic.pdu() | {"signatures": {"cairn.test": {"ed25519:a": "A" * 86}}})
+        with room.writing():
+            for source, is_from_join in ("join.test", True), ("gap.test", False):
+                give_up(room)
+                keep(room, LeftOut(topic.event_id, json, "", source, is_from_join, is_from_join))
+        row = LEFT_OUT.get(shard, room.room_id, topic.event_id)
+        return row.source, row.is_from_join
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        assert await local.on_shard(0, leave_out_twice) == ("join.test", True)
 
 
 @pytest.mark.parametrize("lost_at", ["a join", "a gap"])

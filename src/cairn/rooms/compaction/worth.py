@@ -7,6 +7,7 @@ pays. A cut on the operator's order is made anyway, in steps. Before level 7 the
 engine and grow the disk, so that is refused too.
 """
 
+import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -127,9 +128,9 @@ def _pays(room: Room, cut: int) -> bool:
 
 def _unpaid_bytes(room: Room, cut: int) -> int | None:
     """None if they are too many. A small copy is judged by the length of what is freed."""
-    most, size, cost, freed = _harmless(room.shard), 0, 0.0, None
-    for _, length, weight in _copies(room, cut):
-        size, cost = size + length, cost + length * weight
+    most, size, cost, freed = _harmless(room.shard), 0, 0, None
+    for _, length, its_cost in _copies(room, cut):
+        size, cost = size + length, cost + its_cost
         if size > most and cost > (freed := freed or _sealed_bytes(room, cut)):
             return None
     if not NEGLIGIBLE_BYTES < size <= most or cost <= freed_bytes(room, cut):
@@ -137,18 +138,20 @@ def _unpaid_bytes(room: Room, cut: int) -> int | None:
     return size if size <= room.shard.local(_Unpaid).room_after() else None
 
 
-def _copies(room: Room, cut: int) -> Iterator[tuple[int, int, float]]:
-    """The number, length and weight of each body that senders have chosen, in order. Pauses.
+def _copies(room: Room, cut: int) -> Iterator[tuple[int, int, int]]:
+    """The number, length and cost of each body that senders have chosen, in order. Pauses.
 
     Most rooms have a dead server, which must not bar their cuts. So once copies are packed, what
-    is owed to it weighs only its length.
+    is owed to it costs only a quarter more than it packs to.
     """
     kept = relied_on.would_keep(room, cut) | pins.with_far_children(room, cut)
     is_packed = level_of(room.shard) >= 7
     for record in filter(None, map(room.events.record, sorted(kept | pins.owed(room, cut)))):
         if record.number > room.head.cut and not record.flags & KEPT:
-            weight = 1 if is_packed and record.number not in kept else ROW_COST
-            yield record.number, len(room.events.stored_body(record) or b""), weight
+            body = room.events.stored_body(record) or b""
+            is_cheap = is_packed and record.number not in kept
+            cost = len(zlib.compress(body)) * 5 // 4 if is_cheap else len(body) * ROW_COST
+            yield record.number, len(body), cost
         room.shard.pause()
 
 

@@ -19,6 +19,7 @@ from cairn.federation.fetch.shard.releasing import (
 from cairn.federation.verify.shard import given_up
 from cairn.federation.verify.shard.late_state import Point
 from cairn.federation.verify.shard.left_out_store import (
+    GIVEN_UP,
     LEFT_OUT,
     completed,
     note_omissions,
@@ -243,6 +244,7 @@ def add_history(
             _restore_before(room, events)
         outcomes = room.backfill(events, parent_states, unproven)
         stored = [outcome for outcome in outcomes.values() if not isinstance(outcome, Missing)]
+        given_up.take_up(room, outcomes)
         emptied.note(room, [each.number for each in stored if each.number])
         if not all(each.is_duplicate for each in stored):
             edges.note(room, left_out, [*unproven, *(e for e in events if e.event_id in outcomes)])
@@ -260,7 +262,7 @@ def _restore_before(room: Room, events: list[Event]) -> None:
     """Scrollback may be the first to find a key. What rests on the events that were left out for
     want of it would be rejected, unless those get their places first."""
     shard, cited = room.shard, {event_id for event in events for event_id in event.auth_events}
-    tables = LEFT_OUT, given_up.GIVEN_UP
+    tables = LEFT_OUT, GIVEN_UP
     late = {each for each in cited if any(t.get(shard, room.room_id, each) for t in tables)}
     needed, pending = set[str](), list(late)
     auth_of = {event.event_id: event.auth_events for event in events}

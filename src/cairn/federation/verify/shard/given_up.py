@@ -7,10 +7,11 @@ the events that rest on it would be refused for good.
 from collections.abc import Iterable
 
 from cairn.cluster.shard.level import level_of
-from cairn.cluster.shard.tables import Keep, Records, Retention
-from cairn.federation.verify.shard.late_state import Point, put_back
+from cairn.federation.verify.shard.late_state import put_back
 from cairn.federation.verify.shard.left_out_store import (
+    GIVEN_UP,
     LEFT_OUT,
+    GivenUp,
     completing,
     forget_left_out,
     restore,
@@ -19,21 +20,15 @@ from cairn.rooms.room import Room
 
 FROM_LEVEL = 7
 
-GIVEN_UP = Records(
-    1501,
-    "state events given up",
-    Point,
-    Retention(Keep.FLOOR, "Until the event is verified, or we join the room afresh."),
-)
-"""By room and event ID."""
-
 
 def give_up(room: Room) -> None:
     """Needs `writing()`, and pauses."""
     shard = room.shard
     for _, each in LEFT_OUT.under(shard, room.room_id) if level_of(shard) >= FROM_LEVEL else ():
-        if each.point is not None:
-            GIVEN_UP.put(shard, room.room_id, each.event_id, value=each.point)
+        is_known = GIVEN_UP.get(shard, room.room_id, each.event_id) is not None
+        if (each.point or each.is_from_join) and not is_known:
+            row = GivenUp(each.point, each.source if each.is_from_join else None)
+            GIVEN_UP.put(shard, room.room_id, each.event_id, value=row)
         shard.pause()
     forget_left_out(room)
 
@@ -45,9 +40,9 @@ def has_any(room: Room) -> bool:
 def take_up(room: Room, event_ids: Iterable[str]) -> None:
     """For events that may just have been stored. Needs `writing()`, and pauses."""
     for event_id in event_ids if has_any(room) else ():
-        point = GIVEN_UP.get(room.shard, room.room_id, event_id)
-        if point and (entries := completing(room, [event_id])):
+        row = GIVEN_UP.get(room.shard, room.room_id, event_id)
+        if row and (entries := completing(room, [event_id])):
             restore(room, [event_id])  # A later state may have left it out again.
-            if put_back(room, entries, point):
+            if row.point is None or put_back(room, entries, row.point):
                 GIVEN_UP.delete(room.shard, room.room_id, event_id)
         room.shard.pause()

@@ -64,11 +64,24 @@ class Tally(msgspec.Struct, array_like=True):
     """There was no space for some, so the state must be fetched again once keys are found."""
 
 
+class GivenUp(msgspec.Struct, array_like=True):
+    point: Point | None
+    join_source: str | None
+    """If it came in the answer to our join, the server that gave that."""
+
+
 _UNTIL_VERIFIED = Retention(
     Keep.QUEUE, "Until verified, or the room is left. Up to 64 MiB a join.", (INBOX, STRANGERS)
 )
 LEFT_OUT = Records(62, "events left out of states", LeftOut, _UNTIL_VERIFIED)
 TALLIES = Records(63, "rooms with events left out", Tally, _UNTIL_VERIFIED)
+GIVEN_UP = Records(
+    1501,
+    "state events given up",
+    GivenUp,
+    Retention(Keep.FLOOR, "Until the event is verified, or we join the room afresh."),
+)
+"""By room and event ID. See `given_up`."""
 
 
 @operation("federation.keep_left_out")
@@ -128,6 +141,9 @@ def keep(room: Room, each: LeftOut) -> None:
     """One that must be a precaution has more space than the others. Needs `writing()`."""
     shard, size, claim = room.shard, len(each.json), _claim(room, each)
     each.since_ms = stamp_ms(shard)
+    earlier = GIVEN_UP.get(shard, room.room_id, each.event_id)
+    if earlier and earlier.join_source is not None:  # The keys that prove a join still prove it.
+        each.is_from_join, each.source = True, earlier.join_source
     each.is_strangers = (
         not each.is_from_join and class_for(shard, room.room_id, each.source) is STRANGERS
     )

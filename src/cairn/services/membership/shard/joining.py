@@ -7,8 +7,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.federation.fetch.shard.gaps import unplaced
 from cairn.federation.fetch.shard.releasing import release_children, sort_trays
 from cairn.federation.receive.shard.receiving import hold
-from cairn.federation.verify.shard.given_up import GIVEN_UP
-from cairn.federation.verify.shard.left_out_store import forget_left_out
+from cairn.federation.verify.shard.left_out_store import GIVEN_UP, forget_left_out
 from cairn.federation.verify.shard.unverified_report import REFUSED_JOINS
 from cairn.protocol.errors import forbidden, retry_later
 from cairn.protocol.events import Event
