@@ -4,7 +4,7 @@
 
 **Cause.** A device was taken to hold only what it had synced or sent.
 
-**Fix.** A read that can run ahead of a sync notes the room's position for that member: `/event`, `/context`, `/relations`, `/threads`, and `/messages` forwards or from the end. They may hold whatever they can see up to there.
+**Fix.** A read that can run ahead of a sync notes the room's position for that member: `/event`, `/context`, `/relations`, `/threads`, `/notifications`, which a tester found missing, and `/messages` forwards or from the end. They may hold whatever they can see up to there.
 
 **Option that lost.** A stand-in for every visible redaction was built. It needs no row, but sends a sleeping device a whole wave of spam that it never saw, and three tests rightly failed.
 

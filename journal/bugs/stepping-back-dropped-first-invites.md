@@ -8,6 +8,8 @@
 
 **Fix.** All three requests send them first, and repeat until they are settled. If some were taken in 30 s and others are left, the request gets a 429.
 
+**A regression.** At first it also waited for an invite that had got a 502, and then refused though nothing was owed. A tester found that: `leave_waits_for_failed_server`. It now waits only for those that are owed, or that another front was sending.
+
 **Option that lost.** Sending all 500 before the reply lifts the rate limit on invites for every new room.
 
 **What stays.** A creator whom another member removes or demotes can no longer sign a valid invite, and holding that moderator back would let a spammer finish. A server that takes no invite for 30 s would otherwise keep the member in the room for a week. Both are in `first-invites-can-be-dropped`.

@@ -197,3 +197,13 @@ async def test_a_refused_twin_frees_no_use_of_a_registration_under_way(front):
             async with spending_token(front, "once", NEW):
                 raise forbidden("A bad password")
     assert not await front.call(tokens.has_valid_token, HOME, None)
+
+
+async def test_an_invite_that_has_failed_keeps_nobody_waiting(front, no_head_start):
+    """It stays signed and unanswered, as after a 502."""
+    put_off_until(front, lambda _: False)
+    room_id = await create_room(front, ADA, WISH)
+    front.cluster.call = front.call
+    front.answers[first_invites.awaits_invites] = Mock(side_effect=AssertionError("It waits"))
+    await invite_before_leaving(front, room_id, ADA)
+    assert await memberships(front) == ["invite", "invite"]

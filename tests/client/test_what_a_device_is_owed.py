@@ -119,10 +119,15 @@ def test_a_space_goes_on_when_the_last_room_of_a_page_has_moved_down(cairn, chan
         assert {each["room_id"] for each in member.ok("GET", path)["rooms"]} >= set(rooms[3:5])
 
 
-def test_a_device_hears_that_what_it_fetched_in_a_gap_was_redacted(cairn):
+@pytest.mark.parametrize(
+    "path",
+    ["/rooms/{}/event/{}", "/rooms/{}/context/{}", "/rooms/{}/messages?dir=b", "/notifications"],
+)
+def test_a_device_hears_that_what_it_fetched_in_a_gap_was_redacted(cairn, path):
     writer, reader, room = pair(cairn)
     reader.sync()
-    reader.ok("GET", f"/rooms/{q(room)}/event/{q(said := writer.say(room))}")
+    said = writer.say(room)
+    assert said in str(reader.ok("GET", path.format(q(room), q(said))))
     redact(writer, room, said)
     for _ in range(4):
         writer.say(room)

@@ -13,8 +13,7 @@ FETCHED_TO = Records(
 def note_fetch(sight: Sight) -> None:
     """Call it after the last pause of a read that may give events which no sync has yet."""
     room, viewer = sight.room, sight.viewer
-    is_device = sight.is_joined and viewer.device_id and level_of(room.shard) >= 7
-    if is_device and fetched_to(sight) < room.position:
+    if sight.is_joined and level_of(room.shard) >= 7 and fetched_to(sight) < room.position:
         FETCHED_TO.put(room.shard, room.room_id, viewer.user_id, value=room.position)
 
 

@@ -84,18 +84,18 @@ async def _send_at_once(front: Front, room_id: str, owed: dict[str, Inviter]) ->
     It refuses while they are still getting through. A server that takes none keeps nobody waiting.
     """
     call, invitees, inviter = front.cluster.call, list(owed), next(iter(owed.values()))
-    invited = await call(count_invited, room_id, invitees)
+    invited, skipped = await call(count_invited, room_id, invitees), set[str]()
     front.service(Limiter).spend(INVITE, inviter.user_id, len(owed), may_owe=True)
     with suppress(TimeoutError):
         async with asyncio.timeout(LEAVING_PATIENCE_S):
             while True:
-                await _send(front, room_id, inviter, list(owed), set(), are_stored=True)
-                if not await call(awaits_invites, room_id, invitees):
+                skipped |= await _send(front, room_id, inviter, list(owed), set(), are_stored=True)
+                owed = await call(owed_invites, room_id)
+                if not (owed or (skipped and await call(awaits_invites, room_id, sorted(skipped)))):
                     return
                 await asyncio.sleep(POLL_S)
-                owed = await call(owed_invites, room_id)
-    if await call(count_invited, room_id, invitees) > invited:
-        owed = await call(owed_invites, room_id)
+    owed = await call(owed_invites, room_id)
+    if owed and await call(count_invited, room_id, invitees) > invited:
         front.service(Limiter).spend(INVITE, inviter.user_id, -len(owed), may_owe=True)
         raise retry_later("The room's first invites are still being sent", 1000)
 
