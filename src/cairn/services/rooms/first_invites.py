@@ -91,7 +91,9 @@ async def _send_at_once(front: Front, room_id: str, owed: dict[str, Inviter]) ->
             while True:
                 skipped |= await _send(front, room_id, inviter, list(owed), set(), are_stored=True)
                 owed = await call(owed_invites, room_id)
-                if not (owed or (skipped and await call(awaits_invites, room_id, sorted(skipped)))):
+                if not owed and not skipped:
+                    return
+                if not await call(awaits_invites, room_id, sorted(skipped.union(owed))):
                     return
                 await asyncio.sleep(POLL_S)
     owed = await call(owed_invites, room_id)
