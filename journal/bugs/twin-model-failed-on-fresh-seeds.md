@@ -16,6 +16,8 @@ In a further room, a pardon rested on state events that the same step had pardon
 
 One more (version 6, seed 351) is no fault of the model. The compacted twin leaves a state event behind its cut soft-failed that the other pardons. Their states agree. That was not traced further, and is an expected failure of `cut-drops-pardonable-event`.
 
+In the last 320 fresh rooms, that showed in three. Two others (version 12, seeds 347 and 371) still fail and were not traced, so `soft-failures-differ-from-model` stays suspected.
+
 **What lost.** Making the room as strict as the model in the first row. Six of those extremities were true forks, whose membership then shows only once the gap closes or a server cites them. That error ends by itself, and a signed reset does not.
 
 **Test.** `test_rooms_that_need_the_models_rarest_rules` in `tests/rooms/test_room_twin.py`.

@@ -6,8 +6,14 @@ import orjson
 import pytest
 
 from cairn.federation.receive.front.gap_filler import KEY_GRACE_S
-from cairn.federation.verify.shard.given_up import give_up
-from cairn.federation.verify.shard.left_out_store import LEFT_OUT, LeftOut, keep
+from cairn.federation.verify.shard.late_state import Point
+from cairn.federation.verify.shard.left_out_store import (
+    LEFT_OUT,
+    LeftOut,
+    give_up,
+    keep,
+    settle_left_out,
+)
 from cairn.rooms.write.parking import MAX_TIPS
 from sim.matrix.signing import Signer
 from sim.remote import hosting
@@ -378,10 +384,27 @@ async def test_a_ban_that_was_given_up_holds_once_scrollback_has_verified_it(cai
     await eventually(holds, 90)
 
 
+async def test_a_search_that_outlasts_giving_up_still_gives_the_event_its_place(tmp_path):
+    def settle_late(shard):
+        topic = Branch(room := new_room(shard)).event(ADA, "m.room.topic", {}, "")
+        with room.writing():
+            keep(room, LeftOut(topic.event_id, as_signed(topic), "", "a.test", True, True, Point()))
+            give_up(room)
+        settle_left_out(shard, room.room_id, [topic], [])
+        return room.state_event(topic.key) is not None
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        assert await local.on_shard(0, settle_late)
+
+
+def as_signed(event):
+    return orjson.dumps(event.pdu() | {"signatures": {"cairn.test": {"ed25519:a": "A" * 86}}})
+
+
 async def test_what_came_with_our_join_still_counts_as_such_after_it_was_given_up(tmp_path):
     def leave_out_twice(shard):
         topic = Branch(room := new_room(shard)).event(ADA, "m.room.topic", {}, "")
-        json = orjson.dumps(topic.pdu() | {"signatures": {"cairn.test": {"ed25519:a": "A" * 86}}})
+        json = as_signed(topic)
         with room.writing():
             for source, is_from_join in ("join.test", True), ("gap.test", False):
                 give_up(room)

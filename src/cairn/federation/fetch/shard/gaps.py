@@ -16,14 +16,15 @@ from cairn.federation.fetch.shard.releasing import (
     release_later,
     verdict_on,
 )
-from cairn.federation.verify.shard import given_up
 from cairn.federation.verify.shard.late_state import Point
 from cairn.federation.verify.shard.left_out_store import (
     GIVEN_UP,
     LEFT_OUT,
     completed,
+    has_given_up,
     note_omissions,
     restore,
+    take_up,
 )
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
@@ -187,7 +188,7 @@ def add_outliers(shard: Shard, room_id: str, source: str, events: list[Event]) -
         new = set(room.unknown_among(event.event_id for event in events))
         _charge_outsider(room, source, sum(len(e.json) for e in events if e.event_id in new))
         outcomes = room.add_outliers(events)
-        given_up.take_up(room, outcomes)
+        take_up(room, outcomes)
         return unplaced(outcomes)
 
 
@@ -240,11 +241,11 @@ def add_history(
     """
     room = require_room(shard, room_id)
     with room.writing():
-        if room.head.has_left_out or given_up.has_any(room):
+        if room.head.has_left_out or has_given_up(room):
             _restore_before(room, events)
         outcomes = room.backfill(events, parent_states, unproven)
         stored = [outcome for outcome in outcomes.values() if not isinstance(outcome, Missing)]
-        given_up.take_up(room, outcomes)
+        take_up(room, outcomes)
         emptied.note(room, [each.number for each in stored if each.number])
         if not all(each.is_duplicate for each in stored):
             edges.note(room, left_out, [*unproven, *(e for e in events if e.event_id in outcomes)])
@@ -272,7 +273,7 @@ def _restore_before(room: Room, events: list[Event]) -> None:
             pending += auth_of.get(event_id, ())
     room.add_outliers([event for event in events if event.event_id in needed])
     restore(room, late)
-    given_up.take_up(room, late)
+    take_up(room, late)
 
 
 def _take(

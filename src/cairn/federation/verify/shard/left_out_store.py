@@ -14,6 +14,7 @@ import msgspec
 from cairn.cluster.budget.reservations import charge, deletes, make_room, release
 from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, INBOX, STRANGERS, BudgetClass
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -81,7 +82,9 @@ GIVEN_UP = Records(
     GivenUp,
     Retention(Keep.FLOOR, "Until the event is verified, or we join the room afresh."),
 )
-"""By room and event ID. See `given_up`."""
+"""By room and event ID. Nothing asks for these any more. But one that is stored for another reason
+gets its place, or the events that rest on it would be refused for good."""
+GIVEN_UP_LEVEL = 7
 
 
 @operation("federation.keep_left_out")
@@ -129,6 +132,7 @@ def settle_left_out(shard: Shard, room_id: str, sound: list[Event], hopeless: li
             return False
         room.add_outliers(sound)
         has_gained = restore(room, [event.event_id for event in sound])
+        take_up(room, [event.event_id for event in sound])  # A search can outlast `give_up`.
         for event_id in hopeless:
             if (each := LEFT_OUT.get(shard, room_id, event_id)) is not None:
                 _delete(room, each, is_genuine=False)
@@ -225,6 +229,33 @@ def forget_left_out(room: Room) -> None:
         _delete(room, each, is_genuine=not room.is_joined)
         room.shard.pause()
     TALLIES.delete(room.shard, room.room_id)
+
+
+def give_up(room: Room) -> None:
+    """Needs `writing()`, and pauses."""
+    shard = room.shard
+    for _, each in LEFT_OUT.under(shard, room.room_id) if level_of(shard) >= GIVEN_UP_LEVEL else ():
+        is_known = GIVEN_UP.get(shard, room.room_id, each.event_id) is not None
+        if (each.point or each.is_from_join) and not is_known:
+            row = GivenUp(each.point, each.source if each.is_from_join else None)
+            GIVEN_UP.put(shard, room.room_id, each.event_id, value=row)
+        shard.pause()
+    forget_left_out(room)
+
+
+def has_given_up(room: Room) -> bool:
+    return room.is_joined and any(GIVEN_UP.under(room.shard, room.room_id))
+
+
+def take_up(room: Room, event_ids: Iterable[str]) -> None:
+    """For events that may just have been stored. Needs `writing()`, and pauses."""
+    for event_id in event_ids if has_given_up(room) else ():
+        row = GIVEN_UP.get(room.shard, room.room_id, event_id)
+        if row and (entries := completing(room, [event_id])):
+            restore(room, [event_id])  # A later state may have left it out again.
+            if row.point is None or put_back(room, entries, row.point):
+                GIVEN_UP.delete(room.shard, room.room_id, event_id)
+        room.shard.pause()
 
 
 def withdraw_late_precautions(room: Room) -> None:

@@ -9,9 +9,9 @@ from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, parts_of
-from cairn.federation.verify.shard.given_up import give_up
 from cairn.federation.verify.shard.left_out_store import (
     TALLIES,
+    give_up,
     rooms_with_left_out,
 )
 from cairn.rooms.registry import open_room, require_room
