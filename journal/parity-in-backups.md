@@ -14,7 +14,7 @@ No look can rule out damage just after it. But the promise is about the restore,
 | **A second tree, with parity for each file** | Built, with the vault's Reed-Solomon code |
 
 A file is cut into up to 32 pieces of at least 4,096 bytes, and any two can be rebuilt. A file under 8 kB is simply kept twice. Pieces are read one by one, as a bad sector fails any read that touches it. The file's own checksum judges the result.
-Only a restore rebuilds. A backup still takes damage for damage, and writes the file again from the server. Whenever it reads a sound blob it renews the parity, which is how older directories get theirs.
+Only a restore rebuilds. A backup still takes damage for damage, and writes the file again from the server. Whenever it reads a sound blob it renews the parity, so a new backup's files have it even if 0.6.0 copied them. Files that only 0.6.0's own backups need get none.
 
 **A wrong guess.** I expected no test to mind that `backup.json` is rebuilt too. One edits it by hand to play 0.5.0, and the parity undid the edit.
 

@@ -173,19 +173,33 @@ def test_whoever_has_a_reopened_account_inherits_nothing(world):
 
 def test_before_reopenings_were_counted_a_doubt_costs_only_the_rooms_that_were_left(world):
     home = world.blank().create()
-    doubted, sure = members = [Member(home, name) for name in ("doubted", "sure")]
-    sure.ok("PUT", f"/user/{q(sure.id)}/account_data/m.direct", {})
+    doubted, with_data, with_device = (Member(home, n) for n in ("doubted", "data", "device"))
+    bot, admin = Member(home, "bot", None), operator(home)
+    with_data.ok("PUT", f"/user/{q(with_data.id)}/account_data/m.direct", {})
     kept, left = doubted.room(), doubted.room()
-    sure.join(left)
+    for member in (spared := (with_data, with_device, bot)):
+        member.join(left)
     first = back_up(world, home)
     (store := Store(world.backups)).add(replace(store.choose(first.name), data_format=6))
-    for member in members:
+    for member in doubted, *spared:
         member.do(left, "leave")
-        assert until(
-            lambda it=member: left not in it.ok("GET", "/joined_rooms")["joined_rooms"], 60
+        assert until(lambda it=member: left not in rooms_of(it), 60)
+    change_password(with_device)
+    bot.ok("POST", "/logout", {})
+    for member in doubted, with_data:
+        admin.ok(
+            "POST", f"{ADMIN}/v1/reset_password/{q(member.id)}", {"new_password": NEW_PASSWORD}
         )
-        change_password(member)
     back_up(world, home)
-    world.restored(home, "--at", first.name, "--keep-sessions")
-    assert until(lambda: doubted.ok("GET", "/joined_rooms")["joined_rooms"] == [kept], 60)
-    assert sure.ok("GET", "/joined_rooms")["joined_rooms"] == [left]
+    home.stop()
+    new = world.blank(like=home)
+    options = "--from", world.backups, "--budget", "5GB", "--at", first.name, "--keep-sessions"
+    said = new.must("restore", *options)
+    assert [each for each in (doubted, *spared) if each.id in said] == [doubted]
+    doubted = Member(new.up(), "doubted", NEW_PASSWORD, login=True)
+    assert until(lambda: rooms_of(doubted) == [kept], 60)
+    assert [with_device.membership(left, each.id) for each in spared] == ["join"] * 3
+
+
+def rooms_of(member):
+    return member.ok("GET", "/joined_rooms")["joined_rooms"]

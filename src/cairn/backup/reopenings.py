@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 from cairn.accounts.account_data import POSITIONS
 from cairn.accounts.erasures import ERASURES
+from cairn.accounts.identities import LINKS
 from cairn.accounts.memberships import PENDING, memberships_of
+from cairn.accounts.sessions import DEVICES
 from cairn.accounts.users import ACCOUNTS, REOPENINGS, Account
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import key_of, parts_of
@@ -34,22 +36,33 @@ def closed_between(old: Shard, new: Shard) -> Iterator[tuple[str, Account]]:
 
 
 def left_if_closed(old: Shard, new: Shard) -> Iterator[tuple[str, list[str]]]:
-    """For level 6: accounts with no account data or surviving password, and the rooms they left.
+    """For level 6: accounts that may have a new holder, and the rooms that they left.
 
-    Their holder may be the same, so nothing of theirs is deleted.
+    A closing would have ended their devices and account data. The holder may still be the same,
+    so nothing of theirs is deleted.
     """
     leaving = {task.subject for _, task in TASKS.under(new) if task.kind == LEAVE_ROOMS}
     for user_id, account in _open_in_both(old, new):
-        was, key = ACCOUNTS.get(old, user_id), key_of(user_id)
-        if was and was.password_hash and was.password_hash == account.password_hash:
+        key = key_of(user_id)
+        kept = (DEVICES.table.get(new, device) for device, _ in DEVICES.table.under(old, key))
+        if any(kept) or any(POSITIONS.table.under(old, key)):
             continue
-        if any(POSITIONS.table.under(old, key)):
+        if not _has_new_way_in(old, new, user_id, account):
             continue
         before, after = _rooms_of(old, user_id), _rooms_of(new, user_id)
         if user_id in leaving:
             after = set()
         if left := before - after:
             yield user_id, sorted(left)
+
+
+def _has_new_way_in(old: Shard, new: Shard, user_id: str, account: Account) -> bool:
+    was = ACCOUNTS.get(old, user_id)
+    if account.password_hash not in ("", was and was.password_hash):
+        return True
+    return any(
+        LINKS.table.get(old, key) is None for key, _ in LINKS.table.under(new, key_of(user_id))
+    )
 
 
 def _open_in_both(old: Shard, new: Shard) -> Iterator[tuple[str, Account]]:
