@@ -10,6 +10,6 @@
 
 **What lost.** Weighing them like pins, at several times their length. Messages pack far better than that, so by my estimate a room with a dead server would have been refused its cuts at one redaction in a hundred messages. Keeping them redacted would make a Synapse show them empty for good.
 
-**What is left** is `owed-redactions-freeze-room`. A tester of the fix, a model, had a room with a dead server frozen at one redaction in five events. Such copies are now weighed by what they pack to, but they still count as the room's growth. Keeping them redacted once `shares.outbound` is full would move that cost to the absent server. There was no time to build that.
+**What is left** is `owed-redactions-freeze-room`. A tester of the fix, a model, had a room with a dead server frozen at one redaction in five events, and in short chat at one in thirteen (`dead_server_freezes_room`). Compressing each copy alone did not mend that. They are now weighed by what they pack to together, but they still count as the room's growth. Keeping them redacted once `shares.outbound` is full would move that cost to the absent server. There was no time to build that.
 
 **Test.** `test_what_an_absent_server_needs_for_our_redactions_counts_too`.

@@ -1,6 +1,7 @@
 """A cut that would mostly copy is made only on an order, and the room pays for what stays."""
 
 from contextlib import suppress
+from random import Random
 
 import pytest
 
@@ -79,6 +80,22 @@ async def test_what_an_absent_server_needs_for_our_redactions_counts_too(
     tmp_path, monkeypatch, is_away, run, is_cut
 ):
     assert await cuts_among_redactions(tmp_path, monkeypatch, is_away, run) == is_cut
+
+
+async def test_a_dead_server_bars_no_cut_of_plain_talk(tmp_path, monkeypatch):
+    def work(shard):
+        receive(room := new_room(shard), Branch(room).member("@bob:away.test"))
+        debts.owe(shard, 0, "away.test", {room.room_id: room.head.last})
+        for _ in range(200):
+            said = [shard.pause() or say(room, " ".join(choose(words, k=30))) for _ in range(12)]
+            send(room, ADA, "m.room.redaction", {"redacts": said[0].event.event_id})
+        settle(shard)
+        return compact_room(shard, room.room_id).events
+
+    choose, words = Random(0).choices, [f"word{number}" for number in range(500)]
+    monkeypatch.setattr(OutboundLog, "oldest_event", lambda *_: None)
+    async with LocalCluster(tmp_path, shards=1, budget=30_000_000) as local:
+        assert await local.on_shard(0, work)
 
 
 async def cuts_among_redactions(tmp_path, monkeypatch, is_away, run):

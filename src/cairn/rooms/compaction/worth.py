@@ -145,12 +145,13 @@ def _copies(room: Room, cut: int) -> Iterator[tuple[int, int, int]]:
     is owed to it costs only a quarter more than it packs to.
     """
     kept = relied_on.would_keep(room, cut) | pins.with_far_children(room, cut)
-    is_packed = level_of(room.shard) >= 7
+    is_packed, packer = level_of(room.shard) >= 7, zlib.compressobj()
     for record in filter(None, map(room.events.record, sorted(kept | pins.owed(room, cut)))):
         if record.number > room.head.cut and not record.flags & KEPT:
             body = room.events.stored_body(record) or b""
-            is_cheap = is_packed and record.number not in kept
-            cost = len(zlib.compress(body)) * 5 // 4 if is_cheap else len(body) * ROW_COST
+            cost = len(body) * ROW_COST
+            if is_packed and record.number not in kept:
+                cost = len(packer.compress(body) + packer.flush(zlib.Z_SYNC_FLUSH)) * 5 // 4
             yield record.number, len(body), cost
         room.shard.pause()
 
