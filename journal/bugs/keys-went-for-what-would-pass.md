@@ -15,3 +15,5 @@
 **Test.** The two that end in `no_key` in `tests/accounts/test_full_to_device_share.py`, seen to fail without the fix.
 
 **The same tester** found that under a tiny share the IDs of a transaction's first part left no room for the rest, so it got a 429 again and again (`spent_share_blocks_server`). A server may now always have 64 KiB waiting, within the shard's one overdraft. `test_a_share_that_ids_fill_still_takes_a_whole_transaction` was seen to fail without that.
+
+**A tester of this fix,** a model, found that a light server lost its IDs whenever another needed room, so a Cairn that restarted had its last seconds delivered twice (`full_share_repeats_messages`). The guess that a server repeats only its last transaction was wrong. IDs under five minutes old now go only from a server whose IDs are an eighth of all that the shard holds. The test is `test_a_full_share_makes_no_light_servers_repeat_come_twice`.

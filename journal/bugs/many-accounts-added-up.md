@@ -18,3 +18,5 @@ A small write still waits for no other shard: the shard supposes that each of th
 **Cost.** After such a flood a light member is assured of only a few kB, until the operator deactivates those accounts.
 
 **Test.** The first two in `tests/budget/test_the_members_pool.py`. The first was an expected failure.
+
+**A tester of this fix,** a model, found that key backups within their shares used up the assurance of every kind, so that 23 of 60 members could publish no device keys (`backups_end_assurance`). Backups now use up only their own, and the status warns when the assurance shrinks. `test_many_small_key_backups_leave_everyone_the_other_kinds` shows it.

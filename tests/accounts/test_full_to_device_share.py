@@ -242,3 +242,15 @@ async def test_a_share_that_ids_fill_still_takes_a_whole_transaction(local):
     await sync(local, "HERE")
     await local.call(deliver_edus, 0, edus)
     assert await sync(local, "HERE") == [str(number) for number in range(100)]
+
+
+async def test_a_full_share_makes_no_light_servers_repeat_come_twice(local, monkeypatch):
+    for number in range(10):
+        pass_time(monkeypatch, number)
+        await send(local, "near.test", "HERE", f"near {number}", 10)
+    assert len(await sync(local, "HERE", acknowledge=True)) == 10
+    for number in range(30):
+        await send(local, "far.test", "AWAY", number)
+    for number in range(10):
+        await send(local, "near.test", "HERE", f"near {number}", 10)
+    assert await sync(local, "HERE") == []

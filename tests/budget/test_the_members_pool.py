@@ -104,3 +104,16 @@ async def test_a_borrower_pays_with_their_own_history(tmp_path):
         assert await weights_with(1_000_000) == {"!a": 1, "!b": 1}
         weights = await weights_with(2_000_000)
         assert weights["!a"] < 0.9 and weights["!b"] == 1
+
+
+async def test_many_small_key_backups_leave_everyone_the_other_kinds(tmp_path):
+    def back_up(shard):
+        for user in users:
+            shard.local(Tally).add(user, BULK, 60_000)
+        return Pool.of(BUDGET, [shard.local(Tally).holdings(0)])
+
+    users = [f"@u{number}:cairn.test" for number in range(60)]
+    async with LocalCluster(tmp_path, shards=1, budget=BUDGET) as local:
+        pool = await local.on_shard(0, back_up)
+    assert pool.assurance() > 60_000
+    assert pool.assurance(is_bulk=True) < 0

@@ -65,7 +65,9 @@ class Holdings(Struct, array_like=True, frozen=True):
     heaviest: dict[str, int]
     bulk: int
     assured: int
-    """The part of `total` that lies within what each member is assured of."""
+    """The part of the other kinds that lies within what each member is assured of."""
+    assured_bulk: int
+    """The same of key backups. They use up no other kind's assurance."""
     unused: float | None
     """The part of the space that history leaves to the pool, if the governor has said."""
 
@@ -79,6 +81,7 @@ class Pool:
     overdrafts: float
     members: int
     assured: int
+    assured_bulk: int
     unused: float
 
     @classmethod
@@ -94,6 +97,7 @@ class Pool:
             overdrafts=sum(max(0, size - share) for each in shards for size in each.sizes),
             members=members,
             assured=sum(each.assured for each in shards),
+            assured_bulk=sum(each.assured_bulk for each in shards),
             unused=min((each.unused for each in shards if each.unused is not None), default=0),
         )
 
@@ -113,9 +117,10 @@ class Pool:
         """What key backups hold beyond their part of the pool. Their owners' history pays."""
         return max(0, self.bulk - self.capacity() * (1 - KEPT_FROM_BULK))
 
-    def assurance(self, growth: int) -> float:
+    def assurance(self, growth: int = 0, is_bulk: bool = False) -> float:
         """The most that is assured of one kind, once the pool has grown by so much."""
-        if (taken := self.assured + growth) < ASSURED_IN_FULL * self.space:
+        small_backups = self.assured_bulk * is_bulk
+        if (taken := self.assured + small_backups + growth) < ASSURED_IN_FULL * self.space:
             return inf
         return (ALL_ASSURED * self.space - taken) / self.members
 
@@ -140,10 +145,10 @@ class Kind:
         if level_of(shard) < 7 or not shard.host.budget_bytes or is_importing(shard):
             return True
         tally = shard.local(Tally)
-        held = tally.held[user_id]
-        is_assured = size <= 0 or tally.assures(held[self.name], size, overdraft)
-        counted = held.total() - (0 if self.name == BULK else held[BULK])
-        if fits := is_assured or tally.fits(counted, size, self.name == BULK):
+        held, is_bulk = tally.held[user_id], self.name == BULK
+        is_assured = size <= 0 or tally.assures(held[self.name], size, overdraft, is_bulk)
+        counted = held.total() - (0 if is_bulk else held[BULK])
+        if fits := is_assured or tally.fits(counted, size, is_bulk):
             tally.add(user_id, self.name, size)
         return fits
 
@@ -186,12 +191,12 @@ class Tally:
         if size == self._wanted:
             self._wanted = 0
 
-    def assures(self, held: int, size: int, overdraft: bool) -> bool:
+    def assures(self, held: int, size: int, overdraft: bool, is_bulk: bool) -> bool:
         """It waits for no other shard, and so supposes that each has let in as much as this."""
         growth, slack = self._unreported()
         if growth + size > slack / 2:
             self._begin_asking()
-        left = self._pool.assurance((growth + size) * self._shard.host.shard_count)
+        left = self._pool.assurance((growth + size) * self._shard.host.shard_count, is_bulk)
         return held + size <= min(assured(self._shard) * (1 + overdraft), left)
 
     def fits(self, held: int, size: int, is_bulk: bool) -> bool:
@@ -237,6 +242,9 @@ class Tally:
     def holdings(self, named: int, with_wanted: bool = False) -> Holdings:
         sizes = Counter({user_id: held.total() for user_id, held in self.held.items()})
         most = assured(self._shard)
+        others = (
+            size for held in self.held.values() for kind, size in held.items() if kind != BULK
+        )
         return Holdings(
             space_bytes=self._shard.host.budget_bytes,
             members=self._members,
@@ -244,7 +252,8 @@ class Tally:
             sizes=[size for size in sizes.values() if size > LEAST_ASSURED_BYTES],
             heaviest=dict(sizes.most_common(named)),
             bulk=sum(held[BULK] for held in self.held.values()),
-            assured=sum(min(size, most) for held in self.held.values() for size in held.values()),
+            assured=sum(min(size, most) for size in others),
+            assured_bulk=sum(min(held[BULK], most) for held in self.held.values()),
             unused=self.unused,
         )
 

@@ -70,6 +70,9 @@ STALE_MS = DAY_MS
 PASSING_SHARE, PASSING_SERVERS = 1 / 4, 8
 """No message is dropped while more of what its server holds will pass with no loss: the IDs of
 older transactions, or a heavier user's messages to syncing devices. So many servers are checked."""
+REPEATED_MS, HEAVY_IDS = 300_000, 1 / 8
+"""A Cairn that restarts repeats its last seconds. So younger IDs go only from a server whose IDs
+take that much of all that the shard holds."""
 WEIGHING_S = 10.0
 ROW_BYTES = 48
 """About what a row takes besides its names and its event."""
@@ -401,7 +404,7 @@ def _free_unfetched(shard: Shard, loser: Payer, wanted: int) -> int:
 
 
 def _forget_piled_up_ids(shard: Shard, servers: dict[str, int]) -> int:
-    """A server repeats only its last transaction, so this costs nothing. Gives the bytes."""
+    """At worst a message then comes twice. Gives the bytes."""
     syncs, heaviest = shard.local(_Syncs), dict(Counter(servers).most_common(PASSING_SERVERS))
     id_bytes = syncs.id_bytes = {s: n for s, n in syncs.id_bytes.items() if s in heaviest}
     for server, held in heaviest.items():
@@ -410,7 +413,9 @@ def _forget_piled_up_ids(shard: Shard, servers: dict[str, int]) -> int:
             waiting = _waiting_bytes(shard, payer)
             id_bytes[server] = reservations.held(shard, TO_DEVICE, server) - waiting
             if id_bytes[server] > most:
-                if released := _forget_older_transactions(shard, payer):
+                is_heavy = id_bytes[server] > HEAVY_IDS * reservations.held(shard, TO_DEVICE)
+                before_ms = math.inf if is_heavy else stamp_ms(shard) - REPEATED_MS
+                if released := _forget_older_transactions(shard, payer, before_ms):
                     return released
                 id_bytes[server] = 0  # None can go until it has sent more.
     return 0
@@ -494,7 +499,7 @@ def dropped_messages(shard: Shard, index: int) -> Dropped:
     return DROPPED.get(shard) or Dropped()
 
 
-def _forget_older_transactions(shard: Shard, payer: Payer) -> int:
+def _forget_older_transactions(shard: Shard, payer: Payer, before_ms: float) -> int:
     """Half of a server's IDs, but none of its last transaction. Gives the bytes."""
     stamps, encoded = [], msgspec.msgpack.encode(payer)
     for key, row in DELIVERED.under(shard):
@@ -502,7 +507,8 @@ def _forget_older_transactions(shard: Shard, payer: Payer) -> int:
             stamps.append((row[:8], key))
         shard.pause()
     stamps.sort()
-    older = [key for at, key in stamps[: (len(stamps) + 1) // 2] if at < stamps[-1][0]]
+    half = stamps[: (len(stamps) + 1) // 2]
+    older = [key for at, key in half if at < stamps[-1][0] and int.from_bytes(at) < before_ms]
     # A repeat may renew one during a pause.
     return sum(_forget(shard, k) for k in older if (DELIVERED.get(shard, k) or b"") < stamps[-1][0])
 

@@ -1,5 +1,7 @@
 """What the operator is told about the budget."""
 
+from math import inf
+
 from humanfriendly import format_size
 from msgspec import Struct
 from msgspec.structs import replace
@@ -126,7 +128,8 @@ async def budget_report(front: Front) -> BudgetReport:
             "room keys. Raise that share, or sign out devices that are no longer used."
         )
     heaviest = max((size for each in meter.holdings for size in each.sizes), default=0)
-    if heaviest > max(0, NEARLY_FULL * meter.pool().ceiling()):
+    pool = meter.pool()
+    if heaviest > max(0, NEARLY_FULL * pool.ceiling()) or pool.assurance() < inf:
         report.warnings.append(
             "Members' key backups, keys and account data have nearly filled their space, so those "
             "who hold most may be refused more. Raise the budget, or see cairn budget owners."
