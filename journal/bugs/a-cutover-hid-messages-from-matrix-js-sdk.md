@@ -60,3 +60,8 @@ Two cases stay, and the first reader's remedy is not open to either.
 
 **Checked** by a second reader, a model. Both hold, the second only for a server that keeps Cairn's promise about `timeout=0`. The first had argued from the number of round trips, which is a cost and no proof.
 A gap of 3,400 events was read through state changes, redactions, a cut, a kick and a failover. That showed one fault: each part had a stand-in for every redaction in the later parts, so the same stand-in came up to three times. A part now tells only of redactions up to its own end.
+
+## The order stays wrong
+
+A test with the SDK shows its own message ahead of the thirty that it had missed, with a `limit` of ten and also with none, when the gap is sent whole. So the `limit` is not the trigger, as we had supposed from reading.
+With `pendingEventOrdering` set to `"detached"` the order is right. That is open as `own-message-misplaced-after-gap`. If no field of a sync moves an event that a client holds, as argued above, only the SDK can mend it.
