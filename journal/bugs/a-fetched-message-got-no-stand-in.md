@@ -8,6 +8,8 @@
 
 **Option that lost.** A stand-in for every visible redaction was built. It needs no row, but sends a sleeping device a whole wave of spam that it never saw, and three tests rightly failed.
 
+**What stays.** Scrollback from a token notes nothing, though a bundle in it can be newer: `bundled-event-gets-no-stand-in`.
+
 **Cost.** A row for each member and room, written by such a read if the room has moved.
 
 **Test.** `tests/client/test_what_a_device_is_owed.py`, `test_a_device_hears_that_what_it_fetched_in_a_gap_was_redacted`.

@@ -8,7 +8,7 @@
 
 **Fix.** All three requests send them first, and repeat until they are settled. If some were taken in 30 s and others are left, the request gets a 429.
 
-**A regression.** At first it also waited for an invite that had got a 502, and then refused though nothing was owed. A tester found that: `leave_waits_for_failed_server`. It now waits only for those that are owed, or that another front was sending.
+**A regression.** At first it also waited for an invite that had got a 502, and then refused though nothing was owed. A tester found that: `leave_waits_for_failed_server`. It now waits only for those that are owed, or that another front was sending. The same tester found that other servers' invites earned a 429 for one that took none, so progress counts only at the servers that are left.
 
 **Option that lost.** Sending all 500 before the reply lifts the rate limit on invites for every new room.
 

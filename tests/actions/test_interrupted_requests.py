@@ -115,21 +115,27 @@ async def test_a_leave_waits_for_invites_that_are_put_off(front, no_head_start):
     assert await memberships(front) == ["invite", "invite"]
 
 
+def list_timeouts(monkeypatch, timeouts):
+    """None ends until the test says so."""
+
+    def timeout(_, real=asyncio.timeout):
+        timeouts.append(real(None))
+        return timeouts[-1]
+
+    own = SimpleNamespace(timeout=timeout, sleep=asyncio.sleep, gather=asyncio.gather)
+    monkeypatch.setattr(first_invites, "asyncio", own)
+
+
 async def test_a_leave_is_refused_while_invites_get_through(front, no_head_start, monkeypatch):
     def is_taken(invitee):
         if invitee == GUESTS[1]:
             timeouts[-1].reschedule(0)
         return bool(timeouts) and invitee == GUESTS[0]
 
-    def timeout(_, real=asyncio.timeout):
-        timeouts.append(real(None))
-        return timeouts[-1]
-
     timeouts = []
     put_off_until(front, is_taken)
     room_id = await create_room(front, ADA, WISH)
-    own = SimpleNamespace(timeout=timeout, sleep=asyncio.sleep, gather=asyncio.gather)
-    monkeypatch.setattr(first_invites, "asyncio", own)
+    list_timeouts(monkeypatch, timeouts)
     with pytest.raises(MatrixError, match="still being sent"):
         await invite_before_leaving(front, room_id, ADA)
     await invite_before_leaving(front, room_id, ADA)
@@ -207,3 +213,22 @@ async def test_an_invite_that_has_failed_keeps_nobody_waiting(front, no_head_sta
     front.answers[first_invites.awaits_invites] = Mock(side_effect=AssertionError("It waits"))
     await invite_before_leaving(front, room_id, ADA)
     assert await memberships(front) == ["invite", "invite"]
+
+
+async def test_a_server_that_takes_none_earns_no_refusal_beside_one_that_does(
+    front, no_head_start, monkeypatch
+):
+    def is_taken(invitee):
+        tries.append(invitee)
+        if tries.count(GUESTS[1]) == 2:
+            timeouts[-1].reschedule(0)
+        return invitee == GUESTS[0]
+
+    tries, timeouts = [], []
+    monkeypatch.setattr(first_invites, "server_of", lambda invitee: invitee)
+    put_off_until(front, lambda _: False)
+    room_id = await create_room(front, ADA, WISH)
+    put_off_until(front, is_taken)
+    list_timeouts(monkeypatch, timeouts)
+    await invite_before_leaving(front, room_id, ADA)
+    assert await memberships(front) == ["invite", None]

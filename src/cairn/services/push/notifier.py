@@ -219,7 +219,8 @@ class _Sender:
         for news in harvest.left:
             self._unsearched.pop(news.room_id, None)
         for excerpt in harvest.joined:
-            messages += await self._from_room(excerpt.news.room_id, before, known)
+            room_id = excerpt.news.room_id
+            messages += await self._from_room(room_id, self._passed(room_id, before, known))
         if due := [message for message in messages if message is not None]:
             await self._deliver(due, await self._count_quiet_rooms() and self._is_judged())
         self._is_badge_due |= bool(harvest.joined or harvest.left or harvest.outside)
@@ -279,15 +280,17 @@ class _Sender:
         rooms.add_counts(counts)
         return is_whole
 
-    async def _from_room(
-        self, room_id: str, before: dict[int, int], known: Token
-    ) -> list[gateway.Message]:
-        shard, unread = self._hub.front.cluster.shard_of(room_id), self._rooms.unread.get(room_id)
-        passed, held = before.get(shard, 0), self._watcher.reader.memberships[shard].get(room_id)
+    def _passed(self, room_id: str, before: dict[int, int], known: Token) -> dict[int, int]:
+        """The token can pass a join, and what follows it, before the user's shard has heard."""
+        shard = self._hub.front.cluster.shard_of(room_id)
+        held = self._watcher.reader.memberships[shard].get(room_id)
         if held and held.position > known.behind.get(shard, known.memberships):
-            # The token can pass a join, and what follows it, before the user's shard has heard.
-            passed = min(passed, held.room_position)
-        since = max(passed, self._sent.get(room_id, 0))
+            return {shard: min(before.get(shard, 0), held.room_position)}
+        return before
+
+    async def _from_room(self, room_id: str, before: dict[int, int]) -> list[gateway.Message]:
+        shard, unread = self._hub.front.cluster.shard_of(room_id), self._rooms.unread.get(room_id)
+        since = max(before.get(shard, 0), self._sent.get(room_id, 0))
         since = self._unsearched.pop(room_id, since)
         if unread is not None and unread.unjudged:
             self._unsearched[room_id] = since

@@ -81,10 +81,10 @@ async def _owed_by(front: Front, room_id: str, user_id: str) -> dict[str, Invite
 async def _send_at_once(front: Front, room_id: str, owed: dict[str, Inviter]) -> None:
     """Afterwards nobody could send them. The member's later invites wait for as long instead.
 
-    It refuses while they are still getting through. A server that takes none keeps nobody waiting.
+    It refuses while a server is still taking them. One that takes none costs a single wait.
     """
     call, invitees, inviter = front.cluster.call, list(owed), next(iter(owed.values()))
-    invited, skipped = await call(count_invited, room_id, invitees), set[str]()
+    skipped: set[str] = set()
     front.service(Limiter).spend(INVITE, inviter.user_id, len(owed), may_owe=True)
     with suppress(TimeoutError):
         async with asyncio.timeout(LEAVING_PATIENCE_S):
@@ -97,7 +97,9 @@ async def _send_at_once(front: Front, room_id: str, owed: dict[str, Inviter]) ->
                     return
                 await asyncio.sleep(POLL_S)
     owed = await call(owed_invites, room_id)
-    if owed and await call(count_invited, room_id, invitees) > invited:
+    slow = set(map(server_of, owed))
+    theirs = [each for each in invitees if server_of(each) in slow]
+    if theirs and await call(count_invited, room_id, theirs):
         front.service(Limiter).spend(INVITE, inviter.user_id, -len(owed), may_owe=True)
         raise retry_later("The room's first invites are still being sent", 1000)
 
