@@ -99,7 +99,7 @@ async def _send_at_once(front: Front, room_id: str, owed: dict[str, Inviter]) ->
     owed = await call(owed_invites, room_id)
     slow = set(map(server_of, owed))
     theirs = [each for each in invitees if server_of(each) in slow]
-    if theirs and await call(count_invited, room_id, theirs):
+    if await call(count_invited, room_id, theirs):
         front.service(Limiter).spend(INVITE, inviter.user_id, -len(owed), may_owe=True)
         raise retry_later("The room's first invites are still being sent", 1000)
 
