@@ -178,5 +178,5 @@ def test_a_continuous_backup_must_be_upgraded_too_and_keeps_the_way_back(world, 
 
     restore = "restore", "--from", backups, "--budget", "2GB"
     assert TOO_OLD in (said := refuse(cluster, "r", *restore))
-    assert f"--at {old.name}" in said
-    succeed(cluster, "r", *restore, "--at", old.name)
+    assert f"--at {old.name} --old-credentials" in " ".join(said.split())
+    succeed(cluster, "r", *restore, "--at", old.name, "--old-credentials")

@@ -43,7 +43,8 @@ def require_known_format(store: Store, wanted: str | None) -> None:
         return
     refusal = UnknownFormat(f"The backup {point.name}", point.data_format, NEWEST_LEVEL)
     if older := [each.name for each in store.sound_points() if each.data_format <= NEWEST_LEVEL]:
-        raise SetupError(f"{refusal} To go back to before the upgrade, give --at {older[-1]}")
+        way_back = f"--at {older[-1]} --old-credentials"
+        raise SetupError(f"{refusal} To go back to before the upgrade, give {way_back}")
     raise refusal
 
 
