@@ -8,6 +8,6 @@
 
 **Fix.** They declare them once the standby is paired, as those of an import already did.
 
-A node that has not run since the pairing is still unknown, and `cairn status` says so.
+That missed a restore, where pairing and serving are moments apart, as a tester of fixes, a model, showed. So a node of an unpaired standby writes its settings as its own proxy. One that has never run is still unknown, and `cairn status` says so.
 
 **Test.** `tests/move/test_a_standby_declares_its_settings.py`.

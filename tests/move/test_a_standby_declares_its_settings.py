@@ -12,11 +12,12 @@ async def read_declarations(access):
     return list(declarations(parse_view(rows)).values())
 
 
-async def test_they_are_known_before_the_cutover(start_cairn):
+async def test_they_are_known_before_any_data_arrives_and_after(start_cairn):
     async def are_known():
         declared = await in_thread(with_access, new.data, read_declarations)
         return declared and UNKNOWN not in declared
 
     old, new = await start_pair(start_cairn, {"shards": 2})
-    await move(old, "start", "--to", new.data)
     await eventually(are_known, 60)
+    await move(old, "start", "--to", new.data)
+    assert await are_known()

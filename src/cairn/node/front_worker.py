@@ -42,6 +42,7 @@ from cairn.runtime.errors import Unavailable
 from cairn.runtime.priority import give_way_to_shards
 from cairn.runtime.tasks import Tasks
 from cairn.runtime.ticks import Ticks
+from cairn.services.budget.declaring import declare_before_pairing
 from cairn.services.sync.homes import (
     Homes,
     Host,
@@ -61,11 +62,15 @@ async def serve(assignment: Assignment) -> None:
     access = assignment.access()
     usher = Usher(access, partial(bind_address, access.charter), partial(find_backlog, access))
     await usher.open()
+    settings, declaring = Settings(assignment.settings), Tasks()
+    if access.charter.is_standby:
+        declare = partial(declare_before_pairing, access, assignment.node, settings)
+        declaring.repeat(declare, REFRESH_INTERVAL_S)
     await await_pairing(access, announce_serving)
+    declaring.cancel()
     charter = access.charter
     cluster = Cluster(assignment.node, charter.shard_count, access.dialer)
     name = f"{assignment.node}/{assignment.name}"
-    settings = Settings(assignment.settings)
     with contextlib.suppress(FileNotFoundError):
         access.home.read_key()
     front = Front(name, charter.server_name, access.home.key_file, settings, cluster)

@@ -9,6 +9,7 @@ from cairn.accounts.media.files import MEDIA_CACHE
 from cairn.accounts.media.settings import MediaSettings
 from cairn.cluster.budget.agreed import UNKNOWN, Declaration, declarations, in_force, proxies
 from cairn.cluster.budget.terms import Entitlement
+from cairn.cluster.deployment.access import Access
 from cairn.cluster.directory import (
     PROXIES_KEY,
     ROOM_KEY,
@@ -70,14 +71,32 @@ class Declarer:
             await access.log.commit([Change(put=[(declaration_key(cluster.node), self._own)])])
 
 
+async def declare_before_pairing(access: Access, node: str, settings: Settings) -> None:
+    """As its own proxy, since it serves nothing yet. It may be down when the data arrives."""
+    (rows,) = await access.log.read([VIEW_SPAN])
+    view = parse_view(rows)
+    if view.declarations:
+        return
+    await _note_unknown_terms(access.log, view)
+    unknown = dict.fromkeys((each.name for each in access.charter.roster.startable()), UNKNOWN)
+    wanted = unknown | proxies(view) | {node: declaration_of(settings)}
+    if wanted != proxies(view):
+        change = Change([(PROXIES_KEY, view.proxies)], [(PROXIES_KEY, encode(wanted))])
+        if not all(await access.log.commit([change])):
+            raise Unavailable("Another node has declared meanwhile")
+
+
+async def _note_unknown_terms(log: Log, view: View) -> None:
+    if not (view.declarations or view.entitlement):  # A new log, or one from before 0.6.0.
+        await log.commit([Change([(ROOM_KEY, None)], [Entitlement().row()])])
+
+
 async def _tidy(log: Log) -> None:
     while True:
         rows, rosters = await log.read([VIEW_SPAN, single(ROSTER_KEY)])
         if not rosters:
             raise Unavailable("The cluster is still starting")
-        view = parse_view(rows)
-        if not (view.declarations or view.entitlement):  # A new log, or one from before 0.6.0.
-            await log.commit([Change([(ROOM_KEY, None)], [Entitlement().row()])])
+        await _note_unknown_terms(log, view := parse_view(rows))
         if not (change := _tidying(view, decode(rosters[0][1], type=Roster))):
             return
         if (await log.commit([replace(change, expect=[*change.expect, *rosters])]))[0]:
