@@ -11,7 +11,6 @@ from contextlib import suppress
 from itertools import islice
 
 import msgspec
-from lru import LRU
 
 from cairn.cluster.client import Moved
 from cairn.cluster.front import Front
@@ -63,7 +62,7 @@ class Callers:
 
     def __init__(self, front: Front) -> None:
         self._front = front
-        self._noted: LRU[str, float] = LRU(MAX_REMEMBERED)
+        self._noted: dict[str, float] = {}
         """When each was last reported."""
 
     def note(self, server: str) -> None:
@@ -72,6 +71,8 @@ class Callers:
             return
         with suppress(Moved):
             if front.cluster.view.level >= 7 and front.service(LostKeys).restored_ms():
+                if len(self._noted) >= MAX_REMEMBERED:
+                    self._noted.clear()
                 self._noted[server] = monotonic_s()
                 front.tasks.spawn(self._report(server))
 
