@@ -68,14 +68,14 @@ def test_the_search_finds_a_planted_cache(source):
 
 
 def test_every_class_has_a_name_of_its_own_and_a_limit():
-    names = [
-        node.args[0].value
+    found = [
+        (node.args[0].value, file.relative_to(SOURCE.parent).with_suffix("").parts)
         for file in SOURCE.rglob("*.py")
         for node in ast.walk(ast.parse(file.read_text()))
         if isinstance(node, ast.Call) and getattr(node.func, "id", "") == "MemoryClass"
         if isinstance(node.args[0], ast.Constant)
     ]
-    assert len(names) == len(set(names)) > 30
-    importlib.import_module("cairn.node.supervisor")
-    for name in names:
+    assert len(found) == len(dict(found)) > 30
+    for name, module in found:
+        importlib.import_module(".".join(module).removesuffix(".__init__"))
         assert 0 < CLASSES[name].owner_bytes <= CLASSES[name].limit_bytes <= 2048 * MIB
