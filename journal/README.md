@@ -177,6 +177,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | Entry | Subject |
 |---|---|
 | [fixes-left-to-try](fixes-left-to-try.md) | Six arguments that no fix is possible, and what each leaves to try |
+| [parity-in-backups](parity-in-backups.md) | Why each file of a backup has parity, and what that cannot mend |
 | [checks-restored](checks-restored.md) | Checks that had been loosened, and what they showed once restored |
 | [every-write-at-every-call](every-write-at-every-call.md) | Testing each route that writes with a hang-up, a handover and a suspension |
 | [checks-of-0.7.0](checks-of-0.7.0.md) | What the first fixes of 0.7.0 cost, and how they were checked |

@@ -19,6 +19,27 @@ python -m sim sends
 
 The ranges overlap. Why two runs took 7 s longer was not traced.
 
+## Cost of the later fixes
+
+0.6.0 and 9ae61317 ran in the same way, with a third command. The host was busier during 0.6.0's runs, whose cores waited 38 to 157 s against 3 to 61, so the first two rows show no gain.
+
+```sh
+python -m sim scenario large-room --size full --with events=300000 --with since_fork=10000 --cores 8
+```
+
+| | 0.6.0 | 9ae61317 |
+|---|---|---|
+| `sends`, a second | 2,328, 2,289, 2,698 | 3,058, 2,849, 3,322 |
+| `everyday`: the 99th percentile to the reply, ms | 58, 292, 92 | 51, 51, 38 |
+| Its CPU for each event, ms | 7.3, 7.8, 7.6 | 7.6, 7.3, 7.4 |
+| `large-room`: CPU for an event in the first tenth, µs | 234, 264, 249 | 257, 285, 249 |
+| In the last tenth | 232, 293, 212 | **367, 541, 311** |
+| The owner's memory at the end, MiB | 288, 283, 294 | 321, 331, 326 |
+
+So an event's cost now rises with its room, which is `large-room-costs-more`. An earlier try at full size found [a worse cause](bugs/a-rejoin-unpacked-a-block.md).
+
+Twelve nodes on one quiet machine passed all 14 promises at 5a54fe25, with `everyday` at 500/s for 125 s, five killed, and a move with five killed in each cluster (seed 3902). All 63,112 events were read, and the longest wait was 10 s.
+
 ## The scripts
 
 Of the 163 scripts that show bugs of 0.6.0, 139 passed at ed5297cd, in one run without their controls. Of the 217 for 0.4.0 and 0.5.0, 215 passed at 2c17e709. One shows a stated limit. The other found its port taken before it began, and passed when run again.
