@@ -12,6 +12,6 @@
 
 **Options that lost.** A new name for each life of a front: names also order the duties, and both would be listed for a while. Dropping the check of the name: a slow renewal would then displace a living join.
 
-**The check was wrong too.** A fault that takes a majority allows 60 s plus its own length. A wait that outlasted it was judged whole against the next fault's bare 60 s, so that a wait which the first fault allowed failed the second. Now the part of a wait for which an earlier fault kept a majority away is added to the limit. One minute still covers all the faults that a wait meets.
+**The check was wrong too.** A fault that takes a majority allows 60 s plus its own length. A wait that outlasted it was judged whole against the next fault's bare 60 s, so that a wait which the first fault allowed failed the second. Now the part of a wait for which an earlier fault kept a majority away is added to the limit. One minute still covers all the faults that a wait meets. The 83.5 s would have had a limit of 87 s, so the check alone would not have ended the flake. A second reader, a model, found that the first version also carried over faults with no victims, such as clock jumps. Those no longer count. With the fix, the longest wait in four runs on overloaded cores was 30 s.
 
 **Tests.** `test_so_does_the_join_of_a_front_that_has_started_again`, and `tests/faults/test_timing.py`.

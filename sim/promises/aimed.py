@@ -168,7 +168,7 @@ async def restart_after_a_raise(rig: Rig, world: World, server: RemoteServer) ->
     def change() -> tuple[int, int]:
         cluster = rig.cluster
         rig.set_budget(raised := 2 * cluster.status()["budget_bytes"])
-        with rig.fault("stop and start"):
+        with rig.fault("stop and start", cluster.nodes()):
             cluster.stop()
             cluster.start()
         if (found := cluster.status()["budget_bytes"]) == raised:

@@ -83,6 +83,7 @@ class Rig:
         began, name = now(), name + self._label
         nodes = [node.name for node in victims]
         spares_majority = 0 < 2 * len(nodes) < len(self.cluster.nodes())
+        takes_majority = bool(nodes) and not (spares_majority or self._label)
         try:
             yield
             undone = now()
@@ -93,6 +94,7 @@ class Rig:
         times = {
             "healthy_after_s": round(now() - undone, 1),
             "limit_s": WAIT_SECONDS + (0 if spares_majority else round(undone - began)),
+            "majority_away_s": round(undone - began) if takes_majority else 0,
         }
         self.note("fault", name=name, began=began, nodes=nodes, **times)
 

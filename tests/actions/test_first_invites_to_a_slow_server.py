@@ -58,5 +58,10 @@ def test_a_cutover_among_forty_invites_gives_one_room_with_them_all(world):
     status, reply = creating.result()
     assert status == 200, reply
     assert alice.ok("GET", "/joined_rooms")["joined_rooms"] == [reply["room_id"]]
-    members = alice.ok("GET", f"/rooms/{reply['room_id']}/members?membership=invite")["chunk"]
-    assert sorted(event["state_key"] for event in members) == sorted(guests)
+
+    def invited():
+        members = alice.ok("GET", f"/rooms/{reply['room_id']}/members?membership=invite")["chunk"]
+        return sorted(event["state_key"] for event in members)
+
+    # The reply waits only so long for them. See `first-invite-follows-reply`.
+    assert until(lambda: invited() == sorted(guests), 120), invited()

@@ -88,6 +88,7 @@ async def test_they_cost_a_bystander_no_message_and_no_send(start_cairn, authori
         eve.patience_seconds = scene.link.patience_seconds = peers.link(
             stranger
         ).patience_seconds = 0
+        peers.kill(gone := await peers.add_server())
         await asyncio.gather(
             to_device(scene.link, scene.bob, eve),
             events_without_parents(scene),
@@ -95,7 +96,7 @@ async def test_they_cost_a_bystander_no_message_and_no_send(start_cairn, authori
             to_device(peers.link(stranger), stranger.user("x"), eve),
             invites(peers.link(stranger), stranger, eve),
             to_device_by_a_member(eve, eve.user_id),
-            to_device_by_a_member(eve, "@gone:127.0.0.1:1"),
+            to_device_by_a_member(eve, gone.user("x")),
             uploads(server, eve),
         )
         await eventually(is_surveyed)

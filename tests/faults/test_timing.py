@@ -17,9 +17,9 @@ def test_only_the_time_without_a_majority_is_excused(began, ended, is_in_time):
         load_began=[{"at": 0}],
         load_ended=[{"at": 200}],
         fault=[
-            {"name": "all, for 30 s", "began": 10, "limit_s": 90},
-            {"name": "a minority", "began": 50, "limit_s": 60},
-            {"name": "a minority again", "began": 70, "limit_s": 60},
+            {"name": "all, for 30 s", "began": 10, "limit_s": 90, "majority_away_s": 30},
+            {"name": "clock jumps", "began": 50, "limit_s": 75, "majority_away_s": 0},
+            {"name": "a minority", "began": 70, "limit_s": 60},
         ],
         sent=[{"room": "!", "at": at, "began": at, "ended": at, "due": at} for at in range(200)],
         waited=[{"began": began, "ended": ended}],

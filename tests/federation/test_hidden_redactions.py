@@ -71,7 +71,12 @@ async def test_only_the_target_stays_empty(cairn, peers, new_user, by, content):
     scene.hide(scene.moderators, [redaction, said[1]], said)
     scene.hide(scene.senders, [redaction, *said[1:2] * (by == "its sender")], said)
     await (alice := await new_user(cairn)).join(scene.room.id)
-    await eventually(lambda: shows(alice, scene.room, ["first", "last"]), 90)
+
+    async def shows_the_others():
+        assert "regret" not in (shown := await bodies(alice, scene.room.id))
+        return shown == ["first", "last"]
+
+    await eventually(shows_the_others, 90)
 
 
 async def test_what_precedes_it_waits_for_the_moderators_server(cairn, peers, new_user):

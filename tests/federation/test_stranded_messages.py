@@ -139,7 +139,7 @@ async def test_none_is_shown_where_a_missing_event_decides_who_may_read(scene, s
 @pytest.fixture
 def shown_as_before(monkeypatch):
     """0.6.0 showed them under any visibility, and those stay."""
-    monkeypatch.setattr(stranded, "_shares_history", lambda _: True, raising=False)
+    monkeypatch.setattr(stranded, "_shares_history", lambda _: True)
 
 
 async def test_a_later_member_cannot_read_what_was_sent_before_they_came(scene, shown_as_before):

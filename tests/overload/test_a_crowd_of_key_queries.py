@@ -22,13 +22,13 @@ def test_sends_pass_the_queries_and_those_are_answered_in_turn(world):
     links = [begin(world, member, "POST", f"{V3}/keys/query", wish) for member in crowd[:ASKERS]]
     for link in links:
         answered.register(link.sock, select.POLLIN)
+    before = dict(answered.poll(0))
     for _ in range(SENDS):
         writer.say(room)
     by_then = dict(answered.poll(0))
     assert len(by_then) < ASKERS
-    starts = [
-        link.sock.recv(12, socket.MSG_PEEK) for link in links if link.sock.fileno() in by_then
-    ]
+    ahead = [link for link in links if link.sock.fileno() in by_then.keys() - before]
+    starts = [link.sock.recv(12, socket.MSG_PEEK) for link in ahead]
     assert starts.count(b"HTTP/1.1 200") < MOST_AHEAD
     replies = [json.load(link.getresponse()) for link in links[:20]]
     assert {len(reply["device_keys"]) for reply in replies} == {MEMBERS}

@@ -60,6 +60,12 @@ async def request_to(world, boss, method, path):
     return method, target + "?before_ts=1" * path.endswith("_cache"), body
 
 
+async def answer_to(world, boss, request):
+    """A queue that is behind may ask for one more try."""
+    response = await world.raw(boss, *request)
+    return await world.raw(boss, *request) if response.status == 429 else response
+
+
 async def test_trickling_bodies_unread_replies_and_hang_ups(crowd):
     load_features()
     world, wrong = crowd.world, {}
@@ -79,7 +85,7 @@ async def test_trickling_bodies_unread_replies_and_hang_ups(crowd):
                 await crowd.send(*request, withheld=1)
                 (await crowd.send(*request)).transport.close()
                 unread.append(await crowd.send(*request))
-        response = await world.raw(boss, *await request_to(world, boss, *route))
+        response = await answer_to(world, boss, await request_to(world, boss, *route))
         is_unknown = any(f"{{{name}}}" in label for name in UNKNOWN)
         if response.status != STATUSES.get(label, 404 if is_unknown else 200):
             wrong[label] = response.status, response.body[:200]

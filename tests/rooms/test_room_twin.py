@@ -115,13 +115,14 @@ class Expected:
             if now.event_id in oracle.auth_chains[was.event_id]:
                 return False
             is_later = now.depth > was.depth and now.origin_server_ts > was.origin_server_ts
+            may_step = key[0] == "m.room.member" and was.membership != "ban"
             is_label = key[0] in ("m.room.topic", "m.room.name")
             return (
                 was.event_id in oracle.auth_chains[now.event_id]
                 or (is_later and key[0] != "m.room.member" and key != ("m.room.power_levels", ""))
                 or (is_label and now.depth > self.events[name].depth)
                 or wins(key, now.event_id)
-                or (was.membership != "ban" and any(wins(key, each) for each in steps_to(key, now)))
+                or (may_step and any(wins(key, each) for each in steps_to(key, now)))
             )
 
         def wins(key, name):

@@ -6,7 +6,6 @@ from itertools import pairwise
 from sim.matrix.signing import Json
 from sim.promises.judge.graph import by_field
 from sim.promises.record import Record
-from sim.promises.rig import WAIT_SECONDS
 
 _Span = tuple[float, float]
 _NOT_SHOWN = ("kind", "at", "began", "ended")
@@ -44,7 +43,7 @@ def time_faults(record: Record) -> list[Json]:
             if "ended" not in fault and "limit_s" in following:  # Which judges the whole wait.
                 spans = [(first, min(last, end)) for first, last in spans]
             outage, excused = _worst_wait(spans, start, end, majority_away)
-            majority_away.append((start, start + fault["limit_s"] - WAIT_SECONDS))
+            majority_away.append((start, start + fault.get("majority_away_s", 0)))
             fault = fault | {"limit_s": round(fault["limit_s"] + excused, 1)}
         else:
             outage = max(_longest_gap(each, start, end) for each in acknowledged)

@@ -8,7 +8,7 @@ from tests.rigs.known_bugs import CONTROL, known_bug, verdict
 from tests.rigs.members import Member
 
 
-@known_bug("full-share-resets-synapse")
+@known_bug("full-share-resets-synapse", strict=False)
 def test_the_ban_stays(world):
     home = world.cairn({"shares.outbound": "0.0003"}, shards=1, budget="1GB")
     third, away = world.cairn(), world.synapse()

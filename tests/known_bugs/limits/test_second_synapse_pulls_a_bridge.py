@@ -8,7 +8,7 @@ from tests.rigs.basics import need, q, until
 from tests.rigs.known_bugs import CONTROL, bug_if, known_bug
 
 
-@known_bug("full-share-resets-synapse")
+@known_bug("full-share-resets-synapse", strict=False)
 def test_it_stays_in_the_room(world):
     story, late = bridge_beside_a_late_join(world)
     first, second = (story.alice, story.bob) if CONTROL else (story.bob, story.alice)

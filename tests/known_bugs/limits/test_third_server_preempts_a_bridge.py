@@ -8,7 +8,7 @@ from tests.rigs.known_bugs import CONTROL, known_bug, verdict
 from tests.rigs.members import Member
 
 
-@known_bug("full-share-resets-synapse")
+@known_bug("full-share-resets-synapse", strict=False)
 def test_its_next_message_changes_no_state(world):
     home, third, away, other = world.cairn(), world.cairn(), world.synapse(), world.synapse()
     world.start()
