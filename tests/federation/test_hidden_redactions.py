@@ -73,7 +73,8 @@ async def test_only_the_target_stays_empty(cairn, peers, new_user, by, content):
     await (alice := await new_user(cairn)).join(scene.room.id)
 
     async def shows_the_others():
-        assert "regret" not in (shown := await bodies(alice, scene.room.id))
+        shown = await bodies(alice, scene.room.id)
+        assert "regret" not in shown
         return shown == ["first", "last"]
 
     await eventually(shows_the_others, 90)

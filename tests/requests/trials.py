@@ -72,7 +72,7 @@ def shape(value):
 
 
 async def disturbed(front, write, call, disturb):
-    """Gives the number of calls, the refusal, whether the value has changed, and its shape."""
+    """Gives the number of calls, the refusal, whether the value changed, its shape, the status."""
     scene = await front.new_scene().set_up(write)
     before = await scene.read(write)
 
@@ -82,9 +82,10 @@ async def disturbed(front, write, call, disturb):
 
     watch = front.watch_next_write(before_call)
     status, reply = await scene.send(scene.fill_in(write.request), front.port)
+    assert status >= 400 or "error" not in (reply if isinstance(reply, dict) else {})
     scene.learn(reply)
     after = await scene.read(write)
-    return len(watch.calls), status >= 400 and reply, after != before, shape(after)
+    return len(watch.calls), status >= 400 and reply, after != before, shape(after), status
 
 
 async def handover(front, scene, write):
