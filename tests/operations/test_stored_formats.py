@@ -25,7 +25,7 @@ def test_a_directory_from_an_earlier_release_opens_whole(archive, unpack, tmp_pa
     for has_engines in (True, False):
         directory = tmp_path / str(has_engines)
         facts = unpack(archive, directory)
-        handles = facts["handles"]
+        handles, found = facts["handles"], stamp_of(directory)
         if not has_engines:
             shutil.rmtree(directory / "data/nodes/node1/engines")
         with running_cairn(directory, authority, **OPTIONS) as cairn:
@@ -41,8 +41,11 @@ def test_a_directory_from_an_earlier_release_opens_whole(archive, unpack, tmp_pa
             news = bob.call("GET", f"/sync?since={handles['since']}")["rooms"]["join"][room_id]
             assert [event["event_id"] for event in news["timeline"]["events"]] == [event_id]
         assert "Traceback" not in cairn.log.read_text()
-        stamp = json.loads((directory / "data/cluster.json").read_text())["format"]
-        assert stamp == FIRST_LEVEL
+        assert stamp_of(directory) == max(found, FIRST_LEVEL)
+
+
+def stamp_of(directory):
+    return json.loads((directory / "data/cluster.json").read_text()).get("format", 1)
 
 
 def in_the_log(data, statement, *values):
