@@ -144,3 +144,24 @@ def test_a_room_that_moves_into_an_earlier_page_of_a_space_is_on_the_next(cairn)
     member.put_state(space, "m.space.child", link | {"order": "0"}, room)
     for _ in range(2):  # A paused walk serves only one of these.
         assert [each["room_id"] for each in member.ok("GET", path)["rooms"]] == [room]
+
+
+@pytest.mark.parametrize("kind", ["m.thread", "m.replace"])
+def test_a_device_hears_that_what_it_saw_only_in_a_bundle_was_redacted(cairn, kind):
+    writer, reader, room = pair(cairn)
+    short = {"room": {"timeline": {"limit": 2}}}
+    root, *_ = [writer.say(room) for _ in range(5)]
+    back = section(reader.sync(filter=short), "join", room)["timeline"]["prev_batch"]
+    relation = {"m.relates_to": {"rel_type": kind, "event_id": root}}
+    bundled = writer.say(room, **relation, **{"m.new_content": {"body": "New"}})
+    unseen = writer.say(room)
+    # With a filter of its own, so that no page which was read ahead can answer.
+    page = f"/rooms/{q(room)}/messages?dir=b&limit=20&from={q(back)}"
+    assert bundled in str(reader.ok("GET", page + "&filter=" + q('{"not_types":["other"]}')))
+    for each in (bundled, unseen):
+        redact(writer, room, each)
+    for _ in range(4):
+        writer.say(room)
+    told = str(reader.sync(filter=short))
+    assert bundled in told
+    assert unseen not in told

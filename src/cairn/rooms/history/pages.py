@@ -28,7 +28,7 @@ from cairn.rooms.model import (
 from cairn.rooms.past.past_states import PastState
 from cairn.rooms.registry import open_room
 from cairn.rooms.store.schema import NUMBER_BYTES
-from cairn.rooms.views.fetches import note_fetch
+from cairn.rooms.views.fetches import note_bundles, note_fetch
 from cairn.rooms.views.filters import EventFilter
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.rendering import StateEvent, render_member, with_room_id
@@ -137,6 +137,7 @@ def _read(sight: Sight, walk: Walk, is_delivered: bool) -> tuple[Chunk, list[Pri
         chunk, entries = _walk(sight, start, end if stop is None else min(stop, end), walk)
     if walk.wanted.lazy_load_members:
         chunk.members = _members_of(sight, entries)
+    note_bundles(sight)
     return chunk, entries
 
 

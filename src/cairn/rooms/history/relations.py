@@ -139,7 +139,7 @@ def _bundle(sight: Sight, entry: Entry, unsigned: JsonObject) -> None:
     shown: JsonObject = {}
     edit = room.entry(bundle.edit) if bundle.edit and not entry.redacted_by else None
     if edit is not None and not edit.redacted_by and sight.sees(edit) and not sight.is_erased(edit):
-        shown["m.replace"] = msgspec.Raw(sight.render(edit))
+        shown["m.replace"] = _embed(sight, edit)
     if references := [each for each in bundle.references if _shows_reference(sight, each)]:
         shown["m.reference"] = {"chunk": [{"event_id": each} for each in references]}
     # Only a root shows a thread, which also bounds the nesting of bundles.
@@ -148,6 +148,12 @@ def _bundle(sight: Sight, entry: Entry, unsigned: JsonObject) -> None:
         shown["m.thread"] = thread
     if shown:
         unsigned["m.relations"] = shown
+
+
+def _embed(sight: Sight, entry: Entry) -> msgspec.Raw:
+    if record := sight.room.events.record(entry.number):
+        sight.bundled_to = max(sight.bundled_to, record.position)
+    return msgspec.Raw(sight.render(entry))
 
 
 def _show_root(sight: Sight, root_id: str, only_own: bool) -> bytes | LostRoot | None:
@@ -169,7 +175,7 @@ def _thread(sight: Sight, root_id: str, sender: str | None, bundle: Bundle) -> J
     if (latest := _latest_reply(sight, root_id)) is None:
         return None
     return {
-        "latest_event": msgspec.Raw(sight.render(latest)),
+        "latest_event": _embed(sight, latest),
         "count": max(bundle.replies - _hidden_replies(sight, root_id), 1),
         "current_user_participated": _took_part(sight.viewer.user_id, sender, bundle),
     }

@@ -7,14 +7,24 @@ from cairn.rooms.views.sight import Sight
 FETCHED_TO = Records(
     1564, "where members last fetched", int, Retention(Keep.FLOOR, "One row a local user and room.")
 )
-"""By room and user: the room's position at the time."""
+"""By room and user: a position after which nothing that they fetched had come."""
 
 
 def note_fetch(sight: Sight) -> None:
     """Call it after the last pause of a read that may give events which no sync has yet."""
+    _note(sight, sight.room.position)
+
+
+def note_bundles(sight: Sight) -> None:
+    """The same for a read of old events, whose bundled replies and edits may be new."""
+    if sight.bundled_to:
+        _note(sight, sight.bundled_to)
+
+
+def _note(sight: Sight, position: int) -> None:
     room, viewer = sight.room, sight.viewer
-    if sight.is_joined and level_of(room.shard) >= 7 and fetched_to(sight) < room.position:
-        FETCHED_TO.put(room.shard, room.room_id, viewer.user_id, value=room.position)
+    if sight.is_joined and level_of(room.shard) >= 7 and fetched_to(sight) < position:
+        FETCHED_TO.put(room.shard, room.room_id, viewer.user_id, value=position)
 
 
 def fetched_to(sight: Sight) -> int:
