@@ -50,7 +50,7 @@ To show it later takes its body. A banned user's server can send such events wit
 
 **A state event that is pardoned.** The specification keeps a soft-failed event out of the extremities, and lets it count once another event cites it. So this is the state of any server that follows the specification and got the events in our order.
 
-**A parent that is written late, in room versions 1 and 2.** Senders choose IDs there, and may cite a parent without its hash, as Cairn does. A parent that was written before a ban and one that was written after it can be the same, byte for byte. Hiding the second loses the first.
+**A parent that is written late, in room versions 1 and 2.** Senders choose IDs there, and may cite a parent without its hash, as Cairn then did. A parent that was written before a ban and one that was written after it can be the same, byte for byte. Hiding the second loses the first.
 A second reader, a model, found that this holds only where no hash is cited. `test_where_senders_choose_ids_a_gap_from_before_a_ban_lets_in_only_its_parent` asserts the best behaviour there.
 Synapse does cite hashes, which tell the two parents apart. Cairn [compares them](#cited-hashes).
 

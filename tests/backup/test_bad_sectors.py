@@ -143,3 +143,15 @@ def test_parity_that_an_earlier_release_left_behind_hides_no_backup(tmp_path):
     spoil(tmp_path / "points/.order", 0)
     with (store := Store(tmp_path)).reading():
         assert store.choose(None) == newest
+
+
+def test_a_restore_says_that_it_rebuilt_the_label(tmp_path):
+    def warnings():
+        with (store := Store(tmp_path)).reading():
+            return store.warnings()
+
+    with Store(tmp_path).writing("s", b"key"):
+        pass
+    assert warnings() == []
+    spoil(tmp_path / "backup.json", 20, 1)
+    assert "backup.json" in "".join(warnings())

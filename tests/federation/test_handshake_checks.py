@@ -2,6 +2,7 @@
 
 from urllib.parse import quote
 
+import orjson
 import pytest
 
 from sim.matrix.events import Event
@@ -91,3 +92,22 @@ async def test_a_leave_may_arrive_between_the_two_steps_of_a_rejoin(
     fields = {key: value for key, value in offer["event"].items() if key != "origin"}
     reply = await hand_in(scene, "send_join", Event.sign(fields, 12, scene.peer.signer))
     assert reply.status == expected
+
+
+async def test_a_join_that_we_authorise_leaves_room_for_our_key(scene):
+    space_id = await scene.alice.create_room(preset="public_chat")
+    await scene.link.join(space_id, eve := scene.peer.user("eve"))
+    allow = [{"type": "m.room_membership", "room_id": space_id}]
+    rules = {"join_rule": "restricted", "allow": allow}
+    rules_id = await scene.alice.set_state(scene.room.id, "m.room.join_rules", rules)
+    await eventually(lambda: rules_id in scene.room.events)
+    offer = (await scene.link.read("make_join", scene.room.id, eve, ver="12")).ok()
+    fields = {key: value for key, value in offer["event"].items() if key != "origin"}
+
+    def join_with(size):
+        content = fields["content"] | {"filler": "x" * size}
+        return Event.sign(fields | {"content": content}, 12, scene.peer.signer)
+
+    largest = 65_536 - len(orjson.dumps(join_with(0).pdu))
+    assert (await hand_in(scene, "send_join", join_with(largest - 300))).status == 413
+    assert (await hand_in(scene, "send_join", join_with(largest - 1024))).status == 200

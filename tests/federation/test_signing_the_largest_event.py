@@ -26,21 +26,29 @@ VERSION = ROOM_VERSIONS["10"]
 ADDED_BY_SYNAPSE = b',"unsigned":{"age_ts":1800000000000}'
 
 
-def largest_event(most=MAX_EVENT_BYTES):
+def largest_event(most=MAX_EVENT_BYTES, is_join=False):
     for size in range(most, 0, -1):
         with contextlib.suppress(MatrixError):
             return build_event(
                 VERSION,
                 room_id="!r:a.test",
                 sender="@a:a.test",
-                type="m.room.message",
-                content={"body": "x" * size},
+                type="m.room.member" if is_join else "m.room.message",
+                state_key="@a:a.test" if is_join else None,
+                content={"body": "x" * size, "membership": "join"},
                 prev_events=["$" + "p" * 43],
                 depth=2,
                 origin_server_ts=1,
                 state_id=lambda key: None,
             )
     raise AssertionError("No size fits")
+
+
+def largest_of_an_earlier_release():
+    """Those left 160 bytes, and as many as the sender's ID has."""
+    event = largest_event()
+    more = MAX_EVENT_BYTES - 160 - len(event.sender) - len(event.json)
+    return replace(event, json=event.json.replace(b'"body":"', b'"body":"' + b"x" * more))
 
 
 def rotated(tmp_path):
@@ -53,19 +61,22 @@ def rotated(tmp_path):
     return front, first
 
 
-async def test_only_the_very_largest_lack_the_long_id(tmp_path):
-    front, first = rotated(tmp_path)
-    top = len(largest_event().content["body"])
-    for less in range(200):
-        sent = front.service(Signer).pdu(largest_event(top - less), VERSION)
-        [key_id] = orjson.loads(sent)["signatures"]["a.test"]
-        assert len(sent + ADDED_BY_SYNAPSE) <= MAX_EVENT_BYTES
-        assert less < 100 or public_key_in(key_id, first)
+@pytest.mark.parametrize("is_join", [False, True])
+async def test_the_largest_that_we_build_has_the_long_id(tmp_path, is_join):
+    (front, first), event = rotated(tmp_path), largest_event(is_join=is_join)
+    if is_join:
+        authoriser = new_rotation(first).key_id
+        other = SigningKey.generate("b" * 255).renamed(authoriser)
+        event = replace(event, json=sign_event(event.json, VERSION, other))
+    sent = front.service(Signer).pdu(event, VERSION)
+    [key_id] = orjson.loads(sent)["signatures"]["a.test"]
+    assert MAX_EVENT_BYTES - 1024 < len(sent + ADDED_BY_SYNAPSE) <= MAX_EVENT_BYTES
+    assert public_key_in(key_id, first)
 
 
 @pytest.mark.parametrize("has_come_back", [False, True])
 async def test_it_fits_and_verifies(tmp_path, has_come_back):
-    (front, first), event = rotated(tmp_path), largest_event()
+    (front, first), event = rotated(tmp_path), largest_of_an_earlier_release()
     if has_come_back:
         event = replace(event, json=sign_event(event.json, VERSION, first))
 

@@ -1,5 +1,6 @@
 """Writing and reading the files of one directory of backups, with their checksums and parity."""
 
+from contextlib import suppress
 from pathlib import Path
 from threading import Lock
 
@@ -42,3 +43,13 @@ class CheckedFiles:
             with self._locks[hash(path) % LOCKS]:
                 self.parity.renew(path, stored)
         return content
+
+    def read_unchecked(self, path: Path) -> bytes:
+        """A file with no checksum of its own, so its parity's verdict comes first."""
+        if (rebuilt := self.parity.rebuild(path)) is None:
+            return path.read_bytes()
+        with suppress(OSError):
+            if path.read_bytes() == rebuilt:
+                return rebuilt
+        self.mended.add(shown(path))
+        return rebuilt

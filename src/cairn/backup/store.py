@@ -359,9 +359,8 @@ class Store:
             ) from None
 
     def _read_label(self) -> tuple[bytes, _Label]:
-        """It has no checksum of its own, so its parity's verdict comes first."""
         try:
-            stored = self._files.parity.rebuild(self._label_file) or self._label_file.read_bytes()
+            stored = self._files.read_unchecked(self._label_file)
             label = msgspec.json.decode(stored, type=_Label)
         except (FileNotFoundError, NotADirectoryError):
             raise SetupError(f"{self.path} is not a directory that cairn backup made.") from None

@@ -57,7 +57,7 @@ class LostKeys:
         return found or self.seen()
 
     async def ask(self, server: str) -> None:
-        """The largest events are signed under a short ID, which does not hold its key.
+        """An earlier release's largest events are signed under a short ID, which holds no key.
 
         Only IDs are taken from the answer, and they prove themselves, so any server may be asked.
         """

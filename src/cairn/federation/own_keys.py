@@ -6,8 +6,8 @@ log alone yields no key; and a cluster that has erased the file can sign with no
 
 A restore loses the salts that are newer than its backup. So a later key's ID holds its public half,
 and a tag that only the first key can make: what it signed can still be verified, and told from a
-forgery, with no help from others. The largest events have no room for that ID, so the key also
-has a short one.
+forgery, with no help from others. The largest events of earlier releases and of Synapse have no
+room for that ID, so the key also has a short one.
 """
 
 import hmac

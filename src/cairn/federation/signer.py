@@ -7,18 +7,15 @@ from cairn.cluster.front import Front
 from cairn.federation.key_store import Keys, PublicKey
 from cairn.federation.own_keys import OwnKey, Rotation, key_in_use, own_keys, parse_rotations
 from cairn.federation.settings import FederationSettings
+from cairn.protocol.building import has_room_for_long_key_id
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.protocol.events import Event, sign_event
 from cairn.protocol.hashes import encode_pdu, reference_bytes
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import JOIN_AUTHORISER
-from cairn.protocol.parsing import MAX_EVENT_BYTES
 from cairn.protocol.signing import SigningKey, decode_base64, sign_json, verify_signature
 from cairn.protocol.versions import RoomVersion
 from cairn.rooms.answers import COMPACTED_KEY, sign_answer
-
-SPARE_BYTES, SPARE_FOR_MEMBER_BYTES = 256, 768
-"""For a signature with a long key ID, and what other servers add. They may sign a member event."""
 
 
 class _Adopted(NamedTuple):
@@ -92,8 +89,7 @@ class Signer:
         if self._mark in json and self._server_name in (pdu := event.pdu()).get("signatures", ()):
             del pdu["signatures"][self._server_name]
             json = encode_pdu(pdu, version)
-        spare = SPARE_FOR_MEMBER_BYTES if event.membership else SPARE_BYTES
-        fits = len(json) + len(self._server_name) + spare <= MAX_EVENT_BYTES
+        fits = has_room_for_long_key_id(event, len(json), self._server_name)
         return sign_event(json, version, keys.in_use if fits else keys.short)
 
     def _without_forgeries(self, event: Event, version: RoomVersion) -> bytes:

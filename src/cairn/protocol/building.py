@@ -29,8 +29,10 @@ MAX_PREV_EVENTS = 20
 """For a new event. Old rooms have events with more in their state, and stock servers take those."""
 TOO_MANY_PARENTS = f"An event may have at most {MAX_PREV_EVENTS} prev_events"
 
-_SIGNATURE_ALLOWANCE_BYTES = 160
-"""A signature with its key ID and punctuation, but without the server's name."""
+_SPARE_BYTES, _SPARE_FOR_MEMBER_BYTES = 256, 768
+"""For our signature with a long key ID, and for what other servers add."""
+_SECOND_SIGNATURE_BYTES = 160 + 255
+"""Another server may sign a member event, with its name, its key's ID and punctuation."""
 
 
 def build_event(
@@ -45,12 +47,14 @@ def build_event(
     depth: int,
     origin_server_ts: int,
     state_id: Callable[[StateKey], str | None],
+    hash_of: Callable[[str], str | None] = lambda event_id: None,
 ) -> Event:
     """An unsigned event. It is valid in form, but the caller must still authorise it.
 
     `state_id` gives event IDs in the state before the event. `room_id` is None only for a
     create event that names its room. A redaction's target goes in `content["redacts"]` in every
     room version. The event's `pdu()` also serves as the template for a remote join or leave.
+    `hash_of` gives the reference hash of a cited event, for versions whose IDs are not hashes.
     """
     auth_events = []
     for key in select_auth_keys(version, type, state_key, sender, content):
@@ -58,11 +62,11 @@ def build_event(
         if not is_implicit and (event_id := state_id(key)) is not None:
             auth_events.append(event_id)
     pdu: JsonObject = {
-        "auth_events": _references(auth_events, version),
+        "auth_events": _references(auth_events, version, hash_of),
         "content": content,
         "depth": min(depth, MAX_INTEGER),
         "origin_server_ts": origin_server_ts,
-        "prev_events": _references(prev_events, version),
+        "prev_events": _references(prev_events, version, hash_of),
         "sender": sender,
         "type": type,
     }
@@ -125,16 +129,26 @@ def _add_hashes(pdu: JsonObject, version: RoomVersion) -> None:
 def _fitting(event: Event) -> Event:
     if len(event.prev_events) > MAX_PREV_EVENTS:
         raise bad_json(TOO_MANY_PARENTS)
-    # A member event may be signed by a second server too.
-    signers = 2 if event.membership else 1
-    allowance = signers * _SIGNATURE_ALLOWANCE_BYTES + len(event.sender) + (signers - 1) * 255
-    if len(event.json) + allowance > MAX_EVENT_BYTES:
-        raise too_large(f"An event may be at most {MAX_EVENT_BYTES} bytes once it is signed")
+    later_bytes = _SECOND_SIGNATURE_BYTES if event.membership else 0
+    require_room_to_sign(event, server_of(event.sender), later_bytes)
     return event
 
 
-def _references(event_ids: Sequence[str], version: RoomVersion) -> list[Any]:
-    if version.event_ids is EventIds.CHOSEN:
-        # The hashes are left out because a parent's body may have been compacted.
-        return [[event_id, {}] for event_id in event_ids]
-    return list(event_ids)
+def has_room_for_long_key_id(event: Event, size: int, server_name: str) -> bool:
+    """`size` is that of its JSON without the server's signature."""
+    spare = _SPARE_FOR_MEMBER_BYTES if event.membership else _SPARE_BYTES
+    return size + len(server_name) + spare <= MAX_EVENT_BYTES
+
+
+def require_room_to_sign(event: Event, server_name: str, later_bytes: int = 0) -> None:
+    """Only under a key's long ID can a restore that has lost the key verify the event."""
+    if not has_room_for_long_key_id(event, len(event.json) + later_bytes, server_name):
+        raise too_large(f"An event may be at most {MAX_EVENT_BYTES} bytes once it is signed")
+
+
+def _references(
+    event_ids: Sequence[str], version: RoomVersion, hash_of: Callable[[str], str | None]
+) -> list[Any]:
+    if version.event_ids is not EventIds.CHOSEN:
+        return list(event_ids)
+    return [[each, {"sha256": digest} if (digest := hash_of(each)) else {}] for each in event_ids]

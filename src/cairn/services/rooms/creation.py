@@ -46,6 +46,7 @@ from cairn.services.rooms.settings import RoomSettings
 
 MAX_INITIAL_STATE = 500
 MAX_INITIAL_INVITES = 500
+_AS_LONG_AS_A_HASH = "0" * 43
 
 InitialState = dict[StateKey, JsonObject]
 
@@ -248,6 +249,7 @@ def _rehearse(create: Event, version: RoomVersion, state: InitialState) -> None:
             depth=last.depth + 1,
             origin_server_ts=create.origin_server_ts,
             state_id=lambda key: made[key].event_id if key in made else None,
+            hash_of=lambda _: _AS_LONG_AS_A_HASH,
         )
         check_local_event(last, version, create)
         if reason := check_against_state(last, version, made.get):

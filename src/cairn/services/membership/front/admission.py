@@ -14,6 +14,7 @@ from cairn.federation.serve.front.history import History, stream_object
 from cairn.federation.serve.front.strangers import Strangers
 from cairn.federation.signer import Signer
 from cairn.federation.verify.front.verifier import Verifier
+from cairn.protocol.building import require_room_to_sign
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, bad_json, forbidden, invalid_param
 from cairn.protocol.events import Event
@@ -149,6 +150,7 @@ async def _check(
         raise bad_json("The event is not about its sender")
     # Once it is stored, whatever its verdict, we sign it for anyone who asks.
     if front.service(Signer).vouches_for(event, version):
+        require_room_to_sign(event, front.server_name)
         await _require_allowed(front, door, event.sender)
     elif membership == "join" and door.is_restricted and JOIN_AUTHORISER not in event.content:
         raise forbidden("The join names nobody to authorise it")
