@@ -228,9 +228,9 @@ async def test_what_is_past_the_bounds_costs_nothing_else_in_a_transaction(start
     cairn = start_cairn(budget="2GB", shards=2)
     with Federation(authority.issue(), Target.of(cairn)) as peers:
         scene = await Scene.set(ada := await Client(Target.of(cairn)).register("ada"), peers)
-        fields = {"OTHER": {f"{number:x}": 0 for number in range(500_000)}}
-        assert await transact("size", key(1_100_000), key(1_000_000)) == (200, [1_000_000])
-        assert await transact("fields", fields | key(1), key(2)) == (200, [2])
+        devices = {f"{number:x}": {} for number in range(500_001)}
+        assert await transact("share", key(4_000_000), key(1_000_000)) == (200, [1_000_000])
+        assert await transact("devices", devices | key(1), key(2)) == (200, [2])
         scene.link.patience_seconds = 0
         assert await transact("whole", key(13 << 20), key(3)) == (413, [])
 

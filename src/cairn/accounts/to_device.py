@@ -17,6 +17,7 @@ from functools import partial
 
 import msgspec
 
+from cairn.accounts.message_parts import PART_BYTES, Parts, discard_unfinished, write_parts
 from cairn.accounts.sessions import DEVICES, list_devices
 from cairn.accounts.stream import announce
 from cairn.cluster.budget import reservations
@@ -76,14 +77,22 @@ take that much of all that the shard holds."""
 WEIGHING_S = 10.0
 ROW_BYTES = 48
 """About what a row takes besides its names and its event."""
+TAIL_BYTES = 4096
+"""Of a message that is stored in parts, so much stays in its row. It has the sender and type."""
 
 
-class Message(msgspec.Struct, array_like=True, gc=False):
+class Message(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
     sent_ms: int
     event: bytes
     """As clients get it."""
     payer: Payer | None = None
     """None if it was imported, or stored before format 4."""
+    parts: Parts | None = None
+    """What goes before `event`. Only from level 7."""
+
+    @property
+    def size(self) -> int:
+        return len(self.event) + (self.parts.size if self.parts else 0)
 
 
 class Dropped(msgspec.Struct, array_like=True):
@@ -276,8 +285,8 @@ def read_messages(
     for key, message in rows:
         if len(events) == limit or size > most_bytes:
             return events, position
-        events.append(message.event)
-        size, position = size + len(message.event), int.from_bytes(key)
+        events.append((message.parts.read(shard) if message.parts else b"") + message.event)
+        size, position = size + message.size, int.from_bytes(key)
     return events, None
 
 
@@ -295,21 +304,30 @@ def _deliver(
     deadline_s: float,
 ) -> None:
     shard.local(_Syncs)  # It must begin before this owner's first message.
+    # `deliver_messages` passes a large one for one device at a time.
+    large, parts = next((each for each in messages.values() if len(each) > PART_BYTES), b""), None
+    if large:
+        discard_unfinished(shard, transaction)  # An earlier try must not take up this one's room.
     if not is_repeat(shard, transaction):
         _find_room(shard, payer, _checked_cost(shard, user_id, messages, payer), deadline_s)
-    # Finding room may have let other operations run.
-    if is_repeat(shard, transaction):
+    if large and not is_repeat(shard, transaction):
+        parts = write_parts(shard, transaction, large[:-TAIL_BYTES], payer)
+    # Other operations may have run meanwhile.
+    is_new = not is_repeat(shard, transaction)
+    devices = [each for each in messages if is_new and DEVICES.get(shard, user_id, each)]
+    if parts and not devices:
+        parts.delete(shard)
+    if not is_new:
         shard.await_effects()
         return
-    for device_id, event in messages.items():
-        if DEVICES.get(shard, user_id, device_id):
-            position = announce(shard, user_id, device_id)
-            MESSAGES.put(
-                shard, user_id, device_id, position, value=Message(stamp_ms(shard), event, payer)
-            )
-            BY_PAYER.put(shard, payer.class_name, payer.owner, position, value=(user_id, device_id))
-            payer.charge(shard, _cost(user_id, device_id, event, payer))
-            _resize(shard, user_id, device_id, len(event))
+    for device_id in devices:
+        event = large[-TAIL_BYTES:] if parts else messages[device_id]
+        message = Message(stamp_ms(shard), event, payer, parts)
+        position = announce(shard, user_id, device_id)
+        MESSAGES.put(shard, user_id, device_id, position, value=message)
+        BY_PAYER.put(shard, payer.class_name, payer.owner, position, value=(user_id, device_id))
+        payer.charge(shard, _cost(user_id, device_id, message.size, payer))
+        _resize(shard, user_id, device_id, message.size)
     remember(shard, transaction, payer)
 
 
@@ -422,7 +440,7 @@ def _forget_piled_up_ids(shard: Shard, servers: dict[str, int]) -> int:
 
 
 def _waiting_bytes(shard: Shard, payer: Payer) -> int:
-    return sum(_cost(*device, each.event, payer) for device, _, each in _sent_by(shard, payer))
+    return sum(_cost(*device, each.size, payer) for device, _, each in _sent_by(shard, payer))
 
 
 def _drop_for_room(
@@ -456,7 +474,7 @@ def _drop_for_room(
         if queues and (longest := queues.longest(wanted)):
             for queue, position, message in droppable(before_ms):
                 if queue in longest:
-                    queues.sizes[queue] -= _cost(*queue[1], message.event, loser)
+                    queues.sizes[queue] -= _cost(*queue[1], message.size, loser)
                     yield queue, position, message
 
     if freed := drop(droppable(stale_ms)) or drop(of_longest(syncs.queues.get(loser.owner))):
@@ -464,7 +482,7 @@ def _drop_for_room(
     sizes, passing = Counter[Queue](), Counter[Queue]()
     for device, position, message in _sent_by(shard, loser):
         can_go = message.sent_ms < before_ms and is_unwanted(device, position, message)
-        cost = _cost(*device, message.event, loser)
+        cost = _cost(*device, message.size, loser)
         (sizes if can_go else passing)[_sender_of(message), device] += cost
     if passing.total() > PASSING_SHARE * (sizes.total() + passing.total()):
         sizes += passing
@@ -558,21 +576,23 @@ def _drop_oldest(
 
 def _delete(shard: Shard, user_id: str, device_id: str, position: int, message: Message) -> int:
     MESSAGES.delete(shard, user_id, device_id, position)
-    _resize(shard, user_id, device_id, -len(message.event))
+    _resize(shard, user_id, device_id, -message.size)
+    if message.parts:
+        message.parts.delete(shard)
     if (payer := message.payer) is None:
         return 0
     BY_PAYER.delete(shard, payer.class_name, payer.owner, position)
-    payer.charge(shard, -(cost := _cost(user_id, device_id, message.event, payer)))
+    payer.charge(shard, -(cost := _cost(user_id, device_id, message.size, payer)))
     return cost
 
 
-def _cost(user_id: str, device_id: str, event: bytes, payer: Payer) -> int:
+def _cost(user_id: str, device_id: str, size: int, payer: Payer) -> int:
     """Of its rows in `MESSAGES` and `BY_PAYER`."""
-    return len(event) + 2 * (ROW_BYTES + len(user_id) + len(device_id) + len(payer.owner))
+    return size + 2 * (ROW_BYTES + len(user_id) + len(device_id) + len(payer.owner))
 
 
 def _cost_of_all(user_id: str, messages: dict[str, bytes], payer: Payer) -> int:
-    costs = (_cost(user_id, device_id, event, payer) for device_id, event in messages.items())
+    costs = (_cost(user_id, device, len(event), payer) for device, event in messages.items())
     return sum(costs) + ROW_BYTES + len(payer.owner)
 
 

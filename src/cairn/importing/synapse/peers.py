@@ -4,6 +4,7 @@ acknowledged but not yet handled."""
 from contextlib import suppress
 
 from cairn.federation.key_store import Keys, PublicKey, merge_keys, read_keys, store_keys
+from cairn.federation.receive.front.large_transactions import TO_DEVICE_EDU
 from cairn.federation.send.shard.absences import write_off
 from cairn.federation.transactions import MAX_EDUS
 from cairn.importing.shard.accounts import copy_deliveries, owe_device_update
@@ -16,7 +17,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.protocol.hashes import without_uncovered
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.outbox.outbound_rows import DurableEdu
-from cairn.services.accounts.to_device import EDU_TYPE, delivery_name
+from cairn.services.accounts.to_device import delivery_name
 
 LAST_MOMENTS_MS = 600_000
 """Before the stop. Synapse may not have answered a transaction that it began to handle in them."""
@@ -74,7 +75,7 @@ async def copy_outbox(copier: Copier, server: str, positions: list[str] | None =
 def _to_device_edu(server: str, text: str) -> DurableEdu:
     content = read_json(text)
     content.pop("org.matrix.opentracing_context", None)
-    edu = encode_canonical({"content": content, "edu_type": EDU_TYPE})
+    edu = encode_canonical({"content": content, "edu_type": TO_DEVICE_EDU})
     return DurableEdu([server], edu, "", content.get("sender", ""))
 
 

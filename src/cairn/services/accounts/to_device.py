@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections import defaultdict
 from hashlib import blake2b
+from math import inf
 from typing import Any
 
 import msgspec
@@ -25,9 +26,11 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.fetch.shard.releasing import is_passing
 from cairn.federation.receive.front.edus import edu_handler
+from cairn.federation.receive.front.large_json import canonical_of_large
+from cairn.federation.receive.front.large_transactions import TO_DEVICE_EDU
 from cairn.federation.send.shard.absences import without_room
 from cairn.federation.serve.front.strangers import Strangers
-from cairn.protocol.canonical import JsonObject, encode_checked
+from cairn.protocol.canonical import MAX_NESTING, JsonObject, encode_checked
 from cairn.protocol.errors import MatrixError, bad_json, invalid_param, retry_later, too_large
 from cairn.protocol.identifiers import fits_identifier, is_user_id, server_of
 from cairn.protocol.signing import encode_base64
@@ -38,13 +41,12 @@ from cairn.services.accounts.authenticator import Requester
 
 logger = logging.getLogger(__name__)
 
-EDU_TYPE = "m.direct_to_device"
 MAX_RECIPIENTS, MAX_MESSAGE_BYTES = 2000, 64 << 10
+"""For local senders. A server cannot be refused for good without stopping all that it sends, so
+it may address any number of devices, with whatever fits its share."""
 HEAVY_REQUEST = 1 / 4000
 """Of the budget. Any shard on which its sender is at their limit refuses it, or one on each shard
 could burst the share."""
-"""For local senders. A server cannot be refused for good without stopping all that it sends, so
-it may address any number of devices, with whatever fits a page of `/sync`."""
 EDU_TARGET_BYTES = 60 << 10
 """Other servers may refuse an EDU that is larger than the largest event."""
 
@@ -118,7 +120,7 @@ def queue_messages(
     for server in waiting:
         if server not in full:
             for content in edus[server]:
-                queue_edu(shard, sender, [server], EDU_TYPE, msgspec.json.decode(content))
+                queue_edu(shard, sender, [server], TO_DEVICE_EDU, msgspec.json.decode(content))
             if refused:
                 remember(shard, names[server], payer)
     if refused:
@@ -127,7 +129,7 @@ def queue_messages(
     remember(shard, name, payer)
 
 
-@edu_handler(EDU_TYPE, durable=True)
+@edu_handler(TO_DEVICE_EDU, durable=True)
 async def receive_messages(front: Front, origin: str, contents: list[JsonObject]) -> None:
     edus: list[list[Delivery]] = []
     for content in contents:
@@ -138,7 +140,7 @@ async def receive_messages(front: Front, origin: str, contents: list[JsonObject]
             continue
         if is_user_id(edu.sender) and server_of(edu.sender) == origin:
             payer = await front.service(Strangers).payer(edu.sender, TO_DEVICE)
-            events = await _well_formed_events(edu)
+            events = await _well_formed_events(edu, takes_large=front.cluster.view.level >= 7)
             edus.append(_deliveries(front, _digest(origin, edu.message_id), events, payer))
     if front.cluster.view.level < 7:
         await _deliver(front, [each for edu in edus for each in edu], tells_refusal=False)
@@ -201,16 +203,20 @@ def _deliver_in_order(
         logger.warning("%d to-device messages were dropped: %s", len(refusals), refusals[0].message)
 
 
-async def _well_formed_events(edu: Edu) -> dict[str, dict[str, bytes]]:
+async def _well_formed_events(edu: Edu, *, takes_large: bool) -> dict[str, dict[str, bytes]]:
     """One bad message costs no other device its own."""
     events: dict[str, dict[str, bytes]] = defaultdict(dict)
-    count, problem = 0, ""
+    count, problem, most_bytes = 0, "", inf if takes_large else MAX_PAGE_BYTES
     for user_id, contents in edu.messages.items():
         if not is_user_id(user_id) or not isinstance(contents, dict):
             continue
         for device, content in contents.items():
             try:
-                events[user_id][device] = _event(edu.sender, edu.type, content, MAX_PAGE_BYTES)
+                if isinstance(content, msgspec.Raw):
+                    event = await _large_event(edu.sender, edu.type, content, most_bytes)
+                else:
+                    event = _event(edu.sender, edu.type, content, most_bytes)
+                events[user_id][device] = event
             except MatrixError as refusal:
                 problem = refusal.message
             if (count := count + 1) % MAX_RECIPIENTS == 0:
@@ -220,10 +226,25 @@ async def _well_formed_events(edu: Edu) -> dict[str, dict[str, bytes]]:
     return events
 
 
-def _event(sender: str, kind: str, content: object, most_bytes: int) -> bytes:
-    if not isinstance(content, dict):
-        raise bad_json("The content of a to-device message must be an object")
+def _event(sender: str, kind: str, content: object, most_bytes: float) -> bytes:
+    _require_object(isinstance(content, dict))
     event = encode_checked({"content": content, "sender": sender, "type": kind}, strict=False)
+    return _at_most(most_bytes, event)
+
+
+async def _large_event(sender: str, kind: str, content: msgspec.Raw, most_bytes: float) -> bytes:
+    """Parsing it whole could take 25 times its size."""
+    _require_object(memoryview(content)[0] == ord("{"))
+    text = msgspec.json.encode({"content": content, "sender": sender, "type": kind})
+    return await canonical_of_large(_at_most(most_bytes, text), MAX_NESTING)
+
+
+def _require_object(is_object: bool) -> None:
+    if not is_object:
+        raise bad_json("The content of a to-device message must be an object")
+
+
+def _at_most(most_bytes: float, event: bytes) -> bytes:
     if len(event) > most_bytes:
         raise too_large(f"A to-device message may be at most {most_bytes} bytes")
     return event

@@ -36,10 +36,10 @@ _QUOTES, _COMMAS = _table({b'"': 255}), _table({b",": 1})
 _BRACKETS = _table({b"[{": 1, b"]}": 255})
 
 
-async def canonical_of_large(text: bytes) -> bytes:
+async def canonical_of_large(text: bytes, most_levels: int = MOST_LEVELS) -> bytes:
     """The text must be valid JSON."""
-    unescaped, written = text.replace(b"\\\\", b"__").replace(b'\\"', b"__"), bytearray()
-    writer = _Writer(text, unescaped, await _depths_of_commas(unescaped))
+    unescaped, written = _without_escapes(text), bytearray()
+    writer = _Writer(text, unescaped, await _depths_of_commas(unescaped, most_levels))
     steps = [writer.value(0, len(text), 1, written)]
     while steps:
         await asyncio.sleep(0)
@@ -50,7 +50,17 @@ async def canonical_of_large(text: bytes) -> bytes:
     return bytes(written)
 
 
-async def _depths_of_commas(unescaped: bytes) -> str:
+async def count_commas(text: bytes, depths: range) -> int:
+    """Those that lie inside so many arrays and objects. The text must be valid JSON."""
+    commas = await _depths_of_commas(_without_escapes(text), MOST_LEVELS)
+    return sum(commas.count(chr(depth)) for depth in depths)
+
+
+def _without_escapes(text: bytes) -> bytes:
+    return text.replace(b"\\\\", b"__").replace(b'\\"', b"__")
+
+
+async def _depths_of_commas(unescaped: bytes, most_levels: int) -> str:
     """For each byte: how deep it lies if it is a comma outside a string, and otherwise 0.
 
     A string can be searched, and takes one byte for each character unless some depth needs two.
@@ -63,7 +73,7 @@ async def _depths_of_commas(unescaped: bytes) -> str:
         outside = ~bits(quoted)
         steps = array("b", (bits(part.translate(_BRACKETS)) & outside).to_bytes(size))
         depths = list(accumulate(steps, initial=depth))[1:]
-        if max(depths) > MOST_LEVELS:
+        if max(depths) > most_levels:
             raise bad_json("JSON is nested too deeply")
         commas = (bits(part.translate(_COMMAS)) & outside).to_bytes(size)
         found.append("".join(map(chr, map(mul, depths, commas))))

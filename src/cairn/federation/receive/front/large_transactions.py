@@ -7,24 +7,26 @@ left out: its sender would repeat a refused transaction for ever.
 
 import asyncio
 import logging
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from itertools import chain
 from typing import Annotated, Any, Generic, TypeVar
 
 import msgspec
 from msgspec import Raw
 
-from cairn.federation.receive.front.large_json import canonical_of_large
+from cairn.federation.receive.front.large_json import canonical_of_large, count_commas
 from cairn.federation.transactions import MAX_EDUS
-from cairn.protocol.canonical import decode_json, encode_canonical
+from cairn.protocol.canonical import JsonObject, decode_json, encode_canonical
 from cairn.protocol.errors import bad_json, too_large
 
 logger = logging.getLogger(__name__)
 
 MAX_PIECE_BYTES = 1 << 20
-MAX_TO_DEVICE_FIELDS = 500_000
-"""Its list of devices is parsed whole. An EDU of room keys that fills a transaction has fewer."""
+MAX_DEVICES = 500_000
+"""Of a to-device EDU, whose list of devices is parsed whole."""
+_DEPTHS_OF_RECIPIENTS = range(3, 5)
 PART_BYTES = 256 << 10
+TO_DEVICE_EDU = "m.direct_to_device"
 _LISTS = ("pdus", "edus")
 
 # Unlike a list with a maximum length, this stops reading at the first item too many.
@@ -75,17 +77,34 @@ def has_large_part(body: bytes) -> bool:
     return any(len(item) > MAX_PIECE_BYTES for item in chain(*split(body).values()))
 
 
-def parsed_in_parts(items: list[Raw]) -> Iterator[list[Any]]:
-    """Each list is emptied when the next is asked for."""
+async def with_too_many_devices(edus: list[Raw]) -> set[int]:
+    """Their places in the list."""
+    return {
+        index
+        for index, edu in enumerate(edus)
+        if len(edu) > MAX_PIECE_BYTES
+        and (text := bytes(edu)).count(b",") > MAX_DEVICES
+        and await count_commas(text, _DEPTHS_OF_RECIPIENTS) > MAX_DEVICES
+    }
+
+
+def parsed_in_parts(items: list[Raw], unlisted: Container[int] = ()) -> Iterator[list[Any]]:
+    """Each list is emptied when the next is asked for.
+
+    No devices are read from the items at the `unlisted` places. A to-device message that is too
+    large to parse stays `Raw`.
+    """
     part: list[Any] = []
     size = 0
-    for item in chain.from_iterable(map(_in_pieces, items)):
-        if part and size + len(item) > PART_BYTES:
+    pieces = (_in_pieces(item, index not in unlisted) for index, item in enumerate(items))
+    for item in chain.from_iterable(pieces):
+        length = PART_BYTES if isinstance(item, dict) else len(item)
+        if part and size + length > PART_BYTES:
             yield part
             part.clear()
             size = 0
-        part.append(decode_json(item))
-        size += len(item)
+        part.append(item if isinstance(item, dict) else decode_json(item))
+        size += length
     if part:
         yield part
         part.clear()
@@ -108,12 +127,11 @@ def split(body: bytes) -> dict[str, list[Raw]]:
     return lists
 
 
-def _in_pieces(item: Raw) -> Iterator[Raw | bytes]:
+def _in_pieces(item: Raw, is_listable: bool) -> Iterator[Raw | bytes | JsonObject]:
     """Of an EDU that is too large: each device's message, or enough to note a change of devices."""
     if len(item) <= MAX_PIECE_BYTES:
         yield item
         return
-    is_listable = bytes(item).count(b":") <= MAX_TO_DEVICE_FIELDS
     kind: type[_Edu[Any]] = _Edu[_ToDevice] if is_listable else _Edu[_Content]
     try:
         edu = msgspec.json.decode(item, type=kind)
@@ -131,8 +149,8 @@ def _in_pieces(item: Raw) -> Iterator[Raw | bytes]:
             piece = msgspec.structs.replace(content, message_id=name, messages=one)
             if len(text := msgspec.json.encode(_Edu(edu.edu_type, piece))) <= MAX_PIECE_BYTES:
                 yield text
-            else:
-                logger.warning("A to-device message of %d bytes is left out", len(text))
+            elif edu.edu_type == TO_DEVICE_EDU:
+                yield {"edu_type": TO_DEVICE_EDU, "content": msgspec.structs.asdict(piece)}
 
 
 async def _canonical_list(items: list[Raw], sorts_large: bool) -> bytes:

@@ -7,21 +7,26 @@ fails the whole request, which the sender repeats; it would never repeat a per-e
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Coroutine, Sized
+from collections.abc import Coroutine, Iterable, Sized
 from contextlib import suppress
+from functools import partial
 from hashlib import blake2b
 from operator import attrgetter
 from typing import Any, NamedTuple
 
 import orjson
-from msgspec import Raw
 
 from cairn.accounts.memberships import membership_in
 from cairn.cluster.front import Front
 from cairn.federation.fetch.front.forgotten_senders import recover_targets
 from cairn.federation.fetch.shard.releasing import is_passing
 from cairn.federation.receive.front.edus import EDU_HANDLERS, SENT_AT
-from cairn.federation.receive.front.large_transactions import date_of, parsed_in_parts, split
+from cairn.federation.receive.front.large_transactions import (
+    date_of,
+    parsed_in_parts,
+    split,
+    with_too_many_devices,
+)
 from cairn.federation.receive.front.receipts import receipts_in
 from cairn.federation.receive.shard.receiving import (
     NOT_IN_ROOM,
@@ -116,14 +121,15 @@ class Receiver:
         lists = split(body)
         pdus, edus = lists.get("pdus", []), lists.get("edus", [])
         _check_counts(pdus, edus)
-        await self._handle_edus_in_parts(origin, edus, is_durable=True)
-        for part in parsed_in_parts(pdus):
+        edus_in_parts = partial(parsed_in_parts, edus, await with_too_many_devices(edus))
+        await self._handle_edus_in_parts(origin, edus_in_parts(), is_durable=True)
+        for part in parsed_in_parts(pdus, unlisted=range(len(pdus))):
             results |= await self._deliver(origin, part, {})
             await asyncio.sleep(0)
-        for part in parsed_in_parts(edus):
+        for part in edus_in_parts():
             await self._deliver(origin, [], receipts_in(part, origin))
             await asyncio.sleep(0)
-        await self._handle_edus_in_parts(origin, edus, is_durable=False, sent_at=date_of(body))
+        await self._handle_edus_in_parts(origin, edus_in_parts(), False, sent_at=date_of(body))
         return results
 
     async def finish(self, index: int, escort: Escort) -> None:
@@ -163,9 +169,9 @@ class Receiver:
             logger.info("Events from %s stay set aside: %s", escort.origin, error.message)
 
     async def _handle_edus_in_parts(
-        self, origin: str, edus: list[Raw], is_durable: bool, sent_at: int = 0
+        self, origin: str, parts: Iterable[list[Any]], is_durable: bool, sent_at: int = 0
     ) -> None:
-        for part in parsed_in_parts(edus):
+        for part in parts:
             for edu_type, contents in _by_type(part).items():
                 if EDU_HANDLERS[edu_type].is_durable == is_durable:
                     given = contents if is_durable else _dated(contents, sent_at)
