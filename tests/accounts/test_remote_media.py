@@ -1,5 +1,6 @@
 """Fetching files from a server that is old, odd or broken."""
 
+import gzip
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,8 @@ from urllib.parse import quote
 import pytest
 
 from cairn.runtime.clock import now_ms
+from cairn.services.media.encodings import decoded
+from cairn.services.media.reads import PIECE_BYTES
 from tests.accounts.members import operator, register
 
 DATA = random.Random(5).randbytes(3 << 20)
@@ -34,6 +37,8 @@ def peer(authority):
             content_type, body = found = server.files.get(path, unknown)
             self.send_response(status if found is unknown else 200)
             self.send_header("Content-Type", content_type)
+            if path in server.gzipped:
+                self.send_header("Content-Encoding", "gzip")
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
             self.wfile.write(body)
@@ -42,6 +47,7 @@ def peer(authority):
         context = authority.issue().server_context()
         server.socket = context.wrap_socket(server.socket, server_side=True)
         server.files, server.asked, server.refusal = {}, [], (404, b"M_UNRECOGNIZED")
+        server.gzipped = set()
         server.name = f"127.0.0.1:{server.server_port}"
         server.medium = f"{server.name}/file"
         threading.Thread(target=server.serve_forever, args=(0.05,)).start()
@@ -72,6 +78,62 @@ def test_a_location_is_followed(cairn, peer):
 def test_an_old_server_is_asked_at_the_old_path(cairn, peer):
     peer.files[f"/_matrix/media/v3/download/{peer.medium}"] = "text/plain", DATA
     assert register(cairn).download(peer.medium).content == DATA
+
+
+def serve_gzipped(peer, way, data, spoil=bytes):
+    path, sent = f"/_matrix/media/v3/download/{peer.medium}", spoil(gzip.compress(data, 1))
+    if way == "part":
+        peer.files[SIGNED] = multipart(b"Content-Encoding: gzip\r\n", sent)
+        return
+    if way == "location":
+        peer.files[SIGNED] = multipart(f"Location: https://{peer.name}/cdn\r\n".encode(), b"")
+        path = "/cdn"
+    peer.files[path] = "text/plain", sent
+    peer.gzipped.add(path)
+
+
+@pytest.mark.parametrize("way", ["location", "old path", "part"])
+def test_a_file_that_is_sent_with_gzip_is_unpacked(cairn, peer, way):
+    serve_gzipped(peer, way, DATA)
+    assert register(cairn).download(peer.medium).content == DATA
+
+
+@pytest.mark.parametrize("way", ["location", "old path", "part"])
+@pytest.mark.parametrize("fault", ["too large", "damaged", "cut off"])
+def test_gzip_is_no_way_round_a_files_checks(cairn, peer, way, fault):
+    if fault == "too large":
+        serve_gzipped(peer, way, bytes(51 << 20))
+    elif fault == "damaged":
+        serve_gzipped(peer, way, DATA, lambda sent: sent[:9000] + bytes(9) + sent[9009:])
+    else:
+        serve_gzipped(peer, way, DATA, lambda sent: sent[: len(sent) // 2])
+    assert register(cairn).download(peer.medium).status_code == 502
+
+
+@pytest.mark.parametrize("size", [0, 1, PIECE_BYTES, 3 * PIECE_BYTES + 1])
+@pytest.mark.parametrize("step", [1, 7, PIECE_BYTES])
+async def test_members_of_gzip_are_unpacked_wherever_the_pieces_end(size, step):
+    async def pieces():
+        for start in range(0, len(sent), step):
+            yield sent[start : start + step]
+
+    sent = gzip.compress(b"a" * size) + gzip.compress(b"b" * size)
+    got = [piece async for piece in decoded("aws-chunked, GZIP", pieces())]
+    assert b"".join(got) == b"a" * size + b"b" * size
+    assert all(len(piece) <= PIECE_BYTES for piece in got)
+
+
+@pytest.mark.parametrize("header", ["br", "zstd", "gzip, gzip"])
+def test_other_compression_is_refused(cairn, peer, header):
+    peer.files[SIGNED] = multipart(f"Content-Encoding: {header}\r\n".encode(), b"packed")
+    assert register(cairn).download(peer.medium).status_code == 502
+
+
+def test_a_file_that_is_itself_of_gzip_stays_so(cairn, peer):
+    peer.files[SIGNED] = multipart(
+        b"Content-Type: application/gzip\r\n", data := gzip.compress(DATA)
+    )
+    assert register(cairn).download(peer.medium).content == data
 
 
 BROKEN = {

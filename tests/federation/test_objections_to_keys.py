@@ -4,10 +4,12 @@ import asyncio
 
 import pytest
 
+from cairn.federation.verify.shard.room_keys import MAX_OBJECTORS, note_objectors, objectors_to
 from sim.remote.federation import Federation
 from sim.target import Target
 from tests.federation.dead_servers import MEMBER, OldRoom
 from tests.federation.test_keys_from_the_room import has_topic
+from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
 
 
@@ -77,3 +79,16 @@ async def test_a_witness_can_change_its_mind(cairn, peers, new_user):
     old, honest = await refused_forgery(peers, alice := await new_user(cairn), "a witness")
     honest.lacks.clear()
     await old.has_the_state(alice)
+
+
+async def test_an_objection_that_finds_no_place_counts_as_the_owners(tmp_path):
+    """Accomplices can object first, and back the forgery once the honest server has gone."""
+    where, accomplices = ("!a:a.test", "owner.test"), [f"{n}.test" for n in range(MAX_OBJECTORS)]
+    async with LocalCluster(tmp_path, shards=1) as local:
+        for _ in range(2):
+            await local.call(note_objectors, *where, accomplices)
+            assert await local.call(objectors_to, *where) == accomplices
+        for honest in ("one.test", "two.test"):
+            await local.call(note_objectors, *where, [honest])
+            objectors = await local.call(objectors_to, *where)
+            assert "owner.test" in objectors and len(objectors) == MAX_OBJECTORS

@@ -4,11 +4,12 @@ import json
 from urllib.parse import quote
 
 from cairn.federation.fetch.shard import releasing
+from cairn.rooms.serving.reading import read_bodies
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.sight import Sight
 from tests.federation.scenes import text
 from tests.rigs.local import LocalCluster
-from tests.rooms.room_rig import ADA, Branch, new_room
+from tests.rooms.room_rig import ADA, Branch, new_room, receive
 
 ALIASES = "m.room.aliases"
 
@@ -32,6 +33,41 @@ async def test_state_that_was_replaced_before_a_server_joined_comes_redacted(
     assert pdus["m.room.topic"]["content"] == {}
     assert pdus["m.room.name"]["content"] == {"name": "Kiln"}
     assert "invite" in pdus["m.room.power_levels"]["content"]
+
+
+async def test_a_hidden_state_has_whole_what_its_reader_will_need_or_judge_by(tmp_path):
+    """In version 8 a redaction takes the level for inviting, and a restricted join's proof."""
+    ben, cy = "@ben:cairn.test", "@cy:cairn.test"
+    join = {"membership": "join"}
+    whole = {
+        "replaced levels": ("m.room.power_levels", {"users": {ADA: 100}, "invite": 50}, ""),
+        "a replaced ACL": ("m.room.server_acl", {"allow": ["*"]}, ""),
+        "a current member": ("m.room.member", join | {"displayname": "Ada"}, ADA),
+        "a replaced proof": ("m.room.member", join | {"join_authorised_via_users_server": ADA}, cy),
+    }
+    hidden = {
+        "a replaced name": ("m.room.member", join | {"displayname": "Ben"}, ben),
+        "a revoked invite": ("m.room.third_party_invite", {"display_name": "b@mail.test"}, "t"),
+    }
+
+    def served_whole(shard):
+        with (room := new_room(shard, "8")).writing():
+            room.send(ADA, "m.room.history_visibility", {"history_visibility": "joined"}, "")
+        line, events = Branch(room), {}
+        for name, (kind, content, key) in (whole | hidden).items():
+            events[name] = line.event(key if key.startswith("@") else ADA, kind, content, key)
+        later = [
+            line.event(ADA, "m.room.power_levels", {"users": {ADA: 100}}, ""),
+            line.event(ADA, "m.room.server_acl", {"allow": ["*"], "deny": []}, ""),
+            line.event(ADA, "m.room.third_party_invite", {}, "t"),
+            *map(line.member, (ben, cy, "@bob:b.test")),
+        ]
+        numbers = [outcome.number for outcome in receive(room, *events.values(), *later)]
+        bodies = dict(read_bodies(shard, room.room_id, numbers[: len(events)], "b.test"))
+        return {name for name, event in events.items() if bodies[event.event_id] == event.json}
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        assert await local.on_shard(0, served_whole) == whole.keys()
 
 
 async def test_a_local_outsider_cannot_set_aliases(cairn, new_user):

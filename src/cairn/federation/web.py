@@ -100,9 +100,9 @@ class WebClient:
             request_class=_Request,
             response_class=_Response,
             cookie_jar=aiohttp.DummyCookieJar(),
-            headers={"User-Agent": USER_AGENT},
             # A small compressed answer could otherwise swell past every limit.
-            skip_auto_headers=("Accept", "Accept-Encoding"),
+            headers={"User-Agent": USER_AGENT, "Accept-Encoding": "identity"},
+            skip_auto_headers=("Accept",),
             auto_decompress=False,
         )
 

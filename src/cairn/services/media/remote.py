@@ -17,6 +17,7 @@ from cairn.federation.client import endpoint
 from cairn.federation.errors import Refused, Unreachable
 from cairn.federation.outside import remote
 from cairn.protocol.errors import MatrixError, not_found
+from cairn.services.media.encodings import decoded
 from cairn.services.media.links import web_for_links
 from cairn.services.media.names import Medium
 from cairn.services.media.reads import PIECE_BYTES
@@ -55,7 +56,7 @@ async def _fetch_signed(front: Front, medium: Medium, wait_ms: int) -> File:
         part = await _file_part(response)
         location = part.headers.get("Location")
         if location is None:
-            return await store(front, medium, ORIGINAL, _described(part.headers), _pieces(part))
+            return await _store(front, medium, part.headers, _pieces(part))
     async with web_for_links(front).stream("GET", location, follow_redirects=True) as response:
         if response.status != 200:
             raise Unreachable(medium.server, f"Its file's host answered {response.status}")
@@ -95,8 +96,14 @@ async def _pieces(part: BodyPartReader) -> AsyncIterator[bytes]:
 
 
 async def _store_body(front: Front, medium: Medium, response: aiohttp.ClientResponse) -> File:
-    pieces = response.content.iter_chunked(PIECE_BYTES)
-    return await store(front, medium, ORIGINAL, _described(response.headers), pieces)
+    return await _store(front, medium, response.headers, response.content.iter_chunked(PIECE_BYTES))
+
+
+async def _store(
+    front: Front, medium: Medium, headers: CIMultiDictProxy[str], pieces: AsyncIterator[bytes]
+) -> File:
+    pieces = decoded(headers.get("Content-Encoding", ""), pieces)
+    return await store(front, medium, ORIGINAL, _described(headers), pieces)
 
 
 def _described(headers: CIMultiDictProxy[str]) -> File:

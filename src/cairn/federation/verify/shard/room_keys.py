@@ -78,8 +78,12 @@ def objectors_to(shard: Shard, room_id: str, owner: str) -> list[str]:
 
 @operation("federation.note_objectors")
 def note_objectors(shard: Shard, room_id: str, owner: str, servers: list[str]) -> None:
+    """An objection that finds no place counts as the owner's, which only the owner takes back."""
     known = objectors_to(shard, room_id, owner)
-    merged = sorted(dict.fromkeys([*known, *servers]), key=owner.__ne__)[:MAX_OBJECTORS]
+    objectors = dict.fromkeys([*known, *servers])
+    if len(objectors) > MAX_OBJECTORS:
+        objectors[owner] = None
+    merged = sorted(objectors, key=owner.__ne__)[:MAX_OBJECTORS]
     if merged != known:
         OBJECTORS.put(shard, room_id, owner, value=merged)
 
