@@ -199,6 +199,21 @@ def test_one_odd_ancestor_brings_no_other_back(on_shard, monkeypatch, oddity):
     on_shard(check)
 
 
+def test_a_message_that_was_dated_ahead_does_not_return_with_its_missed_parent(on_shard):
+    def check(shard):
+        room, branch = shared_room(shard)
+        branch.clock += 86_400_000
+        parent, old = branch.say(CAROL, "missed"), branch.say(BOB, "old")
+        with room.writing():
+            assert room.receive(old, {parent.event_id: room.current}).verdict is Verdict.ACCEPTED
+        expire(room)
+        assert isinstance(room.lookup(old.event_id), Unknown)
+        walk_back(room, [parent, old], branch.say(CAROL, "late"))
+        assert "old" not in bodies(room) and "late" in bodies(room)
+
+    on_shard(check)
+
+
 def test_a_message_that_came_into_a_gap_is_not_shown_when_it_is_sent_again(on_shard):
     def check(shard):
         room, branch = shared_room(shard)

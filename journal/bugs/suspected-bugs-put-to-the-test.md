@@ -1,0 +1,28 @@
+# Suspected bugs, put to the test
+
+These were listed on reading or on one sighting. A developer, a model, wrote a test of each trigger, with a control that passes. Those that showed have expected failures in `tests/known_bugs/limits/`. Unless a row says otherwise, the reason for leaving one open comes from reading, and no fix was built.
+
+## Shown, and still open
+
+| Bug | Cause | Why it is not fixed |
+|---|---|---|
+| `auth-chains-show-hidden-members` | A chain is served in pages that all servers share | Judging each replaced member event searches up to 2,000 members of its state, and no page could be shared. A large private room's join could time out. Hiding them in `/event_auth` alone gains nothing, as the join gives the same events |
+| `removed-machine-gives-false-keys` | Any recognised machine may give a list with a higher version | A cluster that has not heard of the removal cannot tell that machine from the others. A list would have to be signed by a majority of the last, which is a new protocol |
+| `stranger-picks-whom-we-ask` | A request can fail before its signature is checked | Waking only known servers would silence, for ten minutes, a Synapse whose first invite met a 503 |
+| `long-lazy-sync-hides-bans` | Past the bound, the changes are not listed | They are listed in memory. It needs a walk in pages |
+| `deep-to-device-is-dropped` | It is checked like an event, whose limit is 127 | A client's parser may refuse the whole sync that carries it, for good |
+| `old-cut-hides-fetched-message` | Such a cut left no record of what it dropped | Showing the message could undo a redaction |
+| `handshake-settled-by-guess` | A second server's 500 ends the doubt about a decline | Without the guess, a dead inviter bars the join for 30 days |
+| `past-state-stays-wrong` | A rejected event is stored as a message, which no state can name | Across a gap, [any server chooses what is named](rejoin-lacks-misjudged-state.md) |
+| `client-keeps-lost-state` | The restored server does not know which keys to clear | A sync has no way to say "forget the rest" |
+| `late-key-update-lasts` | Synapse forgets a transaction after a day | Nothing tells us that the copy has landed |
+| `message-overtakes-its-key` | One reply carries at most 8 MiB of to-device messages | [Holding rooms back lost](a-message-overtook-its-room-key.md) |
+| `bytes-outside-the-budget` | The meter skips `set-aside/` | Counting it would cut history for bytes that only the operator can free |
+| `redaction-takes-later-soft-failure` | A soft-failed event has the position of the last shown one | Giving it its own changes what every sync compares |
+
+A wrong guess: the first test of `late-key-update-lasts` restarted Synapse to empty its memory of answers, and passed. After a restart, Synapse listed the right devices, probably because it fetched the list again. The test now waits instead.
+
+## Not shown
+
+- **`/members` lists a malformed ID that a Synapse has banned.** It does, and that is the room's state: Synapse lists the same events. `tests/federation/test_malformed_member.py` compares them, and the entry is deleted.
+- **`expired-message-returns`.** The message and its missed parent were dated a day ahead or not, the parent was pushed, fetched or a state event, and anchors expired once or twice. The message stayed hidden each time. One variant is a test in `tests/rooms/test_room_expired_history.py`. Other ways to miss a parent were not tried, so the bug stays suspected.
