@@ -67,6 +67,8 @@ class Hole:
     """When the first request about it was made that any server answered."""
     overdue_at: float = inf
     """When the messages behind it are shown without it."""
+    is_vouched: bool | None = None
+    """Whether moderators' servers have said that it hides no removal. None until they are asked."""
     jammed_since: float | None = None
     """Since when not even the oldest of its missing ancestors has found space."""
     walked_s: float = 0.0
@@ -122,6 +124,8 @@ class Backlog:
         """The waiters that members can read already, oldest first, and what each is behind."""
         self.offered_at = -inf
         """What waited behind an overdue hole by then has been shown, if it can be."""
+        self.awaits_word = False
+        """Something is behind an overdue hole, and behind one that is not vouched for."""
         self.descendants: dict[str, int] = {}
         """For events that waiters lack: the earliest descendant in the timeline. See `ordering`."""
         self.unordered: set[str] = set()
@@ -235,6 +239,9 @@ class Backlog:
     def overdue(self) -> list[Hole]:
         self._overdue = {hole for hole in self._overdue if self.holes.get(hole.event_id) is hole}
         return list(self._overdue)
+
+    def unvouched(self) -> list[Hole]:
+        return [hole for hole in self.holes.values() if not hole.is_vouched]
 
     def is_dead_end_for(self, origin: str) -> bool:
         """Whether it has itself denied an overdue hole, and has opened none that is not overdue."""

@@ -12,6 +12,8 @@ Only the check against the state at its parents is put off. These are all the co
 4. It would not be soft-failed.
 5. The room shares its history with later members. Otherwise only the state at the message can say
    who may read it, since a missing event may have put one of our members out.
+
+Under any setting that event may be such a removal. The caller first asks those who could make one.
 """
 
 from collections.abc import Callable
@@ -29,6 +31,8 @@ from cairn.rooms.gaps import cited_hashes, expired, latecomers
 from cairn.rooms.intake.ingest import ceiling_of, missing_for, take_place
 from cairn.rooms.intake.settling import settle
 from cairn.rooms.model import ACCEPTED, REJECTED, StateVersion
+from cairn.rooms.past.past_states import PastState
+from cairn.rooms.resolution.pool import FAR_VERSIONS
 from cairn.rooms.store.outline import outline
 from cairn.rooms.store.record import AUTH, KIND
 from cairn.rooms.store.timeline import GapFiller
@@ -196,7 +200,7 @@ def show(waiting: Waiting, candidate: Candidate) -> bool | None:
     later = [*children, *candidate.descendants]
     if _would_be_soft_failed(room, candidate, later):
         return False
-    if _lacks_proof_of_age(room, candidate):
+    if _lacks_proof_of_age(room, candidate) or not (readers := _readers_state(room, event)):
         return None
     cited_hashes.compare(room, [event])
     if set(later).difference(children):  # The events between them are not stored.
@@ -205,7 +209,7 @@ def show(waiting: Waiting, candidate: Candidate) -> bool | None:
         with failures.guarded(room.shard, failures.write_of(event)):
             room.shard.atomically(latecomers.show, room, withdrawn.number)
         return True
-    arrival.before = _state_when_sent(room, event)
+    arrival.before = readers
     arrival.absent_parents = parents_without_place(room, event)
     if (ceiling := ceiling_of(room, later)) is not None:
         filler = GapFiller(room.order, room.events)
@@ -283,6 +287,26 @@ def _lacks_proof_of_age(room: StoredRoom, candidate: Candidate) -> bool:
     for since in filter(None, (by_waiting, *cited_hashes.date_page(room, [event]).values())):
         states.append(room.events.current_at(since - 1) or 0)
     return not any(latecomers.allows(room, event, state) for state in states if state)
+
+
+def _readers_state(room: StoredRoom, event: Event) -> StateVersion:
+    """The state that decides who may read it, or 0 if none will do. Pauses.
+
+    Its date cannot show that it came before a removal that we hold.
+    """
+    if not _may_have_lost_readers(room, then := _state_when_sent(room, event)):
+        return then
+    setting = precautions.visibility_in(room, PastState(then))
+    return room.current if visible(setting, None, joined_later=True) else 0
+
+
+def _may_have_lost_readers(room: StoredRoom, since: StateVersion) -> bool:
+    """A message that is dated far back must not cost a walk through all that has changed."""
+    if room.history.distance(since, room.current) > FAR_VERSIONS:
+        return True
+    changed = (key[1] for key in room.history.difference(since, room.current) if key[0] == MEMBER)
+    ours = (user_id for user_id in changed if server_of(user_id) == room.shard.server_name)
+    return any(room.membership(user_id) != "join" for user_id in ours)
 
 
 def _state_when_sent(room: StoredRoom, event: Event) -> StateVersion:

@@ -41,6 +41,7 @@ T = TypeVar("T")
 
 MAX_LISTED_EVENTS = 1000
 MAX_LIST_BYTES, MAX_STATE_IDS_BYTES = 32 << 20, 128 << 20
+MAX_TEMPLATE_BYTES = 1 << 20
 MAX_SINGLE_FETCHES = 50
 MAX_AUTH_ROUNDS = 10
 SINGLE_FETCHES_AT_ONCE = 3
@@ -61,6 +62,17 @@ class _Events(msgspec.Struct):
 class _StateIds(msgspec.Struct):
     pdu_ids: list[str]
     auth_chain_ids: list[str]
+
+
+class _Draft(msgspec.Struct):
+    """Before room version 3, each ID comes first in a pair."""
+
+    prev_events: list[str | tuple[str, Raw]] = []
+    auth_events: list[str | tuple[str, Raw]] = []
+
+
+class _Template(msgspec.Struct):
+    event: _Draft
 
 
 class Source:
@@ -126,6 +138,18 @@ class Source:
         bodies = await asyncio.gather(*map(self._body, event_ids))
         found = await self._sound([body for body in bodies if body is not None])
         return [event for event in found if event.event_id in event_ids]
+
+    async def cited_by_join(self, user_id: str) -> tuple[list[str], list[str]]:
+        """The parents and auth events that it would give a join of this user of ours."""
+        query = {"ver": [self._survey.version]}
+        uri = endpoint("v1/make_join/{}/{}", self._room_id, user_id, query=query)
+        template = await self._ask("GET", uri, _Template, None, MAX_TEMPLATE_BYTES)
+        draft = template.event if template else _Draft()
+        parents, auth_events = (
+            [each if isinstance(each, str) else each[0] for each in cited]
+            for cited in (draft.prev_events, draft.auth_events)
+        )
+        return parents, auth_events
 
     async def store_auth_chain(self, event_id: str, missing: Sequence[str]) -> None:
         """Store the auth events that an event lacks, and theirs."""

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from cairn.federation.fetch.shard import merges
+from cairn.federation.fetch.shard import merges, moderators
 from cairn.federation.fetch.shard.gaps import Step, Survey, further_sources, survey_of
 from cairn.federation.fetch.shard.releasing import release_later
 from cairn.rooms.inbox.arrivals import arrival_in
@@ -73,6 +73,7 @@ class Errand(msgspec.Struct):
     """Nearest first, since those that one passes go on waiting."""
     doubted: list[str] = []
     """Merges at which `others` are asked for the state. See `merges`."""
+    question: moderators.Question | None = None
 
 
 def plan_second_opinion(room: Room, tries: int) -> Errand | None:
@@ -82,6 +83,11 @@ def plan_second_opinion(room: Room, tries: int) -> Errand | None:
         return None
     servers, doubted = _turn(servers, tries, OTHER_SOURCES), _turn(doubted, tries, DOUBTS_AT_ONCE)
     return Errand(room.room_id, "", survey_of(room), others=servers, doubted=doubted)
+
+
+def plan_vouching(room: Room) -> Errand | None:
+    question = moderators.question_for(room)
+    return Errand(room.room_id, "", survey_of(room), question=question) if question else None
 
 
 def _turn(names: list[str], tries: int, count: int) -> list[str]:

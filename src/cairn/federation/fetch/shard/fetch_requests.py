@@ -29,6 +29,7 @@ from cairn.federation.fetch.shard.fetch_plans import (
     plan_bypass,
     plan_fetch,
     plan_second_opinion,
+    plan_vouching,
     ripe_at,
 )
 from cairn.federation.fetch.shard.merges import DOUBTED
@@ -104,6 +105,7 @@ class Errands:
         a try at every event, and False for one at the new events."""
         self._showing: dict[str, bool] = {}
         """For each room whose stranded messages are being shown, whether more may have come."""
+        self._vouching: dict[str, asyncio.Event] = {}
         self._rechecking = asyncio.Lock()
         for room_id in [
             *rooms_with_left_out(shard),
@@ -146,9 +148,7 @@ class Errands:
             self._on_heard(*tray)
         for room_id in news.stuck:
             self._ask_to_bypass(room_id, False)
-            if room_id not in self._showing:
-                self._shard.tasks.spawn(self._show(room_id))
-            self._showing[room_id] = True
+            self._ask_to_show(room_id)
         while self._timers and self._timers[0][0] <= clock.monotonic_s():
             heapq.heappop(self._timers)[2]()
 
@@ -336,6 +336,11 @@ class Errands:
             hole.overdue_at = when
             self._at(when, on_overdue)
 
+    def _ask_to_show(self, room_id: str) -> None:
+        if room_id not in self._showing:
+            self._shard.tasks.spawn(self._show(room_id))
+        self._showing[room_id] = True
+
     async def _show(self, room_id: str) -> None:
         while self._showing[room_id]:
             self._showing[room_id], began_s = False, clock.monotonic_s()
@@ -344,9 +349,33 @@ class Errands:
             except Exception as error:
                 logger.warning("What waits in %s cannot be shown just now: %r", room_id, error)
                 self._showing[room_id] = room_id in self._inbox.backlogs
+            if doubts := self._doubts(room_id):
+                if room_id not in self._vouching:
+                    self._vouching[room_id] = asyncio.Event()
+                    self._shard.tasks.spawn(self._ask_moderators(room_id))
+                if any(hole.is_vouched is None for hole in doubts):
+                    self._vouching[room_id].set()
             spent_s = clock.monotonic_s() - began_s
             await asyncio.sleep(min(FIRST_REST_S + 4 * spent_s, LONGEST_BYPASS_REST_S))
         del self._showing[room_id]
+
+    def _doubts(self, room_id: str) -> list[Hole]:
+        backlog = self._inbox.backlogs.get(room_id)
+        return backlog.unvouched() if backlog and backlog.awaits_word else []
+
+    async def _ask_moderators(self, room_id: str) -> None:
+        """An answer counts only for the holes that were known before it was asked for."""
+        has_news, failures = self._vouching[room_id], 0
+        while doubts := self._doubts(room_id):
+            has_news.clear()
+            errand = await self._plan(room_id, plan_vouching)
+            answer = await self._send(errand) if errand else Answer.INTERRUPTED
+            for hole in doubts if answer is not Answer.INTERRUPTED else ():
+                hole.is_vouched = answer is Answer.HELPED
+            self._ask_to_show(room_id)
+            failures = 0 if answer is Answer.HELPED else failures + 1
+            await _rest_until(has_news, max(failures, 1))
+        del self._vouching[room_id]
 
     # Trays whose events are not in the backlog.
 

@@ -1,7 +1,8 @@
 """Letting members read the messages that have waited too long behind a missing event.
 
 `intake.stranded` says which may be shown. This module tells it how the waiting events are
-related, and sees that each shown message gets its verdict, even if it has left the inbox.
+related, holds them back until `moderators` have vouched for their readers, and sees that each
+shown message gets its verdict, even if it has left the inbox.
 """
 
 from functools import cache, partial, reduce
@@ -11,6 +12,7 @@ from operator import or_
 
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
+from cairn.federation.fetch.shard import moderators
 from cairn.federation.fetch.shard.releasing import release_children, verdict_on
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
@@ -40,7 +42,10 @@ _EVERY_OBSTACLE = -1
 
 def show_stranded(shard: Shard, room_id: str) -> None:
     room, inbox, began_s = require_room(shard, room_id), shard.local(Inbox), clock.monotonic_s()
-    if (backlog := inbox.backlogs.get(room_id)) is None or not room.is_joined:
+    if (backlog := inbox.backlogs.get(room_id)) is None:
+        return
+    if not room.is_joined:
+        backlog.awaits_word = False
         return
     new = _not_yet_offered(shard, backlog)
     ordered = _parents_first(shard, backlog) if new else []
@@ -48,7 +53,9 @@ def show_stranded(shard: Shard, room_id: str) -> None:
     obstacles = _obstacles(waiting, backlog, ordered)
     descendants = _descendants(room, backlog, ordered)
     date_waiting = cache(partial(_date_waiting, shard, room_id, ordered))
-    for heir in filter(new.__contains__, ordered):
+    doubts = backlog.unvouched() if new and moderators.question_for(room) else []
+    held_back = _held_back(room, backlog, doubts, descendants) & new.keys()
+    for heir in (each for each in ordered if each in new and each not in held_back):
         waiting.room = room = require_room(shard, room_id)
         with room.writing():
             if heir.lacks and (copy := copy_of(room, heir)) is not None:
@@ -68,7 +75,21 @@ def show_stranded(shard: Shard, room_id: str) -> None:
                     note_placed(room, candidate.event)
                     follow_links(room)
         shard.pause()
-    backlog.offered_at = began_s
+    backlog.awaits_word = bool(held_back)
+    if not (held_back and any(hole.is_vouched is None for hole in doubts)):
+        backlog.offered_at = began_s
+
+
+def _held_back(
+    room: Room, backlog: Backlog, doubts: list[Hole], descendants: dict[str, tuple[int, ...]]
+) -> set[Waiter]:
+    """Those behind these holes. A descendant's state, if it counts, has any removal. Pauses."""
+    found = set[Waiter]()
+    for heir in backlog.heirs([hole.event_id for hole in doubts]):
+        if not any(overtaken_at(room, each) for each in descendants.get(heir.event_id, ())):
+            found.add(heir)
+        room.shard.pause()
+    return found
 
 
 @job(1.0, follows_writes=True, queue=unjudged.DUE)

@@ -1,0 +1,169 @@
+"""A missing event may put a member of ours out, so nobody reads past it on a guess."""
+
+import pytest
+
+from cairn.federation.fetch.front.vouching import vouches
+from cairn.federation.fetch.shard import moderators
+from cairn.federation.fetch.shard.fetch_plans import Answer
+from cairn.rooms.inbox.inbox import Inbox
+from cairn.rooms.views.news import Viewer
+from cairn.rooms.views.sight import Sight
+from tests.federation.test_inbox_trays import verdicts
+from tests.federation.test_stranded_messages import (
+    CAROL,
+    LEVELS,
+    branch_in,
+    in_room,
+    is_shown,
+    scene,  # noqa: F401
+    stays_unseen,
+)
+from tests.rigs.basics import need, until
+from tests.rigs.members import Member
+from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import ADA, BEN, Branch, receive
+
+FETCHES = "/get_missing_events/", "/backfill/", "/event/", "/state"
+MODERATOR = "@moderator:m.test"
+
+
+@pytest.mark.parametrize("missing", ["a ban", "a message"])
+def test_members_read_past_a_withheld_event_only_if_it_removes_none(world, missing):
+    def withhold(request):
+        if "/make_join/" in request.path:
+            questions.append(request.path)
+        return 404 if any(part in request.path for part in FETCHES) else None
+
+    home, founder, third = (world.gated(world.cairn()) for _ in range(3))
+    world.start()
+    alice, carol, admin, bob = map(Member, (home, home, founder, third), ("a", "c", "admin", "b"))
+    room, questions = admin.room(), []
+    for member in bob, alice, carol:
+        member.join(room, founder)
+    hello = carol.say(room)
+    need(until(lambda: admin.sees(room, hello) and bob.sees(room, hello)), "the joins")
+    home.gate.rule = lambda request: 502 if request.origin == founder.server_name else None
+    founder.gate.rule = third.gate.rule = withhold
+    if missing == "a ban":
+        admin.do(room, "ban", alice.id)
+        need(until(lambda: bob.membership(room, alice.id) == "ban"), "the ban")
+    else:
+        said = admin.say(room)
+        need(until(lambda: bob.sees(room, said)), "the message")
+    secret = bob.say(room)
+    assert until(lambda: len(questions) > 2 or carol.sees(room, secret), 180)
+    if missing == "a ban":
+        assert not alice.sees(room, secret)
+        founder.gate.rule = third.gate.rule = lambda _: None
+    assert until(lambda: carol.sees(room, secret), 180)
+    assert alice.sees(room, secret) == (missing != "a ban")
+
+
+async def moderated(scene, users=None):  # noqa: F811
+    """Ben is a member of ours whom another server's moderator may remove."""
+
+    def prepare(room):
+        with room.writing():
+            room.send(BEN, "m.room.member", {"membership": "join"}, BEN)
+            room.send(ADA, LEVELS, {"users": users or {MODERATOR: 50}}, "")
+        receive(room, Branch(room).member(MODERATOR))
+        return Branch(room)
+
+    await branch_in(scene)
+    return await in_room(scene, prepare)
+
+
+def questions_in(scene):  # noqa: F811
+    return [errand.question for errand in scene.sent if errand.question]
+
+
+def readers_of(event, room):
+    entry = room.lookup(event.event_id).entry
+    return [user for user in (ADA, BEN) if Sight(room, Viewer(user, "device")).sees(entry)]
+
+
+@pytest.mark.parametrize("answer", [Answer.REFUSED, Answer.UNHEARD])
+async def test_each_new_hole_waits_until_the_moderators_vouch(scene, answer):  # noqa: F811
+    branch = await moderated(scene)
+    for _ in range(2):
+        scene.answers[""] = answer
+        scene.sent.clear()
+        _, said = branch.say(CAROL), branch.say(CAROL)
+        await scene.push("a.test", said)
+        await eventually(lambda: len(questions_in(scene)) > 1)
+        assert await verdicts(scene, said) == [None]
+        scene.answers[""] = Answer.HELPED
+        await is_shown(scene, said)
+    assert {(*each.servers, *each.readers) for each in questions_in(scene)} == {("m.test", BEN)}
+
+
+async def test_nothing_counts_as_a_dead_end_before_they_have_been_asked(scene):  # noqa: F811
+    """A full share would give errors for messages that are about to be shown."""
+    branch = await moderated(scene)
+    scene.answers[""] = None
+    _, said = branch.say(CAROL), branch.say(CAROL)
+    await scene.push("a.test", said)
+    assert await stays_unseen(scene, said)
+    assert await scene.run(lambda s: s.local(Inbox).backlogs[scene.room_id].offered_at) < 0
+
+
+@pytest.mark.parametrize("users", [{MODERATOR: 49}, {MODERATOR: 50, BEN: 50}])
+async def test_nobody_is_asked_who_could_remove_none_of_ours(scene, users):  # noqa: F811
+    branch = await moderated(scene, users)
+    _, said = branch.say(CAROL), branch.say(CAROL)
+    await scene.push("a.test", said)
+    await is_shown(scene, said)
+    assert not questions_in(scene)
+
+
+@pytest.mark.parametrize("ban", ["was sent", "is in a later state"])
+async def test_an_early_date_does_not_put_it_before_a_ban_that_we_hold(scene, ban):  # noqa: F811
+    def learn_of_ban(room):
+        room.head.received_s += 10
+        if ban == "was sent":
+            receive(room, removal)
+            return
+        with room.writing():
+            room.add_outliers([removal])
+            room.receive(later, {link.event_id: room.state_from_ids(branch.state.values())})
+
+    branch = await moderated(scene)
+    branch.clock += 2000
+    removal, _ = branch.member(BEN, "ban", MODERATOR), branch.say(CAROL)
+    secret, link, later = (branch.say(CAROL) for _ in range(3))
+    await scene.push("a.test", secret, link)
+    assert await stays_unseen(scene, secret)
+    await in_room(scene, learn_of_ban)
+    assert not await stays_unseen(scene, secret)
+    assert await in_room(scene, lambda room: readers_of(secret, room)) == [ADA]
+
+
+@pytest.mark.parametrize(
+    ("cited", "has_more_events", "is_complete", "asked", "has_vouched"),
+    [
+        (["$levels", "$a", "$b"], False, False, 1, True),
+        (["$levels", "$a", "$b"], True, True, 2, True),
+        (["$levels", "$a", "$b"], True, False, 2, False),
+        (["$levels", "$a", "$kick"], True, True, 2, False),
+        (["$promotion", "$a", "$b"], True, True, 1, False),
+        ([], False, True, 1, False),
+    ],
+)
+async def test_what_a_template_proves(cited, has_more_events, is_complete, asked, has_vouched):
+    class Peer:
+        """The front and the moderator's server in one."""
+
+        def __init__(self):
+            self.cluster, self.users = self, []
+
+        async def call(self, *_):
+            return not has_more_events
+
+        async def cited_by_join(self, user_id):
+            self.users.append(user_id)
+            return ["$newest"], cited
+
+    readers = {ADA: ["$levels", "$a"], BEN: ["$levels", "$b"]}
+    question, peer = moderators.Question(["m.test"], readers, is_complete), Peer()
+    assert await vouches(peer, peer, "!room", question) == has_vouched
+    assert len(peer.users) == asked
