@@ -1,17 +1,34 @@
 # A banned member synced a message from after the ban
 
-**Fixed** for `joined` and `invited` visibility. The manual admitted it, and a tester, a model, reproduced it.
+**Fixed** for `joined` and `invited` visibility, and narrowed for `shared`. The manual admitted it, and a tester, a model, reproduced it.
 
 **How it showed.** The ban's server went down before it told us. A third server sent a child of the ban, and answered no request. After a minute Cairn showed that message, to the banned member too.
 
 **The cause.** Our own state decided who may read a stranded message.
 
-**The fix.** Under those two settings the message waits for its state, as in Synapse. With `shared` or `world_readable` history it is still shown early.
+**The fix.** Under those two settings the message waits for its state, as in Synapse. For `shared` and `world_readable` history, see below.
 
 **The cost.** In such rooms, a withheld parent with no state hides its descendants until some server gives a state after them.
 
 **Test.** `test_none_is_shown_where_a_missing_event_decides_who_may_read` in `tests/federation/test_stranded_messages.py`.
 
-**What is left, and why.** With `shared` history it is `unseen-ban-lets-member-read`. The missing parent may be a message or the reader's ban, and all that we hold is the same. Showing the child leaks it in one room. Withholding it loses an acknowledged message in the other, if its server never returns. No rule avoids both.
+## With shared history
 
-**Asking about each reader first** was [proposed](../fixes-left-to-try.md), and weighed without being built. It helps only where a server refuses every state and still answers a template truthfully, as the expected failure's proxy does. A server that has sent us a message otherwise has the state there and gives it, or has gone silent, and then answers no template either. It would also take a request for each of our members at each gap. So it would pass the test and leave the common case open.
+The missing parent may be a message or the reader's ban, and all that we hold is the same. But only a few servers can have made such a ban, and each knows what it has made.
+
+**The fix.** Before a message is shown past a hole, each server in the room that could remove one of our members is asked for the template of a join. It vouches for all if we have judged each parent that it names. Otherwise it is asked about each member, up to 100, and must cite that member's join and our power levels. Silence or a refusal makes the message wait, and the question is repeated. It needs level 7.
+
+**The same mistake elsewhere.** A stranded message was read under our state at its date, which its sender chooses. So a member whose ban we already held could fetch a later message that was dated before the ban came. If any member of ours has gone since that date, the current state now decides.
+
+**The cost.** While one of those servers is silent, stranded messages wait as they do under `joined`, and as they always do in Synapse. That includes a moderator's own server that dies just after sending. They are shown when it answers, or any server gives the parent or a later state. A member who has left cannot read a stranded message until it is judged. Each gap costs a request to each such server, or up to 100 if that server withholds events itself.
+
+| What lost | Why |
+|---|---|
+| Show nothing before its verdict | Acknowledged messages of a plain member's dead server would never be seen |
+| Ask the message's origin, and show it on silence | This was weighed first. The origin has gone silent in the common case, which would stay open |
+| Do not ask a moderator's server that is also the origin | After an outage Synapse sends only its newest event. If our requests then fail, that is the leak |
+| Ask for the template of a leave, as roll calls do | Either would serve. A join's is the one that every server in a room must give |
+
+**Tests.** `tests/federation/test_unseen_bans.py`.
+
+**What is left** of `unseen-ban-lets-member-read` is a moderator whose server is not in the room by our state, or whom our ACL denies. Waiting for every server that was ever given power would hide these messages in most old rooms.
