@@ -1,6 +1,8 @@
 """The pool has a bound for any number of accounts, and lends key backups what history leaves."""
 
+import asyncio
 from contextlib import suppress
+from itertools import count
 
 import pytest
 
@@ -75,6 +77,48 @@ async def test_key_backups_take_unused_room_and_bar_nothing_else(tmp_path, engin
         with pytest.raises(MatrixError, match="no space"):
             for step in range(1, 10):
                 await floods.backed_up_keys(local.call, bystander, step)
+
+
+async def take_all(local, users, flood):
+    """In turns, with a measurement after each, until everyone has been refused."""
+    for step in count():
+        await read_holdings(local.cluster, 0)
+        calls = (flood(user, step) for user in users)
+        results = await asyncio.gather(*calls, return_exceptions=True)
+        assert all(each.status == 403 for each in results if isinstance(each, Exception))
+        if not (users := [u for u, r in zip(users, results, strict=True) if not r]):
+            return
+
+
+@pytest.mark.parametrize(("messages", "heavy"), [(0, 60), (0, 12), (0.25, 60)])
+async def test_what_is_assured_does_not_come_on_top_of_what_is_lent(tmp_path, messages, heavy):
+    """The heavy members borrow all that they can. The others come later, and all fill up."""
+
+    async def back_up(user, step):
+        if not step:
+            await local.call(backups.create_backup, user, "x", b"{}")
+        keys = [backups.RoomKey("!a", f"{step}.{n}", (False, 0, 0), blob(600)) for n in range(20)]
+        await local.call(backups.add_room_keys, user, 1, keys)
+
+    async def store(user, step):
+        await local.call(write_account_data, user, "", str(step), blob(10_000))
+
+    gauge = Gauge(BUDGET, 0, normal=int(messages * BUDGET), shares=int(0.31 * BUDGET))
+    lendable = gauge.unused_beside(gauge.lasting())
+    async with LocalCluster(tmp_path, shards=1, engine="sqlite", budget=BUDGET) as local:
+        await local.cluster.call_all(note_unused_room, gauge.unused_beside(0), lendable)
+        await take_all(local, await members(local, heavy), back_up)
+        assert await disk_cost(local) > POOL
+        late = [f"@late{number}:cairn.test" for number in range(60 - heavy)]
+        for user in late:
+            await local.call(create_account, user, Account(0), "U", NewDevice("D", b"D", None, ""))
+        await take_all(local, late, back_up)
+        users = [f"@u{number}:cairn.test" for number in range(heavy)] + late
+        for user in users:
+            await local.call(write_account_data, user, "", "small", blob(2000))
+        await take_all(local, users, store)
+        left = gauge.room() - await disk_cost(local)
+    assert left > max(gauge.lasting(), gauge.room() / 20)
 
 
 @pytest.mark.parametrize("messages", [0, 200, 450, 600])

@@ -38,6 +38,8 @@ ASSURED, LEAST_ASSURED_BYTES, MOST_ASSURED_BYTES = 1 / 2000, 64 << 10, 1 << 20
 ASSURED_IN_FULL, ALL_ASSURED = 0.15, 0.3
 """Of the space. Once what members are assured of fills the first, they share what is left of the
 second. So no number of accounts takes more."""
+BESIDE_POOL = ALL_ASSURED - IN_FLOOR - LENT
+"""Of the space: what is left to assure members of, whatever the pool and key backups have taken."""
 UNREPORTED = 1 / 8
 """Of the pool: the most that all shards together let in before they hear from each other."""
 BULK, KEPT_FROM_BULK = "key backups", 1 / 8
@@ -70,6 +72,8 @@ class Holdings(Struct, array_like=True, frozen=True):
     """The same of key backups. They use up no other kind's assurance."""
     unused: float | None
     """The part of the space that history leaves to the pool, if the governor has said."""
+    lendable: float
+    """The same if there were no history."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -83,6 +87,7 @@ class Pool:
     assured: int
     assured_bulk: int
     unused: float
+    lendable: float
 
     @classmethod
     def of(cls, space_bytes: int, shards: Sequence[Holdings]) -> "Pool":
@@ -99,6 +104,7 @@ class Pool:
             assured=sum(each.assured for each in shards),
             assured_bulk=sum(each.assured_bulk for each in shards),
             unused=min((each.unused for each in shards if each.unused is not None), default=0),
+            lendable=min((each.lendable for each in shards), default=1),
         )
 
     def capacity(self, is_bulk: bool = False) -> int:
@@ -106,12 +112,12 @@ class Pool:
 
     def ceiling(self, growth: int = 0, is_bulk: bool = True) -> float:
         """The most that one member may come to hold, once the pool has grown by so much."""
-        lendable = max(0, LENT * self.space - self.overdrafts - growth)
+        overdraft = max(0, LENT * self.space - self.overdrafts - growth)
         if is_bulk:
             left = self.capacity(is_bulk) * (1 - KEPT_FROM_BULK) - self.total
         else:
             left = self.capacity() - self.total + self.borrowed()
-        return min(self.share + lendable, left - growth)
+        return min(self.share + overdraft, left - growth)
 
     def borrowed(self) -> float:
         """What key backups hold beyond their part of the pool. Their owners' history pays."""
@@ -119,10 +125,19 @@ class Pool:
 
     def assurance(self, growth: int = 0, is_bulk: bool = False) -> float:
         """The most that is assured of one kind, once the pool has grown by so much."""
-        small_backups = self.assured_bulk * is_bulk
-        if (taken := self.assured + small_backups + growth) < ASSURED_IN_FULL * self.space:
+        taken = self.assured + self.assured_bulk * is_bulk + growth
+        left = self._assured_up_to(is_bulk) - self.total - growth
+        if taken < ASSURED_IN_FULL * self.space and left > BESIDE_POOL * self.space / 2:
             return inf
-        return (ALL_ASSURED * self.space - taken) / self.members
+        return min(ALL_ASSURED * self.space - taken, left) / self.members
+
+    def _assured_up_to(self, is_bulk: bool) -> float:
+        """For all kinds together, or the assurance would come on top of all that is lent."""
+        if is_bulk:
+            most = (self.lendable + LENT) * (1 - KEPT_FROM_BULK / 2) * self.space
+            return max(ALL_ASSURED * self.space, most)
+        beside = max(self.capacity(), self.bulk) + BESIDE_POOL * self.space
+        return max(beside, self.capacity(is_bulk=True))
 
     def lent(self) -> int:
         """What lies in the unused shares."""
@@ -174,6 +189,7 @@ class Tally:
     def __init__(self, shard: Shard) -> None:
         self.held = ByMember(Counter)
         self.unused: float | None = None
+        self.lendable = 1.0
         self._shard = shard
         self._members = 0
         self._unmeasured = ByMember(Counter)
@@ -255,6 +271,7 @@ class Tally:
             assured=sum(min(size, most) for size in others),
             assured_bulk=sum(min(held[BULK], most) for held in self.held.values()),
             unused=self.unused,
+            lendable=self.lendable,
         )
 
     async def _ask(self) -> None:
@@ -279,6 +296,7 @@ def members_holdings(shard: Shard, index: int, named: int, asker: int | None) ->
 
 
 @operation("accounts.note_unused_room")
-def note_unused_room(shard: Shard, index: int, unused: float) -> None:
-    """No flood of members' rows changes that figure, so it does no harm that it comes late."""
-    shard.local(Tally).unused = unused
+def note_unused_room(shard: Shard, index: int, unused: float, lendable: float = 1.0) -> None:
+    """No flood of members' rows changes these, so it does no harm that they come late."""
+    tally = shard.local(Tally)
+    tally.unused, tally.lendable = unused, lendable

@@ -207,10 +207,16 @@ class Governor:
 
     async def _offer_unused_room(self) -> None:
         meter, cluster = self._meter, self._front.cluster
-        unused = meter.gauge().unused_beside(meter.pool().total * ROW_COST)
-        known = [math.inf if each.unused is None else each.unused for each in meter.holdings]
-        if cluster.view.is_settled() and any(abs(n - unused) > NOTICEABLE_SHARE for n in known):
-            await cluster.call_all(note_unused_room, unused)
+        gauge = meter.gauge()
+        unused = gauge.unused_beside(meter.pool().total * ROW_COST)
+        lendable = gauge.unused_beside(gauge.lasting())
+        is_news = any(
+            each.unused is None
+            or max(abs(each.unused - unused), abs(each.lendable - lendable)) > NOTICEABLE_SHARE
+            for each in meter.holdings
+        )
+        if cluster.view.is_settled() and is_news:
+            await cluster.call_all(note_unused_room, unused, lendable)
 
     def _surely_has_room(self, meter: Meter) -> bool:
         """What is set aside stays so, and a shard that has just opened may count too little."""
