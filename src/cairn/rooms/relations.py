@@ -8,6 +8,7 @@ import msgspec
 
 from cairn.cluster.sealed import SealedTable
 from cairn.cluster.sealed.packing import RowTest
+from cairn.cluster.sealed.rewriting import limits_of, seal
 from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Retention, Table
@@ -109,17 +110,23 @@ def keep_bundle(room: Room, event_id: str, cut: int) -> int:
 
 
 def keep_replies(room: Room, root_id: str, cut: int) -> None:
-    """Before a cut that a thread outlasts, so that a later redaction still lowers its count."""
-    if cut <= room.head.cut or level_of(room.shard) < 7:
+    """Before a cut that a thread outlasts, so that a later redaction still lowers its count.
+
+    It writes faster than the shard's upkeep would pack, so it packs as it goes.
+    """
+    shard, high = room.shard, (cut + 1).to_bytes(NUMBER_BYTES)
+    if cut <= room.head.cut or level_of(shard) < 7 or not is_event_id(root_id):
         return
-    high = (cut + 1).to_bytes(NUMBER_BYTES)
-    for cursor, number, child in children_of(room, root_id, high=high):
+    for cursor, number, child in children_of(room, root_id, high=high, backwards=False):
         is_cut = child.rel_type == THREAD and room.head.cut < number <= cut
+        is_new = is_cut and not CUT_REPLIES.get(shard, room.events.key(number))
         # It may have been redacted in a pause.
-        if is_cut and CHILDREN.get(room.shard, subject_key(room, root_id) + cursor):
-            CUT_REPLIES.put(room.shard, room.events.key(number), root_id.encode())
-        room.shard.pause()
-    room.shard.pause()
+        if is_new and CHILDREN.get(shard, subject_key(room, root_id) + cursor):
+            CUT_REPLIES.put(shard, room.events.key(number), root_id.encode())
+        shard.pause()
+        if CUT_REPLIES.tree(shard).hot_bytes > limits_of(shard).hot_bytes:
+            seal(CUT_REPLIES.tree(shard))
+    shard.pause()
 
 
 def children_of(

@@ -30,12 +30,11 @@ def expire(room: Room, horizon: int) -> None:
         HORIZONS.put(shard, prefix, horizon.to_bytes(schema.NUMBER_BYTES))
         room.head.horizon = horizon
         save_head(shard, prefix, room.head)
-    schema.HASHES.drop(shard, room.events.key(0), room.events.key(horizon + 1))
-    schema.LINKS.drop(shard, room.events.key(0), room.events.key(horizon + 1))
+    for sealed in schema.HASHES, schema.LINKS, schema.CUT_REPLIES:
+        sealed.drop(shard, room.events.key(0), room.events.key(horizon + 1))
     unjudged.forget_expired(room)
     for table in (
         schema.COVERED,
-        schema.CUT_REPLIES,
         schema.REDACTED_BY,
         schema.PLACES,
         schema.MOVES,

@@ -29,8 +29,8 @@ from cairn.rooms.store.head import Head, load_head
 
 Tables = tuple[SealedTable, ...]
 _BODIES = schema.AUTH_EVENTS, schema.OTHER_STATE, schema.LAPSED
-_OF_GAPS = schema.PLACES, schema.LINKS, schema.HASHES
-_INDEXES = schema.NODES, schema.SUPERSEDED, schema.CHANGES, schema.LINES, *_OF_GAPS
+_OF_MESSAGES = schema.PLACES, schema.LINKS, schema.HASHES, schema.CUT_REPLIES
+_INDEXES = schema.NODES, schema.SUPERSEDED, schema.CHANGES, schema.LINES, *_OF_MESSAGES
 
 
 class Size(Struct, array_like=True):

@@ -94,7 +94,13 @@ KNOWN_SERVERS = Table(235, "known servers", Retention(Keep.FLOOR, "A row a serve
 REDACTED_BY = Table(46, "redactions", _HORIZON)
 REDACTION_TARGETS = Table(246, "targets of redactions", _HORIZON)
 """By the redaction's position and number. See `sync.missed_redactions`."""
-CUT_REPLIES = Table(1561, "compacted replies in lasting threads", _HORIZON)
+CUT_REPLIES = SealedTable(
+    1561,
+    "compacted replies in lasting threads",
+    _HORIZON,
+    is_expiring=True,
+    group_bytes=PREFIX_BYTES,
+)
 """By the reply's number: the ID of its root, whose count includes it."""
 WAITING_REDACTIONS = Table(47, "redactions of unseen events", _HORIZON)
 CHECKPOINTS = Table(48, "checkpoints", Retention(Keep.FLOOR, "A row for each cut."))
