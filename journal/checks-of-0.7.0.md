@@ -36,7 +36,7 @@ python -m sim scenario large-room --size full --with events=300000 --with since_
 | In the last tenth | 232, 293, 212 | **367, 541, 311** |
 | The owner's memory at the end, MiB | 288, 283, 294 | 321, 331, 326 |
 
-So an event's cost now rises with its room, which is `large-room-costs-more`. An earlier try at full size found [a worse cause](bugs/a-rejoin-unpacked-a-block.md).
+So an event's cost rose with its room, for [a cause that is now fixed](bugs/a-rejoin-looked-up-an-old-anchor.md). An earlier try at full size found [a worse cause](bugs/a-rejoin-unpacked-a-block.md).
 
 Twelve nodes on one quiet machine passed all 14 promises at 5a54fe25, with `everyday` at 500/s for 125 s, five killed, and a move with five killed in each cluster (seed 3902). All 63,112 events were read, and the longest wait was 10 s.
 

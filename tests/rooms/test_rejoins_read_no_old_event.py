@@ -24,3 +24,17 @@ def test_a_remote_rejoin_does_not_read_the_leave(on_shard, monkeypatch):
         assert leave not in read
 
     on_shard(check)
+
+
+def test_nor_does_it_look_up_the_leaves_anchor(on_shard, monkeypatch):
+    def check(shard):
+        branch, sought, find = Branch(room := new_room(shard)), [], EventStore.find
+        receive(room, branch.member(BOB), leave := branch.member(BOB, "leave"))
+        receive(room, branch.say())
+        rejoin = branch.member(BOB)
+        monkeypatch.setattr(EventStore, "find", lambda s, i: sought.append(i) or find(s, i))
+        receive(room, rejoin)
+        assert room.membership(BOB) == "join"
+        assert leave.event_id not in sought
+
+    on_shard(check)

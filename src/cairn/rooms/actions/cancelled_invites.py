@@ -57,8 +57,10 @@ def _repeat(room: Room, kick: Event, sender: str) -> bool:
 def _is_undone(room: Room, leave: int, now: int) -> bool:
     """Whether our kick gave way to an invite that we made before it, and that arrived after it.
 
-    Every remote rejoin asks. The leave may be old and packed, so it is read last.
+    Every remote rejoin asks. The leave and its anchor may be old and packed, so they are read last.
     """
+    if now <= leave or leave in room.graph.node(now).auth:
+        return False
     newer = (each.event for each in member_events_from(room, now, after=leave))
     invite, ours = next((e for e in newer if e.membership != "join"), None), room.shard.server_name
     if not (invite and invite.membership == "invite" and server_of(invite.sender) == ours):
