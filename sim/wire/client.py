@@ -3,6 +3,7 @@
 import asyncio
 import random
 import ssl
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, cast
@@ -12,6 +13,8 @@ import httptools
 import orjson
 
 _MAX_IDLE_CONNECTIONS = 128
+_MAX_IDLE_SECONDS = 120.0
+"""As in Synapse and Cairn. A request on an older connection could cross the server's close."""
 _CONNECT_TIMEOUT_SECONDS = 10.0
 _POOLS = 96
 
@@ -46,6 +49,7 @@ class _Connection(asyncio.Protocol):
 
     def __init__(self) -> None:
         self.closed = False
+        self.idle_since = 0.0
         self._parser = httptools.HttpResponseParser(self)
         self._chunks: list[bytes] = []
         self._reply: asyncio.Future[Response] | None = None
@@ -135,6 +139,7 @@ class HttpClient:
             self._choose(index + 1)
             raise
         if len(self._idle) < _MAX_IDLE_CONNECTIONS:
+            connection.idle_since = time.monotonic()
             self._idle.append(connection)
         else:
             connection.abort()
@@ -152,7 +157,9 @@ class HttpClient:
 
     def _take_idle(self) -> _Connection | None:
         while self._idle:
-            if not (connection := self._idle.pop()).closed:
+            if time.monotonic() - (connection := self._idle.pop()).idle_since > _MAX_IDLE_SECONDS:
+                connection.abort()
+            elif not connection.closed:
                 return connection
         return None
 
