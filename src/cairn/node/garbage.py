@@ -22,6 +22,7 @@ WEIGH_EVERY, SPARE_BLOCKS = 40, 8_000_000
 """More than full caches take, as a full collection stops a worker for half a second."""
 SPARE_BYTES = 256 << 20
 """A few cycles can hold large buffers, as an error does with the request that it refused."""
+TRIM_EVERY = 240
 
 
 class _HeapInfo(ctypes.Structure):
@@ -39,6 +40,12 @@ def allocated_bytes() -> int:
     mallinfo2.restype = _HeapInfo
     counts = mallinfo2().counts
     return int(counts[_MAPPED] + counts[_IN_USE])
+
+
+def give_back_free_pages() -> None:
+    """By itself, glibc gives back only the top of its heap, and not what lies between blocks."""
+    if (malloc_trim := getattr(_libc, "malloc_trim", None)) is not None:
+        malloc_trim(ctypes.c_size_t(0))
 
 
 def unexplained_bytes() -> int:
@@ -75,3 +82,5 @@ async def collect_garbage(spare_blocks: int = SPARE_BLOCKS) -> None:
         elif found > FEW_OBJECTS or turn % SAMPLE_EVERY == 0:
             found = gc.collect(1)
         gc.freeze()
+        if turn % TRIM_EVERY == full_turn % TRIM_EVERY:
+            give_back_free_pages()

@@ -1,15 +1,12 @@
 """A worker frees 100 MB that lie between blocks which it still needs, and goes through a whole
-round of its upkeep. In the control it frees those blocks too. This shows what keeps the memory,
-and not the hours of traffic that scatter it.
+round of its upkeep. Under traffic, it takes hours to scatter so much.
 """
 
 import subprocess
 import sys
 
-from tests.rigs.known_bugs import CONTROL, known_bug, verdict
-
 WORKER = """
-import asyncio, sys, psutil
+import asyncio, psutil
 from cairn.node import garbage
 
 async def upkeep():
@@ -21,14 +18,13 @@ async def upkeep():
 blocks, before = [None] * 1000, psutil.Process().memory_info().rss
 for number in range(1000):
     blocks[number] = b"x" * 110_000
-kept = blocks[::20] + blocks[-1:] if sys.argv[1] == "False" else []
+kept = blocks[::20] + blocks[-1:]
 blocks.clear()
 asyncio.run(upkeep())
 print((psutil.Process().memory_info().rss - before) >> 20)
 """
 
 
-@known_bug("memory-keeps-growing")
 def test_it_is_given_back():
-    grown_mib = int(subprocess.check_output([sys.executable, "-c", WORKER, str(CONTROL)]))
-    verdict("under 50 MiB", grown_mib, grown_mib < 50)
+    grown_mib = int(subprocess.check_output([sys.executable, "-c", WORKER]))
+    assert grown_mib < 50
