@@ -8,7 +8,7 @@
 
 **Option that lost.** A stand-in for every visible redaction was built. It needs no row, but sends a sleeping device a whole wave of spam that it never saw, and three tests rightly failed.
 
-**What it left.** Scrollback from a token noted nothing, though [a bundle in it can be newer](a-bundled-event-got-no-stand-in.md).
+**Replaced.** The notes missed too much, and [the option that lost took their place](devices-held-more-than-was-noted.md).
 
 **Cost.** A row for each member and room, written by such a read if the room has moved.
 

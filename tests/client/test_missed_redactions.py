@@ -44,13 +44,13 @@ def test_only_of_those_that_applied_were_missed_and_are_gone(on_shard):  # noqa:
         known, secret, safe, recent = (say(room, str(number)) for number in range(4))
         redact(room, known)
         since = shard.position
-        redact(room, say(room, "never held"))
+        redact(room, unsynced := say(room, "perhaps pushed"))
         redact(room, secret)
         receive(room, Branch(room).event(EVE, REDACTION, {"redacts": safe.event.event_id}))
-        assert told(room, since) == []
+        assert told(room, since) == [unsynced.event.event_id]
         bury(room)
         redact(room, recent)
-        assert told(room, since) == [secret.event.event_id]
+        assert told(room, since) == [unsynced.event.event_id, secret.event.event_id]
         assert told(room, None) == []
 
     on_shard(check)

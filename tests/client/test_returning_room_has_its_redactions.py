@@ -87,3 +87,28 @@ async def test_so_has_one_that_is_joined_again(start_cairn, enrol, is_sliding, s
     await ben.join(room)
     await sync(is_in_view=True)
     assert set(told) == {secret}
+
+
+@pytest.mark.parametrize("is_reply_lost", [False, True])
+async def test_so_has_one_that_was_never_sent_but_only_from_the_connections_start(
+    ada, is_reply_lost
+):
+    room, other = await ada.create_room(), await ada.create_room()
+
+    async def sync(pos, *rooms):
+        body = {"room_subscriptions": {each: {"timeline_limit": 1} for each in rooms}}
+        return (await ada.ask("POST", SLIDING, body, pos=pos)).ok()
+
+    async def say_and_redact(name):
+        (secret,) = await ada.say(room, name)
+        await ada.call("PUT", "rooms", room, "redact", secret, name, body={})
+        return secret
+
+    await say_and_redact("earlier")
+    pos = (await sync(None, other))["pos"]
+    secret = await say_and_redact("later")
+    await ada.say(room, *"abc")
+    pos = (await sync(pos, other))["pos"]
+    for _ in range(1 + is_reply_lost):
+        timeline = (await sync(pos, other, room))["rooms"][room]["timeline"]
+        assert [e["redacts"] for e in timeline if "redacts" in e] == [secret]

@@ -29,16 +29,17 @@ def test_a_malformed_user_id_costs_nobody_else_their_keys(cairn):
 def test_a_device_hears_that_what_it_sent_in_a_gap_was_redacted(cairn, has_the_room):
     host, member = newcomer(cairn), newcomer(cairn)
     member.sync()
-    member.join(room := host.room())
+    redact(host, room := host.room(), host.say(room))
+    member.join(room)
     if has_the_room:
         member.sync()
-    unseen, own = host.say(room), member.say(room)
-    for each in (unseen, own):
+    said = [host.say(room), member.say(room)]
+    for each in said:
         redact(host, room, each)
     for _ in range(4):
         host.say(room)
     events = section(member.sync(filter=SHORT), "join", room)["timeline"]["events"]
-    assert [e["content"]["redacts"] for e in events if e["type"] == "m.room.redaction"] == [own]
+    assert [e["content"]["redacts"] for e in events if e["type"] == "m.room.redaction"] == said
 
 
 async def test_a_list_of_invites_hears_which_was_withdrawn(ada, bob):
@@ -154,14 +155,30 @@ def test_a_device_hears_that_what_it_saw_only_in_a_bundle_was_redacted(cairn, ki
     back = section(reader.sync(filter=short), "join", room)["timeline"]["prev_batch"]
     relation = {"m.relates_to": {"rel_type": kind, "event_id": root}}
     bundled = writer.say(room, **relation, **{"m.new_content": {"body": "New"}})
-    unseen = writer.say(room)
     # With a filter of its own, so that no page which was read ahead can answer.
     page = f"/rooms/{q(room)}/messages?dir=b&limit=20&from={q(back)}"
     assert bundled in str(reader.ok("GET", page + "&filter=" + q('{"not_types":["other"]}')))
-    for each in (bundled, unseen):
+    redact(writer, room, bundled)
+    for _ in range(4):
+        writer.say(room)
+    assert bundled in str(reader.sync(filter=short))
+
+
+@pytest.mark.parametrize("visibility", ["shared", "joined"])
+def test_a_device_hears_of_the_redaction_of_all_that_it_could_have_read(cairn, visibility):
+    """It may have been pushed the text, or have read it on another connection."""
+    writer, reader, room = pair(cairn)
+    writer.put_state(room, "m.room.history_visibility", {"history_visibility": visibility})
+    reader.sync()
+    inside = writer.say(room)
+    reader.ok("POST", f"/rooms/{q(room)}/leave", {})
+    outside = writer.say(room)
+    writer.ok("POST", f"/rooms/{q(room)}/invite", {"user_id": reader.id})
+    reader.join(room)
+    for each in (inside, outside):
         redact(writer, room, each)
     for _ in range(4):
         writer.say(room)
-    told = str(reader.sync(filter=short))
-    assert bundled in told
-    assert unseen not in told
+    told = str(reader.sync(filter=SHORT))
+    assert inside in told
+    assert (outside in told) == (visibility == "shared")

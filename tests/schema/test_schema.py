@@ -31,6 +31,8 @@ WAITS_FOR_LEVEL = {
     "call cluster.current_view": "0.6.0 skips two fields, and its own views do without them",
     "call sync.sync_here": "The author is the device's ID before level 7, and 0.6.0 skips it.",
     "call sync.page_here": "The same.",
+    "call rooms.load_window": "0.6.0 skips the last field. Without it more redactions are told.",
+    "call rooms.store_window": "The same.",
     "value relation bundle": "counts_from is 0 before level 7, and 0.6.0 ignores it.",
     "call cluster.node_report": "disk_failure is only shown, and level 6 skips it in a reply",
     "table 00910 bulk redactions": "0.6.0 ignores the last three fields, and may drop them.",

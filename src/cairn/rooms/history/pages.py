@@ -28,7 +28,6 @@ from cairn.rooms.model import (
 from cairn.rooms.past.past_states import PastState
 from cairn.rooms.registry import open_room
 from cairn.rooms.store.schema import NUMBER_BYTES
-from cairn.rooms.views.fetches import note_bundles, note_fetch
 from cairn.rooms.views.filters import EventFilter
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.rendering import StateEvent, render_member, with_room_id
@@ -89,8 +88,6 @@ class Walk(msgspec.Struct, array_like=True):
 def read_messages(shard: Shard, room_id: str, viewer: Viewer, walk: Walk) -> Chunk:
     sight, _ = look_into(shard, room_id, viewer)
     chunk, _ = _read(sight, walk, is_delivered=True)
-    if walk.start is None or not walk.backwards:
-        note_fetch(sight)
     return chunk
 
 
@@ -137,7 +134,6 @@ def _read(sight: Sight, walk: Walk, is_delivered: bool) -> tuple[Chunk, list[Pri
         chunk, entries = _walk(sight, start, end if stop is None else min(stop, end), walk)
     if walk.wanted.lazy_load_members:
         chunk.members = _members_of(sight, entries)
-    note_bundles(sight)
     return chunk, entries
 
 
@@ -150,9 +146,7 @@ def read_event(shard: Shard, room_id: str, viewer: Viewer, event_id: str) -> byt
     found = find_visible(sight, event_id)
     if not isinstance(found, Entry):
         return found
-    shown = sight.render(found)
-    note_fetch(sight)
-    return shown
+    return sight.render(found)
 
 
 @operation("rooms.read_context")
@@ -173,7 +167,6 @@ def read_context(
         after, later = _walk(sight, entry.after, _end_for(sight), forth)
         if moves == sight.room.head.moves:
             break
-    note_fetch(sight)
     if after.cut is not None:  # The event lies behind the cut, which has just one notice.
         before.cut = None
     if before.end is not None:

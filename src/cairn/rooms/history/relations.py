@@ -16,7 +16,6 @@ from cairn.rooms.model import END, START, Checkpoint, Compacted, Cursor, Entry, 
 from cairn.rooms.relations import ANNOTATION, REPLACE, THREAD, Bundle, children_of
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import REDACTED
-from cairn.rooms.views.fetches import note_fetch
 from cairn.rooms.views.gists import has_always_been_open
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.sight import Sight, annotate, look_into
@@ -82,7 +81,6 @@ def read_relations(
                 break
             listed.events.append(shown := sight.render(entry))
             size += len(shown)
-    note_fetch(sight)
     return listed, None
 
 
@@ -98,11 +96,9 @@ def read_threads(
             break
         if (root := _show_root(sight, root_id, only_own)) is not None:
             if len(events) == limit or size > MAX_PAGE_BYTES:
-                note_fetch(sight)
                 return Listed(events, cursor_token(cursor + b"\0"), None)
             events.append(root)
             size += len(root.thread if isinstance(root, LostRoot) else root)
-    note_fetch(sight)
     return Listed(events, None, sight.checkpoint(room.checkpoint))
 
 
@@ -139,7 +135,7 @@ def _bundle(sight: Sight, entry: Entry, unsigned: JsonObject) -> None:
     shown: JsonObject = {}
     edit = room.entry(bundle.edit) if bundle.edit and not entry.redacted_by else None
     if edit is not None and not edit.redacted_by and sight.sees(edit) and not sight.is_erased(edit):
-        shown["m.replace"] = _embed(sight, edit)
+        shown["m.replace"] = msgspec.Raw(sight.render(edit))
     if references := [each for each in bundle.references if _shows_reference(sight, each)]:
         shown["m.reference"] = {"chunk": [{"event_id": each} for each in references]}
     # Only a root shows a thread, which also bounds the nesting of bundles.
@@ -148,12 +144,6 @@ def _bundle(sight: Sight, entry: Entry, unsigned: JsonObject) -> None:
         shown["m.thread"] = thread
     if shown:
         unsigned["m.relations"] = shown
-
-
-def _embed(sight: Sight, entry: Entry) -> msgspec.Raw:
-    if record := sight.room.events.record(entry.number):
-        sight.bundled_to = max(sight.bundled_to, record.position)
-    return msgspec.Raw(sight.render(entry))
 
 
 def _show_root(sight: Sight, root_id: str, only_own: bool) -> bytes | LostRoot | None:
@@ -175,7 +165,7 @@ def _thread(sight: Sight, root_id: str, sender: str | None, bundle: Bundle) -> J
     if (latest := _latest_reply(sight, root_id)) is None:
         return None
     return {
-        "latest_event": _embed(sight, latest),
+        "latest_event": msgspec.Raw(sight.render(latest)),
         "count": max(bundle.replies - _hidden_replies(sight, root_id), 1),
         "current_user_participated": _took_part(sight.viewer.user_id, sender, bundle),
     }

@@ -24,7 +24,6 @@ from cairn.rooms.notifications.recent import alerts_after, has_more_after, loud_
 from cairn.rooms.notifications.verdicts import Allowance, known_to_notify
 from cairn.rooms.registry import open_room, peek_head
 from cairn.rooms.room import Room
-from cairn.rooms.views.fetches import note_fetch
 from cairn.rooms.views.news import Unread, Viewer
 from cairn.rooms.views.push_rules import SILENT, Actions, level_of
 from cairn.rooms.views.sight import Sight
@@ -141,8 +140,6 @@ def list_notifications(
                 newest.append((cutoff, sight, entry, alert, is_read))
         newest = sorted(newest, key=itemgetter(0))[-limit:]
         shard.pause()
-    for _, sight, *_ in newest:
-        note_fetch(sight)
     return [_notification(*found[1:]) for found in newest]
 
 

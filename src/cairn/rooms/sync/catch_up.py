@@ -17,10 +17,12 @@ from cairn.rooms.ephemeral.receipts import receipts_after, receipts_for
 from cairn.rooms.ephemeral.typists import Typists
 from cairn.rooms.notifications.unread import unread_in
 from cairn.rooms.notifications.verdicts import Allowance
+from cairn.rooms.past.member_events import MAX_STEPS, member_events_from
 from cairn.rooms.registry import in_storage_order, open_room
 from cairn.rooms.sync.missed_redactions import (
     MAX_AT_DEPARTURE,
     MAX_STAND_INS,
+    NOTHING,
     UNKNOWN,
     Owed,
     add_missed,
@@ -28,10 +30,8 @@ from cairn.rooms.sync.missed_redactions import (
 from cairn.rooms.sync.oversized import shortened
 from cairn.rooms.sync.stretch import Stretch
 from cairn.rooms.views.failures import contained
-from cairn.rooms.views.fetches import fetched_to
 from cairn.rooms.views.gists import own_gists
 from cairn.rooms.views.news import COUNTS_ONLY, QUIET, News, Unread, View, Viewer
-from cairn.rooms.views.own_events import last_sent
 from cairn.rooms.views.sight import Sight
 from cairn.rooms.views.summary import summary_of
 from cairn.rooms.views.updates import DeviceChange
@@ -241,19 +241,15 @@ def _joined(
 
 
 def _owed(sight: Sight, question: Question, want: Want, start: int | None) -> Owed | None:
-    viewer, since = sight.viewer, question.since
-    if (
-        start is None
-        and since is not None
-        and max(last_sent(sight.room, viewer.user_id, viewer.device_id), fetched_to(sight)) > since
-    ):
-        start = (
-            since  # It holds what it has sent or fetched, though it has never been sent the room.
-        )
-    holds_nothing = start is None and not (want.is_unsent or want.is_token_lost)
-    if holds_nothing or not question.views[want.view].limit:
+    if not question.views[want.view].limit:
         return None
-    owed = want.owed or (None if start is None else Owed(start, start))
+    owed = want.owed
+    if start is not None:
+        owed = owed or Owed(start, start)
+    elif not (owed and (want.is_unsent or want.is_token_lost)):
+        owed = None if question.since is None else Owed(0, NOTHING)
+    if owed and owed.held_to == NOTHING:
+        return Owed(_first_here(sight, owed.after), NOTHING)
     left_at, is_back = sight.standing.left_position, want.is_new or want.is_unsent
     if owed and left_at and is_back and not _was_joined(sight, owed.after):
         # Its token went on while it heard nothing of the room. Only the last departure is known.
@@ -262,6 +258,13 @@ def _owed(sight: Sight, question: Question, want: Want, start: int | None) -> Ow
         has_joined_since = sight.is_joined and sight.standing.position <= owed.held_to
         return Owed(left_at if is_last else 0, owed.held_to if has_joined_since else held_to)
     return owed
+
+
+def _first_here(sight: Sight, earliest: int) -> int:
+    """The position of the viewer's first member event, unless that is before `earliest`."""
+    number = sight.room.state_number((MEMBER, sight.viewer.user_id))
+    positions = [entry.position for entry in member_events_from(sight.room, number)]
+    return max(earliest, min(positions)) if 0 < len(positions) < MAX_STEPS else earliest
 
 
 def _held_before_joining(sight: Sight, question: Question, want: Want) -> tuple[int | None, bool]:

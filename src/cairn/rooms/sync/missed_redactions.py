@@ -1,8 +1,9 @@
 """Telling a device of the redactions that its timelines leave out.
 
 One may lie in a `limited` sync's gap, which a client need never fill, or behind a cut. The device
-may hold the target's text. So each redaction that applies leaves its target's ID until the anchor
-horizon, and a sync has a stand-in for each that it does not show.
+may hold the text of any target that its member may see: from a sync, a fetch or a push. So each
+redaction that applies leaves its target's ID until the anchor horizon, and a sync has a stand-in
+for each that it does not show.
 """
 
 from collections.abc import Container, Iterator
@@ -18,10 +19,8 @@ from cairn.rooms.model import Compacted, Entry, Found
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import NUMBER_BYTES, REDACTION_TARGETS
 from cairn.rooms.views.cards import card_of
-from cairn.rooms.views.fetches import fetched_to
 from cairn.rooms.views.filters import MAX_LIMIT
 from cairn.rooms.views.news import Missed, News
-from cairn.rooms.views.own_events import last_sent
 from cairn.rooms.views.sight import Sight, is_withheld
 from cairn.rooms.views.updates import ROOM, Start
 
@@ -43,6 +42,8 @@ class Owed(msgspec.Struct, array_like=True, frozen=True):
 
 UNKNOWN = 2**62
 """As `held_to`: the device's token does not say what it has of the room, as after a restore."""
+NOTHING = -1
+"""As `held_to`: no sync has given the device any of the room."""
 
 
 class Unproven(msgspec.Struct, array_like=True):
@@ -97,12 +98,9 @@ def add_missed(
         if (position := int.from_bytes(key[-16:-8])) > through:
             break
         came_at, target_id = _decode(row)
-        may_hold = (
-            _may_see(sight, target_id)
-            if sight and owed.held_to == UNKNOWN
-            else came_at <= owed.held_to or (sight and _may_have_got(sight, target_id, came_at))
-        )
-        if may_hold and int.from_bytes(key[-8:]) not in shown:
+        is_synced = came_at <= owed.held_to and not (sight and owed.held_to == UNKNOWN)
+        is_shown = int.from_bytes(key[-8:]) in shown
+        if not is_shown and (is_synced or (sight and _may_see(sight, target_id))):
             if len(found) >= most and position > found[-1].position:
                 news.has_more_redactions = True
                 break
@@ -115,15 +113,6 @@ def targets_in(room: Room) -> Iterator[str]:
     for _, row in REDACTION_TARGETS.under(room.shard, room.prefix):
         yield _decode(row)[1]
         room.shard.pause()
-
-
-def _may_have_got(sight: Sight, event_id: str, position: int) -> bool:
-    """Other than by a sync: it has sent the event, or fetched it."""
-    if position <= fetched_to(sight) and _may_see(sight, event_id):
-        return True
-    room, viewer = sight.room, sight.viewer
-    has_spoken_since = position <= last_sent(room, viewer.user_id, viewer.device_id)
-    return has_spoken_since and room.sender_of(event_id) in (viewer.user_id, None)
 
 
 def _may_see(sight: Sight, event_id: str) -> bool:

@@ -29,6 +29,8 @@ class Window(msgspec.Struct, array_like=True):
     """Each room with the index of its view."""
     absent: dict[str, Owed] = {}
     """Rooms that have left it, with the redactions that they are owed on their return."""
+    began: dict[int, int] = {}
+    """By shard, the connection's first position. A room that it has never had is owed the rest."""
 
 
 class _Row(msgspec.Struct, array_like=True):

@@ -75,8 +75,6 @@ class Sight:
         self.viewer = viewer
         self.standing = standing_of(room, viewer.user_id)
         self.is_joined = self.standing.membership == "join"
-        self.bundled_to = 0
-        """The position of the newest event that it has shown inside another."""
         self._circumstances: dict[PastState, tuple[str, str | None]] = {}
 
     def readable_state(self) -> PastState | None:

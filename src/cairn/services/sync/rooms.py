@@ -16,7 +16,7 @@ from cairn.cluster.shard.eras import ANY_ERA
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.history.cursors import position_token
 from cairn.rooms.sync.catch_up import Answer, Question, Want, count_unread
-from cairn.rooms.sync.missed_redactions import UNKNOWN, Owed
+from cairn.rooms.sync.missed_redactions import NOTHING, UNKNOWN, Owed
 from cairn.rooms.views.news import QUIET, News, Unread, View, Viewer
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
@@ -65,6 +65,8 @@ class RoomReader:
         """Rooms to be sent whole."""
         self.absent: dict[str, Owed] = {}
         """Rooms whose timeline the device has had, and is no longer being sent."""
+        self.began: dict[int, int] = {}
+        """See `Window.began`."""
         self.unread: dict[str, Unread] = {}
         self._watcher = watcher
         self._scope = scope
@@ -557,7 +559,8 @@ class RoomReader:
             if (is_news or is_unsent) and view is not QUIET and not self._is_ignored(held):
                 fetched.outside[room_id] = held
         question.views = list(views)
-        if question.since is not None and (self.token.held or self.token.redactions or self.absent):
+        has_arrears = self.token.held or self.token.redactions or self.unsent
+        if question.since is not None and has_arrears:
             self._add_arrears(question.wants, question.since)
         for want in () if is_first else question.wants:
             if (not known and LOST in self.token.streams) or want.room_id in self.token.owed:
@@ -569,7 +572,8 @@ class RoomReader:
             if want.room_id in token.held:
                 want.since = token.position_in(want.room_id, shard_of(want.room_id))
             if want.is_unsent:
-                want.owed = self.absent.get(want.room_id)
+                began = self.began.get(shard_of(want.room_id), 0)
+                want.owed = self.absent.get(want.room_id) or Owed(began, NOTHING)
             elif after := token.redactions.get(shard_of(want.room_id)):
                 want.owed = Owed(after, since)
 

@@ -130,6 +130,8 @@ class _Connection(Session):
             await self._watcher.wait(self._reporter.report(request.presence, deadline))
             if self._is_superseded:
                 return {"pos": request.pos, "lists": {}, "rooms": {}, "extensions": {}}
+        if request.pos is None:
+            self._rooms.began = dict(self._rooms.token.shards)
         await self._store()
         reply["pos"] = self._pos = self._rooms.token_for_client()
         if request.body.txn_id is not None:
@@ -177,6 +179,7 @@ class _Connection(Session):
         self._selection, self._shape = Selection(views=dict(self._stored)), None
         self._rooms.resume(token, full_state=False)
         self._stored_absent, self._rooms.absent = window.absent, dict(window.absent)
+        self._rooms.began = window.began
         self._counts.forget()
         known = self._reader.position if token is None else token.memberships
         self._rooms.token.streams.setdefault(BEGINNING, known)
@@ -200,9 +203,8 @@ class _Connection(Session):
             for room_id in set(absent).difference(unsent, *self._reader.memberships.values()):
                 del absent[room_id]
             indexes = {view: index for index, view in enumerate(set(sent.values()))}
-            window = Window(
-                list(indexes), {r: indexes[view] for r, view in sent.items()}, dict(absent)
-            )
+            rooms = {room_id: indexes[view] for room_id, view in sent.items()}
+            window = Window(list(indexes), rooms, dict(absent), self._rooms.began)
             streams[WINDOW_STREAM], era = await self._hub.front.cluster.call(
                 store_window,
                 self._reader.user_id,
