@@ -122,7 +122,8 @@ async def scripted_cluster(path, monkeypatch, names="abcd", budget_bytes=2000 * 
     async def weigh_rooms(front, reading):
         await reading.survey()
         excess = reading.gauge().excess() / reading.parity_cost()
-        return [], SimpleNamespace(frozen=set, nearly_frozen=set, excused=int, cut=lambda: excess)
+        idle = {"frozen": set, "nearly_frozen": set, "excused": int, "spared": 0}
+        return [], SimpleNamespace(cut=lambda: excess, **idle)
 
     async def cut_history(front, size):
         cluster.message_bytes = max(0, cluster.message_bytes - int(size))

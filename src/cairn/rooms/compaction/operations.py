@@ -16,7 +16,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.protocol.errors import invalid_param, not_found
 from cairn.protocol.names import StateKey
-from cairn.rooms.compaction import cutting, expiry, verifying, worth
+from cairn.rooms.compaction import cutting, expiry, undecided, verifying, worth
 from cairn.rooms.compaction.expected_anchors import AwaitingAnchors, ExpectedAnchors
 from cairn.rooms.compaction.verifying import MAX_PROBLEMS
 from cairn.rooms.model import Checkpoint
@@ -89,6 +89,7 @@ def compact(
             if not is_ordered or level_of(shard) < 7:
                 worth.require_worth(room, cut)
             worth.forget_refusal(room)
+            undecided.warn_if_passed(room, cut)
             report.checkpoint = _cut_in_steps(room, cut)
     return report
 

@@ -2,13 +2,16 @@
 
 import asyncio
 import logging
+from collections import ChainMap
 from collections.abc import Awaitable, Callable
 
 from cairn.accounts.media.cache import evict_media
+from cairn.cluster.client import Cluster
 from cairn.cluster.front import Front
 from cairn.cluster.shard.ages import read_aged_ms, read_ago_ms
 from cairn.cluster.site import Site
 from cairn.protocol.errors import MatrixError
+from cairn.rooms.compaction import undecided
 from cairn.rooms.compaction.causes import note_cut_for_space
 from cairn.rooms.compaction.growth import (
     MEMBER_BYTES,
@@ -56,7 +59,16 @@ async def weigh_rooms(front: Front, meter: Meter) -> tuple[list[Ages], Sharing]:
     floor = sum(size for _, size in sizes) - messages
     members = MEMBER_BYTES * sum(room.members for room in rooms)
     floor += min(int(members * meter.parity_cost()), meter.row_cost())
-    return rooms, Sharing(rooms, weights, meter.gauge(), messages, floor, latest_ms)
+    sharing = Sharing(rooms, weights, meter.gauge(), messages, floor, latest_ms)
+    await spare_undecided(front.cluster, sharing)
+    return rooms, sharing
+
+
+async def spare_undecided(cluster: Cluster, sharing: Sharing) -> None:
+    if cluster.view.level >= undecided.FROM_LEVEL:
+        parts = cluster.by_shard(sharing.due()).items()
+        found = await asyncio.gather(*(cluster.call(undecided.undecided_since, *p) for p in parts))
+        sharing.spare(ChainMap(*found))
 
 
 async def freeze_only(front: Front, rooms: list[Ages], frozen: set[str]) -> None:

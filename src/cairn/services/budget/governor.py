@@ -96,6 +96,7 @@ class Governor:
         self._cutting = asyncio.Lock()
         self._surveyed_at = self._weighed_at = 0.0
         self._surveyed = self._weighed = Gauge(0, 0)
+        self._spared = 0
         front.tasks.repeat(self._govern, TICK_S)
         front.tasks.repeat(self._shed, TICK_S)
         front.tasks.repeat(self._review, REVIEW_INTERVAL_S)
@@ -127,6 +128,7 @@ class Governor:
         if not await self._confirm():
             return
         self._weighed_at, self._weighed = clock.monotonic_s(), weighed
+        self._spared = sharing.spared
         await freeze_only(front, rooms, sharing.frozen())
         if self._weighed.excess(sharing.excused()):
             if not await cut_history(front, sharing.cut()):
@@ -164,7 +166,7 @@ class Governor:
         """With space to spare too, as a floor that has run away can never be freed."""
         before, rest_s = self._weighed, clock.monotonic_s() - self._weighed_at
         change = abs(now.lasting() - before.lasting()) + abs(now.room() - before.room())
-        longest_s = self._meter.settling_s() if now.excess() else REVIEW_INTERVAL_S
+        longest_s = self._meter.settling_s() if now.excess(self._spared) else REVIEW_INTERVAL_S
         return change > NOTICEABLE_SHARE * now.space or rest_s > longest_s
 
     async def _shed(self) -> None:
@@ -231,7 +233,7 @@ class Governor:
         change = abs(now.data - before.data) + abs(now.space - before.space)
         recorded = self._meter.record() and self._meter.recorded().terms
         is_unrecorded = recorded != self._meter.terms()
-        is_short = now.excess() or now.is_crowded() or is_unrecorded
+        is_short = now.excess(self._spared) or now.is_crowded() or is_unrecorded
         return rests > (
             1 / 3 if is_short or change > NOTICEABLE_SHARE * now.space else LONGEST_REST
         )

@@ -8,7 +8,7 @@ can take: all floor since our join, and messages under age. Growth beyond its sh
 
 import copy
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
 from math import inf, isclose
@@ -37,6 +37,11 @@ LEAST_LENDABLE = 0.05
 """Of the space, so that classes which are full for a moment freeze no room with a small debt."""
 WARNING_GROWTH = 0.25
 """Of what floors have grown by. The operator is warned if so much more would freeze a room."""
+SPARED_UP_TO = 0.5
+"""Of what can be excused and floods leave: the messages whose cuts wait for a verdict."""
+
+_Step = tuple[str, int, int]
+"""A room, the time before which its events go, and the bytes that this adds to its cut."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -102,28 +107,53 @@ class Sharing:
             )
         self._weight = sum(room.weight for room in self._rooms)
         self._shared = max(0, self._capacity - fixed)
+        self._offered: list[_Step] | None = None
+        self.spared = 0
+        """The bytes that `spare` has excused."""
+
+    def due(self) -> Cut:
+        """The whole cut that the excess calls for, of which `cut` may take only a part."""
+        return _cut_of(self._taken(self._gauge.excess(self.excused())))
+
+    def spare(self, undecided_ms: Mapping[str, int]) -> None:
+        """Have cuts stop short of these times, in as many rooms as fit. The smallest go first.
+
+        What they would have freed is excused, so that no other room is cut in their place.
+        """
+        due = list(self._taken(self._gauge.excess(self.excused())))
+        sizes, waits = Counter[str](), Cut()
+        for room_id, before_ms, more in due:
+            if before_ms > undecided_ms.get(room_id, inf):
+                sizes[room_id] += more
+        most = SPARED_UP_TO * (self._gauge.excusable() - self.excused())
+        for room_id, size in reversed(sizes.most_common()):
+            if self.spared + size <= most:
+                waits[room_id] = undecided_ms[room_id]
+                self.spared += size
+        self._offered = [step for step in due if step[1] <= waits.get(step[0], inf)]
 
     def excused(self) -> int:
         overdrawn = list(filter(self._overdraft, self._rooms))
         unpaid = max(0, sum(map(self._overdraft, overdrawn)) - self._spare_of_peers(overdrawn))
-        return int(min(unpaid + self._gauge.lent_to_members, self._gauge.excusable()))
+        return int(min(unpaid + self._gauge.lent_to_members, self._gauge.excusable())) + self.spared
 
     def cut(self) -> Cut:
         """The oldest messages of the rooms with most for their weight. The largest come first."""
         # A large excess is approached by halves, as sizes are estimates and a cut is for good.
         excess = self._gauge.excess(self.excused())
         safe = SAFE_STEP * sum(room.messages for room in self._rooms)
-        wanted = min(excess, (excess + safe) / 2)
-        freed: Counter[str] = Counter()
-        times: Cut = {}
+        return _cut_of(self._taken(min(excess, (excess + safe) / 2)))
+
+    def _taken(self, wanted: float) -> Iterator[_Step]:
+        """The steps that free about so much."""
+        if wanted and self._offered is None:
+            self._offered = [offer[1:] for offer in sorted(self._offers())]
         total = 0
-        for _, room_id, before_ms, more in sorted(self._offers()) if wanted else ():
+        for room_id, before_ms, more in self._offered if wanted and self._offered else ():
             if total and total + more / 2 > wanted:
-                break
+                return
             total += more
-            freed[room_id] += more
-            times[room_id] = before_ms
-        return {room_id: times[room_id] for room_id, _ in freed.most_common()}
+            yield room_id, before_ms, more
 
     def frozen(self) -> set[str]:
         """The rooms that must take no more events."""
@@ -208,6 +238,15 @@ class Sharing:
 
     def _floor_overdraft(self, room: _Room) -> float:
         return max(0, room.floor_growth - self._share(room))
+
+
+def _cut_of(steps: Iterable[_Step]) -> Cut:
+    freed: Counter[str] = Counter()
+    times: Cut = {}
+    for room_id, before_ms, more in steps:
+        freed[room_id] += more
+        times[room_id] = before_ms
+    return {room_id: times[room_id] for room_id, _ in freed.most_common()}
 
 
 def _one_members_worth(rooms: list[_Room]) -> list[_Room]:
