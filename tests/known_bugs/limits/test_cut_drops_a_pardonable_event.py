@@ -1,8 +1,8 @@
-"""An open gap has soft-failed a message. A cut passes it, and then the gap closes.
+"""An open gap has soft-failed a message. An ordered cut passes it, and then the gap closes.
 In the control, there is no cut.
 """
 
-from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.compaction.causes import compact_one_room
 from cairn.rooms.model import Verdict
 from tests.rigs.known_bugs import CONTROL, bug_unless, known_bug
 from tests.rigs.local import LocalCluster
@@ -15,7 +15,7 @@ async def test_it_is_pardoned(tmp_path):
     def story(shard):
         gap, (first, _) = hidden_by_a_stale_extremity(room := peopled(shard))
         if not CONTROL:
-            compact_room(shard, room.room_id, 5)
+            compact_one_room(shard, room.room_id, 5, None, False)
         fill(room, "pushed", *gap)
         return verdicts(room, first) == {Verdict.ACCEPTED}
 

@@ -1,8 +1,8 @@
 """A peer's word for the state across a gap has a topic from a fork that the room never took up.
-A cut passes the gap, and then the missing parent comes. In the control, there is no cut.
+An ordered cut passes the gap, and then the missing parent comes. In the control, there is no cut.
 """
 
-from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.compaction.causes import compact_one_room
 from tests.rigs.known_bugs import CONTROL, known_bug, verdict
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import Branch, receive, state_ids
@@ -21,7 +21,7 @@ async def test_the_true_state_returns(tmp_path):
         across(room, branch.say(EVE), word)
         receive(room, branch.say(EVE))
         if not CONTROL:
-            compact_room(shard, room.room_id, 0)
+            compact_one_room(shard, room.room_id, 0, None, False)
         receive(room, parent)
         return branch.state[stray.key], state_ids(room)[stray.key]
 
