@@ -1,4 +1,4 @@
-"""A cut for space stops short of what an open gap leaves undecided, while the unused shares last."""
+"""A cut for space stops short of what an open gap leaves undecided, while there is room to."""
 
 import asyncio
 from itertools import count
