@@ -5,7 +5,7 @@ from itertools import cycle
 
 import pytest
 
-from cairn.cluster.budget.reservations import held, most_for_one
+from cairn.cluster.budget.reservations import charge, held, most_for_one
 from cairn.cluster.shard.budget_classes import OUTBOUND
 from cairn.federation.send.shard import absences, catch_up
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
@@ -203,8 +203,12 @@ async def test_a_cut_may_come_while_a_page_is_read(rig, heard, monkeypatch):  # 
 
 
 @pytest.mark.parametrize(("days", "is_kept"), [(29, True), (31, False)])
-async def test_copies_last_30_days_and_then_the_server_is_told(rig, monkeypatch, days, is_kept):  # noqa: F811
+async def test_in_a_crowded_share_copies_last_30_days(rig, monkeypatch, days, is_kept):  # noqa: F811
+    def crowd(shard):
+        charge(shard, OUTBOUND, "other.test", most_for_one(shard, OUTBOUND) // 16)
+
     room_id, entries = await missed(rig.local, ["hello"] * 20)
+    await rig.local.on_shard(0, crowd)
     pass_time(monkeypatch, days * 86_400)
     await rig.local.on_shard(0, undelivered.drop_delivered)
     assert len(await copies(rig.local, room_id)) == (21 if is_kept else 0)

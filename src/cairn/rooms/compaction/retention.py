@@ -15,6 +15,7 @@ from cairn.rooms.compaction.causes import SINGLED_OUT, compact_one_room
 from cairn.rooms.compaction.operations import Compaction, compact
 from cairn.rooms.compaction.settings import agreed_history
 from cairn.rooms.compaction.worth import NotWorthIt
+from cairn.rooms.outbox import undelivered
 from cairn.rooms.registry import open_room, require_room
 from cairn.runtime.clock import now_ms
 
@@ -102,4 +103,5 @@ def apply_rules(shard: Shard) -> None:
                 age_ms = max(rule.max_age_ms, grace_ms)
                 with suppress(MatrixError):  # A room that refuses must not hold up the rest.
                     compact_one_room(shard, room_id, None, ago_ms(shard, age_ms), False)
+            undelivered.drop_older(shard, room_id, rule.max_age_ms)
         shard.pause()

@@ -48,7 +48,7 @@ class _Sent(Struct, gc=False):
     type: str
 
 
-WHILE_OWED = Retention(Keep.EXPIRES, "Until no server is owed it, or for 30 days.", (OUTBOUND,))
+WHILE_OWED = Retention(Keep.EXPIRES, "Until no server is owed it, or space is short.", (OUTBOUND,))
 COPIES = Records(204, "undelivered events", Copy, WHILE_OWED)
 """By room and event number."""
 NUMBERS = Records(205, "numbers of undelivered events", int, WHILE_OWED)

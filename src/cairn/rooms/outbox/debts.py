@@ -18,7 +18,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, parts_of
 
 OWED_FOR_MS = 30 * DAY_MS
-"""How long anything is kept for a server that is away."""
+"""After this, what is kept for a server that is away stays only while space is plentiful."""
 AFTER_RETURN_MS = 3_600_000
 
 

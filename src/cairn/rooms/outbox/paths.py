@@ -14,12 +14,14 @@ import asyncio
 import logging
 from bisect import bisect_left
 from collections.abc import Iterator
-from itertools import islice
+from itertools import islice, takewhile
 from sys import maxsize
 
 from msgspec import Struct
 
+from cairn.cluster.budget.reservations import is_crowded
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
+from cairn.cluster.shard.budget_classes import OUTBOUND
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
@@ -62,10 +64,10 @@ STEPS = Records(1001, "copies on paths", int, WHILE_OWED)
 """By room and event number, for each copy that is kept only for a path: the next mark."""
 
 
-def keep_through(room: StoredRoom, cut: int, too_old: int, space: float) -> None:
+def keep_through(room: StoredRoom, cut: int, last_stale: int, space: float) -> None:
     """Before a cut is made. If not all fit in `space`, the newest are kept. Pauses."""
     shard, room_id, ours = room.shard, room.room_id, room.shard.server_name
-    first = max(room.head.cut, too_old) + 1
+    first = room.head.cut + 1
     readers = room.joined_servers.keys() - {ours}
     if level_of(shard) < FROM_LEVEL or not readers:
         return
@@ -87,7 +89,7 @@ def keep_through(room: StoredRoom, cut: int, too_old: int, space: float) -> None
         return
     taken = max((mark for mark in marks if mark < lacked), default=0)
     for number in range(min(cut, marks[-1]), max(taken, first - 1), -1):
-        if space < 0:
+        if space < 0 or (number <= last_stale and is_crowded(shard, OUTBOUND)):
             _note_break(shard, room_id, number)
             _warn(room_id)
             return
@@ -140,9 +142,14 @@ def drop_unneeded(shard: Shard, room_id: str) -> None:
         shard.pause()
 
 
-def give_way(shard: Shard, room_id: str) -> bool:
-    """Drop a few of the room's oldest, for want of space. False if it has none."""
-    if not (steps := _oldest_steps(shard, room_id)):
+def give_way(shard: Shard, room_id: str, latest_ms: int = maxsize) -> bool:
+    """Drop a few of the room's oldest, for want of space. False if it has none that old."""
+
+    def is_old(step: tuple[int, int]) -> bool:
+        copy = COPIES.get(shard, room_id, step[0])
+        return copy is None or copy.received_ms <= latest_ms
+
+    if not (steps := list(takewhile(is_old, _oldest_steps(shard, room_id)))):
         return False
     broken_at = _paths_of(shard, room_id).broken_at
     if any(broken_at < first <= steps[-1][0] for first in copies.firsts_lacked(shard, room_id)):

@@ -28,6 +28,7 @@ from cairn.federation.send.shard.key_updates import OPEN_BATCHES, KeyBatch, seal
 from cairn.federation.transactions import how_many_fit
 from cairn.rooms.outbox.debts import OWED_FOR_MS
 from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu
+from cairn.rooms.outbox.undelivered import drop_stale
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import now_ms
 
@@ -199,8 +200,11 @@ def seen(shard: Shard, server: str) -> None:
 
 @expires(ABSENCES)
 def _drop_stale_edus(shard: Shard, key: bytes, absence: Absence) -> None:
+    [server] = parts_of(key, str)
+    if absence.since_ms < ago_ms(shard, OWED_FOR_MS) and any(PARKED_EDUS.under(shard, server)):
+        drop_stale(shard)  # Room keys outrank those.
     if is_crowded(shard, OUTBOUND):
-        drop_parked(shard, parts_of(key, str)[0], ago_ms(shard, OWED_FOR_MS))
+        drop_parked(shard, server, ago_ms(shard, OWED_FOR_MS))
 
 
 @deletes(OUTBOUND)
