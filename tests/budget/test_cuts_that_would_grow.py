@@ -82,6 +82,36 @@ async def test_what_an_absent_server_needs_for_our_redactions_counts_too(
     assert await cuts_among_redactions(tmp_path, monkeypatch, is_away, run) == is_cut
 
 
+async def test_but_not_for_those_whose_targets_came_after_it_left(tmp_path, monkeypatch):
+    assert await cuts_among_redactions(tmp_path, monkeypatch, True, 2, holds_targets=False)
+
+
+async def test_of_those_a_room_keeps_the_newest_that_fit_the_share(tmp_path, monkeypatch, caplog):
+    def redact_later(room, target):
+        for _ in range(2):
+            room.shard.pause() or say(room, noise(20_000))
+        send(room, ADA, "m.room.redaction", {"redacts": target.event.event_id})
+        return room.head.last
+
+    def work(shard):
+        receive(room := new_room(shard), Branch(room).member("@bob:away.test"))
+        had = say(room)
+        debts.owe(shard, 0, "away.test", {room.room_id: had.number + 1})
+        needed, others = redact_later(room, had), []
+        for _ in range(3):
+            others += [redact_later(room, say(room)) for _ in range(20)]
+            compact_one_room(shard, room.room_id, None, None, False)
+            first, *rest = dict(debts.essentials_for(shard, room.room_id, "away.test", 0))
+            assert first == needed and 4 < len(rest) < 10 and rest == others[-len(rest) :]
+            assert set(pins.held(room)) >= {n - back for n in (first, *rest) for back in range(3)}
+            assert len(pins.held(room)) < 40
+        assert "may miss" in caplog.text
+
+    monkeypatch.setattr(OutboundLog, "oldest_event", lambda *_: None)
+    async with LocalCluster(tmp_path, shards=1, budget=30_000_000) as local:
+        await local.on_shard(0, work)
+
+
 async def test_a_dead_server_bars_no_cut_of_plain_talk(tmp_path, monkeypatch):
     def work(shard):
         receive(room := new_room(shard), Branch(room).member("@bob:away.test"))
@@ -98,14 +128,16 @@ async def test_a_dead_server_bars_no_cut_of_plain_talk(tmp_path, monkeypatch):
         assert await local.on_shard(0, work)
 
 
-async def cuts_among_redactions(tmp_path, monkeypatch, is_away, run):
+async def cuts_among_redactions(tmp_path, monkeypatch, is_away, run, holds_targets=True):
     """Each follows a `run` of large messages, of which an absent server needs two."""
 
     def work(shard):
         receive(room := new_room(shard), Branch(room).member("@bob:away.test"))
-        first = room.head.last
-        for _ in range(15):
-            target, *_ = [say(room, body) for body in ("hi", *map(noise, [50_000] * run))]
+        targets = [say(room, "hi") for _ in range(15)]
+        first = room.head.last + 1 if holds_targets else targets[0].number
+        for target in targets:
+            for _ in range(run):
+                say(room, noise(50_000))
             send(room, ADA, "m.room.redaction", {"redacts": target.event.event_id})
             shard.pause()
         settle(shard)

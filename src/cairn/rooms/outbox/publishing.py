@@ -12,14 +12,8 @@ from cairn.rooms.descent import Descents
 from cairn.rooms.membership.intents import is_being_joined_by
 from cairn.rooms.membership.outdated_joins import is_unannounced
 from cairn.rooms.model import Entry, StateChange
-from cairn.rooms.outbox import undelivered
-from cairn.rooms.outbox.debts import (
-    ESSENTIALS,
-    OWED_FOR_MS,
-    Essential,
-    essentials_owed,
-    forget_essentials,
-)
+from cairn.rooms.outbox import owed_redactions, undelivered
+from cairn.rooms.outbox.debts import ESSENTIALS, OWED_FOR_MS, Essential
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.outbound_rows import Pdu, ServerChange
 from cairn.rooms.room import Room
@@ -84,14 +78,14 @@ def _prepare_cut(room: StoredRoom, cut: int) -> None:
     log = room.shard.local(OutboundLog)
     undelivered.keep_through(room, cut)  # It may add to the log.
     log.copy_bodies(room.room_id, cut)
-    forget_essentials(room.shard, room.room_id, cut, log.oldest_event(room.room_id))
+    owed_redactions.forget_others(room, cut)
 
 
 def _kept_for_peers(room: StoredRoom, cut: int) -> Iterator[int]:
     """What a cut must leave, for peers to accept the events that are yet to reach them."""
-    log, descents = room.shard.local(OutboundLog), Descents(room)
+    descents = Descents(room)
     yield from _parents_owed(room, cut)
-    for number in essentials_owed(room.shard, room.room_id, log.oldest_event(room.room_id)):
+    for number in owed_redactions.to_keep(room, cut):
         if descent := descents.of(number):
             yield number
             yield from descent.parents
