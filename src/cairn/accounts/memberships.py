@@ -10,6 +10,7 @@ from functools import partial
 
 import msgspec
 
+from cairn.accounts import older_invites
 from cairn.accounts.joins import follow_join
 from cairn.accounts.previews import bare_preview, preview_of
 from cairn.accounts.users import is_deactivated
@@ -209,6 +210,8 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
     if known is not None:
         replaced = (known.event_id,) if known.membership == "invite" else ()
         membership.past_invites = (known.past_invites + replaced)[-MAX_PAST_INVITES:]
+        if known.payer and replaced and len(known.past_invites) == MAX_PAST_INVITES:
+            older_invites.add(shard, known.payer, user_id, room_id, known.past_invites[0])
         if known.is_revised and level_of(shard) >= 7:
             FIRST_POSITIONS.delete(shard, user_id, room_id)
     membership.position, membership.recorded_ms = shard.next_position(), now_ms()
@@ -379,7 +382,9 @@ def admit_invite(shard: Shard, user_id: str, room_id: str, invite: Membership) -
 @operation("accounts.memberships.record_invite", is_postable=True)
 def record_invite(shard: Shard, user_id: str, room_id: str, invite: Membership) -> None:
     known = MEMBERSHIPS.get(shard, user_id, room_id)
-    if known is None or not (known.membership == "join" or invite.event_id in known.past_invites):
+    if known and (known.membership == "join" or invite.event_id in known.past_invites):
+        return
+    if not older_invites.has(shard, user_id, room_id, invite.event_id):
         record(shard, user_id, room_id, invite)
 
 

@@ -1,4 +1,4 @@
-"""Every two large messages are followed by a redaction that an absent server is owed.
+"""Every two large messages are followed by a redaction of one that an absent server holds.
 In the control, no server is away.
 """
 
