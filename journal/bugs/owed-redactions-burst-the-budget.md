@@ -12,7 +12,7 @@
 
 **What is left** is `owed-redactions-freeze-room`. A tester of the fix, a model, had a room with a dead server frozen at one redaction in five events, and in short chat at one in thirteen (`dead_server_freezes_room`). Compressing each copy alone did not mend that. They are now weighed by what they pack to together, but they still count as the room's growth. Keeping them redacted once `shares.outbound` is full would move that cost to the absent server. There was no time to build that.
 
-**The second fix.** Most redactions in a room with a dead server are of messages that came after it had gone. It can hold those only if a third server gave them to it, and then that server usually gives the redaction too. So a room keeps only the newest of these, up to what its copies may take of `shares.outbound`, and logs how many it gives up (`rooms/outbox/owed_redactions.py`). That is under half of the least overdraft that freezes a room. They are still sent if their copies last. It needs level 7. `dead_server_freezes_room` now passes.
+**The second fix.** Most redactions in a room with a dead server are of messages that came after it had gone. It can hold those only if a third server gave them to it, and then that server usually gives the redaction too. So a room keeps only the newest of these, up to what its copies may take of `shares.outbound`, and logs how many it gives up (`rooms/outbox/essentials.py`). That is under half of the least overdraft that freezes a room. They are still sent if their copies last. It needs level 7. `dead_server_freezes_room` now passes.
 
 Keeping the ancestors redacted lost: in short chat a redacted event is nearly as large as a whole one, and local readers would be served it. Bounding all redactions lost too, as a server that holds the text would keep it for good. So redactions of older messages can still freeze a room, which is what `owed-redactions-freeze-room` now means.
 

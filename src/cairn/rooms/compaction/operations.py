@@ -20,6 +20,7 @@ from cairn.rooms.compaction import cutting, expiry, undecided, verifying, worth
 from cairn.rooms.compaction.expected_anchors import AwaitingAnchors, ExpectedAnchors
 from cairn.rooms.compaction.verifying import MAX_PROBLEMS
 from cairn.rooms.model import Checkpoint
+from cairn.rooms.outbox import essentials
 from cairn.rooms.registry import OpenRooms, require_room
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints, schema
@@ -86,6 +87,7 @@ def compact(
         cut = cutting.choose_cut(room, keep_newest, before_ms)
         report = Compaction(room_id, cut - room.head.cut, cutting.freed_bytes(room, cut), None)
         if report.events and not dry_run:
+            essentials.list_state(room, cut)
             if not is_ordered or level_of(shard) < 7:
                 worth.require_worth(room, cut)
             worth.forget_refusal(room)

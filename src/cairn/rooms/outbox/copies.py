@@ -98,7 +98,9 @@ def firsts_lacked(shard: Shard, room_id: str) -> list[int]:
     return numbers + [number for _, (number, _) in RETURNS.under(shard, room_id)]
 
 
-def senders(room: StoredRoom, first: int, last: int) -> Iterator[tuple[int, str]]:
+def senders(
+    room: StoredRoom, first: int, last: int, are_state: bool = False
+) -> Iterator[tuple[int, str]]:
     """The number and the server of each event in a range, in order. Pauses.
 
     It leaves out the spans of `bridges`, which are sent to nobody.
@@ -116,7 +118,8 @@ def senders(room: StoredRoom, first: int, last: int) -> Iterator[tuple[int, str]
                         yield number, sent.sender.partition(":")[2]
             room.shard.pause()
 
-    return merge(*map(among, (schema.MESSAGES, schema.AUTH_EVENTS, schema.OTHER_STATE)))
+    state = schema.AUTH_EVENTS, schema.OTHER_STATE
+    return merge(*map(among, state if are_state else (schema.MESSAGES, *state)))
 
 
 def own_events(room: StoredRoom, first: int, last: int) -> Iterator[int]:

@@ -12,7 +12,7 @@ from cairn.rooms.descent import Descents
 from cairn.rooms.membership.intents import is_being_joined_by
 from cairn.rooms.membership.outdated_joins import is_unannounced
 from cairn.rooms.model import Entry, StateChange
-from cairn.rooms.outbox import owed_redactions, undelivered
+from cairn.rooms.outbox import essentials, undelivered
 from cairn.rooms.outbox.debts import ESSENTIALS, OWED_FOR_MS, Essential
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.outbound_rows import Pdu, ServerChange
@@ -78,14 +78,14 @@ def _prepare_cut(room: StoredRoom, cut: int) -> None:
     log = room.shard.local(OutboundLog)
     undelivered.keep_through(room, cut)  # It may add to the log.
     log.copy_bodies(room.room_id, cut)
-    owed_redactions.forget_others(room, cut)
+    essentials.forget_others(room, cut)
 
 
 def _kept_for_peers(room: StoredRoom, cut: int) -> Iterator[int]:
     """What a cut must leave, for peers to accept the events that are yet to reach them."""
     descents = Descents(room)
     yield from _parents_owed(room, cut)
-    for number in owed_redactions.to_keep(room, cut):
+    for number in essentials.to_keep(room, cut):
         if descent := descents.of(number):
             yield number
             yield from descent.parents
