@@ -34,7 +34,7 @@ async def test_whoever_pushes_it_out_pays_until_it_expires(tmp_path, monkeypatch
 
     def work(shard):
         assert offer(shard, 0, "far.test")
-        assert all([offer(shard, number, "loud.test") for number in range(1, 60)])
+        assert all(offer(shard, number, "loud.test") for number in range(1, 60))
         assert held(shard, STRANGERS, "far.test") == 0
         assert (held(shard, STRANGERS, "loud.test") > 4000) == (level == 7)
         assert offer(shard, 0, "far.test") == (level == 6)
