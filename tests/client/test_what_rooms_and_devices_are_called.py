@@ -1,5 +1,7 @@
 """Heroes, the directory, spaces and the list of devices."""
 
+import json
+
 from cairn.rooms.actions import summaries
 from tests.client.readers import section
 from tests.client.test_sliding_sync import Connection, window
@@ -51,4 +53,4 @@ async def test_a_space_may_hold_an_integer_past_64_bits(tmp_path, monkeypatch):
     async with LocalCluster(tmp_path, shards=1) as local:
         room_id = await local.on_shard(0, link)
         summary = await summaries.read_summary(local.cluster, room_id, ADA, with_children=True)
-    assert [link["content"] for link in summary.children_state] == [content]
+    assert [json.loads(bytes(link))["content"] for link in summary.children_state] == [content]

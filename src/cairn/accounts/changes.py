@@ -53,6 +53,11 @@ def account_changes(
         events,
         stock.reported_counts(),
         stock.unused_fallbacks(),
-        own_changes_since(shard, user_id, since) if since else [],
+        own_device_changes(shard, user_id, since),
         era_of(shard),
     )
+
+
+@operation("accounts.own_device_changes")
+def own_device_changes(shard: Shard, user_id: str, since: int) -> list[str]:
+    return own_changes_since(shard, user_id, since) if since else []

@@ -33,6 +33,7 @@ from cairn.rooms.sync.catch_up import Question, catch_up, count_unread
 from cairn.rooms.sync.key_changes import tracked_changes
 from cairn.rooms.views.news import Viewer
 from cairn.runtime.parties import party
+from cairn.services.accounts.push_rules import read_rules
 
 CLIENT_PATIENCE_S = 10.0
 """Clients give up at 30 s, and take a 429 well."""
@@ -89,6 +90,6 @@ _hold(READS, CLIENT_PATIENCE_S, _by_viewer, count_unread, read_notifications, li
 _hold(READS, CLIENT_PATIENCE_S, _by_user, find_by_date, tracked_changes)
 _hold(READS, CLIENT_PATIENCE_S, _by_page, read_state)
 _hold(READS, CLIENT_PATIENCE_S, _by_party, published_keys)
-_hold(READS, CLIENT_PATIENCE_S, _by_party, read_account_data)
+_hold(READS, CLIENT_PATIENCE_S, _by_party, read_account_data, read_rules)
 _hold(READS, CLIENT_PATIENCE_S, _by_key_page, room_keys_page)
 HELD[read_listed.name] = Policy(READS, CLIENT_PATIENCE_S, _by_page, read_state.name)

@@ -15,13 +15,14 @@ from cairn.protocol.identifiers import split_server_name
 from cairn.services.budget.declaring import declaration_of
 
 _OF_THE_MACHINE = ("http.", "processes.", "tls.", "up.")
+_NOTARIES = "federation.notaries"
 _NEEDED = {
     "federation.delegate_to": "other servers will not find this one",
     "federation.old_keys": "other servers cannot check events signed with those keys",
     "federation.allow_networks": "servers on those networks cannot be reached",
     "federation.extra_ca": "servers with that authority's certificates cannot be reached",
     "federation.hosts": "those servers may not be found",
-    "federation.notaries": "rooms with members of vanished servers cannot be joined",
+    _NOTARIES: "rooms with members of vanished servers cannot be joined",
     "client.base_url": "clients will not find this server",
     "oidc.issuer": "single sign-on and OAuth 2.0 sessions will stop",
     "oidc.allow_networks": "the identity provider may not be reached",
@@ -114,7 +115,11 @@ def _setting_hazards(old: NodeProfile, new: NodeProfile, kept: Declaration) -> I
     before, after = _flat(old), _flat(new)
     for name, harm in _NEEDED.items():
         if before.get(name) and not after.get(name):
-            yield f"{name} is not set, so {harm}. Copy it from the old cairn.toml, and restart."
+            lack = "is empty" if name in after else "is not set"
+            yield f"{name} {lack}, so {harm}. Copy it from the old cairn.toml, and restart."
+    if before.get(_NOTARIES) == [] and after.get(_NOTARIES) is None:  # An empty list is a choice.
+        harm = "the default applies, which may trust a notary"
+        yield f"{_NOTARIES} is not set, so {harm}. Copy it from the old cairn.toml, and restart."
     becomes = declaration_of(Settings(new.settings))
     for name in "history.min_age", "history.anchor_min_age":
         if becomes[name] < kept[name]:

@@ -8,9 +8,8 @@ from cairn.rooms.history.cursors import position_token
 from cairn.rooms.history.pages import Walk
 from cairn.rooms.history.state_pages import Selection, read_state_event
 from cairn.rooms.views.filters import EVERYTHING, MAX_LIMIT, EventFilter, parse_event_filter
-from cairn.rooms.views.news import Viewer
 from cairn.services.history import state, timeline
-from cairn.services.history.viewers import check_remembered, read_ignored, viewer_of
+from cairn.services.history.viewers import check_remembered, viewing
 from cairn.services.sync.homes import Homes
 from cairn.services.sync.paging import PageRequest
 from cairn.services.sync_tokens import checked_for_room
@@ -31,15 +30,15 @@ async def messages(request: Request, who: Requester, room_id: str) -> Reply:
 
 @route("GET", ROOM + "/event/{event_id}", for_members())
 async def event(request: Request, who: Requester, room_id: str, event_id: str) -> Reply:
-    viewer = Viewer(who.user_id, who.author, await read_ignored(request.front, who.user_id))
-    return await timeline.event(request.front, room_id, viewer, event_id)
+    async with viewing(request.front, who.user_id, who.author) as viewer:
+        return await timeline.event(request.front, room_id, viewer, event_id)
 
 
 @route("GET", ROOM + "/context/{event_id}", for_members())
 async def context(request: Request, who: Requester, room_id: str, event_id: str) -> Reply:
-    viewer = await viewer_in(request, who, room_id)
-    limit = min(request.count("limit", DEFAULT_LIMIT), MAX_LIMIT)
-    return await timeline.context(request.front, room_id, viewer, event_id, limit, _filter(request))
+    limit, wanted = min(request.count("limit", DEFAULT_LIMIT), MAX_LIMIT), _filter(request)
+    async with viewing(request.front, who.user_id, who.author, room_id) as viewer:
+        return await timeline.context(request.front, room_id, viewer, event_id, limit, wanted)
 
 
 @route("GET", "/_matrix/client/v1/rooms/{room_id}/timestamp_to_event", for_members())
@@ -102,10 +101,6 @@ async def joined_rooms(request: Request, who: Requester) -> Reply:
 async def forget_room(request: Request, who: Requester, room_id: str) -> Reply:
     await request.front.cluster.call(forget, who.user_id, room_id)
     return {}
-
-
-async def viewer_in(request: Request, who: Requester, room_id: str) -> Viewer:
-    return await viewer_of(request.front, who.user_id, who.author, room_id)
 
 
 async def token_param(request: Request, room_id: str, name: str) -> str | None:

@@ -3,7 +3,7 @@
 from msgspec import Raw
 
 from cairn.api.client.auth import Requester, for_members
-from cairn.api.client.history import token_param, viewer_in
+from cairn.api.client.history import token_param
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param
@@ -18,6 +18,7 @@ from cairn.rooms.history.relations import (
 from cairn.rooms.model import Unknown
 from cairn.services.history import markers
 from cairn.services.history.timeline import room_token
+from cairn.services.history.viewers import viewing
 
 DEFAULT_LIMIT, MAX_LIMIT = 20, 500
 _ROOM = "/_matrix/client/v1/rooms/{room_id}"
@@ -34,13 +35,13 @@ async def relations(
     rel_type: str | None = None,
     type: str | None = None,
 ) -> Reply:
-    front, viewer = request.front, await viewer_in(request, who, room_id)
-    backwards = request.is_backwards(default="b")
+    front, backwards = request.front, request.is_backwards(default="b")
     given = [await token_param(request, room_id, name) for name in ("from", "to")]
     start, stop = (room_token(front, room_id, token) for token in given)
     recurse = request.flag("recurse")
     query = Query(start, stop, backwards, _limit(request), rel_type, type, recurse)
-    listed, absent = await front.cluster.call(read_relations, room_id, viewer, event_id, query)
+    async with viewing(front, who.user_id, who.author, room_id) as viewer:
+        listed, absent = await front.cluster.call(read_relations, room_id, viewer, event_id, query)
     if listed is None:
         raise markers.no_such_event(front, room_id, event_id, absent or Unknown())
     reply = _page(request, room_id, listed)
@@ -53,12 +54,12 @@ async def relations(
 
 @route("GET", _ROOM + "/threads", for_members())
 async def threads(request: Request, who: Requester, room_id: str) -> Reply:
-    viewer = await viewer_in(request, who, room_id)
     if (include := request.param("include") or "all") not in ("all", "participated"):
         raise invalid_param("include must be all or participated")
-    listed = await request.front.cluster.call(
-        read_threads, room_id, viewer, include != "all", request.param("from"), _limit(request)
-    )
+    async with viewing(request.front, who.user_id, who.author, room_id) as viewer:
+        listed = await request.front.cluster.call(
+            read_threads, room_id, viewer, include != "all", request.param("from"), _limit(request)
+        )
     return _page(request, room_id, listed)
 
 

@@ -1,12 +1,11 @@
 """What a room shows to those who have not joined: in the directory, in spaces, in previews."""
 
-from msgspec import Struct, json
+from msgspec import Raw, Struct, json
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
-from cairn.protocol.canonical import JsonObject
 from cairn.protocol.client_format import stripped_event
 from cairn.protocol.identifiers import is_room_id
 from cairn.rooms.actions.restricted import admitting_rooms
@@ -39,8 +38,12 @@ class Summary(Struct, omit_defaults=True):
     room_version: str | None = None
     encryption: str | None = None
     allowed_room_ids: list[str] = []
-    children_state: list[JsonObject] | None = None
+    children_state: list[Raw] | None = None
+    """As text, since parsed JSON can take 25 times as much."""
     membership: str | None = None
+
+    def links_bytes(self) -> int:
+        return sum(map(len, self.children_state or ()))
 
     def is_open(self) -> bool:
         return self.world_readable or self.join_rule in ("public", "knock", "knock_restricted")
@@ -107,13 +110,14 @@ def federates(room: Room) -> bool:
     return room.event(room.state_number(names.CREATE_KEY)).content.get("m.federate", True) is True
 
 
-def _children(room: Room) -> list[JsonObject]:
-    children: list[JsonObject] = []
+def _children(room: Room) -> list[Raw]:
+    children: list[Raw] = []
     size = 0
     for _, number in room.state_items(type=SPACE_CHILD):
         event = room.event(number)
         if (via := event.content.get("via")) and isinstance(via, list):
-            children.append(stripped_event(event) | {"origin_server_ts": event.origin_server_ts})
+            link = stripped_event(event) | {"origin_server_ts": event.origin_server_ts}
+            children.append(Raw(json.encode(link)))
             size += len(event.json)
         if len(children) == MAX_CHILDREN or size > MAX_CHILDREN_BYTES:
             break

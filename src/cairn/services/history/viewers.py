@@ -1,6 +1,13 @@
-"""Who is reading, with what their account says about how rooms look to them."""
+"""Who is reading, with what their account says about how rooms look to them.
+
+Each request holds its own copy of those settings, and sends one with each call. So a member reads
+them only a few times at once, and one whose settings are large keeps that turn until the reply.
+"""
 
 import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager
+from weakref import WeakValueDictionary
 
 from cairn.accounts.account_data import GLOBAL, read_account_data
 from cairn.accounts.ignoring import IGNORED_USERS, ignored_in
@@ -12,10 +19,22 @@ from cairn.rooms.views.default_rules import PUSH_RULES
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.sight import not_in_room
 
+TURNS_OF_A_MEMBER = 8
+SMALL_BYTES = 8 << 10
+SMALL_LIST = 200
+"""About as many ignored users as fit those bytes."""
 
-async def read_ignored(front: Front, user_id: str) -> frozenset[str]:
-    stored = await front.cluster.call(read_account_data, user_id, GLOBAL, IGNORED_USERS)
-    return ignored_in(stored, user_id)
+_Stored = list[bytes | None]
+"""The ignore list, and the push rules."""
+
+
+def _turns(front: Front) -> WeakValueDictionary[str, asyncio.Semaphore]:
+    return WeakValueDictionary()
+
+
+def turn_of(front: Front, user_id: str) -> asyncio.Semaphore:
+    """Never take one while holding another."""
+    return front.service(_turns).setdefault(user_id, asyncio.Semaphore(TURNS_OF_A_MEMBER))
 
 
 @operation("history.preferences")
@@ -23,18 +42,34 @@ def _preferences(shard: Shard, user_id: str) -> list[bytes | None]:
     return [read_account_data(shard, user_id, GLOBAL, kind) for kind in (IGNORED_USERS, PUSH_RULES)]
 
 
-async def read_preferences(front: Front, user_id: str) -> tuple[frozenset[str], bytes]:
-    """Whom the user ignores, and their push rules if they have changed any."""
-    ignored, rules = await front.cluster.call(_preferences, user_id)
-    return ignored_in(ignored, user_id), rules or b""
+@asynccontextmanager
+async def _viewing(
+    front: Front, user_id: str, device_id: str, read: Callable[[], Awaitable[_Stored]]
+) -> AsyncIterator[Viewer]:
+    async with AsyncExitStack() as turn:
+        await turn.enter_async_context(turn_of(front, user_id))
+        ignored, rules = await read()
+        if len(ignored or b"") + len(rules or b"") <= SMALL_BYTES:
+            await turn.aclose()
+        yield Viewer(user_id, device_id, ignored_in(ignored, user_id), rules or b"")
 
 
-async def viewer_of(front: Front, user_id: str, device_id: str, room_id: str) -> Viewer:
-    """Refuses a room that the user has forgotten."""
-    ignored, _ = await asyncio.gather(
-        read_ignored(front, user_id), check_remembered(front, user_id, room_id)
-    )
-    return Viewer(user_id, device_id, ignored)
+def viewing_with_rules(front: Front, user_id: str) -> AbstractAsyncContextManager[Viewer]:
+    return _viewing(front, user_id, "", lambda: front.cluster.call(_preferences, user_id))
+
+
+def viewing(
+    front: Front, user_id: str, device_id: str, room_id: str | None = None
+) -> AbstractAsyncContextManager[Viewer]:
+    """Given a room, it refuses one that the user has forgotten."""
+
+    async def read() -> _Stored:
+        ignored = front.cluster.call(read_account_data, user_id, GLOBAL, IGNORED_USERS)
+        if room_id is None:
+            return [await ignored, None]
+        return [(await asyncio.gather(ignored, check_remembered(front, user_id, room_id)))[0], None]
+
+    return _viewing(front, user_id, device_id, read)
 
 
 async def check_remembered(front: Front, user_id: str, room_id: str) -> None:

@@ -1,11 +1,13 @@
 """Walking a space's tree of rooms, and previewing one room, across servers."""
 
-import asyncio
 from collections.abc import Callable, Sequence
+from contextlib import AsyncExitStack, aclosing, suppress
 from dataclasses import dataclass
+from itertools import islice
 from math import inf
+from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Raw, Struct, json
 from msgspec.structs import replace
 
 from cairn.accounts.memberships import is_in_any, membership_in
@@ -13,18 +15,23 @@ from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
 from cairn.federation.errors import RemoteError, Unreachable
 from cairn.federation.outside import remote
-from cairn.protocol.canonical import JsonObject
-from cairn.protocol.errors import forbidden, invalid_param, not_found
+from cairn.protocol.canonical import JsonObject, decode_object
+from cairn.protocol.errors import MatrixError, forbidden, invalid_param, not_found
 from cairn.protocol.identifiers import is_room_id, is_server_name
+from cairn.protocol.parsing import MAX_EVENT_BYTES
 from cairn.rooms.actions.summaries import Summary, read_summary
 from cairn.runtime.cache import Cache, deep_size
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass
+from cairn.runtime.places import Places
 from cairn.services.rooms.given_rooms import digest_of, mark_of, note_walk, recall_walk
 
 MAX_ROOMS_WALKED = 5000
 MAX_CHILDREN_FOR_PEER = 50
-MAX_SERVERS_ASKED = 3
+MAX_SERVERS_ASKED, MAX_SERVERS_KEPT = 3, 20
+PAGE_BYTES = 2 << 20
+"""Of links. A page ends with the room that passes this."""
+WALKS_OF_A_PARTY, SMALL_PAGE_BYTES = 4, 64 << 10
 PAUSED_WALKS = MemoryClass("walks through spaces", 16 * MIB)
 REMOTE_TIMEOUT_S, PAGE_S = 10.0, 20.0
 MAX_ORDER_LENGTH = 50
@@ -35,6 +42,13 @@ class _RemoteAnswer(Struct):
     room: Summary
     children: list[Summary] = []
     inaccessible_children: list[str] = []
+
+
+class _Link(NamedTuple):
+    order: tuple[bool, str, int, str]
+    room_id: str
+    via: list[str]
+    event: Raw
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,6 +69,33 @@ class Stop:
     """Of all the rooms so far. A count alone would skip a room for each that has gone or moved."""
 
 
+def _turns(front: Front) -> Places:
+    return Places(inf, share=WALKS_OF_A_PARTY)
+
+
+class _Page:
+    """The rooms so far. It is filled in one of its party's turns, as any room's links may be large.
+
+    While it is small, it waits for other servers without one.
+    """
+
+    def __init__(self, front: Front) -> None:
+        self.rooms: list[Summary] = []
+        self.size = 0
+        self._turns = front.service(_turns)
+        self._turn: AsyncExitStack | None = None
+
+    async def take_turn(self) -> None:
+        if self._turn is None:
+            self._turn = AsyncExitStack()
+            await self._turn.enter_async_context(self._turns.take())
+
+    async def aclose(self) -> None:
+        turn, self._turn = self._turn, None
+        if turn is not None:
+            await turn.aclose()
+
+
 class Walk:
     """A depth-first walk, which can be resumed."""
 
@@ -69,41 +110,56 @@ class Walk:
         self._only_suggested = only_suggested
 
     async def take(self, front: Front, count: int, deadline_s: float = inf) -> list[Summary]:
-        """Past the deadline it ends as soon as it has a room."""
-        rooms: list[Summary] = []
-        while self.stack and len(rooms) < count and not (rooms and monotonic_s() > deadline_s):
-            step = self.stack.pop()
-            room = None if step.room_id in self._seen else await self._visit(front, step)
-            if room and (digest := digest_of(step.room_id)) not in self.given:
-                self.given.add(digest)
-                rooms.append(room)
-            if len(self._seen) > MAX_ROOMS_WALKED:
-                self.stack.clear()
-        return rooms
+        """It ends early if the page is full, or past the deadline as soon as it has a room."""
+        async with aclosing(_Page(front)) as page:
+            while self.stack and len(page.rooms) < count and page.size <= PAGE_BYTES:
+                if page.rooms and monotonic_s() > deadline_s:
+                    break
+                step = self.stack.pop()
+                room = None if step.room_id in self._seen else await self._visit(front, step, page)
+                if room and (digest := digest_of(step.room_id)) not in self.given:
+                    self.given.add(digest)
+                    page.rooms.append(room)
+                    page.size += room.links_bytes()
+                if len(self._seen) > MAX_ROOMS_WALKED:
+                    self.stack.clear()
+        return page.rooms
 
     async def skip_to(self, front: Front, stop: Stop) -> None:
         """It passes over the rooms that were given, wherever they are now."""
         if stop.mark and (given := await recall_walk(front, self._user_id, stop.mark)):
             self.given = given
             return
-        await self.take(front, min(stop.count, MAX_ROOMS_WALKED))
+        while self.stack and (left := min(stop.count, MAX_ROOMS_WALKED) - len(self.given)) > 0:
+            await self.take(front, left)
         if stop.mark not in ("", mark_of(self.given)):
             raise invalid_param("The space has changed since the last page. Start again")
 
-    async def _visit(self, front: Front, step: _Step) -> Summary | None:
+    async def _visit(self, front: Front, step: _Step, page: _Page) -> Summary | None:
         self._seen.add(step.room_id)
-        answer = await _describe(front, self._user_id, step, self._only_suggested, self._silent)
+        answer = await self._describe(front, step, page)
         if answer is None or not await _user_may_see(front, self._user_id, answer.room):
             return None
         links = _links(answer.room, self._only_suggested)
         if step.depth < self._max_depth:
-            known = {child.room_id: child for child in answer.children}
+            known = {each.room_id: replace(each, children_state=None) for each in answer.children}
             self.stack += [
-                _Step(link["state_key"], _via(link), step.depth + 1, known.get(link["state_key"]))
+                _Step(link.room_id, link.via, step.depth + 1, known.get(link.room_id))
                 for link in reversed(links)
-                if link["state_key"] not in answer.inaccessible_children
+                if link.room_id not in answer.inaccessible_children
             ]
-        return replace(answer.room, children_state=links, membership=None)
+        return _as_shown(answer.room, links)
+
+    async def _describe(self, front: Front, step: _Step, page: _Page) -> _RemoteAnswer | None:
+        await page.take_turn()
+        user_id = self._user_id
+        if room := await read_summary(front.cluster, step.room_id, user_id, with_children=True):
+            return _RemoteAnswer(room)
+        if step.known is not None and step.known.room_type != "m.space":
+            return _RemoteAnswer(replace(step.known, membership=None))
+        if page.size <= SMALL_PAGE_BYTES:
+            await page.aclose()
+        return await _ask_peers(front, step, self._only_suggested, self._silent)
 
 
 class Walks:
@@ -139,7 +195,10 @@ class Walks:
 async def preview_room(front: Front, user_id: str | None, room_id: str, via: list[str]) -> Summary:
     """Only a signed-in user can make us ask other servers."""
     step, failures = _Step(room_id, via if user_id else ()), list[RemoteError]()
-    answer = await _describe(front, user_id or "@", step, False, set(), failures.append)
+    if room := await read_summary(front.cluster, room_id, user_id or "@", with_children=False):
+        answer: _RemoteAnswer | None = _RemoteAnswer(room)
+    else:
+        answer = await _ask_peers(front, step, False, set(), failures.append)
     if answer is None and failures and all(each.is_passing for each in failures):
         raise failures[0]
     if answer is None or not await _user_may_see(front, user_id, answer.room):
@@ -154,39 +213,32 @@ async def preview_room(front: Front, user_id: str | None, room_id: str, via: lis
 async def describe_for_peer(
     front: Front, origin: str, room_id: str, only_suggested: bool
 ) -> JsonObject:
-    room = await read_summary(front.cluster, room_id, origin, with_children=True)
-    if room is None or not await _peer_may_see(front, origin, room):
-        raise not_found("That room is unknown, or you may not see it")
-    links = _links(room, only_suggested)
-    found = await asyncio.gather(
-        *[
-            read_summary(front.cluster, link["state_key"], origin, with_children=True)
-            for link in links[:MAX_CHILDREN_FOR_PEER]
-        ]
-    )
-    children, hidden = [], []
-    for child in filter(None, found):
-        if await _peer_may_see(front, origin, child):
-            children.append(replace(child, membership=None))
-        else:
-            hidden.append(child.room_id)
-    room = replace(room, children_state=links, membership=None)
-    return {"room": room, "children": children, "inaccessible_children": hidden}
+    """The peer asks for each child that a full answer leaves out."""
+    async with front.service(_turns).take():
+        room = await read_summary(front.cluster, room_id, origin, with_children=True)
+        if room is None or not await _peer_may_see(front, origin, room):
+            raise not_found("That room is unknown, or you may not see it")
+        links, size = _links(room, only_suggested), 0
+        children, hidden = [], []
+        for link in links[:MAX_CHILDREN_FOR_PEER]:
+            child = await read_summary(
+                front.cluster, link.room_id, origin, with_children=size <= PAGE_BYTES
+            )
+            if child and not await _peer_may_see(front, origin, child):
+                hidden.append(child.room_id)
+            elif child and (size := size + child.links_bytes()) <= PAGE_BYTES:
+                children.append(replace(child, membership=None))
+    return {"room": _as_shown(room, links), "children": children, "inaccessible_children": hidden}
 
 
-async def _describe(
+async def _ask_peers(
     front: Front,
-    user_id: str,
     step: _Step,
     only_suggested: bool,
     silent: set[str],
     on_failure: Callable[[RemoteError], None] = lambda _: None,
 ) -> _RemoteAnswer | None:
     """A server that does not answer joins the `silent`, which are not asked."""
-    if room := await read_summary(front.cluster, step.room_id, user_id, with_children=True):
-        return _RemoteAnswer(room)
-    if step.known is not None and step.known.room_type != "m.space":
-        return _RemoteAnswer(replace(step.known, membership=None))
     query = {"suggested_only": "true" if only_suggested else "false"}
     uri = endpoint("v1/hierarchy/{}", step.room_id, query=query)
     servers = [name for name in step.via if name != front.server_name and name not in silent]
@@ -238,22 +290,28 @@ async def _peer_may_see(front: Front, origin: str, room: Summary) -> bool:
     return False
 
 
-def _links(room: Summary, only_suggested: bool) -> list[JsonObject]:
-    """The well-formed child events, in the specification's order."""
-    links = [
-        link
-        for link in room.children_state or ()
-        if is_room_id(link.get("state_key"))
-        and isinstance(link.get("content"), dict)
-        and _via(link)
-        and (not only_suggested or link["content"].get("suggested") is True)
-    ]
-    return sorted(links, key=_link_order)
+def _as_shown(room: Summary, links: list[_Link]) -> Summary:
+    return replace(room, children_state=[link.event for link in links], membership=None)
 
 
-def _via(link: JsonObject) -> list[str]:
-    via = link["content"].get("via")
-    return list(filter(is_server_name, via)) if isinstance(via, list) else []
+def _links(room: Summary, only_suggested: bool) -> list[_Link]:
+    """The well-formed child events, in the specification's order. One is parsed at a time."""
+    links = []
+    for text in room.children_state or ():
+        with suppress(MatrixError):
+            link = decode_object(text) if len(text) <= MAX_EVENT_BYTES else {}
+            room_id, content = link.get("state_key"), link.get("content")
+            if not (is_room_id(room_id) and isinstance(content, dict) and (via := _via(content))):
+                continue
+            if not only_suggested or content.get("suggested") is True:
+                links.append(_Link(_link_order(link), room_id, via, Raw(json.encode(link))))
+    return sorted(links, key=lambda link: link.order)
+
+
+def _via(content: JsonObject) -> list[str]:
+    via = content.get("via")
+    names = filter(is_server_name, via) if isinstance(via, list) else ()
+    return list(islice(names, MAX_SERVERS_KEPT))
 
 
 def _link_order(link: JsonObject) -> tuple[bool, str, int, str]:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from cairn.accounts.changes import account_changes
+from cairn.accounts.changes import account_changes, own_device_changes
 from cairn.accounts.memberships import Membership, read_memberships
 from cairn.cluster.front import Front
 from cairn.cluster.shard.eras import is_in_history
@@ -12,6 +12,7 @@ from cairn.rooms.ephemeral.companions import shared_rooms_of, tracking_rooms_of
 from cairn.rooms.sync.key_changes import rooms_since, tracked_changes
 from cairn.rooms.views.news import News
 from cairn.services.accounts.scatter import scatter
+from cairn.services.history.viewers import turn_of
 from cairn.services.sync.hub import Hub
 from cairn.services.sync_tokens import ACCOUNT_STREAM, Token
 
@@ -52,14 +53,14 @@ async def changes_between(
     if not await _is_in_history(front, user_id, since):
         since = Token()
     own, memberships = await asyncio.gather(
-        call(account_changes, user_id, device_id, since.streams.get(ACCOUNT_STREAM, 1), 0),
+        _own_changes(front, user_id, device_id, since.streams.get(ACCOUNT_STREAM, 1)),
         memberships_by_shard(front, user_id),
     )
     shards = {
         shard: rooms_since(held, since.behind.get(shard, since.memberships))
         for shard, held in memberships.items()
     }
-    lists = DeviceLists(set(own.devices_changed))
+    lists = DeviceLists(set(own))
     for found in await asyncio.gather(
         *[
             call(tracked_changes, s, user_id, r, since.shards.get(s, 0), until.shards.get(s, 0))
@@ -70,6 +71,14 @@ async def changes_between(
             lists.add(news)
     joined = {room_id for rooms in shards.values() for room_id in rooms.stayed + rooms.joined}
     return await lists.settle(front, user_id, joined)
+
+
+async def _own_changes(front: Front, user_id: str, device_id: str, since: int) -> list[str]:
+    if front.cluster.view.level >= 7:
+        return await front.cluster.call(own_device_changes, user_id, since)
+    async with turn_of(front, user_id):  # This call brings all the account data that has changed.
+        changes = await front.cluster.call(account_changes, user_id, device_id, since, 0)
+    return changes.devices_changed
 
 
 async def _is_in_history(front: Front, user_id: str, token: Token) -> bool:

@@ -9,7 +9,7 @@ from cairn.cluster.front import Front
 from cairn.cluster.shard.eras import Lineage, is_in_history
 from cairn.cluster.site import Site
 from cairn.runtime.places import Places
-from cairn.services.history.viewers import read_preferences
+from cairn.services.history.viewers import viewing_with_rules
 from cairn.services.sync.pacer import Pacer, SyncSettings
 from cairn.services.sync.tail import Tail, Watching
 from cairn.services.sync.tails import Tails
@@ -118,7 +118,8 @@ class Hub:
             reader.is_followed = all(feed.is_current(reader.user_id) for feed in feeds)
             if reader.is_followed and not reader.is_ready():
                 announced = reader.announced[EVERY_DEVICE]
-                reader.ignored, reader.rules = await read_preferences(self.front, reader.user_id)
+                async with viewing_with_rules(self.front, reader.user_id) as viewer:
+                    reader.ignored, reader.rules = viewer.ignored, viewer.rules
                 reader.preferences_at = announced
 
     async def survives(self, reader: Reader, token: Token) -> bool:

@@ -1,6 +1,7 @@
 """A page of `/messages`, from the nearest place that has it: the room's tail, the pages that were
 read ahead, or the room's shard."""
 
+from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass
 
 import msgspec
@@ -11,7 +12,7 @@ from cairn.protocol.canonical import JsonObject
 from cairn.rooms.history.pages import Walk
 from cairn.rooms.views.news import Viewer
 from cairn.services.history import timeline
-from cairn.services.history.viewers import viewer_of
+from cairn.services.history.viewers import SMALL_LIST, viewing
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.read_ahead import ReadAhead
 from cairn.services.sync.recent import recent_page
@@ -44,16 +45,18 @@ async def _page(front: Front, request: PageRequest) -> JsonObject:
         return page
     if gaps and (chunk := await gaps.take(room_id, walk)):
         return timeline.page_of(front, room_id, walk, chunk)
-    page = await timeline.messages(front, room_id, await _viewer(front, request), walk)
+    async with _viewing(front, request) as viewer:
+        page = await timeline.messages(front, room_id, viewer, walk)
     if gaps:
         gaps.go_on(room_id, replace(walk, start=page.get("end")))
     return page
 
 
-async def _viewer(front: Front, request: PageRequest) -> Viewer:
+def _viewing(front: Front, request: PageRequest) -> AbstractAsyncContextManager[Viewer]:
     """With no call, for a member who syncs here."""
     hub, author = front.service(Hub), request.author or request.device_id
     reader = hub.followed_reader(request.user_id)
-    if reader and reader.is_ready() and hub.is_in(reader, request.room_id):
-        return Viewer(request.user_id, author, reader.ignored)
-    return await viewer_of(front, request.user_id, author, request.room_id)
+    is_known = reader and reader.is_ready() and hub.is_in(reader, request.room_id)
+    if reader and is_known and len(reader.ignored) <= SMALL_LIST:
+        return nullcontext(Viewer(request.user_id, author, reader.ignored))
+    return viewing(front, request.user_id, author, request.room_id)
