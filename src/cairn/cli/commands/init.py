@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from cairn.cli import options
+from cairn.cli.ownership import leaving_to_owner
 from cairn.cli.zone_options import ZONE_LIST, accept_option, parse_zones
 from cairn.cluster.deployment.home import Home
 from cairn.cluster.roster import NodeEntry
@@ -65,7 +66,8 @@ def command(
         zones=parse_zones(zones),
         accepts_zone_risk=accepts_risk,
     )
-    found(home, founding, load_settings(home.settings_file, overrides) if overrides else {})
+    with leaving_to_owner(home.path):
+        found(home, founding, load_settings(home.settings_file, overrides) if overrides else {})
     click.echo(f"Created {home.path}. It holds the server's keys, so copy it privately.")
     click.echo("Put a copy on each machine, and run there:")
     for node in nodes:

@@ -26,6 +26,7 @@ from cairn.backup.store import Store
 from cairn.cli import options
 from cairn.cli.backup_directory import local_directory
 from cairn.cli.confirming import confirm_side_effect, yes_option
+from cairn.cli.ownership import leaving_to_owner
 from cairn.cli.progress import show_progress
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
@@ -118,7 +119,7 @@ def command(
         raise click.UsageError("Give only one of --old-credentials and --credentials-from.")
     logging.basicConfig(format="%(message)s")
     store, home = Store(origin, recovery_key()), Home(directory)
-    with store.reading():
+    with store.reading(), leaving_to_owner(home.path):
         if recovery_key() and not store.is_encrypted:
             raise SetupError(
                 f"{KEY_VARIABLE} is set, but the backups in {store.path} are not encrypted. "
