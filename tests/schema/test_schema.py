@@ -21,6 +21,7 @@ A table is never removed: its declaration moves to the migration that empties it
 """
 
 WAITS_FOR_LEVEL = {
+    "call rooms.summarise_published": "Only the type of links differs, and its replies have none.",
     "table 00095 to-device messages": "No message has parts before level 7, and None is omitted.",
     "call media.write_chunk": "0.6.0 ignores the draft's last field, which only adds a check.",
     "call importing.copy_chunk": "Its drafts omit that field.",
