@@ -1,6 +1,6 @@
 # A remote file that was sent with gzip was served still compressed
 
-**Found by** an independent tester, a model.
+**Found by** one sighting, which the known issues listed with no test. A developer, a model, reproduced it.
 
 **How it showed.** A file's host answered with `Content-Encoding: gzip`. Members got the compressed bytes under the file's own type.
 

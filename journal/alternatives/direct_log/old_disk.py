@@ -7,10 +7,10 @@ from pathlib import Path
 
 from cairn.cluster.direct.ledger import Ledger
 from cairn.cluster.direct.quorum import QuorumLog
+from cairn.cluster.directory import Head, Tenure
 from cairn.cluster.rpc import Dialer, Server
 
 from cairn.cluster import directory
-from cairn.cluster.directory import Head, Tenure
 from cairn.storage.log import Change
 from cairn.storage.logs.embedded import EmbeddedLog
 

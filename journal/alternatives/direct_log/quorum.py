@@ -12,11 +12,11 @@ from typing import TypeVar
 import msgspec
 from cairn.cluster.connection import pack
 from cairn.cluster.direct.ledger import APPEND, Entry, fence, tail
+from cairn.cluster.directory import Manifest, Tenure
 from cairn.cluster.rpc import Dialer
 from msgspec.structs import replace
 
 from cairn.cluster import directory
-from cairn.cluster.directory import Manifest, Tenure
 from cairn.storage.engine import Row
 from cairn.storage.errors import Unavailable
 from cairn.storage.log import Change, Log, Span

@@ -47,9 +47,9 @@ def serve_as_ledger():
 
 
 def write_to_ledgers():
-    from cairn.cluster import directory
     from cairn.cluster.commit import committer, recent
     from cairn.cluster.ownership import controller
+    from cairn.cluster import directory
     from cairn.net.rpc.connection import pack
     from cairn.runtime import batcher
     from cairn.runtime.load import load
@@ -92,9 +92,7 @@ def write_to_ledgers():
                 await self._log.commit([Change(put=list(zip(keys, records, strict=False)))])
                 after += len(records)
             if holding.head:
-                await self._log.commit(
-                    [Change(put=[(directory.head_key(self.index), holding.head)])]
-                )
+                await self._log.commit([Change(put=[(directory.head_key(self.index), holding.head)])])
             self.closed = None
         await plain_release(self)
 
