@@ -19,6 +19,13 @@ These were listed on reading or on one sighting. A developer, a model, wrote a t
 | `message-overtakes-its-key` | One reply carries at most 8 MiB of to-device messages | [Holding rooms back lost](a-message-overtook-its-room-key.md) |
 | `bytes-outside-the-budget` | The meter skips `set-aside/` | Counting it would cut history for bytes that only the operator can free |
 | `redaction-takes-later-soft-failure` | A soft-failed event has the position of the last shown one | Giving it its own changes what every sync compares |
+| `writes-wait-for-good` | Effects from one shard to another go in order, so one that cannot be parked stops all behind it | Dropping it would lose an acknowledged write |
+| `messages-are-weighed-by-guess` | The governor scales each room's guess to the true total | Each room's sealed messages would have to be measured, as floors are. The test gives the governor's rule its figures, and stores nothing |
+| `one-server-holds-up-joins` | A transaction is refused whole | Refusing one event with an error loses it, as senders do not repeat that |
+| `node-without-uplink-keeps-duties` | Only three silent servers count as our own fault | With fewer, [a dead peer looks the same](../our-own-outages.md) |
+| `dead-objector-bars-key` | An objection outlasts its server | We receive the same bytes as from [a forger](objection-was-forgotten.md) |
+| `busy-peer-bars-cutover` | Slow, full transactions with old dates are the sign of a backlog | A true backlog [looks the same](a-busy-peer-barred-cutovers.md) |
+| `wide-transactions-fill-tiny-share` | Until an EDU is delivered whole, each recipient's ID is kept, and those alone fill the share | Dropping them would deliver messages twice. With 1,200 recipients both servers got through at their third try, and with 3,000 neither in twelve tries over two hours |
 
 A wrong guess: the first test of `late-key-update-lasts` restarted Synapse to empty its memory of answers, and passed. After a restart, Synapse listed the right devices, probably because it fetched the list again. The test now waits instead.
 

@@ -40,6 +40,21 @@ async def refused_forgery(peers, alice, objector):
     return old, honest
 
 
+async def shows_topic_after_a_search(stopped, old, alice):
+    listener, offers = old.peers._listeners[old.host.name], []
+    usual = listener.handler
+
+    async def count_offers(request):
+        offers.append(request.path.endswith("/key/v2/query"))
+        return await usual(request)
+
+    listener.handler = count_offers
+    await asyncio.to_thread(stopped.start)
+    await asyncio.to_thread(stopped.run, "key", "retry", old.room.id, check=False)
+    await eventually(lambda: sum(offers) >= 3 or has_topic(alice, old), 90)
+    return await has_topic(alice, old)
+
+
 @pytest.mark.parametrize(
     ("objector", "fate"),
     [
@@ -61,18 +76,7 @@ async def test_an_objection_outlasts_its_server(impatient, authority, new_user, 
             peers.kill(honest)
         else:
             honest.refused = {"event", "make_join"}
-        listener, offers = peers._listeners[old.host.name], []
-        usual = listener.handler
-
-        async def count_offers(request):
-            offers.append(request.path.endswith("/key/v2/query"))
-            return await usual(request)
-
-        listener.handler = count_offers
-        await asyncio.to_thread(impatient.start)
-        await asyncio.to_thread(impatient.run, "key", "retry", old.room.id, check=False)
-        await eventually(lambda: sum(offers) >= 3 or has_topic(alice, old), 90)
-        assert not await has_topic(alice, old)
+        assert not await shows_topic_after_a_search(impatient, old, alice)
 
 
 async def test_a_witness_can_change_its_mind(cairn, peers, new_user):
