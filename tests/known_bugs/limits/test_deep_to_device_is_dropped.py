@@ -10,4 +10,4 @@ async def test_it_is_passed_on_for_delivery():
     for _ in range(100 if CONTROL else 200):
         content = {"a": content}
     edu = Edu("@bob:far.test", "x", "1", {"@ada:cairn.test": {"PHONE": content}})
-    bug_unless((await _well_formed_events(edu)).get("@ada:cairn.test"))
+    bug_unless((await _well_formed_events(edu, takes_large=True)).get("@ada:cairn.test"))
