@@ -14,6 +14,6 @@
 
 **A later fix** keeps not every such message, but only the parents of our state events, and theirs (`rooms/outbox/essentials.py`). A cut lists the event as it does a redaction, so it is pushed and Synapse takes it in full. The bodies are packed, and share a room's allowance with its redactions, which come first. So a stranger who writes large messages before each of our state events has no more kept than half of `shares.outbound` takes.
 
-With a real Synapse the ban then stayed in 8 runs of 8, against 0 of 3 without the fix. The expected failure stays, since the backlog's first messages are forks until its last have come, and a Synapse that speaks just then still signs the old state. Nor does it help where a plain message of ours is the child. The cost is one more read of the state events that a cut passes while a server is away, and that those few messages can be fetched by ID for up to 30 days after a cut. It needs level 7.
+With a real Synapse the ban then stayed in 8 runs of 8, against 0 of 3 without the fix. It does not help where a plain message of ours is the child, which the expected failure now shows (3 runs of 3). Keeping those too would be keeping the path. And by my reading, the backlog's first messages are forks until its last have come. The cost is one more read of the state events that a cut passes while a server is away, and that those few messages can be fetched by ID for up to 30 days after a cut. It needs level 7.
 
 **Tests.** `tests/federation/test_state_after_a_thirds_message.py`, `tests/rooms/test_bridges.py`, and the expected failure `test_backlog_undoes_a_bridge.py`.

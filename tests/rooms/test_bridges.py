@@ -207,3 +207,20 @@ async def test_one_that_is_cut_short_has_no_effect(tmp_path):
         assert pause and is_sound(scene, ends)
 
     await play(tmp_path, story)
+
+
+async def test_a_ban_straight_after_the_message_that_it_asks_about_is_not_skipped(tmp_path):
+    def story(scene):
+        room, line = scene.room, scene.line
+        receive(room, *scene.missed, *(line.say(ADMIN) for _ in range(8)))
+        compact_room(room.shard, room.room_id)
+        receive(
+            room,
+            goal := line.say(ADMIN),
+            line.member("@spam0:b.test", "ban", MODERATOR),
+            line.event(ADMIN, LEVELS, {"users": {ADMIN: 100}}, ""),
+        )
+        answer_pull(room.shard, room.room_id, "b.test", [scene.old], [goal.event_id], 10, 0)
+        assert is_sound(scene, [scene.old])
+
+    await play(tmp_path, story)

@@ -1,5 +1,5 @@
-"""Our ban follows a third server's messages, which a cut drops while a Synapse is away. That one
-takes a bridge, and then gets those messages from the third. In the control, there is no cut.
+"""Our message and ban follow a third server's messages, which a cut drops while a Synapse is away.
+That one takes a bridge, and then gets those messages from the third. The control has no cut.
 """
 
 from tests.federation.test_twins_cut_and_uncut import LEVELS, Story, Wordy
@@ -21,6 +21,7 @@ def test_the_ban_stays(world):
     story.reaches(admin.put_state(room, LEVELS, promoted), alice, bob)
     away.stop()
     story.reaches(last := [wordy.say(room) for _ in range(5)][-1], alice)
+    alice.say(room)
     story.reaches(story.set_membership(alice, f"@spammer:{home.server_name}", "ban"), admin)
     admin.put_state(room, LEVELS, levels)
     story.reaches(admin.say(room), alice)

@@ -249,10 +249,10 @@ class _Planner:
         return []
 
     def _advance(self, limit: int) -> None:
-        if not self._is_exact(limit):
+        if is_short := not self._is_exact(limit):
             numbers = range(self._reached + 1, limit)
             limit = self._reached + bisect_left(numbers, True, key=lambda n: not self._is_exact(n))
-        if (span := self._span_to(limit)) is None:
+        if (span := self._span_to(limit)) is None and is_short:
             # The very next is on another fork. Only an extremity has to be cited even so.
             limit += 1
             span = self._span_to(limit) if self._ends and self._ends[0].number == limit else None
