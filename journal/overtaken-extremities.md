@@ -7,7 +7,7 @@
 - No key is removed, and no changed value is in the old state's auth chain.
 - Each changed value cites the old state's values, or events that have passed this same test.
 - One that cites anything else must be deeper than the extremity, and the old state must allow it.
-- One that replaces a value without citing it must win a resolution against it. A type that cannot cite its own kind may instead be both deeper and later.
+- One that replaces a value without citing it must win a resolution against it, and [so must what follows it](bugs/a-true-fork-was-taken-for-overtaken.md). A type that cannot cite its own kind may instead be both deeper and later.
 
 It stays in the head, and is decided afresh after each closing. The test's random rooms, in versions 1, 6, 10 and 12 with cuts and late events, are now right at every step.
 

@@ -16,8 +16,22 @@ In a further room, a pardon rested on state events that the same step had pardon
 
 One more (version 6, seed 351) is no fault of the model. The compacted twin leaves a state event behind its cut soft-failed that the other pardons. Their states agree. That was not traced further, and is an expected failure of `cut-drops-pardonable-event`.
 
-In the last 320 fresh rooms, that showed in three. Two others (version 12, seeds 347 and 371) still fail and were not traced, so `soft-failures-differ-from-model` stays suspected.
+**The model was then too loose,** as a second reader, a model, showed. Three of its rules are strict again:
 
-**What lost.** Making the room as strict as the model in the first row. Six of those extremities were true forks, whose membership then shows only once the gap closes or a server cites them. That error ends by itself, and a signed reset does not.
+| Rule | Now |
+|---|---|
+| A membership may beat an extremity's by way of an earlier one | Gone. [The room was wrong](a-true-fork-was-taken-for-overtaken.md), and what is left of that is an expected failure |
+| An heir's descendants stand for an overtaken extremity, unchecked | It must be a true ancestor by the whole graph, or be continued by a present state |
+| An event in a gap may be pardoned by the state at any later descendant | Only at one with which the room went on past a gap. With no such rule at all, 2 of the 8 listed rooms fail, though they follow the manual |
+
+**The other failures,** in seeds 300 to 419 of versions 1, 6, 10 and 12, were 8 of 480 rooms:
+
+| Version and seed | Cause |
+|---|---|
+| 1: 403 and 409 | [A bug](an-old-ancestor-passed-for-an-extremity.md) |
+| 12: 347 | An event crossed a gap with just our current state. The room took it if that state had the same version number, and else could soft-fail it by resolving that state with an extremity's again. Now equal states are enough (level 7), and the model demands it |
+| 12: 371 | `fork-is-taken-for-overtaken`, for a public join rule |
+| 12: 415 | A true ancestor, whose heir had been overtaken in turn |
+| 6: 351, and 12: 376 and 379 | `cut-drops-pardonable-event` |
 
 **Test.** `test_rooms_that_need_the_models_rarest_rules` in `tests/rooms/test_room_twin.py`.

@@ -9,8 +9,10 @@ from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.intake import stranded
 from cairn.rooms.model import Verdict
 from cairn.rooms.write.arrival import WHOLE
-from tests.rooms.room_rig import ADA, Branch, receive, say, state_ids
+from tests.oracle.graphs import USERS, Author
+from tests.rooms.room_rig import ADA, Branch, receive, room_of, say, state_ids
 from tests.rooms.test_closing_gaps import EVE, MOD, TOPIC, TROLL, across, ban, fill, peopled
+from tests.rooms.test_gaps_end_as_the_whole_graph import Story
 
 MEMBER = "m.room.member"
 
@@ -97,8 +99,26 @@ def test_an_unban_need_not_cite_our_own_ban(on_shard, unban):
     on_shard(check)
 
 
+def leave_after(kind, content):
+    def depart(room):
+        with room.writing():
+            room.send(ADA, kind, content, "")
+        receive(room, Branch(room).member(TROLL, "leave"))
+
+    return depart
+
+
 @pytest.mark.parametrize("is_older", [False, True])
-def test_an_earlier_gap_excuses_only_what_proves_to_lie_in_it(on_shard, is_older):
+@pytest.mark.parametrize(
+    "depart",
+    [
+        ban,
+        leave_after("m.room.join_rules", {"join_rule": "invite"}),
+        leave_after("m.room.power_levels", {"users": {TROLL: -1}}),
+    ],
+    ids=["banned", "left a closed room", "left when muted"],
+)
+def test_an_earlier_gap_excuses_only_what_proves_to_lie_in_it(on_shard, is_older, depart):
     def check(shard):
         room = peopled(shard)
         then, start = room.current, say(room)
@@ -107,12 +127,41 @@ def test_an_earlier_gap_excuses_only_what_proves_to_lie_in_it(on_shard, is_older
         between = (trolls if is_older else first).say(EVE, "between")
         first.parents, first.depth = [between.event_id], between.depth
         across(room, first.say(EVE), then)
-        ban(room)
+        depart(room)
         across(room, Branch(room).say(EVE, also=[said.event_id]), then)
         fill(room, "scrollback", said)
         assert verdict_of(room, said) is Verdict.SOFT_FAILED
         fill(room, "scrollback", between)
         assert (verdict_of(room, said) is Verdict.ACCEPTED) == is_older
+
+    on_shard(check)
+
+
+def test_a_leavers_message_from_before_our_join_is_shown_when_scrollback_reaches_it(on_shard):
+    author, (admin, leaver, ours) = Author(0, "10"), USERS[:3]
+    line = []
+    for event in (
+        (admin, "m.room.create", "", {"room_version": "10", "creator": admin}),
+        (admin, MEMBER, admin, {"membership": "join"}),
+        *((admin, MEMBER, user, {"membership": "invite"}) for user in (leaver, ours)),
+        (leaver, MEMBER, leaver, {"membership": "join"}),
+        (leaver, "m.room.message", None, {}),
+        (leaver, MEMBER, leaver, {"membership": "leave"}),
+        (ours, MEMBER, ours, {"membership": "join"}),
+    ):
+        line.append(author.send(*event, line[-1:]))
+    line.append(author.send(admin, "m.room.message", None, {}, [line[5], line[7]]))
+    story = Story(author, 0, lies=False)
+    said, leave, join, late = (story.events[name] for name in line[5:])
+
+    def check(shard):
+        story.rejoin(join, shard)
+        story.push(late, True, shard)
+        room = room_of(shard, story.graph)
+        for event, verdict in (said, Verdict.SOFT_FAILED), (leave, Verdict.ACCEPTED):
+            with room.writing():
+                room.backfill([event], story.word_for(room, [event]))
+            assert verdict_of(room, said) is verdict
 
     on_shard(check)
 

@@ -43,11 +43,12 @@ class Expected:
 
     An event may also be pardoned if it could cross a gap beside the extremities of its own arrival
     or such an earlier one, less those that have proved to be its ancestors or each other's. For
-    one that came into a gap, the arrival or pardon of any descendant will do.
+    one that came into a gap, so will the pardon of a descendant, or the arrival of one with which
+    the room went on past a gap.
 
     An extremity may be overtaken, and so count in no state, while a deeper event lacks a parent.
-    The room chooses which, and each choice must be one that loses nothing. It still shows its
-    ancestors to be stale.
+    The room chooses which. Each must truly be an ancestor of one that counts, or else lose nothing.
+    It still shows its ancestors to be stale.
     """
 
     def __init__(self, graph, events, level=NEWEST_LEVEL):
@@ -55,7 +56,7 @@ class Expected:
         self.verdicts, self.tips, self.pardonable = {}, set(), set()
         self.state_at_arrival, self.tips_at_arrival, self.owed = {}, {}, set()
         self.overtaken, self.overtaken_at_arrival = set(), {}
-        self.states_at_pardon, self.heirs = {}, {}
+        self.states_at_pardon, self.counting, self.crossers = {}, set(), set()
         self.pardoned_at = {PLAIN: {}, COMPACTING: {}}
         """For each twin and each event that it has pardoned, its last number just afterwards."""
 
@@ -72,7 +73,7 @@ class Expected:
             return
         self.verdicts[name] = self._verdict(event, passed)
         for each in passed:
-            self._check_overtaken(each, [self.oracle.state_before[name]])
+            self._check_overtaken(each, name)
         self.state_at_arrival[name] = self.oracle.resolve(self.tips)
         self.tips_at_arrival[name], self.overtaken_at_arrival[name] = self.tips, self.overtaken
         self.overtaken = overtaken
@@ -86,26 +87,24 @@ class Expected:
         for each in counted - at_once - self.states_at_pardon.keys():
             after = self.oracle.resolve(self.tips - {each})
             self.states_at_pardon[each] = [self.state_at_arrival[name], after]
+        newly, self.counting = (accepted | behind) - self.counting, accepted | behind
+        if not all(self.has_parents_of(self.events[each]) for each in newly & self.verdicts.keys()):
+            self.crossers.add(name)
         assert overtaken <= accepted - behind
         for each in overtaken:
             self._check_overtaken(each)
         self._note_pardons(at_once)
 
-    def _check_overtaken(self, name, states=None):
+    def _check_overtaken(self, name, passer=None):
         """By Synapse's code and the whole graph, that it has lost nothing by not counting."""
         known, oracle = map(self.events.get, self.verdicts), self.oracle
         beyond = [e for e in known if e.depth > self.events[name].depth]
         crossings = [each.event_id for each in beyond if not self.has_parents_of(each)]
         assert crossings and self.level > 6
-        if states is None:
-            # An heir's descendants stand for it, whatever their merges have resolved away.
-            earlier = self.heirs.get(name, set()) & self._known_ancestors(self.tips)
-            self.heirs[name] = earlier | {
-                tip for tip in self.tips if self._continues(name, oracle.state_after[tip])
-            }
-            if self.heirs[name]:
-                return
-        words = states or map(oracle.state_before.get, crossings)
+        if name in self._ancestors({passer} if passer else self.tips, self.events):
+            return
+        heirs = map(oracle.state_after.get, () if passer else self.tips)
+        words = chain(heirs, map(oracle.state_before.get, [passer] if passer else crossings))
         assert any(self._continues(name, state) for state in words)
 
     def _continues(self, name, state):
@@ -115,23 +114,16 @@ class Expected:
             if now.event_id in oracle.auth_chains[was.event_id]:
                 return False
             is_later = now.depth > was.depth and now.origin_server_ts > was.origin_server_ts
-            may_step = key[0] == "m.room.member" and was.membership != "ban"
             is_label = key[0] in ("m.room.topic", "m.room.name")
             return (
                 was.event_id in oracle.auth_chains[now.event_id]
                 or (is_later and key[0] != "m.room.member" and key != ("m.room.power_levels", ""))
                 or (is_label and now.depth > self.events[name].depth)
                 or wins(key, now.event_id)
-                or (may_step and any(wins(key, each) for each in steps_to(key, now)))
             )
 
         def wins(key, name):
             return oracle.resolve_states([old, {**old, key: name}]).get(key) == name
-
-        def steps_to(key, now):
-            """What follows a winner stands for it, though it might itself lose by its date."""
-            new = oracle.auth_chains[now.event_id] - oracle.auth_chains[old[key]]
-            return [each for each in new if self.events[each].key == key]
 
         return old.keys() <= state.keys() and all(
             state[key] == was or supersedes(key, self.events[was], self.events[state[key]])
@@ -148,9 +140,9 @@ class Expected:
                 overtakers = [heir for heir in ranks if heir in heirs[each] and heir in accepted]
                 states = [self.state_at_arrival[o] for o in overtakers if ranks[o] < ranks[each]]
                 is_in_gap = any(ranks[heir] < ranks[each] for heir in heirs[each])
-                later = [self.state_at_arrival[o] for o in overtakers]
+                later = [self.state_at_arrival[o] for o in self.crossers.intersection(overtakers)]
                 later += chain(*(self.states_at_pardon.get(heir, ()) for heir in heirs[each]))
-                tried = later if is_in_gap else states
+                tried = states + later if is_in_gap else states
                 crossed = (oracle.resolve_states([s, oracle.state_before[each]]) for s in tried)
                 is_allowed = any(oracle.allowed_by(each, s) for s in chain(tried, crossed))
                 moments = [each, *(o for o in overtakers if ranks[o] < ranks[each])]
@@ -163,10 +155,13 @@ class Expected:
                     self.owed.add(each)
 
     def _known_ancestors(self, names):
+        return self._ancestors(names, self.verdicts)
+
+    def _ancestors(self, names, among):
         found = set()
         for each in reversed(self.events):
             if each in names or each in found:
-                found.update(self.verdicts.keys() & self.events[each].prev_events)
+                found.update(among.keys() & self.events[each].prev_events)
         return found
 
     def _follows_one_of(self, name, states):
@@ -216,12 +211,13 @@ class Expected:
         if name in oracle.rejected:
             return Verdict.REJECTED
         states = [oracle.state_after[tip] for tip in sorted(self.tips - passed)]
-        if self.level > 6 and self._ignores_removal(event):
-            states = [oracle.resolve(self.tips)]
+        now = oracle.resolve(self.tips)
+        if self.level > 6 and (self._ignores_removal(event) or now == oracle.state_before[name]):
+            states = [now]
         elif passed or not self.has_parents_of(event):
             states.append(oracle.state_before[name])
         is_allowed = not event.prev_events or oracle.allowed_by(name, oracle.resolve_states(states))
-        is_allowed = is_allowed or name in oracle.resolve(self.tips).values()
+        is_allowed = is_allowed or name in now.values()
         return Verdict.ACCEPTED if is_allowed else Verdict.SOFT_FAILED
 
 
@@ -356,14 +352,20 @@ async def test_a_cut_brings_no_pardon_forward(tmp_path, version, first):
         ("10", 103),
         ("12", 115),
         ("6", 156),
-        ("12", 107),
         ("1", 256),
         ("12", 205),
         ("1", 304),
+        ("12", 347),
+        ("12", 415),
     ],
 )
 async def test_rooms_that_need_the_models_rarest_rules(tmp_path, version, seed):
     await run_seeds(tmp_path, version, [seed])
+
+
+@pytest.mark.parametrize("seed", [403, 409], ids=["behind an overtaken one", "behind a cut"])
+async def test_an_old_ancestor_is_no_extremity_to_pardon_by(tmp_path, seed):
+    await run_seeds(tmp_path, "1", [seed])
 
 
 async def test_using_the_checkpoints_state_for_a_late_event_is_caught(tmp_path, monkeypatch):

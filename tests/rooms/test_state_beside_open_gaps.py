@@ -205,6 +205,42 @@ async def test_a_deeper_kick_does_not_replace_a_ban_that_it_never_saw(tmp_path):
     await play(tmp_path, story)
 
 
+def rename_beside_a_lifted_ban(scene, is_merged):
+    """Resolution keeps the new name over the ban and its lifting, but not over the ban alone."""
+    receive(scene.room, Branch(scene.room).member(DAVE))
+    scene.begin()
+    receive(scene.room, rename := Branch(scene.room).member(DAVE, displayname="new"))
+    scene.missed.append(scene.line.member(DAVE, "ban", ADMIN))
+    scene.missed.append(scene.line.say(ADMIN, also=[rename.event_id] * is_merged))
+    scene.missed.append(scene.line.member(DAVE, "leave", ADMIN))
+
+
+def ban_and_demotion(scene):
+    ban = scene.line.member(SPAMMER, "ban", MODERATOR)
+    return [ban, scene.line.event(ADMIN, LEVELS, {"users": {ADMIN: 100}}, "")]
+
+
+async def test_a_true_fork_counts_if_it_beats_the_newest_membership(tmp_path):
+    def story(scene):
+        rename_beside_a_lifted_ban(scene, is_merged=False)
+        scene.cross()
+        assert scene.room.membership(DAVE) == "join"
+        receive(scene.room, *scene.missed)
+        assert scene.room.membership(DAVE) == "join"
+
+    await play(tmp_path, story)
+
+
+async def test_but_an_ancestor_that_looks_the_same_voids_no_other(tmp_path):
+    def story(scene):
+        rename_beside_a_lifted_ban(scene, is_merged=True)
+        scene.missed += ban_and_demotion(scene)
+        scene.cross()
+        assert scene.is_right()
+
+    await play(tmp_path, story)
+
+
 async def test_a_topic_from_a_fast_clock_voids_no_ban(tmp_path):
     def story(scene):
         (fast := Branch(scene.room)).clock += 60_000

@@ -7,22 +7,30 @@ the event cites an ancestor of an extremity: resolving that older state can drop
 from bisect import insort
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from functools import reduce
+from operator import or_
 
+from cairn.cluster.shard.level import level_of
 from cairn.rooms.gaps import latecomers
 from cairn.rooms.model import ACCEPTED, Cursor
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import links
+from cairn.rooms.write import links, overtaking
 
 UNORDERED = 10_000
 """Behind a cut no ancestor moves ahead of its descendants, so this many earlier slots are read."""
 
 
 class _Marks:
-    """Bits that pass from events to their ancestors, as far back as anyone asks."""
+    """Bits that pass from events to their ancestors, as far back as anyone asks.
 
-    def __init__(self, room: StoredRoom) -> None:
+    A cut frees the links of a message that had no ancestor to come. If `spans_cuts`, its bits pass
+    to all that is placed before it, none of which can have been late.
+    """
+
+    def __init__(self, room: StoredRoom, spans_cuts: bool) -> None:
         self._room, self._bits = room, defaultdict[int, int](int)
+        self._spans_cuts, self._unlinked = spans_cuts, dict[Cursor, int]()
         self._queue, self._queued = list[tuple[Cursor, int]](), set[int]()
 
     def add(self, numbers: Iterable[int], bits: int) -> None:
@@ -35,12 +43,16 @@ class _Marks:
     def of(self, number: int) -> int:
         """Pauses."""
         order = self._room.order
-        if order.is_behind_cut(low := order.cursor_of(number)):
+        if order.is_behind_cut(low := (own := order.cursor_of(number))):
             low = max(0, int.from_bytes(low[:NUMBER_BYTES]) - UNORDERED).to_bytes(NUMBER_BYTES)
         while self._queue and self._queue[-1][0] >= low:
-            self._queued.remove(child := self._queue.pop()[1])
-            self.add(_parents(self._room, child), self._bits[child])
-        return self._bits[number]
+            cursor, child = self._queue.pop()
+            self._queued.remove(child)
+            self.add(parents := _parents(self._room, child), self._bits[child])
+            if self._spans_cuts and not parents and links.were_not_kept(self._room, child):
+                self._unlinked[cursor] = self._bits[child]
+        passed = (bits for cursor, bits in self._unlinked.items() if cursor > own)
+        return reduce(or_, passed, self._bits[number])
 
 
 def find(
@@ -52,7 +64,8 @@ def find(
     with a bit for each. It goes behind the cut, which must change no verdict.
     """
     leading, reached = defaultdict[int, int](int), dict[int, int]()
-    covered, present = _Marks(room), _Marks(room)
+    is_strict = level_of(room.shard) >= overtaking.FROM_LEVEL
+    covered, present, bypassed = _Marks(room, is_strict), _Marks(room, False), _Marks(room, True)
     present.add((tip.number for tip in (*room.head.tips, *room.head.overtaken)), 1)
     for index, (number, tips) in enumerate(cases):
         leading[number] |= 1 << index
@@ -64,6 +77,7 @@ def find(
             uncovered &= ~covered.of(number)
         if uncovered and _could_be_extremity(room, number, present):
             covered.add([number], uncovered)
+            bypassed.add(_parents(room, number), uncovered)
             while uncovered:
                 found[index := uncovered.bit_length() - 1].add(number)
                 uncovered ^= 1 << index
@@ -73,7 +87,14 @@ def find(
                 if parent not in reached:
                     insort(queue, (late[parent], parent))
                 reached[parent] = reached.get(parent, 0) | uncovered
-    return found
+            elif parent not in late and room.events.kept_record(parent).verdict is ACCEPTED:
+                bypassed.add([parent], uncovered)
+    if not is_strict:
+        return found
+    # An ancestor that was not late need not be behind an extremity: it may have been overtaken.
+    return [
+        {n for n in late_ones if not bypassed.of(n) >> i & 1} for i, late_ones in enumerate(found)
+    ]
 
 
 def _parents(room: StoredRoom, number: int) -> list[int]:

@@ -12,20 +12,24 @@ current when they would have come:
 
 from collections.abc import Iterable, Mapping
 
+from cairn.cluster.shard.level import level_of
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
+from cairn.protocol.membership import join_rule_of
 from cairn.protocol.names import MEMBER, StateKey
 from cairn.protocol.versions import EventIds
 from cairn.rooms.gaps import cited_hashes
 from cairn.rooms.gaps.disputes import is_unfounded
 from cairn.rooms.model import EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
 from cairn.rooms.store.event_store import LIVE
+from cairn.rooms.store.outline import outline
 from cairn.rooms.store.record import DISPLACED, PLACED, VERDICT, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.unverified import precautions
 from cairn.rooms.write import links, provisional
 from cairn.rooms.write.arrival import Arrival, authorities, check_auth_events, state_before
+from cairn.rooms.write.overtaking import FROM_LEVEL
 from cairn.rooms.write.revising import announce
 
 
@@ -85,6 +89,17 @@ def is_put_out(room: StoredRoom, record: Record, state: StateVersion) -> bool:
 def is_away_by_choice(room: StoredRoom, event: Event, state: StateVersion) -> bool:
     member = room.state_event((MEMBER, event.sender), state)
     return member is None or (member.membership != "join" and member.sender == event.sender)
+
+
+def could_return_to_send(room: StoredRoom, event: Event, state: StateVersion) -> bool:
+    """Whether its sender is away by choice, and would be heard just by joining again."""
+    if not (is_away := is_away_by_choice(room, event, state)) or level_of(room.shard) < FROM_LEVEL:
+        return is_away
+    lookup, joined = authorities(room, state), outline(room.room_id, event.sender, "join")
+    refusal = check_against_state(
+        event, room.version, lambda key: joined if key == joined.key else lookup(key)
+    )
+    return refusal is None and join_rule_of(lookup) == "public"
 
 
 def has_lost_its_ban(room: StoredRoom, event: Event, then: StateVersion) -> bool:
@@ -252,7 +267,7 @@ def first_possible_place(room: StoredRoom, place: Cursor, depth: int) -> Cursor:
     """The event may also lie in an earlier gap, such as the one before our join.
 
     It then comes before whatever followed that gap, and must not be held to it. But its sender
-    chooses its depth, so this is no excuse for one who was put out or silenced.
+    chooses its depth, so this is an excuse only for one who `could_return_to_send` it.
     """
     for gap in room.order.gaps(room.cut, place):
         room.shard.pause()

@@ -46,6 +46,8 @@ class _Proof:
     def __init__(self, room: StoredRoom, tip: Tip, state: StateVersion) -> None:
         self._room, self._tip, self._state = room, tip, state
         self._proven: set[int] = set()
+        self._rivals: set[int] = set()
+        """Those whose own line of values does not lead to the tip's."""
 
     def holds(self) -> bool:
         room = self._room
@@ -58,7 +60,16 @@ class _Proof:
             elif number in changed:
                 return False
             room.shard.pause()
-        return changed <= self._proven
+        return changed <= self._proven and self._rivals_stand(changed & self._rivals)
+
+    def _rivals_stand(self, rivals: set[int]) -> bool:
+        """Each must itself beat the tip's value, as what it cites may never have met that.
+
+        If one does not, the tip counts, unless that would undo some other membership too.
+        """
+        node = self._room.graph.node
+        lost = {node(number).key for number in rivals if not self._wins(number)}
+        return not lost or bool(self._voided - lost)
 
     def _new_behind(self, changed: set[int]) -> list[int]:
         """These and their auth chains, less the tip's state and its chain. Oldest first."""
@@ -87,6 +98,8 @@ class _Proof:
             return room.event(found) if (found := ground(key)) else None
 
         outdated = {k for k in (*cited, node.key, POWER_LEVELS_KEY) if cited.get(k, 0) != ground(k)}
+        if cited.get(node.key) in self._rivals:
+            self._rivals.add(number)
         if not outdated:
             return True
         # It may be an old event that is being replayed, or one that has lost a resolution.
@@ -96,6 +109,8 @@ class _Proof:
         if check_against_state(event, room.version, lookup) is not None:
             return False
         replaced = lookup(node.key) if node.key in outdated else None
+        if replaced is not None and (event.type == MEMBER or event.key == POWER_LEVELS_KEY):
+            self._rivals.add(number)
         return replaced is None or self._supersedes(number, event, replaced)
 
     def _supersedes(self, number: int, event: Event, uncited: Event) -> bool:
@@ -107,10 +122,14 @@ class _Proof:
             may_be_skewed = is_news and event.type in _LABELS
             if ahead_ms > -CLOCK_ERROR_MS * may_be_skewed:
                 return True
-            if is_news and self._may_give_way(uncited, event) and self._voids_members:
+            if is_news and self._may_give_way(uncited, event) and self._voided:
                 return True
-        both = room.resolvers.resolve({state, room.history.derive(state, {event.key: number})})
-        return room.state_number(event.key, both) == number
+        return self._wins(number)
+
+    def _wins(self, number: int) -> bool:
+        room, state, key = self._room, self._tip.state, self._room.graph.node(number).key
+        both = room.resolvers.resolve({state, room.history.derive(state, {key: number})})
+        return room.state_number(key, both) == number
 
     def _may_give_way(self, old: Event, new: Event) -> bool:
         """Whether the old value shuts nobody out, or had arrived before the new one's date."""
@@ -122,8 +141,8 @@ class _Proof:
         )
 
     @cached_property
-    def _voids_members(self) -> bool:
-        """Whether taking the extremity for a fork would undo a membership."""
+    def _voided(self) -> set[StateKey]:
+        """The memberships that taking the extremity for a fork would undo."""
         room = self._room
         both = room.resolvers.resolve({self._tip.state, self._state})
-        return any(kind == MEMBER for kind, _ in room.history.difference(self._state, both))
+        return {key for key in room.history.difference(self._state, both) if key[0] == MEMBER}

@@ -53,6 +53,11 @@ def parents_of(room: StoredRoom, record: Record) -> list[Record]:
     return [each for each in found if each and each.flags & PLACED]
 
 
+def were_not_kept(room: StoredRoom, number: int) -> bool:
+    """Whether a cut has freed an event's only note of its parents."""
+    return room.entry(number) is None and LINKS.get(room.shard, room.events.key(number)) is None
+
+
 def _listed_by(room: StoredRoom, record: Record) -> Iterable[Record | None]:
     listed = COVERED.get(room.shard, room.events.key(record.number))
     return map(room.events.record, unpack_numbers(listed))

@@ -1,0 +1,15 @@
+# A true fork was taken for overtaken
+
+**Found by** the twin test on fresh seeds. Its model was loosened to allow it, and a second reader, a model, called that a wrong answer.
+
+**How it showed.** A member changes their name on one fork. Inside a gap on another, they are banned and unbanned. Resolution keeps them joined, but Cairn showed them as gone until the gap closed.
+
+**Cause.** The ban beats the new name, so it counted as [continuing](../overtaken-extremities.md) the extremity's state. The unban cites the ban, and so passed untested.
+
+**Fix** (`rooms/write/continuation.py`). If a membership or power levels come from a line that never cites the extremity's value, the newest of that line must itself beat that value.
+
+**What is left, and why.** The same events come from a gap that also hides a merge of the two, and then the extremity is an ancestor. So where counting it would also undo some other membership, it is still set aside. That error ends when any server cites the fork, while the other would be signed. A back-dated setting [gives way](wrong-clock-let-a-gap-void-bans.md) on the same terms. Both are `fork-is-taken-for-overtaken`, and the model allows neither. Of 480 rooms, one shows it.
+
+**Cost.** One resolution for each such key. If the extremity was an ancestor after all, and nothing else is at stake, that one membership goes back to the older value, and our next event signs that. It takes two changes of one membership that crossed, and a third inside the same gap.
+
+**Tests.** `test_a_true_fork_counts_if_it_beats_the_newest_membership` and the test after it, in `tests/rooms/test_state_beside_open_gaps.py`.
