@@ -16,3 +16,15 @@
 **Resets that were signed** cannot be undone. Migration 152 logs each room with a stored ban or join that goes on from the user's current membership and is not in force. A true fork can leave the same trace. Looking for the merge itself lost, as a cut frees its parents' IDs.
 
 **Never citing a doubtful extremity** was weighed again, and not built. If it is an ancestor, nobody ever cites it. It would then go on voiding later bans here, and its pinned body would hold back the room's anchor horizon for good.
+
+**Citing it only after a wait** lost too. A gap is crossed only when nobody gives its events, so it seldom closes in that time.
+
+## Asking instead
+
+What we hold cannot tell the two rooms apart, but the state before the back-dated event can: it has our value in one, and not in the other. So where the proof fails only for that, the event's own server is asked for this state before the gap is crossed, or else the most powerful member's. Either could set the value openly, so a lie gains it nothing. If that state has another new value, the question is repeated there, up to five times. The answer is kept in a row (level 7), and nobody is asked again.
+
+Of the expected failure's 100 rooms, 5 go wrong if nobody answers, and none with true answers. `skewed-clock-lets-a-gap-reset` stays for a gap about which those servers are silent.
+
+**Cost.** Each crossing makes one more call to the shard, and repeats a proof that has failed. A doubt fetches a state's IDs, and a server that hangs delays that crossing by 10 s.
+
+**Tests.** `tests/federation/test_back_dated_state_in_a_gap.py`.

@@ -21,7 +21,7 @@ from cairn.rooms.past import amended_states, edges
 from cairn.rooms.unverified import precautions
 from cairn.rooms.views.filters import EventFilter
 from cairn.rooms.views.news import Viewer
-from cairn.rooms.write import unjudged
+from cairn.rooms.write import continuation, unjudged
 from cairn.runtime.clock import now_ms
 from tests.budget.floods import BOB, IN_ROOMS, RANDOM, grows, noise, stranger
 from tests.rooms.room_rig import ADA, Branch, receive, say
@@ -152,6 +152,13 @@ def pardons_beside_a_gap(room):
     pardons.watch(room, record, [])
     with patch.object(latecomers, "show"):
         pardons.pardon(room, record.number)
+
+
+@grows(IN_ROOMS, 1620)
+def back_dated_state_in_gaps(room):
+    with room.writing():
+        number = room.send(ADA, noise(50), {}, "").number
+        continuation.note_replaced(room, number, number - 1)
 
 
 @grows(IN_ROOMS, 380, 514)

@@ -1,5 +1,5 @@
 """Random rooms with no fork, in whose gaps any event may lie, however it is dated or cites.
-In the control, none lies there that passes for a losing fork.
+No server says what one replaced. In the control, none lies there that passes for a losing fork.
 """
 
 from functools import partial

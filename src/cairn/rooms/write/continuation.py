@@ -6,6 +6,7 @@ someone whom the extremity's state, or an earlier such change, allows to make it
 
 from functools import cached_property
 
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
 from cairn.protocol.names import (
@@ -31,6 +32,11 @@ _GUARDS |= {"m.room.encryption", "m.room.guest_access"}
 """They keep people out. Any other value gives way to a newer one that is dated before it, if a ban
 or a join would be lost otherwise: that error ends when another server cites the extremity."""
 
+REPLACED = Records(
+    1620, "values that gaps replaced", int, Retention(Keep.FLOOR, "At most one for a state event.")
+)
+"""By room and event number: the value that a trusted server says it follows, or 0 if it denies."""
+
 _answers: "FixedCache[tuple[int, ...], bool]" = fixed_cache(MemoryClass("continuations", MIB), 300)
 
 
@@ -42,9 +48,25 @@ def continues(room: StoredRoom, tip: Tip, state: StateVersion) -> bool:
     return answer
 
 
+def doubts(room: StoredRoom, tip: Tip, state: StateVersion) -> dict[int, int]:
+    """Events with the tip's values, if the state continues it only should they follow those."""
+    if continues(room, tip, state):
+        return {}
+    assumed = dict[int, int]()
+    return assumed if _Proof(room, tip, state, assumed).holds() else {}
+
+
+def note_replaced(room: StoredRoom, number: int, value: int) -> None:
+    REPLACED.put(room.shard, room.room_id, number, value=value)
+    _answers.clear()
+
+
 class _Proof:
-    def __init__(self, room: StoredRoom, tip: Tip, state: StateVersion) -> None:
-        self._room, self._tip, self._state = room, tip, state
+    def __init__(
+        self, room: StoredRoom, tip: Tip, state: StateVersion, assumed: dict[int, int] | None = None
+    ) -> None:
+        """With `assumed`, it notes there what nobody has yet been asked, and takes that as true."""
+        self._room, self._tip, self._state, self._assumed = room, tip, state, assumed
         self._proven: set[int] = set()
         self._rivals: set[int] = set()
         """Those whose own line of values does not lead to the tip's."""
@@ -108,10 +130,21 @@ class _Proof:
             return False
         if check_against_state(event, room.version, lookup) is not None:
             return False
-        replaced = lookup(node.key) if node.key in outdated else None
-        if replaced is not None and (event.type == MEMBER or event.key == POWER_LEVELS_KEY):
-            self._rivals.add(number)
-        return replaced is None or self._supersedes(number, event, replaced)
+        held = ground(node.key) if node.key in outdated else 0
+        return not held or self._replaces(number, event, held)
+
+    def _replaces(self, number: int, event: Event, held: int) -> bool:
+        room, uncited = self._room, self._room.event(held)
+        if (said := REPLACED.get(room.shard, room.room_id, number)) == held:
+            return True
+        if self._supersedes(number, event, uncited):
+            if event.type == MEMBER or event.key == POWER_LEVELS_KEY:
+                self._rivals.add(number)
+            return True
+        if self._assumed is None or said is not None or event.depth <= uncited.depth:
+            return False
+        self._assumed[number] = held
+        return True
 
     def _supersedes(self, number: int, event: Event, uncited: Event) -> bool:
         """A membership or power levels would cite a value that it followed. Nothing else can."""

@@ -22,6 +22,7 @@ from cairn.federation.fetch.front.forgotten_senders import recover_targets
 from cairn.federation.fetch.front.long_walk import Trail, walk
 from cairn.federation.fetch.front.rechecking import ask_about_old_edges, recheck
 from cairn.federation.fetch.front.source import KEY_PATIENCE_S, Source
+from cairn.federation.fetch.front.successions import settle_successions
 from cairn.federation.fetch.front.true_copies import with_true_copies, with_whole_settings
 from cairn.federation.fetch.front.vouching import vouches
 from cairn.federation.fetch.shard.fetch_plans import ERRAND, Answer, Blocked, Bypass, Errand
@@ -409,6 +410,8 @@ class _Run:
         before_parents: States | None = None,
     ) -> bool:
         await source.keep_left_out()
+        words = list(states.values())
+        await settle_successions(self._front, self._room_id, source.server, words, self._sources)
         crossing = event_id, states, source.lacking, is_bypass, source.server, before_parents
         return await self._call(cross, self._room_id, *crossing)
 
