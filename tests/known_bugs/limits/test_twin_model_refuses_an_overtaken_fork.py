@@ -1,0 +1,21 @@
+"""Random rooms in which a true fork is set aside, and loses some of its state by that.
+The control has other seeds.
+"""
+
+import pytest
+
+from tests.rigs.known_bugs import CONTROL, BugShown, known_bug
+from tests.rooms.test_room_twin import Expected, run_seeds
+
+
+@known_bug("fork-is-taken-for-overtaken")
+@pytest.mark.parametrize("seed", [107, 371], ids=["a membership", "a public join rule"])
+async def test_the_model_allows_each_overtaken_extremity(tmp_path, monkeypatch, seed):
+    def note(*arguments, check=Expected._check_overtaken):
+        try:
+            check(*arguments)
+        except AssertionError as failure:
+            raise BugShown from failure
+
+    monkeypatch.setattr(Expected, "_check_overtaken", note)
+    await run_seeds(tmp_path, "12", [seed + CONTROL])
