@@ -35,6 +35,7 @@ WAITS_FOR_LEVEL = {
     "call rooms.load_window": "0.6.0 skips the last field. Without it more redactions are told.",
     "call rooms.store_window": "The same.",
     "value relation bundle": "counts_from is 0 before level 7, and 0.6.0 ignores it.",
+    "call compaction.message_ages": "0.6.0 skips message_rows in a reply.",
     "call cluster.node_report": "disk_failure is only shown, and level 6 skips it in a reply",
     "table 00910 bulk redactions": "0.6.0 ignores the last three fields, and may drop them.",
     "call rooms.redaction_progress": "It gives a row of table 910.",

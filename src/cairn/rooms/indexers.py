@@ -90,6 +90,9 @@ _indexers.redacted.indexers[:0] = [
 ]
 _indexers.cut.indexers[:0] = [
     relations.note_cut,
+    live.publish_cut,
+]
+_indexers.sweepers[:0] = [
     handed.drop_handed,
     trails.drop_trails,
     spans.drop_spans,
@@ -97,7 +100,6 @@ _indexers.cut.indexers[:0] = [
     tallies.drop_blocks,
     mentions.drop_blocks,
     earlier_marks.drop_marks,
-    live.publish_cut,
 ]
 _indexers.gap_hidden.indexers[:0] = [
     live.publish_start,

@@ -75,6 +75,7 @@ THREAD_OF = SealedTable(
     1400, "threads of edits and reactions", _WITH_EVENTS, is_filtered=True, dead_rows=_dead_rows
 )
 OLDER_RECEIPTS = SealedTable(1401, "receipts in older threads", _WITH_EVENTS, dead_rows=_dead_rows)
+SEALED_WITH_EVENTS = CHILDREN, BUNDLES, THREADS, REACTIONS, THREAD_OF, OLDER_RECEIPTS
 
 on_bundle_change: Hook[Callable[[Room, str], None]] = Hook()
 """Given the ID of the event that shows the bundle."""

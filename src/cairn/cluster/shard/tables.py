@@ -162,6 +162,13 @@ class Table:
                 return
             start, page_rows = rows[-1][0] + b"\0", min(4 * page_rows, PAGE_ROWS)
 
+    def with_pauses(self, shard: Shard, start: bytes, end: bytes) -> Iterator[Row]:
+        """The rows of a range. It pauses between pages, so each row is current when it comes."""
+        while rows := self.scan(shard, start, end, PAGE_ROWS):
+            yield from rows
+            start = rows[-1][0] + b"\0"
+            shard.pause()
+
 
 class Records(Generic[T]):
     """A table from tuples of strings and integers to MessagePack values of one type."""

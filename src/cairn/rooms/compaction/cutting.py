@@ -13,7 +13,7 @@ from itertools import chain
 from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.rooms import pins
-from cairn.rooms.compaction import relied_on
+from cairn.rooms.compaction import dead_relations, relied_on
 from cairn.rooms.compaction.tally import digest_at_cut
 from cairn.rooms.gaps import last_heard, long_corrections, soft_failures
 from cairn.rooms.model import END, START, Checkpoint, Cursor
@@ -150,9 +150,13 @@ def sweep(room: Room) -> None:
     if any(moments.MOMENTS.under(shard, room.room_id)):
         with _holding(room):
             soft_failures.forget_compacted(room)
-    head.swept = cut
+    for sweeper in INDEXERS.sweepers:
+        sweeper(room)
+    share, head.swept = (cut - head.swept) / (head.last - head.swept), cut
     UNSWEPT.delete(shard, prefix)
     save_head(shard, prefix, head)
+    shard.pause()
+    dead_relations.reclaim(room, share)
 
 
 @contextmanager

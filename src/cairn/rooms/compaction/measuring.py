@@ -12,6 +12,7 @@ from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.rooms import relations
 from cairn.rooms.compaction.growth import (
     BASELINES,
     ENVELOPE_BYTES,
@@ -44,6 +45,25 @@ class Size(Struct, array_like=True):
 class _OldSizes(dict[str, tuple[Baseline, Size]]):
     def __init__(self, shard: Shard) -> None:
         super().__init__()
+
+
+class IndexSizes(dict[bytes, tuple[int, int]]):
+    """By prefix: the indexes that go with a room's messages, and can outweigh them.
+
+    Their sealed bytes, and the sealed bytes that would take as much disk as their other rows.
+    """
+
+    def __init__(self, shard: Shard) -> None:
+        super().__init__()
+
+
+def measure_indexes(shard: Shard, rows: Mapping[bytes, int]) -> None:
+    """Pauses."""
+    sealed, sizes = Counter[bytes](), shard.local(IndexSizes)
+    for table in relations.SEALED_WITH_EVENTS:
+        sealed.update(sealed_by_group(table.tree(shard), schema.PREFIX_BYTES, lambda _: 1))
+    sizes.clear()
+    sizes.update({prefix: (sealed[prefix], rows.get(prefix, 0)) for prefix in {*sealed, *rows}})
 
 
 OLD_SIZES = Records(

@@ -12,6 +12,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.rooms import relations
 from cairn.rooms.compaction.causes import SINGLED_OUT
 from cairn.rooms.compaction.growth import floor_growth, floor_size, packed_size, rows_in_members
+from cairn.rooms.compaction.measuring import IndexSizes
 from cairn.rooms.compaction.retention import retention_of
 from cairn.rooms.compaction.worth import least_cut
 from cairn.rooms.registry import open_room, room_ids
@@ -32,12 +33,7 @@ _LAYER_OF = {
     schema.TIMELINE.name: "messages",
     schema.SLOTS.name: "messages",
     schema.PAST_TIPS.name: "messages",
-    relations.CHILDREN.name: "messages",
-    relations.BUNDLES.name: "messages",
-    relations.THREADS.name: "messages",
-    relations.REACTIONS.name: "messages",
-    relations.THREAD_OF.name: "messages",
-    relations.OLDER_RECEIPTS.name: "messages",
+    **{table.name: "messages" for table in relations.SEALED_WITH_EVENTS},
     schema.ANCHORS.name: "anchors",
     schema.RECORDS.name: "anchors",
     schema.AUTH_EVENTS.name: "state events",
@@ -69,6 +65,8 @@ class Ages(Struct, array_like=True):
     is_frozen: bool = False
     members: int = 0
     """Its unsealed rows, in units of `MEMBER_BYTES`."""
+    message_rows: int = 0
+    """The part of `packed_bytes` that stands for unsealed rows."""
 
 
 @operation("compaction.stored_layers")
@@ -119,13 +117,15 @@ def _ages(room: Room) -> Ages:
     if (least := least_cut(room)) != 0:
         first_ms = NEVER_MS if least is None else _arrival_ms(room, least)
         ends_ms = [max(first_ms, end_ms) for end_ms in ends_ms]
+    sealed, rows = room.shard.local(IndexSizes).get(room.prefix, (0, 0))
     return Ages(
         room_id=room.room_id,
         is_exempt=retention_of(room.shard, room.room_id).is_exempt,
         stretch_bytes=size // max(1, len(ends)),
         ends_ms=ends_ms,
         oldest_anchor_ms=_arrival_ms(room, head.horizon + 1) if cut > head.horizon else None,
-        packed_bytes=packed_size(size, count),
+        packed_bytes=packed_size(size, count) + sealed + rows,
+        message_rows=rows,
         floor_bytes=floor_size(room),
         members=rows_in_members(room),
         is_frozen=is_frozen(room.shard, room.room_id),

@@ -8,7 +8,7 @@ must remember which is which. Most rooms never have such an event, and then noth
 import msgspec
 
 from cairn.cluster.shard.tables import Keep, Retention, Table, key_of
-from cairn.rooms.model import Checkpoint, Cursor
+from cairn.rooms.model import Cursor
 from cairn.rooms.room import Room
 from cairn.rooms.views.filters import EventFilter
 from cairn.rooms.views.news import Viewer
@@ -17,7 +17,6 @@ from cairn.storage.engine import prefix_end
 BLOCK_EVENTS = 64
 MAX_STRETCHES = 4 * BLOCK_EVENTS
 """In a row. Only a device that is shown the same events again and again has more than one each."""
-MAX_EXAMINED_BY_CUT = 2048
 
 HANDED = Table(
     87, "movable events handed out", Retention(Keep.COMPACTED, "Until a cut passes the events.")
@@ -69,9 +68,9 @@ def take_back(room: Room, viewer: Viewer, since: Cursor) -> None:
             _save(room, key, kept)
 
 
-def drop_handed(room: Room, checkpoint: Checkpoint) -> None:
+def drop_handed(room: Room) -> None:
     prefix = room.prefix
-    for key, row in HANDED.scan(room.shard, prefix, prefix_end(prefix), MAX_EXAMINED_BY_CUT):
+    for key, row in HANDED.with_pauses(room.shard, prefix, prefix_end(prefix)):
         if all(each.high <= room.cut for each in _decode(row)):
             HANDED.delete(room.shard, key)
 

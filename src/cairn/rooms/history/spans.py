@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
-from cairn.rooms.model import START, Checkpoint, Cursor, Entry
+from cairn.rooms.model import START, Cursor, Entry
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.runtime.cache import Cache
@@ -18,8 +18,6 @@ from cairn.runtime.memory import MIB, MemoryClass
 
 SPAN_SLOTS = 128
 OPEN_SPANS = MemoryClass("open spans", 8 * MIB)
-MAX_DELETED_BY_CUT = 2048
-"""An observer cannot pause. The next cut deletes what this one leaves."""
 
 SPANS = Table(88, "timestamps of spans", Retention(Keep.COMPACTED, "Until a cut passes the span."))
 _LAYOUT = struct.Struct(">qqB")
@@ -83,9 +81,9 @@ def forget_span(room: Room, entry: Entry) -> None:
         SPANS.delete(room.shard, key)
 
 
-def drop_spans(room: Room, checkpoint: Checkpoint) -> None:
-    end = room.prefix + _boundary(checkpoint.cut // SPAN_SLOTS)
-    for key, _ in SPANS.scan(room.shard, room.prefix, end, MAX_DELETED_BY_CUT):
+def drop_spans(room: Room) -> None:
+    end = room.prefix + _boundary(room.head.cut // SPAN_SLOTS)
+    for key, _ in SPANS.with_pauses(room.shard, room.prefix, end):
         SPANS.delete(room.shard, key)
 
 

@@ -15,8 +15,8 @@ from msgspec import Struct, msgpack
 from cairn.cluster.shard.tables import Keep, Retention, Table, key_of
 from cairn.protocol.errors import invalid_param
 from cairn.rooms.history.cursors import cursor_from
-from cairn.rooms.history.handed import MAX_EXAMINED_BY_CUT, Handed, handed_near
-from cairn.rooms.model import Checkpoint, Cursor, Entry
+from cairn.rooms.history.handed import Handed, handed_near
+from cairn.rooms.model import Cursor, Entry
 from cairn.rooms.room import Room
 from cairn.rooms.views.news import Viewer
 from cairn.storage.engine import prefix_end
@@ -98,9 +98,9 @@ def stretch_suffix(moves: int, high: Cursor) -> str:
     return f"_{moves}-{high.hex()}"
 
 
-def drop_trails(room: Room, checkpoint: Checkpoint) -> None:
+def drop_trails(room: Room) -> None:
     prefix = room.prefix
-    for key, row in TRAILS.scan(room.shard, prefix, prefix_end(prefix), MAX_EXAMINED_BY_CUT):
+    for key, row in TRAILS.with_pauses(room.shard, prefix, prefix_end(prefix)):
         if _decode(row).low <= room.cut:
             TRAILS.delete(room.shard, key)
 

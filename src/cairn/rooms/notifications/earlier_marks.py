@@ -6,11 +6,8 @@ A count looks up only the threads that it meets, so it costs no more for a membe
 from hashlib import blake2b
 
 from cairn.cluster.shard.tables import Keep, Retention, Table, key_of_texts
-from cairn.rooms.model import Checkpoint
 from cairn.rooms.room import Room
 
-MAX_DELETED_BY_CUT = 16_384
-"""An observer cannot pause. The next cut deletes what this one leaves."""
 _SUBJECT_BYTES = 16
 
 _UNTIL_CUT = Retention(Keep.COMPACTED, "Until a cut passes the mark.")
@@ -33,11 +30,11 @@ def keep_mark(room: Room, user_id: str, thread: str, position: int) -> None:
         BY_POSITION.put(shard, room.prefix + position.to_bytes(8) + subject, b"\1")
 
 
-def drop_marks(room: Room, checkpoint: Checkpoint) -> None:
+def drop_marks(room: Room) -> None:
     """What is compacted counts as read."""
-    if (last_cut := room.events.record(checkpoint.cut)) is not None:
+    if (last_cut := room.events.record(room.head.cut)) is not None:
         end = room.prefix + (last_cut.position + 1).to_bytes(8)
-        for key, _ in BY_POSITION.scan(room.shard, room.prefix, end, MAX_DELETED_BY_CUT):
+        for key, _ in BY_POSITION.with_pauses(room.shard, room.prefix, end):
             MARKS.delete(room.shard, room.prefix + key[-_SUBJECT_BYTES:])
             BY_POSITION.delete(room.shard, key)
 

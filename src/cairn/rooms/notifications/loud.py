@@ -6,7 +6,7 @@ With it an unread message is found however many silent events follow it.
 from collections.abc import Iterator
 
 from cairn.cluster.shard.tables import Keep, Retention, Table
-from cairn.rooms.model import Checkpoint, Entry
+from cairn.rooms.model import Entry
 from cairn.rooms.notifications import tallies
 from cairn.rooms.notifications.alerts import alert_of
 from cairn.rooms.room import Room
@@ -15,8 +15,6 @@ from cairn.rooms.views.push_rules import SILENT
 from cairn.rooms.views.updates import Alert
 
 BLOCK_EVENTS = 128
-MAX_DELETED_BY_CUT = 2048
-"""An observer cannot pause. The next cut deletes what this one leaves."""
 
 LOUD = Table(225, "events that notify", Retention(Keep.COMPACTED, "Until a cut passes the block."))
 
@@ -55,9 +53,9 @@ def loud_before(room: Room, end: int) -> Iterator[int]:
                 yield number
 
 
-def drop_blocks(room: Room, checkpoint: Checkpoint) -> None:
-    end = _key(room, checkpoint.cut // BLOCK_EVENTS)
-    for key, _ in LOUD.scan(room.shard, room.prefix, end, MAX_DELETED_BY_CUT):
+def drop_blocks(room: Room) -> None:
+    end = _key(room, room.head.cut // BLOCK_EVENTS)
+    for key, _ in LOUD.with_pauses(room.shard, room.prefix, end):
         LOUD.delete(room.shard, key)
 
 

@@ -4,7 +4,6 @@ import msgspec
 
 from cairn.cluster.shard.budget_classes import FLOOR
 from cairn.cluster.shard.tables import Keep, Records, Retention, Table
-from cairn.rooms.model import Checkpoint
 from cairn.rooms.notifications.verdicts import BLOCK_EVENTS
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import NUMBER_BYTES
@@ -14,8 +13,6 @@ from cairn.rooms.views.updates import Alert
 MAX_MENTIONS_KEPT = 20
 EVERYONE = ""
 """Stands for all members among mentions."""
-MAX_DELETED_BY_CUT = 8192
-"""An observer cannot pause. The next cut deletes what this one leaves."""
 
 MENTIONS = Records(
     79,
@@ -53,9 +50,9 @@ def earlier_mentions(room: Room, block: int, user_id: str) -> int:
     return _bits(room, block, EVERYONE) | _bits(room, block, user_id)
 
 
-def drop_blocks(room: Room, checkpoint: Checkpoint) -> None:
-    end = _key(room, checkpoint.cut // BLOCK_EVENTS, EVERYONE)
-    for key, _ in EARLIER.scan(room.shard, room.prefix, end, MAX_DELETED_BY_CUT):
+def drop_blocks(room: Room) -> None:
+    end = _key(room, room.head.cut // BLOCK_EVENTS, EVERYONE)
+    for key, _ in EARLIER.with_pauses(room.shard, room.prefix, end):
         EARLIER.delete(room.shard, key)
 
 

@@ -15,7 +15,7 @@ from xxhash import xxh32_intdigest
 
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
-from cairn.rooms.model import Checkpoint, Entry
+from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.views.news import Unread
@@ -29,8 +29,6 @@ BLOCK_EVENTS = 128
 PAGE_ROWS = 64
 SPAN_EVENTS = 16_384
 SUMS = MemoryClass("sums of messages that notify", 32 * MIB)
-MAX_DELETED_BY_CUT = 2048
-"""An observer cannot pause. The next cut deletes what this one leaves."""
 
 TALLIES = Table(
     250,
@@ -117,10 +115,10 @@ def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
                 _put(room, target.number, key, row, bits ^ 1 << offset)
 
 
-def drop_blocks(room: Room, checkpoint: Checkpoint) -> None:
+def drop_blocks(room: Room) -> None:
     for is_threads in (False, True):
-        start, end = (_key(room, is_threads, n) for n in (0, checkpoint.cut // BLOCK_EVENTS))
-        for key, _ in TALLIES.scan(room.shard, start, end, MAX_DELETED_BY_CUT):
+        start, end = (_key(room, is_threads, n) for n in (0, room.head.cut // BLOCK_EVENTS))
+        for key, _ in TALLIES.with_pauses(room.shard, start, end):
             TALLIES.delete(room.shard, key)
 
 

@@ -72,7 +72,10 @@ class Indexers(Generic[R]):
         self.redacted: Change[R, [Entry, Entry]] = Change()
         """A stored event was redacted: the target as it was until now, and the redaction."""
         self.cut: Change[R, [Checkpoint]] = Change()
-        """A checkpoint was made. Rows about events up to `checkpoint.cut` can go."""
+        """A checkpoint was made."""
+        self.sweepers: list[Callable[[R], None]] = []
+        """Each deletes its rows about compacted events. Unlike indexers they pause, with the room
+        unlocked, and a new owner runs them again."""
 
 
 INDEXERS: Indexers[Any] = Indexers()

@@ -19,11 +19,12 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.overlay import Writes
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import TABLES, Keep, Records, Retention, Table
-from cairn.rooms.compaction.measuring import FloorSurvey, Size
+from cairn.rooms.compaction.measuring import FloorSurvey, Size, measure_indexes
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.holdings import held_by_class
 from cairn.services.budget.recounting import recounted
 from cairn.services.budget.row_owners import (
+    OF_MESSAGES,
     OWED_TO_SERVERS,
     Owner,
     by_room,
@@ -100,6 +101,8 @@ def count_rows(shard: Shard) -> Rows:
     # One unreadable part must not blind the governor. The last measurements stand meanwhile.
     with suppress(Unavailable, BlobMissing, CorruptBlock):
         floors.finish(by_room(shard, sizes), price)
+        rows = {name: price(size) for (name, kind), size in sizes.items() if kind == OF_MESSAGES}
+        measure_indexes(shard, rows)
     return Rows(plain + _new_padding(shard, padding), compressed)
 
 

@@ -16,6 +16,7 @@ from cairn.rooms.store.schema import PREFIX_BYTES, ROOM_PREFIXES
 _PREFIX, _ROOM_ID, _USER_ID = b"\0", key_of("!")[:1], key_of("@")[:1]
 WITH_MESSAGES = earlier_marks.MARKS, earlier_marks.BY_POSITION, tallies.TALLIES, mentions.EARLIER
 """They come and go with a room's messages. As its floor, they would freeze it for mere talk."""
+OF_MESSAGES = "messages"
 OWED_TO_SERVERS = [
     each.table for each in (debts.DEBTS, debts.REPLAYS, debts.VERSIONS, debts.OFFERS)
 ]
@@ -23,13 +24,13 @@ OWED_TO_SERVERS = [
 servers, so they count towards freezing it."""
 
 Owner = tuple[bytes, str]
-"""The start of a key, and for a member the kind of row."""
+"""The start of a key, and the kind of row, unless it is a room's floor."""
 
 
 def owner_of(shard: Shard, table: Table, key: bytes) -> Owner | None:
     """A room, by its prefix or its ID, or else a member."""
     if table in WITH_MESSAGES:
-        return None
+        return key[:PREFIX_BYTES], OF_MESSAGES
     if table is profiles.WORDS.table:
         key = key[key.find(0) + 1 :]
     if (first := key[:1]) == _PREFIX:
@@ -47,10 +48,10 @@ def _own_suffix(shard: Shard) -> bytes:
 
 
 def by_room(shard: Shard, sizes: Mapping[Owner, Size]) -> dict[bytes, Size]:
-    """By prefix. Pauses."""
+    """Their floors, by prefix. Pauses."""
     rooms = defaultdict[bytes, Size](Size)
-    for (name, _), size in sizes.items():
-        prefix = name if name[:1] == _PREFIX else None
+    for (name, kind), size in sizes.items():
+        prefix = name if name[:1] == _PREFIX and kind != OF_MESSAGES else None
         if name[:1] == _ROOM_ID:
             prefix = ROOM_PREFIXES.get(shard, parts_of(name, str)[0].encode())
         if prefix:
