@@ -58,7 +58,9 @@ async def weigh_rooms(front: Front, meter: Meter) -> tuple[list[Ages], Sharing]:
     messages = sum(size for name, size in sizes if name == "messages")
     floor = sum(size for _, size in sizes) - messages
     members = MEMBER_BYTES * sum(room.members for room in rooms)
-    floor += min(int(members * meter.parity_cost()), meter.row_cost())
+    floor += (floor_rows := min(int(members * meter.parity_cost()), meter.row_cost()))
+    message_rows = int(sum(room.message_rows for room in rooms) * meter.parity_cost())
+    messages += min(message_rows, meter.row_cost() - floor_rows)
     sharing = Sharing(rooms, weights, meter.gauge(), messages, floor, latest_ms)
     await spare_undecided(front.cluster, sharing)
     return rooms, sharing
