@@ -4,6 +4,8 @@
 
 **How it showed.** A remote member sent 2,000 replies to a root whose "ID" had 20 kB. They packed to 3 MB. The next cut took a 30 MB server to 54 MB, a quiet room lost 72 of its 120 messages, and all sends stopped.
 
+A second script froze a room of plain short replies on SQLite, since each left 86 of its 115 bytes behind.
+
 **Cause.** A cut leaves a row for each dropped reply of a lasting thread, with the root's ID. The table was never packed, and the ID had no bound. Even a true ID cost several times what the packed reply had.
 
 **Fix.** The table is sealed, so a long thread costs under ten bytes a reply. The cut packs the rows as it goes, they count against their room, and the horizon drops them as one range. A root that cannot be an event's ID gets no rows.
