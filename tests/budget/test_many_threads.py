@@ -72,7 +72,9 @@ async def test_the_next_owner_deletes_what_a_crash_left(tmp_path, monkeypatch):
 async def test_a_cut_frees_packed_relations_and_keeps_the_later_ones(tmp_path):
     def work(shard):
         def size():
-            return sum(live_bytes(shard)[each.name] for each in (relations.THREADS, relations.BUNDLES))
+            return sum(
+                live_bytes(shard)[each.name] for each in (relations.THREADS, relations.BUNDLES)
+            )
 
         talk(room := counted_room(shard), 600)
         settle(shard)
