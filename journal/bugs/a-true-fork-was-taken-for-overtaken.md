@@ -8,7 +8,8 @@
 
 **Fix** (`rooms/write/continuation.py`). If a membership or power levels come from a line that never cites the extremity's value, the newest of that line must itself beat that value.
 
-**What is left, and why.** The same events come from a gap that also hides a merge of the two, and then the extremity is an ancestor. So where counting it would also undo some other membership, it is still set aside. That error ends when any server cites the fork, while the other would be signed. A back-dated setting [gives way](wrong-clock-let-a-gap-void-bans.md) on the same terms. Both are `fork-is-taken-for-overtaken`, and the model allows neither. Of 480 rooms, one shows it.
+**What is left, and why.** The same events come from a gap that also hides a merge of the two, and then the extremity is an ancestor. So where counting it would also undo some other membership, it is still set aside. That error ends when any server cites the fork, while the other would be signed. A back-dated setting [gives way](wrong-clock-let-a-gap-void-bans.md) on the same terms. Both are `fork-is-taken-for-overtaken`, and the model allows neither.
+An extremity is also decided afresh only when a gap closes. So a fork stays aside after the state that continued it has lost a merge. Deciding again at each merge would as often bring back a true ancestor (version 12, seed 415), whose reset would be signed. Of 960 fresh rooms, four show one of these cases.
 
 **Cost.** One resolution for each such key. If the extremity was an ancestor after all, and nothing else is at stake, that one membership goes back to the older value, and our next event signs that. It takes two changes of one membership that crossed, and a third inside the same gap.
 

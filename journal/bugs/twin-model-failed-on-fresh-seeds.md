@@ -34,4 +34,6 @@ One more (version 6, seed 351) is no fault of the model. The compacted twin leav
 | 12: 415 | A true ancestor, whose heir had been overtaken in turn |
 | 6: 351, and 12: 376 and 379 | `cut-drops-pardonable-event` |
 
+With the strict model and these fixes, 4 of 480 further rooms fail (seeds 500 to 619). Three are `fork-is-taken-for-overtaken`. In the fourth (version 6, seed 505) a forced cut has freed a message whose pardon would have got a join pardoned, so the twins' states differ. That is an expected failure of `cut-drops-pardonable-event`.
+
 **Test.** `test_rooms_that_need_the_models_rarest_rules` in `tests/rooms/test_room_twin.py`.

@@ -1,10 +1,14 @@
 """A gap hides an ACL that is dated before ours. Only its server can say whether it follows ours."""
 
 from itertools import count
+from types import SimpleNamespace
 
 import pytest
 
-from cairn.federation.fetch.shard.successions import doubted_successions, note_succession
+from cairn.cluster.levels import NEWEST_LEVEL
+from cairn.federation.fetch.front.successions import settle_successions
+from cairn.federation.fetch.shard.successions import Doubt, doubted_successions, note_succession
+from cairn.protocol.errors import retry_later
 from cairn.runtime.clock import now_ms
 from tests.federation.hosted import found_room, set_membership, withhold
 from tests.federation.scenes import text
@@ -73,6 +77,22 @@ async def test_no_server_is_asked_twice_or_without_the_power(tmp_path):
         assert doubted_successions(room.shard, room.room_id, "b.test", [word]) == []
 
     await play(tmp_path, story)
+
+
+async def test_a_witness_whose_state_cannot_be_stored_does_not_bar_the_crossing():
+    async def call(*_):
+        return [Doubt(f"$new{number}", "$held", ["gone.test"]) for number in range(2)]
+
+    async def refuse(event_id):
+        asked.append(event_id)
+        raise retry_later("It is not in the room, and has had its share of the disk", 5000)
+
+    def sources(servers):
+        return [SimpleNamespace(server=server, state_before=refuse) for server in servers]
+
+    asked, cluster = [], SimpleNamespace(view=SimpleNamespace(level=NEWEST_LEVEL), call=call)
+    await settle_successions(SimpleNamespace(cluster=cluster), "!room", "b.test", [1], sources)
+    assert asked == ["$new0"]
 
 
 class AskingStory(Story):

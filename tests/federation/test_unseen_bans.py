@@ -116,6 +116,18 @@ async def test_nobody_is_asked_who_could_remove_none_of_ours(scene, users):  # n
     assert not questions_in(scene)
 
 
+@pytest.mark.parametrize("most", [1, 2])
+async def test_past_the_bound_one_member_is_named(scene, monkeypatch, most):  # noqa: F811
+    def ask(room):
+        receive(room, Branch(room).member("@cy:cairn.test"))
+        return moderators.question_for(room)
+
+    monkeypatch.setattr(moderators, "MAX_READERS", most)
+    await moderated(scene)
+    question = await in_room(scene, ask)
+    assert (len(question.readers), question.is_complete) == (most, most == 2)
+
+
 @pytest.mark.parametrize("ban", ["was sent", "is in a later state"])
 async def test_an_early_date_does_not_put_it_before_a_ban_that_we_hold(scene, ban):  # noqa: F811
     def learn_of_ban(room):

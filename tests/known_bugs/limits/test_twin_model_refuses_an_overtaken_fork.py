@@ -9,8 +9,12 @@ from tests.rooms.test_room_twin import Expected, run_seeds
 
 
 @known_bug("fork-is-taken-for-overtaken")
-@pytest.mark.parametrize("seed", [107, 371], ids=["a membership", "a public join rule"])
-async def test_the_model_allows_each_overtaken_extremity(tmp_path, monkeypatch, seed):
+@pytest.mark.parametrize(
+    ("version", "seed"),
+    [("12", 107), ("12", 371), ("1", 594)],
+    ids=["a membership", "a public join rule", "its heir has been merged"],
+)
+async def test_the_model_allows_each_overtaken_extremity(tmp_path, monkeypatch, version, seed):
     def note(*arguments, check=Expected._check_overtaken):
         try:
             check(*arguments)
@@ -18,4 +22,4 @@ async def test_the_model_allows_each_overtaken_extremity(tmp_path, monkeypatch, 
             raise BugShown from failure
 
     monkeypatch.setattr(Expected, "_check_overtaken", note)
-    await run_seeds(tmp_path, "12", [seed + CONTROL])
+    await run_seeds(tmp_path, version, [seed + CONTROL])

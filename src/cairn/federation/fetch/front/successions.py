@@ -5,9 +5,9 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from cairn.cluster.front import Front
-from cairn.federation.errors import RemoteError
 from cairn.federation.fetch.front.source import Source
 from cairn.federation.fetch.shard.successions import Doubt, doubted_successions, note_succession
+from cairn.protocol.errors import MatrixError
 from cairn.rooms.model import StateVersion
 from cairn.rooms.write.overtaking import FROM_LEVEL
 
@@ -29,7 +29,7 @@ async def settle_successions(
     failed = set[str]()
     for doubt in await front.cluster.call(doubted_successions, room_id, source, states):
         for witness in sources([server for server in doubt.servers if server not in failed]):
-            with suppress(RemoteError, TimeoutError):
+            with suppress(MatrixError, TimeoutError):
                 async with asyncio.timeout(PATIENCE_S):
                     if await _tells(front, room_id, witness, doubt):
                         break

@@ -21,7 +21,7 @@ from cairn.rooms.store.record import PLACED
 
 FROM_LEVEL = 7
 MAX_READERS = 100
-"""For more, a server vouches only by having no event that we lack."""
+"""For more, a server is asked once, and vouches only by having no event that we lack."""
 
 
 class Question(Struct):
@@ -53,10 +53,11 @@ def question_for(room: Room) -> Question | None:
     if not (readers := [user for user in members if levels.user(user) < highest]):
         return None
     lowest, cited = min(map(levels.user, readers)), [levels.event.event_id] if levels.event else []
+    asked = readers if len(readers) <= MAX_READERS else readers[:1]
     return Question(
         [server for server, rank in ranks.items() if rank > lowest],
-        {u: [*cited, room.event_id(room.state_number((MEMBER, u)))] for u in readers[:MAX_READERS]},
-        len(readers) <= MAX_READERS,
+        {user: [*cited, room.event_id(room.state_number((MEMBER, user)))] for user in asked},
+        asked is readers,
     )
 
 
