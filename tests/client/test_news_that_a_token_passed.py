@@ -107,6 +107,23 @@ async def test_a_lazy_sync_after_a_long_gap_has_its_bans(tmp_path, monkeypatch, 
     assert state == {(MEMBER, "@eve:a.test"): {"membership": "ban"}}
 
 
+async def test_churn_that_is_too_long_to_follow_hides_no_departure(tmp_path, monkeypatch):
+    def churn(shard):
+        branch = Branch(room := new_room(shard))
+        receive(room, *map(branch.member, (eve, fay, gil)))
+        since = shard.position
+        receive(room, branch.member(eve, "ban", ADA), branch.member(fay, "leave"))
+        receive(room, *(branch.member(gil, displayname=str(n)) for n in range(20)))
+        say(room)
+        return state_since(room, since, is_lazy=True)
+
+    eve, fay, gil = (f"@{name}:a.test" for name in ("eve", "fay", "gil"))
+    monkeypatch.setattr(stretch, "MAX_FOLLOWED_CHANGES", 10)
+    async with LocalCluster(tmp_path) as local:
+        state = await local.on_shard(0, churn)
+    assert state == {(MEMBER, eve): {"membership": "ban"}, (MEMBER, fay): {"membership": "leave"}}
+
+
 @pytest.mark.parametrize("source", ["front", "shard", "horizon"])
 async def test_a_key_that_resolution_removes_is_cleared(cairn, ada, peers, source):
     server = await peers.add_server()

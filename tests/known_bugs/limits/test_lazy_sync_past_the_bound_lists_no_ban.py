@@ -1,4 +1,6 @@
-"""A lazy sync spans more changes than are followed, which is lowered here. Not so the control."""
+"""A lazy sync spans more changes than are followed, in a room with more members than that.
+The bound is lowered here, though in the control not so far.
+"""
 
 from cairn.rooms.sync import stretch
 from tests.client.test_news_that_a_token_passed import MEMBER, state_since

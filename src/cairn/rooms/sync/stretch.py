@@ -43,7 +43,8 @@ MAX_SCANNED = 5000
 MAX_LAZY_MEMBER_CHANGES = 5000
 """Past this, a lazy reader is told only of the members who have gone."""
 MAX_FOLLOWED_CHANGES = 250_000
-"""Past this, not even of those: the changes are listed in memory."""
+"""The changes are listed in memory. Past this the members are, and if they too are more, a lazy
+reader is not even told of those who have gone."""
 MOST_PASSED_OVER = 4
 MAX_EAGER_MEMBERS = 50_000
 """A larger room's members are loaded lazily for everyone, since a reply is built in memory."""
@@ -345,15 +346,16 @@ class Stretch:
             is_lazy = is_lazy and not can_list
             lists_newest = is_lazy and self._view.keys is None and self._wants_all_members()
             if lists_newest:
-                self._crowd.update(heapq.nlargest(MAX_LAZY_MEMBER_CHANGES, self._member_numbers()))
+                members = self._member_numbers(self._state)
+                self._crowd.update(heapq.nlargest(MAX_LAZY_MEMBER_CHANGES, members))
             removals = self._removals(with_members=lists_newest or not is_lazy)
             return self._whole_state(needed, is_lazy) | removals
         changes = self._difference(held, needed) | self._whole_state(needed, is_lazy)
         self._crowd.difference_update(changes.values())
         return changes
 
-    def _member_numbers(self) -> Iterator[int]:
-        for _, number in self._room.state_items(self._state, type=names.MEMBER):
+    def _member_numbers(self, state: StateVersion) -> Iterator[int]:
+        for _, number in self._room.state_items(state, type=names.MEMBER):
             yield number
             self._room.shard.pause()
 
@@ -361,7 +363,9 @@ class Stretch:
         room, new = self._room, self._state
         is_lazy, distance = self._view.state.lazy_load_members, room.history.distance(old, new)
         if is_lazy and self._news.is_limited and distance > MAX_FOLLOWED_CHANGES:
-            return self._difference_of_few(old, needed)
+            can_list = sum(room.head.member_counts.values()) <= MAX_FOLLOWED_CHANGES
+            held = [*self._member_numbers(old)] if can_list else []
+            return self._departures(held) | self._difference_of_few(old, needed)
         gone, entered = room.history.turnover(old, new)
         changes = self._departures(gone)
         if is_lazy and len(entered) > MAX_LAZY_MEMBER_CHANGES:
