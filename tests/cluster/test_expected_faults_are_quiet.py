@@ -23,6 +23,7 @@ from cairn.move import source
 from cairn.net.rpc.peers import Dialer
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
+from cairn.storage.logs.grouping import GroupRead, SameTurnRead
 from tests.rigs.local import LocalCluster
 from tests.storage.test_sealed_tables import PLAIN
 
@@ -97,3 +98,24 @@ async def test_a_closing_shard_leaves_no_error_unread(tmp_path, caplog, kind):
         await has_ended.wait()
     gc.collect()
     assert "never retrieved" not in caplog.text
+
+
+@pytest.mark.parametrize("kind", [GroupRead, SameTurnRead])
+async def test_a_shared_read_that_fails_after_its_caller_has_left(caplog, kind):
+    async def read(spans):
+        has_begun.set()
+        await may_fail.wait()
+        asyncio.current_task().add_done_callback(lambda _: has_ended.set())
+        raise Unavailable("The log is away")
+
+    has_begun, may_fail, has_ended = (asyncio.Event() for _ in range(3))
+    reads = kind(SimpleNamespace(read=read) if kind is GroupRead else read)
+    caller = asyncio.create_task(reads.read([]))
+    await has_begun.wait()
+    caller.cancel()
+    await asyncio.wait([caller])
+    del caller
+    may_fail.set()
+    await has_ended.wait()
+    gc.collect()
+    assert "The log is away" not in caplog.text

@@ -35,6 +35,13 @@ def aligned_rest_s(interval_s: float) -> float:
     return max(interval_s - past_s, interval_s / 2)
 
 
+def unwatched(work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+    """For shielded work, whose callers may all have left by the time that it fails."""
+    task = asyncio.create_task(work)
+    task.add_done_callback(lambda done: done.cancelled() or done.exception())
+    return task
+
+
 class Tasks:
     def __init__(self) -> None:
         self._running: set[asyncio.Task[Any]] = set()

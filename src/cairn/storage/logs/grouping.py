@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import unwatched
 from cairn.storage.engine import Row
 from cairn.storage.log import MAX_COMMIT_OPERATIONS, Change, Log, Span
 from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
@@ -130,7 +131,7 @@ class GroupRead:
 
     async def read(self, spans: Sequence[Span]) -> list[list[Row]]:
         if self._next is None:
-            self._next = asyncio.create_task(self._read_for_all())
+            self._next = unwatched(self._read_for_all())
         self._spans.update(spans)
         found = await asyncio.shield(self._next)
         return [found[span] for span in spans]
@@ -151,9 +152,7 @@ class SameTurnRead:
 
     async def read(self, spans: Sequence[Span]) -> list[list[Row]]:
         if self._next is None:
-            self._next = asyncio.create_task(self._read_for_all())
-            # Retrieved here, in case every caller has been cancelled.
-            self._next.add_done_callback(lambda task: task.cancelled() or task.exception())
+            self._next = unwatched(self._read_for_all())
         first = len(self._spans)
         self._spans += spans
         return (await asyncio.shield(self._next))[first : first + len(spans)]
