@@ -9,7 +9,7 @@ These were listed on reading or on one sighting. A developer, a model, wrote a t
 | `auth-chains-show-hidden-members` | A chain is served in pages that all servers share | Judging each replaced member event searches up to 2,000 members of its state, and no page could be shared. A large private room's join could time out. Hiding them in `/event_auth` alone gains nothing, as the join gives the same events |
 | `removed-machine-gives-false-keys` | Any recognised machine may give a list with a higher version | A cluster that has not heard of the removal cannot tell that machine from the others. A list would have to be signed by a majority of the last, which is a new protocol |
 | `stranger-picks-whom-we-ask` | A request can fail before its signature is checked | Waking only known servers would silence, for ten minutes, a Synapse whose first invite met a 503 |
-| `long-lazy-sync-hides-bans` | Past the bound, the changes are not listed | They are listed in memory. It needs a walk in pages |
+| `long-lazy-sync-hides-bans` | Past the bound, the changes are not listed | [Fixed](churn-hid-a-ban-from-a-lazy-sync.md) but for the largest rooms |
 | `deep-to-device-is-dropped` | It is checked like an event, whose limit is 127 | A client's parser may refuse the whole sync that carries it, for good |
 | `old-cut-hides-fetched-message` | Such a cut left no record of what it dropped | Showing the message could undo a redaction |
 | `handshake-settled-by-guess` | A second server's 500 ends the doubt about a decline | Without the guess, a dead inviter bars the join for 30 days |
@@ -19,6 +19,7 @@ These were listed on reading or on one sighting. A developer, a model, wrote a t
 | `message-overtakes-its-key` | One reply carries at most 8 MiB of to-device messages | [Holding rooms back lost](a-message-overtook-its-room-key.md) |
 | `bytes-outside-the-budget` | The meter skips `set-aside/` | Counting it would cut history for bytes that only the operator can free |
 | `redaction-takes-later-soft-failure` | A soft-failed event has the position of the last shown one | Giving it its own changes what every sync compares |
+| `upgrade-from-0-5-misjudges` | The migration applies today's rule for stranded messages. The test stands in for 0.5.0 by leaving that rule out | The message [cannot be told](../late-verdicts.md) from one that cites a made-up event |
 | `writes-wait-for-good` | Effects from one shard to another go in order, so one that cannot be parked stops all behind it | Dropping it would lose an acknowledged write |
 | `messages-are-weighed-by-guess` | The governor scales each room's guess to the true total | Each room's sealed messages would have to be measured, as floors are. The test gives the governor's rule its figures, and stores nothing |
 | `one-server-holds-up-joins` | A transaction is refused whole | Refusing one event with an error loses it, as senders do not repeat that |
