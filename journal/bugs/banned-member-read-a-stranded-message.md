@@ -20,7 +20,7 @@ The missing parent may be a message or the reader's ban, and all that we hold is
 
 **The same mistake elsewhere.** A stranded message was read under our state at its date, which its sender chooses. So a member whose ban we already held could fetch a later message that was dated before the ban came. If any member of ours has gone since that date, the current state now decides.
 
-**The cost.** While one of those servers is silent, stranded messages wait as they do under `joined`, and as they always do in Synapse. That includes a moderator's own server that dies just after sending. They are shown when it answers, or any server gives the parent or a later state. A member who has left cannot read a stranded message until it is judged. Each gap costs a request to each such server, or up to 100 if that server withholds events itself.
+**The cost.** While one of those servers is silent, stranded messages wait as they do under `joined`, and as they always do in Synapse. That includes a moderator's own server that dies just after sending, and is listed as `silent-moderator-holds-messages`. They are shown when it answers, or any server gives the parent or a later state. A member who has left cannot read a stranded message until it is judged. Each gap costs a request to each such server, or up to 100 if that server withholds events itself.
 
 | What lost | Why |
 |---|---|
@@ -29,6 +29,6 @@ The missing parent may be a message or the reader's ban, and all that we hold is
 | Do not ask a moderator's server that is also the origin | After an outage Synapse sends only its newest event. If our requests then fail, that is the leak |
 | Ask for the template of a leave, as roll calls do | Either would serve. A join's is the one that every server in a room must give |
 
-**Tests.** `tests/federation/test_unseen_bans.py`.
+**Tests.** `tests/federation/test_unseen_bans.py`. Its first also passed once with a real Synapse as the moderator's server.
 
 **What is left** of `unseen-ban-lets-member-read` is a moderator whose server is not in the room by our state, or whom our ACL denies. Waiting for every server that was ever given power would hide these messages in most old rooms.
