@@ -20,8 +20,11 @@ One call of `malloc_trim(0)` from a debugger took a front's heap from 74.5 to 50
 
 **Fix.** Each worker calls `malloc_trim(0)` once a minute.
 
+**A second cause, found by accident.** In the first run with that call, the address guard refused the push gateway, by a mistake in the run's settings. Fronts then grew by 5 MiB a minute, trimmed or not, to 270 MiB. A census found 11,074 failed connections, each in a cycle that held its whole request. The sampling of young objects misses cycles that come in bursts, so they waited for the full collection of every half hour, or for eight million blocks. Any dead server does the same, so this may be what grew on twelve machines.
+A failed call now drops its error's frames. Smaller cycles went from the sender's connections, its cancelled windows and failed dials between nodes. A host with several addresses still leaves about 50 objects inside `aiohappyeyeballs`, until that collection.
+
 **New members, rooms and servers.** In a short run with 360 of each, the containers that grew were those of open sessions and connections, or had a bound. The exception is `Typists`, which keeps a small entry for each room that anyone has typed in, until its shard closes.
 
 **A wrong step.** An earlier run counted objects in a forked copy of each process. Forking beside gRPC's threads aborted some copies, and probably is what hung a supervisor after 37 minutes. Its fronts had grown in the same way.
 
-**Test.** `tests/node/test_freed_memory.py`.
+**Test.** `tests/node/test_freed_memory.py` and `tests/node/test_garbage_of_failed_calls.py`.

@@ -183,7 +183,15 @@ async def read_body(response: aiohttp.ClientResponse, limit: int) -> bytes:
     return b"".join(chunks)
 
 
+def drop_frames(error: BaseException) -> None:
+    """The libraries' frames refer to their errors, and cycles are collected late."""
+    link: BaseException | None = error
+    while link is not None:
+        link.__traceback__, link = None, link.__context__
+
+
 def _unreachable(url: str | URL, error: Exception) -> Unreachable:
+    drop_frames(error)
     host = url.raw_host if isinstance(url, URL) else url.partition("?")[0][:200]
     kind = NotConnected if isinstance(error, _CONNECT_FAILURES) else Unreachable
     # The error may quote the URL, whose query can hold a secret.

@@ -191,7 +191,10 @@ class Dialer:
         await asyncio.wait([dialing])
         if dialing.cancelled():
             raise Unavailable(f"{address} was given up")
-        return dialing.result()
+        try:
+            return dialing.result()
+        finally:
+            del dialing  # Its error refers to this frame, and cycles are collected late.
 
     def hang_up(self, address: str) -> None:
         """Fail at once every call that is open to this address, or that waits to reach it."""

@@ -21,6 +21,7 @@ from cairn.federation.web import (
     MAX_ANSWER_BYTES,
     USER_AGENT,
     WebClient,
+    drop_frames,
 )
 from cairn.net.http.tls_client import start_tls
 from cairn.net.rpc.peers import split_address
@@ -54,7 +55,6 @@ class Connection(asyncio.Protocol):
         self._is_wanted = True
         self._host = route.host_header.encode()
         self._loop = asyncio.get_running_loop()
-        self._parser = httptools.HttpResponseParser(self)
         self._answer: asyncio.Future[int] | None = None
         self._body: bytearray | None = None
         """Where the answer's body goes, if it is wanted."""
@@ -78,6 +78,7 @@ class Connection(asyncio.Protocol):
         except BaseException as error:
             self.close()
             if isinstance(error, OSError | ValueError | OverflowError):
+                drop_frames(error)
                 raise NotConnected(self.route.address, str(error) or repr(error)) from None
             raise
 
@@ -112,6 +113,7 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._parser = httptools.HttpResponseParser(self)
         self._timer = self._loop.call_later(ANSWER_TIMEOUT_S, self._check_deadline)
         self.is_open = True
         if not self._is_wanted:
@@ -121,6 +123,7 @@ class Connection(asyncio.Protocol):
         # A body with no stated length ends like this, and only the status matters.
         self._finish(self._status or ClosedUnanswered(self.route.address, "The connection ended"))
         self.close()
+        del self._parser  # It refers to this, and cycles are collected late.
 
     def data_received(self, data: bytes) -> None:
         self._answer_bytes += len(data)

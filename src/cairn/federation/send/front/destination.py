@@ -148,8 +148,8 @@ class Destination:
         return room_id in self._replays and self._replays[room_id][0].is_retry
 
     async def _watch(self, room_id: str) -> None:
-        await (running := self._windows[room_id])[0].run()
-        if self._windows.get(room_id) is running:
+        await (window := self._windows[room_id][0]).run()
+        if room_id in self._windows and self._windows[room_id][0] is window:
             del self._windows[room_id]
 
     def _enqueue(self, parcels: list[Parcel]) -> None:
