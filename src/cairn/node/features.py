@@ -65,6 +65,7 @@ FEATURES = {
         "api.federation.room_history",
         "api.federation.transactions",
         "api.federation.users",
+        "federation.fetch.front.absences",
         "federation.fetch.front.compacted_targets",
         "federation.receive.front.gap_filler",
         "federation.send.front.sender",

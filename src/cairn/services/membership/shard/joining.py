@@ -4,6 +4,7 @@ import enum
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.federation.fetch.shard.absences import note_return
 from cairn.federation.fetch.shard.gaps import unplaced
 from cairn.federation.fetch.shard.releasing import release_children, sort_trays
 from cairn.federation.receive.shard.receiving import hold
@@ -115,10 +116,13 @@ def finish_import(
 ) -> None:
     room = room_for_import(shard, room_id, room_version(version))
     with room.writing():
-        was_joined, state = room.is_joined, room.finish_import(join).state_before
+        was_joined, has_stayed = room.is_joined, bool(room.head.tips)
+        state = (entry := room.finish_import(join)).state_before
         end_taken_back(room, join.sender)
         if not was_joined:
             _drop_history(room, join, set(ancestors))
+        if has_stayed and not was_joined:
+            note_return(room, entry.number)
         is_known = len(join.prev_events) == 1 and state is not None
         parent_states = {join.prev_events[0]: state or 0} if is_known else {}
         ARRIVALS.put(shard, room_id, value=Arrival(join.depth, parent_states, join.sender))

@@ -1,0 +1,24 @@
+# A cut lost a redaction from our absence
+
+**Found by** a tester of clients, a model: `cut_loses_redaction_while_away`.
+
+**How it showed.** Our last member left, a message of their stay was redacted, and they rejoined. Its text was still served. Once a cut had passed the rejoin, no device ever heard of the redaction.
+
+**Cause.** The history of an absence was fetched only when a reader paged into it.
+
+**Fix.** From level 7 a rejoin leaves a task that reads the absence without storing it. If it meets a redaction of an event that we hold or have compacted, or one whose target is hidden, it fetches the history down to there, as a reader would.
+It tries again while servers fail, until a cut passes the rejoin.
+
+| Option | Why it lost |
+|---|---|
+| Always fetch the absence | Every rejoin would store history that nobody asked for, in place of other messages |
+| Store only the redaction | Its sender's power is judged by its place, which only the history above it proves |
+| Read it just before a cut | The text is served until then, and a cut for space cannot wait for peers |
+
+**A wrong guess.** The first walk ended at any known event. But the answer to the join brings the absence's state events, so it must end only at one with a place.
+
+**Cost.** A rejoin makes a request for each hundred events of the absence, and at most fifty to each of five servers.
+
+**What stays** is in `redaction-while-away-is-missed`: a redaction behind the newest 5,000 events, or one that no server gives before the cut.
+
+**Test.** `tests/federation/test_redactions_in_an_absence.py`.

@@ -1,0 +1,77 @@
+"""Looking for redactions in what a room did while none of our members was in it.
+
+That history is otherwise fetched only when a reader pages into it, and never once it is behind a
+cut. Meanwhile we serve the redacted text, and devices keep it. `front.absences` does the asking.
+"""
+
+from collections.abc import Iterator
+
+import msgspec
+from msgspec import Struct
+
+from cairn.cluster.shard.ages import ago_ms, stamp_ms
+from cairn.cluster.shard.level import level_of
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.tasks.queue import Task, schedule_task
+from cairn.federation.fetch.shard.hidden_redactions import LONGEST_SEARCH_MS
+from cairn.rooms.registry import require_room
+from cairn.rooms.room import Room
+from cairn.rooms.store.record import REDACTED, Record
+from cairn.rooms.store.schema import NUMBER_BYTES
+
+FROM_LEVEL = 7
+READ_ABSENCE = "look for missed redactions"
+"""A task, with an `Absence` as its details."""
+
+
+class Absence(Struct, array_like=True):
+    join: int
+    """The number of the event that ended it."""
+    ended_ms: int
+
+
+def note_return(room: Room, join: int) -> None:
+    if level_of(room.shard) >= FROM_LEVEL and _missing_before(room, join):
+        details = msgspec.msgpack.encode(Absence(join, stamp_ms(room.shard)))
+        schedule_task(room.shard, Task(READ_ABSENCE, room.room_id, details))
+
+
+@operation("federation.unread_in_absence")
+def unread_in_absence(shard: Shard, room_id: str, absence: Absence) -> list[str]:
+    """The newest events of the absence that we lack. None once it is too late to store them."""
+    room = require_room(shard, room_id)
+    is_due = room.is_joined and absence.ended_ms > ago_ms(shard, LONGEST_SEARCH_MS)
+    return _missing_before(room, absence.join) if is_due else []
+
+
+def _missing_before(room: Room, join: int) -> list[str]:
+    slot = room.order.cursor_of(join)[:NUMBER_BYTES]
+    if (number := int.from_bytes(slot)) <= room.head.cut:
+        return []
+    gaps = room.order.gaps(slot, (number + 1).to_bytes(NUMBER_BYTES))
+    return [event_id for gap in gaps for event_id in gap.missing]
+
+
+@operation("federation.unplaced_among")
+def unplaced_among(shard: Shard, room_id: str, event_ids: list[str]) -> list[str]:
+    """A state event of the absence may be known already, from the answer to our join."""
+    found = _records(require_room(shard, room_id), event_ids)
+    return [event_id for event_id, record in found if not (record and record.has_place)]
+
+
+@operation("federation.unredacted_among")
+def unredacted_among(shard: Shard, room_id: str, event_ids: list[str]) -> list[str]:
+    """Those that we hold or have compacted, and so may have given to a device."""
+    found = _records(require_room(shard, room_id), event_ids)
+    return [
+        event_id
+        for event_id, record in found
+        if record and record.has_place and not record.flags & REDACTED
+    ]
+
+
+def _records(room: Room, event_ids: list[str]) -> Iterator[tuple[str, Record | None]]:
+    for event_id in event_ids:
+        yield event_id, room.events.find(event_id)
+        room.shard.pause()

@@ -1,0 +1,37 @@
+"""Our last member leaves, the room goes on, and they return. Nobody pages back."""
+
+import pytest
+
+from tests.known_bugs.steps import redact
+from tests.rigs.basics import q, until
+from tests.rigs.members import Member
+
+
+def return_after(world, software, meanwhile, version="11"):
+    """Gives a member, their room, and a message from their first stay."""
+    home, far = world.cairn(), getattr(world, software)()
+    world.start()
+    alice, bob = Member(home), Member(far, "bob")
+    alice.join(room := bob.room(version=version), far)
+    secret = bob.say(room, "a secret")
+    assert until(lambda: alice.sees(room, secret), 60)
+    alice.do(room, "leave")
+    assert until(lambda: bob.membership(room, alice.id) == "leave", 60)
+    meanwhile(bob, room, secret)
+    alice.join(room, far)
+    return alice, room, secret
+
+
+def has_text(member, room, event_id):
+    return bool(member.ok("GET", f"/rooms/{q(room)}/event/{q(event_id)}")["content"])
+
+
+@pytest.mark.parametrize(("software", "later"), [("synapse", 1), ("cairn", 250)])
+def test_a_redaction_is_found_and_applied(world, software, later):
+    def meanwhile(bob, room, secret):
+        redact(bob, room, secret)
+        for number in range(later):  # The answer to the join has each of these.
+            bob.ok("PUT", f"/rooms/{q(room)}/state/note/{number}", {"n": number})
+
+    alice, room, secret = return_after(world, software, meanwhile)
+    assert until(lambda: not has_text(alice, room, secret), 60)
