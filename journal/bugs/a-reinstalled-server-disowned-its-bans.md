@@ -14,3 +14,7 @@ A silent notary no longer settles any search for a key. The same mistake had ref
 **What is left.** With no notary's key and no third holder, a true event and the joined server's forgery look the same (`reinstalled-server-disowns-state`). Never dropping either would end that, and let that server's forgeries restrict the room until the operator acts.
 
 **Tests.** The two about denials in `tests/federation/test_notaries.py`.
+
+**Why no rule is right in both cases.** Take a true room, and a second in which the joined server made the same event under a key of its own, while its supposed signer never had that key.
+In both, the signer denies the key and the event, no notary has the key, and no third server shows it.
+Every answer that we can get is the same. So a rule either drops the true ban, or lets one server forge a ban in the name of a moderator who denies it.

@@ -2,6 +2,7 @@
 
 import inspect
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 
@@ -13,6 +14,10 @@ from cairn.accounts.sanctions import set_locked, set_suspended
 from cairn.accounts.users import Account, read_account
 from cairn.api.gate import Gate
 from cairn.api.router import Router
+from cairn.cluster.directory import View, WorkerInfo
+from cairn.cluster.ownership import agreed_time
+from cairn.cluster.ownership.agreed_time import AgreedTime
+from cairn.cluster.shard import receipts
 from cairn.cluster.shard.operations import OPERATIONS
 from cairn.move.usher import Stage
 from cairn.protocol.errors import MatrixError
@@ -22,6 +27,7 @@ from cairn.rooms.actions.members import change_other_membership, change_own_memb
 from cairn.rooms.ephemeral.receipts import own_receipts, receive_receipts
 from cairn.rooms.registry import require_room
 from cairn.rooms.views.updates import Receipt
+from cairn.runtime import clock
 from cairn.runtime.abandonment import abandoned_if
 from tests.cluster import ledger
 from tests.cluster.held_up import CutLink
@@ -126,6 +132,33 @@ async def test_a_new_owner_knows_whether_a_later_step_was_overtaken(local, is_ov
     with abandoned_if(lambda: has_left), suppress(MatrixError):
         await local.call(ledger.add, "a", 1)
         if is_overtaken:
+            await local.call(set_published, ROOM, False)
+        await local.reopen(0)
+        has_left = True
+        await local.call(set_published, ROOM, True)
+    assert await local.call(is_published, ROOM) != is_overtaken
+
+
+@pytest.mark.parametrize("is_overtaken", [False, True])
+async def test_so_it_does_if_the_old_owners_clock_was_behind(local, monkeypatch, is_overtaken):
+    """Its write came either during the request, or a minute before it."""
+    has_left, follow = False, AgreedTime.follow
+
+    def hear_another_node(shard):
+        for beat in range(2):
+            wall_ms = clock.now_ms() - (0 if is_overtaken else 60_000)
+            other = WorkerInfo(*"bb", "", "", "i", beat, 1, False, [], {}, [], wall_ms=wall_ms)
+            follow(shard.host._time, View({"b": other}))
+
+    await local.call(ledger.balance, "a")
+    with abandoned_if(lambda: has_left), suppress(MatrixError):
+        await local.call(ledger.add, "a", 1)
+        with monkeypatch.context() as patch:
+            slow = SimpleNamespace(now_ms=lambda: clock.now_ms() - 600_000)
+            patch.setattr(agreed_time, "clock", slow)
+            patch.setattr(receipts, "now_ms", slow.now_ms, raising=False)
+            patch.setattr(AgreedTime, "follow", lambda *_: None)
+            await local.on_shard(0, hear_another_node)
             await local.call(set_published, ROOM, False)
         await local.reopen(0)
         has_left = True

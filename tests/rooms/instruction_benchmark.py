@@ -75,6 +75,9 @@ class Owner:
     def agreed_ms(self):
         return time.time_ns() // 10**6
 
+    def latest_ms(self):
+        return (self.agreed_ms(),) * 2
+
     def has_lease(self):
         return True
 

@@ -238,6 +238,9 @@ class Worker:
     def agreed_ms(self) -> int:
         return self._time.now_ms()
 
+    def latest_ms(self) -> tuple[int, int]:
+        return self._time.latest_ms()
+
     def has_lease(self) -> bool:
         return elapsed_s() < self._heartbeat.lease_end
 

@@ -1,10 +1,10 @@
-"""A given-up request's later step meets a new owner. The old one's clock was an hour behind.
-In the control it was right.
+"""A given-up request's later step meets a new owner. Every clock was an hour behind, and has
+just been put right. In the control they were right.
 """
 
 from contextlib import suppress
 
-from cairn.cluster.shard import receipts
+from cairn.cluster.ownership.agreed_time import AgreedTime
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.listings import is_published, set_published
 from cairn.runtime.abandonment import abandoned_if
@@ -23,7 +23,7 @@ async def test_the_newer_value_stands(local, monkeypatch):
     with abandoned_if(lambda: has_left), suppress(MatrixError):
         await local.call(ledger.add, "a", 1)
         with monkeypatch.context() as patch:
-            patch.setattr(receipts, "now_ms", lambda: now_ms() - behind_ms)
+            patch.setattr(AgreedTime, "latest_ms", lambda _: (now_ms() - behind_ms,) * 2)
             await local.call(set_published, ROOM, False)
         await local.reopen(0)
         has_left = True

@@ -10,7 +10,7 @@ from cairn.cluster.shard.operations import RANDOM_ID_BYTES, Operation, job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.net.rpc.connection import pack
-from cairn.runtime.clock import monotonic_s, now_ms
+from cairn.runtime.clock import monotonic_s
 
 GENERATION_S = 120.0
 """Twice the longest that a caller retries. A reply is kept for one to two generations."""
@@ -30,11 +30,13 @@ class _Generations:
 
     def note_write(self, digest: bytes) -> None:
         """Kept like a reply. A digest is shorter than a call's ID."""
-        REPLIES.put(self._shard, self.current + digest, now_ms().to_bytes(8))
+        _, most_ms = self._shard.host.latest_ms()
+        REPLIES.put(self._shard, self.current + digest, most_ms.to_bytes(8))
 
     def is_written_within(self, digest: bytes, seconds: float) -> bool:
         dates = (REPLIES.get(self._shard, each + digest) or b"" for each in (b"\0", b"\1"))
-        return seconds > GENERATION_S or int.from_bytes(max(dates)) >= now_ms() - 1000 * seconds - 1
+        least_ms, _ = self._shard.host.latest_ms()
+        return seconds > GENERATION_S or int.from_bytes(max(dates)) >= least_ms - 1000 * seconds - 1
 
 
 def run_once(
