@@ -1,10 +1,10 @@
 """Whether a cut would free more than it takes.
 
 A cut copies the bodies that must stay. Senders choose those: pins, threads' roots, distant parents,
-and the parents of redactions that an absent server is owed. A cut for space that would mostly copy
-is refused, and the governor is told that the room's messages cannot be cut before a point where it
-pays. A cut on the operator's order is made anyway, in steps. Before level 7 the copies go into the
-engine and grow the disk, so that is refused too.
+the ancestors of extremities, and those of events that an absent server is owed. A cut for space
+that would mostly copy is refused, and the governor is told that the room's messages cannot be cut
+before a point where it pays. A cut on the operator's order is made anyway, in steps. Before level 7
+the copies go into the engine and grow the disk, so that is refused too.
 """
 
 import zlib
@@ -22,12 +22,15 @@ from cairn.rooms.compaction.cutting import cut_up_to, freed_bytes
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.record import KEPT
+from cairn.rooms.write import moments
 from cairn.runtime.clock import monotonic_s
 
 HARMLESS, LEAST_HARMLESS_BYTES = 0.005, 256 << 10
 """Of the space for data: what all cuts together may copy in a day, without paying for it."""
 DAY_S, NEGLIGIBLE_BYTES = 86_400, 4096
 REVIEW_S = 10.0
+USUAL_ANCESTRY_BYTES = 256 << 10
+"""More than a line of the largest events leaves. Each cut lets go of what the last one kept."""
 STEP, MOST_STEP_BYTES = 0.01, 64 << 20
 """Of the space for data: what one cut may copy before the originals are freed."""
 
@@ -145,6 +148,7 @@ def _copies(room: Room, cut: int) -> Iterator[tuple[int, int, int]]:
     is owed to it costs only a quarter more than it packs to.
     """
     kept = relied_on.would_keep(room, cut) | pins.with_far_children(room, cut)
+    kept |= _wide_ancestry(room, cut)
     is_packed, packer = level_of(room.shard) >= 7, zlib.compressobj()
     for record in filter(None, map(room.events.record, sorted(kept | pins.owed(room, cut)))):
         if record.number > room.head.cut and not record.flags & KEPT:
@@ -154,6 +158,20 @@ def _copies(room: Room, cut: int) -> Iterator[tuple[int, int, int]]:
                 cost = len(packer.compress(body) + packer.flush(zlib.Z_SYNC_FLUSH)) * 5 // 4
             yield record.number, len(body), cost
         room.shard.pause()
+
+
+def _wide_ancestry(room: Room, cut: int) -> set[int]:
+    """What stays for the extremities and the events after the cut, beyond what any cut keeps."""
+    extremities, size = list(filter(None, moments.extremities_at(room, cut))), 0
+    numbers = sorted(pins.needed_lately(room, cut, extremities))
+    while numbers and numbers[-1] > room.head.cut:
+        if (record := room.events.record(numbers[-1])) and not record.flags & KEPT:
+            size += len(room.events.stored_body(record) or b"")
+        if size > USUAL_ANCESTRY_BYTES:
+            return set(numbers)
+        numbers.pop()
+        room.shard.pause()
+    return set()
 
 
 def _sealed_bytes(room: Room, cut: int) -> int:
