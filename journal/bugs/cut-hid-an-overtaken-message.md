@@ -14,4 +14,6 @@
 
 A second reader found that a hash also matched across two neighbours, which is mended. A new message still meets a listed hash about once in 33,000. Making the list a share of the budget would gain little, as anchors expire only where the budget is already short.
 
+I looked at that again, and built nothing. Hashes that are found by a message's date take four bytes in the engine, and so about 16 on disk, where a whole anchor takes about 20. Such a list would only be a second kind of anchor. And anchors go only for the budget: when no message is left to cut, or when they take a tenth of it. So I think that what is left is the limit above.
+
 **Tests.** `tests/federation/test_overtaken_message_behind_a_cut.py`, which was the expected failure, and `test_an_overtaken_message_is_shown_if_it_was_never_here`.
