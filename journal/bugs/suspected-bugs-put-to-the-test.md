@@ -19,6 +19,8 @@ These were listed on reading or on one sighting. A developer, a model, wrote a t
 | `message-overtakes-its-key` | One reply carries at most 8 MiB of to-device messages | [Holding rooms back lost](a-message-overtook-its-room-key.md) |
 | `bytes-outside-the-budget` | The meter skips `set-aside/` | Counting it would cut history for bytes that only the operator can free |
 | `redaction-takes-later-soft-failure` | A soft-failed event has the position of the last shown one | Giving it its own changes what every sync compares |
+| `sliding-sync-repeats-events` | A page back from a limited reply has all that precedes it, and the reader stops at an event that has moved | Sliding sync gives no token to page back to, and a reader that discards its timeline needs those events |
+| `conformance-failures` | A late event takes a place at the end of the timeline | Under `state` alone, members would never see it happen |
 | `upgrade-from-0-5-misjudges` | The migration applies today's rule for stranded messages. The test stands in for 0.5.0 by leaving that rule out | The message [cannot be told](../late-verdicts.md) from one that cites a made-up event |
 | `writes-wait-for-good` | Effects from one shard to another go in order, so one that cannot be parked stops all behind it | Dropping it would lose an acknowledged write |
 | `messages-are-weighed-by-guess` | The governor scales each room's guess to the true total | Each room's sealed messages would have to be measured, as floors are. The test gives the governor's rule its figures, and stores nothing |
