@@ -33,6 +33,7 @@ async def test_it_gets_each_event_once(peers, alice):
     for event in (first, last) if CONTROL else (last, first):
         assert await scene.link.send([event]) == {}
         await read_until(event)
-    assert await scene.link.send([link, final := scene.say("final")]) == {}
+    final = scene.say("final")
+    assert await scene.link.send([link, final]) == {}
     await read_until(final)
     verdict(1, held.count(last.id), held.count(last.id) == 1)
