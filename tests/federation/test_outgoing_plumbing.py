@@ -5,6 +5,7 @@ import json
 from types import SimpleNamespace
 
 import dns.asyncresolver
+import msgspec
 import pytest
 from aiohttp import web
 
@@ -60,6 +61,28 @@ async def test_one_users_odd_keys_hide_nobody_elses(network, monkeypatch, odd):
     )
     users = [f"@odd:{server}", *sound]
     found = await query_keys(front, "@ada:home.test", {user: [] for user in users}, 30_000)
-    assert (found.device_keys, found.failures) == ({users[0]: {}, **sound}, {})
+    assert (as_sent(found.device_keys), found.failures) == ({users[0]: {}, **sound}, {})
     claimed = await claim(front, {user: {"D": "k"} for user in users}, 30_000)
-    assert claimed == {"one_time_keys": sound, "failures": {}}
+    assert as_sent(claimed) == {"one_time_keys": sound, "failures": {}}
+
+
+def as_sent(reply):
+    return json.loads(msgspec.json.encode(reply))
+
+
+async def test_answers_about_keys_are_held_as_text_and_within_a_partys_share(network, monkeypatch):
+    async def answer(request):
+        [user_id] = (await request.json())["device_keys"]
+        return web.json_response({"device_keys": {user_id: {"D": {"padding": [{}] * 10_000}}}})
+
+    users = [f"@a:{await network.serve(name, answer)}" for name in ("a.test", "b.test")]
+    monkeypatch.setattr(peers, "remote", lambda front: network.client)
+    front = SimpleNamespace(
+        server_name="home.test", is_local=None, cluster=SimpleNamespace(by_shard=dict)
+    )
+    wanted = {user: [] for user in users}
+    found = await query_keys(front, "@ada:home.test", wanted, 30_000)
+    assert [type(found.device_keys[user]) for user in users] == [msgspec.Raw] * 2
+    monkeypatch.setattr(peers.ANSWERS, "owner_bytes", 60_000)
+    found = await query_keys(front, "@ada:home.test", wanted, 30_000)
+    assert (len(found.device_keys), len(found.failures), peers.ANSWERS.used_bytes) == (1, 1, 0)

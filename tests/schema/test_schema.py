@@ -21,6 +21,10 @@ A table is never removed: its declaration moves to the migration that empties it
 """
 
 WAITS_FOR_LEVEL = {
+    "table 00840 sign-on tickets": "No ticket has an asker before level 7, and none is omitted.",
+    "call accounts.issue_ticket": "The same.",
+    "call accounts.read_ticket": "The same.",
+    "call accounts.spend_ticket": "The same.",
     "call rooms.summarise_published": "Only the type of links differs, and its replies have none.",
     "table 00095 to-device messages": "No message has parts before level 7, and None is omitted.",
     "call media.write_chunk": "0.6.0 ignores the draft's last field, which only adds a check.",

@@ -5,6 +5,7 @@ A restore voids every ticket, since the lost future may have spent it.
 """
 
 import enum
+from collections import Counter
 from hashlib import sha256
 
 import msgspec
@@ -17,7 +18,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Age, Keep, Lifetime, Records, Retention, parts_of
 
 MAX_TICKETS = 50
-"""For one holder and purpose. A further one replaces the oldest."""
+"""For one holder and purpose. A further one replaces the oldest of whoever has asked for most."""
 MAILED_LIFETIME_MS, LIFETIME_MS = 3_600_000, 300_000
 
 
@@ -44,7 +45,7 @@ class TicketKey(msgspec.Struct, array_like=True, frozen=True):
         return cls(purpose, digest_of(secret))
 
 
-class Ticket(msgspec.Struct, array_like=True):
+class Ticket(msgspec.Struct, array_like=True, omit_defaults=True):
     note: str = ""
     """What the ticket is for, in a form that its purpose defines."""
     awaits_link: bool = False
@@ -54,6 +55,8 @@ class Ticket(msgspec.Struct, array_like=True):
     """The client's number for the last mail that the mail server took."""
     issued_ms: int = 0
     restored_ms: int = 0
+    asker: bytes = b""
+    """From level 7, for a holder that strangers share: it stands for the network that asked."""
 
     def awaits(self, session_digest: str) -> bool:
         """Whether a link that was mailed for that session can still confirm the ticket."""
@@ -90,7 +93,8 @@ def issue_ticket(shard: Shard, holder: str, key: TicketKey, ticket: Ticket) -> T
     ticket.issued_ms, ticket.restored_ms = stamp_ms(shard), unused_from(shard)
     TICKETS.delete(shard, holder, key.purpose, key.digest)
     if len(others := list(TICKETS.under(shard, holder, key.purpose))) >= MAX_TICKETS:
-        oldest, _ = min(others, key=lambda row: row[1].issued_ms)
+        counts = Counter([ticket.asker, *(other.asker for _, other in others)])
+        oldest, _ = min(others, key=lambda row: (-counts[row[1].asker], row[1].issued_ms))
         TICKETS.delete(shard, holder, key.purpose, *parts_of(oldest, str))
     TICKETS.put(shard, holder, key.purpose, key.digest, value=ticket)
     return ticket

@@ -119,7 +119,7 @@ async def limit_everywhere(front: Front, rate: Rate, caller: str, address: str =
     """Like `limit_rate`, with one count for all fronts. Give `address` if anyone can spend it."""
     if not front.settings.of(LimitSettings).rate:
         return
-    if source := _source_of(front, address):
+    if source := source_of(front, address):
         await front.cluster.call(spend_shared_from, caller, _SHARED.index(rate), source)
     else:
         await front.cluster.call(spend_shared, caller, _SHARED.index(rate))
@@ -128,14 +128,15 @@ async def limit_everywhere(front: Front, rate: Rate, caller: str, address: str =
 async def refund_everywhere(front: Front, rate: Rate, caller: str, address: str = "") -> None:
     if not front.settings.of(LimitSettings).rate:
         return
-    if source := _source_of(front, address):
+    if source := source_of(front, address):
         refund = front.cluster.call(refund_shared_from, caller, _SHARED.index(rate), source)
     else:
         refund = front.cluster.call(refund_shared, caller, _SHARED.index(rate))
     await front.tasks.spawn(refund)  # A task of its own, as it is owed though the client has gone.
 
 
-def _source_of(front: Front, address: str) -> str:
+def source_of(front: Front, address: str) -> str:
+    """The network that one customer holds. Empty before level 7."""
     return _network_of(address, _SITE_PREFIX) if address and front.cluster.view.level >= 7 else ""
 
 

@@ -39,6 +39,11 @@ class Seals:
         sealed_for, _, note = content.partition(b"\0")
         return note if sealed_for == purpose else None
 
+    def digest(self, purpose: bytes, text: str) -> bytes:
+        """One that no client can work out."""
+        secret = blake2b(self._signer.key.to_text().encode(), person=b"cairn digests").digest()
+        return blake2b(purpose + b"\0" + text.encode(), digest_size=8, key=secret).digest()
+
     def sealed_at_s(self, sealed: str) -> int:
         """For a note that has just been opened."""
         return self._fernet.extract_timestamp(_padded(sealed))

@@ -28,9 +28,7 @@ async def claim(front: Front, claims: Claims, timeout_ms: int) -> JsonObject:
         claim_local(front, ours),
         ask_peers(front, "v1/user/keys/claim", bodies, _PeerAnswer, timeout_ms),
     )
-    for server, answer in answers.items():
-        claimed |= {u: keys for u, keys in answer.one_time_keys.items() if u in servers[server]}
-    return {"one_time_keys": claimed, "failures": failures}
+    return {"one_time_keys": claimed | answers["one_time_keys"], "failures": failures}
 
 
 async def claim_local(front: Front, claims: Claims) -> JsonObject:

@@ -16,6 +16,9 @@ from cairn.federation.outside import remote
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import too_large
 from cairn.protocol.identifiers import is_user_id, server_of
+from cairn.runtime.holding import evictable
+from cairn.runtime.memory import MIB, MemoryClass
+from cairn.runtime.parties import party
 
 Q = TypeVar("Q")
 T = TypeVar("T", bound=msgspec.Struct)
@@ -23,6 +26,11 @@ T = TypeVar("T", bound=msgspec.Struct)
 MAX_USERS = 20_000
 MAX_AT_ONCE = 200
 DEFAULT_TIMEOUT_MS, LEAST_TIMEOUT_MS, MAX_TIMEOUT_MS = 10_000, 1000, 30_000
+ANSWERS = MemoryClass("answers about keys", 256 * MIB)
+"""Those that wait for a slower server's."""
+
+Answers = dict[str, dict[str, msgspec.Raw]]
+"""By field and user. As text, since parsed JSON can take 25 times as much."""
 
 
 def by_server(questions: Mapping[str, Q]) -> dict[str, dict[str, Q]]:
@@ -40,12 +48,15 @@ async def ask_peers(
     front: Front,
     path: str,
     bodies: dict[str, JsonObject],
-    kind: type[T],
+    kind: type[msgspec.Struct],
     timeout_ms: int,
     is_shared: bool = False,
-) -> tuple[dict[str, T], JsonObject]:
-    """The answers, and the `failures` of a client's reply, each by server."""
-    answers: dict[str, T] = {}
+) -> tuple[Answers, JsonObject]:
+    """What has the form of `kind`, and by server the `failures` of a client's reply.
+
+    A server speaks only for the users it was asked about, who are all its own.
+    """
+    answers: Answers = {name: {} for name in kind.__struct_fields__}
     failures: JsonObject = {}
     turns = asyncio.Semaphore(MAX_AT_ONCE)
     timeout_s = min(max(timeout_ms, LEAST_TIMEOUT_MS), MAX_TIMEOUT_MS) / 1000
@@ -56,15 +67,28 @@ async def ask_peers(
                 data = await remote(front).call_raw(
                     server, "POST", endpoint(path), body, is_shared=is_shared
                 )
-            answers[server] = _decode(server, data, kind, body)
+            if reservation.resize(reservation.size + len(data)):
+                _add_asked(answers, _decode(server, data, kind, body), body)
+            else:
+                failures[server] = {"status": 503, "message": "There is no room for its answer"}
         except RemoteError as error:
             status = error.remote_status if isinstance(error, Refused) else 503
             failures[server] = {"status": status, "message": error.message}
         except TimeoutError:
             failures[server] = {"status": 503, "message": f"{server} did not answer in time"}
 
-    await asyncio.gather(*[ask(server, body) for server, body in bodies.items()])
+    if not bodies:
+        return answers, failures
+    with evictable() as evict, ANSWERS.reserve(party(), 1, evict) as reservation:
+        await asyncio.gather(*[ask(server, body) for server, body in bodies.items()])
     return answers, failures
+
+
+def _add_asked(answers: Answers, answer: msgspec.Struct, question: JsonObject) -> None:
+    [asked] = question.values()
+    for name, by_user in msgspec.structs.asdict(answer).items():
+        for user_id in by_user.keys() & asked.keys():
+            answers[name][user_id] = msgspec.Raw(msgspec.json.encode(by_user[user_id]))
 
 
 def _decode(server: str, data: bytes, kind: type[T], question: JsonObject) -> T:

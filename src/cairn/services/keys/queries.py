@@ -30,10 +30,10 @@ Wanted = dict[str, list[str]]
 
 
 class Found(msgspec.Struct):
-    device_keys: dict[str, dict[str, JsonObject | Raw]] = {}
-    master_keys: dict[str, JsonObject] = {}
-    self_signing_keys: dict[str, JsonObject] = {}
-    user_signing_keys: dict[str, JsonObject] = {}
+    device_keys: dict[str, dict[str, Raw] | Raw] = {}
+    master_keys: dict[str, Raw] = {}
+    self_signing_keys: dict[str, Raw] = {}
+    user_signing_keys: dict[str, Raw] = {}
     failures: JsonObject = {}
 
 
@@ -52,8 +52,11 @@ async def query_keys(front: Front, requester: str, wanted: Wanted, timeout_ms: i
         ask_peers(front, "v1/user/keys/query", bodies, _PeerAnswer, timeout_ms, is_shared=True),
     )
     found.failures = failures
-    for server, answer in answers.items():
-        _add_answer(found, servers[server], answer)
+    for server in servers.keys() - failures.keys():
+        for user_id in servers[server]:
+            found.device_keys[user_id] = answers["device_keys"].get(user_id, {})
+    found.master_keys |= answers["master_keys"]
+    found.self_signing_keys |= answers["self_signing_keys"]
     await _add_own_signatures(front, requester, found)
     return found
 
@@ -110,7 +113,7 @@ def _add_published(
     if user_id == requester:
         shown[USER_SIGNING] = found.user_signing_keys
     for usage in shown.keys() & keys.signing.keys():
-        shown[usage][user_id] = decode_object(keys.signing[usage])
+        shown[usage][user_id] = Raw(keys.signing[usage])
 
 
 def _hide_names(front: Front, keys: PublishedKeys) -> None:
@@ -128,24 +131,14 @@ def _with_name(key: bytes, name: str | None) -> Raw:
     return Raw(b'%s,"unsigned":%s}' % (key[:-1], unsigned))
 
 
-def _add_answer(found: Found, asked: Wanted, answer: _PeerAnswer) -> None:
-    """A server speaks only for the users it was asked about, who are all its own."""
-    for user_id in asked:
-        found.device_keys[user_id] = dict(answer.device_keys.get(user_id, {}))
-        if user_id in answer.master_keys:
-            found.master_keys[user_id] = answer.master_keys[user_id]
-        if user_id in answer.self_signing_keys:
-            found.self_signing_keys[user_id] = answer.self_signing_keys[user_id]
-
-
 async def _add_own_signatures(front: Front, requester: str, found: Found) -> None:
     others = [user_id for user_id in found.master_keys if user_id != requester]
     trusted = await front.cluster.call(trusted_keys, requester, others) if others else {}
     for user_id, stored in trusted.items():
-        signed, master = decode_object(stored), found.master_keys[user_id]
+        signed, master = decode_object(stored), decode_object(found.master_keys[user_id])
         if isinstance(master.get("signatures", {}), dict) and (
             signed_bytes(signed) == signed_bytes(master)
         ):
             for key_id, signature in signatures_by(signed, requester).items():
                 master = with_signature(master, requester, key_id, signature)
-            found.master_keys[user_id] = master
+            found.master_keys[user_id] = Raw(msgspec.json.encode(master))

@@ -9,7 +9,7 @@ from cairn.accounts.cross_signing import set_signing_keys, sign_own_key, sign_us
 from cairn.accounts.device_keys import MAX_KEY_BYTES, MAX_SIGNED_KEY_BYTES, upload_keys
 from cairn.accounts.one_time_keys import MAX_KEYS
 from cairn.cluster.front import Front
-from cairn.protocol.canonical import JsonObject, encode_canonical, encode_checked
+from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical, encode_checked
 from cairn.protocol.errors import (
     MatrixError,
     bad_json,
@@ -100,7 +100,7 @@ async def upload_signatures(
 
 
 async def _store_signature(
-    front: Front, signer: str, user_id: str, name: str, key: JsonObject, master: JsonObject | None
+    front: Front, signer: str, user_id: str, name: str, key: JsonObject, master: msgspec.Raw | None
 ) -> None:
     encoded = _encoded(key, JsonObject, MAX_SIGNED_KEY_BYTES)
     if user_id == signer:
@@ -108,7 +108,8 @@ async def _store_signature(
     elif master is None:
         raise not_found("That user has no master key")
     else:
-        await front.cluster.call(sign_user, signer, user_id, encode_canonical(master), encoded)
+        canonical = encode_canonical(decode_object(master))
+        await front.cluster.call(sign_user, signer, user_id, canonical, encoded)
 
 
 def _one_time(keys: dict[str, str | JsonObject]) -> dict[str, bytes]:

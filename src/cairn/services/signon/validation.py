@@ -28,6 +28,7 @@ from cairn.services.accounts.limits import (
     limit_address,
     limit_everywhere,
     refund_everywhere,
+    source_of,
 )
 from cairn.services.accounts.passwords import hash_password, party_at
 from cairn.services.accounts.seals import Seals
@@ -98,6 +99,8 @@ async def send_link(
     recipient = f"{address} {party}" if party else address
     await limit_everywhere(front, MAIL_TO, recipient, peer)
     ticket = Ticket(address, True, seals.pack(b"sid", (holder, tag)))
+    if purpose is Purpose.ADD_ADDRESS and (source := source_of(front, peer)):
+        ticket.asker = seals.digest(b"asker", source)
     ticket = await front.cluster.call(issue_ticket, holder, key, ticket)
     link = MailedLink(holder, key, digest_of(ticket.session_id), asks_password)
     url = public_url(front.settings, f"{LINK_PATH}?token={seals.pack(b'link', link)}")
@@ -159,7 +162,10 @@ async def _holder(front: Front, purpose: Purpose, address: str) -> str:
     if purpose is Purpose.ADD_ADDRESS:
         if owner is not None:
             raise in_use(identity)
-        return f"addresses {hash_token(address)[0] % ADDRESS_GROUPS}"
+        # Whoever could tell an address's group could crowd that one.
+        secret = front.service(Seals).digest(b"group", address)
+        digest = secret if front.cluster.view.level >= 7 else hash_token(address)
+        return f"addresses {digest[0] % ADDRESS_GROUPS}"
     if owner is None:
         raise MatrixError(400, "M_THREEPID_NOT_FOUND", "No account has that email address")
     await front.cluster.call(check_resettable, owner)
