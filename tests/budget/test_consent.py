@@ -314,6 +314,34 @@ async def test_history_that_was_kept_outlasts_going_back_to_a_release_with_no_re
         assert cluster.message_bytes == stored
 
 
+@pytest.mark.parametrize("is_heard", [True, False])
+async def test_finalizing_cuts_nothing_that_a_guess_had_excused(scripted, is_heard):
+    """The scripted rooms excuse nothing, like those whose floors have just been measured."""
+    async with scripted() as cluster:
+        await cluster.put({LEVEL_KEY: encode_level(6)})
+        stored = await cluster.fill(1.15)
+        await cluster.put({LEVEL_KEY: encode_level(7)})
+        if not is_heard:
+            await cluster.front.tick()
+        await cluster.front.settle()
+        assert cluster.message_bytes == stored
+        cluster.message_bytes += stored // 10
+        await Process(cluster).settle()
+        assert 0.97 * stored < cluster.message_bytes < 1.01 * stored
+        await set_budget(cluster.front, 2000 * MB, SHARES)
+        await cluster.front.settle()
+        assert cluster.message_bytes < 0.9 * stored
+
+
+async def test_finalizing_keeps_no_room_for_history_that_fits(scripted):
+    async with scripted() as cluster:
+        await cluster.put({LEVEL_KEY: encode_level(6)})
+        await cluster.fill(0.99)
+        await cluster.put({LEVEL_KEY: encode_level(7)})
+        await cluster.front.settle()
+        assert cluster.front.meter.gauge().kept_room == 0
+
+
 async def test_a_budget_that_an_older_front_has_lowered_is_a_consent_too(scripted):
     async with scripted() as cluster:
         stored = await cluster.fill(0.9)

@@ -8,11 +8,13 @@ import pytest
 from cairn.accounts import backups
 from cairn.cluster.sealed import settle
 from cairn.rooms.compaction import growth
+from cairn.rooms.compaction.surveying import message_ages
 from cairn.rooms.registry import require_room
 from cairn.services.budget import owned, recounting
 from cairn.storage.engines import open_engine
 from tests.budget.test_frozen_rooms import send
 from tests.rigs.local import LocalCluster
+from tests.rigs.members import text
 from tests.rooms.room_rig import ADA, new_room
 
 NO_LIMITS = {"limits": {"rate": False}}
@@ -39,8 +41,7 @@ def long_ids(rng, count):
     return [f"@{rng.randbytes(115).hex()}:far.test" for _ in range(count)]
 
 
-@pytest.mark.parametrize("level", [6, 7])
-async def test_state_that_packs_to_nothing_hides_no_other_rooms_flood(tmp_path, level):
+async def test_state_that_packs_to_nothing_hides_no_other_rooms_flood(tmp_path):
     def work(shard):
         rng, (decoy, flooded) = random.Random(0), [counted_room(shard, name) for name in "ab"]
         for number in range(200):
@@ -52,8 +53,28 @@ async def test_state_that_packs_to_nothing_hides_no_other_rooms_flood(tmp_path, 
         owned.survey(shard, 0)
         return growth.floor_growth(decoy), growth.floor_growth(flooded)
 
-    async with LocalCluster(tmp_path, shards=1, settings=NO_LIMITS, level=level) as local:
+    async with LocalCluster(tmp_path, shards=1, settings=NO_LIMITS) as local:
         assert await local.on_shard(0, work) == pytest.approx((0, 40 * 45_000), abs=300_000)
+
+
+async def test_until_level_7_rooms_weigh_what_the_last_release_guesses(tmp_path):
+    """Otherwise the two excuse different amounts, and each cuts what the other has kept."""
+
+    def work(shard):
+        room = counted_room(shard, "a")
+        for number in range(50):
+            send(room, ADA, "x", {"a": "a" * 60_000}, str(number))
+            relation = {"rel_type": "m.thread", "event_id": f"${number}"}
+            send(room, ADA, "m.room.message", text("+") | {"m.relates_to": relation})
+            shard.pause()
+        settle(shard)
+        owned.survey(shard, 0)
+        [ages], head = message_ages(shard, 0), room.head
+        assert ages.floor_growth > 0.7 * 50 * 60_000
+        assert ages.packed_bytes == growth.packed_size(head.message_bytes, head.last)
+
+    async with LocalCluster(tmp_path, shards=1, settings=NO_LIMITS, level=6) as local:
+        await local.on_shard(0, work)
 
 
 @pytest.mark.parametrize("engine", ["rocksdb", "sqlite"])

@@ -40,6 +40,8 @@ class Entitlement(Struct, frozen=True):
     """None if history was stored under unknown terms: by an old release, or in another cluster."""
     kept_room: int = 0
     """In bytes on disk, if that is more than these terms give."""
+    is_guessed: bool = False
+    """Until level 7 rooms are weighed by guess, and their measured floods may excuse less."""
 
     def row(self) -> Row:
         return ROOM_KEY, encode(self)

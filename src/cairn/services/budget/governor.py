@@ -8,6 +8,7 @@ from cairn.accounts.pool import note_unused_room
 from cairn.cluster import directory
 from cairn.cluster.budget.terms import Guards, read_terms
 from cairn.cluster.front import Front, standing
+from cairn.cluster.levels import parse_level
 from cairn.cluster.shard.budget_classes import ROW_COST
 from cairn.cluster.site import Site
 from cairn.runtime import clock
@@ -24,7 +25,7 @@ from cairn.services.budget.meter import MIN_SETTLING_S, Meter, floor_of
 from cairn.services.budget.owned import shed_garbage
 from cairn.services.budget.policy import ANCHOR_SHARE, Gauge
 from cairn.services.budget.report import budget_report
-from cairn.storage.log import Change
+from cairn.storage.log import Change, read_key
 
 logger = logging.getLogger(__name__)
 
@@ -154,9 +155,11 @@ class Governor:
         """None unless the meter goes by what the log has. View and roster each come late."""
         access = self._front.service(Site).access
         terms, record = self._meter.terms(), self._meter.record()
+        level = self._front.cluster.view.level
         logged, guards = await read_terms(access.log)
         self._meter.logged_record = dict(guards)[directory.ROOM_KEY]
-        if (logged, self._meter.logged_record) == (terms, record):
+        is_level = parse_level(await read_key(access.log, directory.LEVEL_KEY)) == level
+        if is_level and (logged, self._meter.logged_record) == (terms, record):
             return guards
         await access.catch_up()  # A node whose disk is full cannot store a new roster.
         self._surveyed_at = -math.inf

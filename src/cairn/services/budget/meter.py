@@ -51,6 +51,7 @@ from cairn.services.budget.policy import (
     Gauge,
     presumed_room,
     repriced_room,
+    room_for_excused,
     room_to_keep,
 )
 from cairn.storage.log import Change
@@ -154,11 +155,21 @@ class Meter:
         """Release 0.6.0 kept no record. A log that is older gets one from the `Declarer`."""
         if stored := self.record():
             return directory.decode(stored, type=Entitlement)
-        return Entitlement(replace(self.terms(), reckoning=1))
+        return Entitlement(replace(self.terms(), reckoning=1), is_guessed=True)
 
     def entitlement(self) -> Entitlement:
-        """The one on record, carried over to the present terms."""
-        recorded, terms = self.recorded(), self.terms()
+        """The one on record, carried over to the present terms and level."""
+        recorded = self.recorded()
+        carried = self._carried_over(replace(recorded, is_guessed=False))
+        if self._cluster.view.level < 7:
+            return replace(carried, is_guessed=True)
+        if recorded.is_guessed:
+            excused = room_for_excused(self._gauge_keeping(carried.kept_room))
+            return replace(carried, kept_room=max(carried.kept_room, excused))
+        return carried
+
+    def _carried_over(self, recorded: Entitlement) -> Entitlement:
+        terms = self.terms()
         if recorded.terms and terms.is_divided and terms.budget_bytes < recorded.terms.budget_bytes:
             # A front of 0.6.0 has lowered it, and could not record that consent.
             lowered = replace(recorded.terms, budget_bytes=terms.budget_bytes, is_divided=True)
@@ -210,8 +221,9 @@ class Meter:
         self.surveys, self.holdings = surveys, await read_holdings(self._cluster, 0)
 
     def pool(self) -> Pool:
-        charter = self.charter()
-        return Pool.of(max(0, charter.budget_bytes - least_log_reserve(charter)), self.holdings)
+        """Empty until level 7, as 0.6.0 would cut the history that it had made room for."""
+        charter, holdings = self.charter(), self.holdings if self._cluster.view.level >= 7 else []
+        return Pool.of(max(0, charter.budget_bytes - least_log_reserve(charter)), holdings)
 
     async def save(self) -> None:
         await self._access.log.commit([Change(put=[(DISKS_KEY, directory.encode(self._disks))])])
@@ -221,9 +233,12 @@ class Meter:
         self._disks = {}
 
     def gauge(self) -> Gauge:
+        return self._gauge_keeping(self.entitlement().kept_room)
+
+    def _gauge_keeping(self, kept_room: int) -> Gauge:
         gauge = self.divided_gauge()
         gauge = gauge if self._cluster.view.is_divided else gauge.undivided()
-        return dataclasses.replace(gauge, kept_room=self.entitlement().kept_room)
+        return dataclasses.replace(gauge, kept_room=kept_room)
 
     def divided_gauge(self) -> Gauge:
         (space, swelling), parity, nodes = self._space(), self.parity_cost(), self._nodes()

@@ -100,9 +100,10 @@ def count_rows(shard: Shard) -> Rows:
     charge_members(shard, sizes, lambda size: price(size) * parity)
     # One unreadable part must not blind the governor. The last measurements stand meanwhile.
     with suppress(Unavailable, BlobMissing, CorruptBlock):
-        floors.finish(by_room(shard, sizes), price)
-        rows = {name: price(size) for (name, kind), size in sizes.items() if kind == OF_MESSAGES}
-        measure_indexes(shard, rows)
+        if shard.host.level >= 7:  # 0.6.0 guesses, and would cut what a measurement had excused.
+            floors.finish(by_room(shard, sizes), price)
+            rows = {name: price(n) for (name, kind), n in sizes.items() if kind == OF_MESSAGES}
+            measure_indexes(shard, rows)
     return Rows(plain + _new_padding(shard, padding), compressed)
 
 

@@ -179,6 +179,11 @@ def room_to_keep(now: Gauge, earlier_room: int) -> int:
     return kept if now.excess() and kept > now.room() else 0
 
 
+def room_for_excused(now: Gauge) -> int:
+    """For history that may lie in the idle shares, once the floods that excused it weigh less."""
+    return room_to_keep(now, now.room() + now.excusable())
+
+
 Cut = dict[str, int]
 """Rooms, each with the time before which its events go."""
 
