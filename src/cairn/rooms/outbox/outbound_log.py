@@ -59,6 +59,9 @@ LIGHT_SENDER_BYTES, LEAST_REQUEST_BYTES = 64 << 10, 512 << 10
 """What a member may add to a full log, and the largest request that any share takes."""
 LONGEST_FULL_S = 10.0
 """By then a server that is to blame has been written off, so what is left is our own fault."""
+COUNTED_EVERY_BYTES = 64 << 10
+TRIM_POLLS, TRIM_POLL_S = 75, 0.2
+"""A cut waits so long for a full log to shrink at all."""
 
 ROWS: Records[StoredRow] = Records(
     141,
@@ -264,14 +267,29 @@ class OutboundLog:
                     yield _decode_pdu(item.encoded).event, late
 
     def copy_bodies(self, room_id: str, cut: int) -> None:
-        """Store the events whose bodies the room is about to drop."""
+        """Store the events whose bodies the room is about to drop, as the share has room."""
+        uncounted = COUNTED_EVERY_BYTES
         for number, event_number, item in list(self._events.get(room_id, ())):
-            if event_number <= cut:
+            if event_number <= cut and item.is_reference and number >= self._first:
+                if uncounted >= COUNTED_EVERY_BYTES:
+                    self._await_room(number)
+                    uncounted = 0
                 self._read_event(number, item)
+                uncounted += len(item.encoded or b"")
             if event_number <= cut and item.is_reference and item.encoded and number >= self._first:
                 item.is_reference = False
                 self._store(number, item, bytes(item.encoded))
                 self._shard.pause()
+
+    def _await_room(self, number: int) -> None:
+        """Until the log fits or that row has gone. Senders write off the servers that fill it."""
+        shard, polls, first = self._shard, 0, self._first
+        while not self._make_room() and self._subscribers and number >= self._first:
+            polls, first = polls + 1 if first == self._first else 0, self._first
+            shard.pause()  # A wait straight after a write would hold the shard.
+            shard.wait(shard.tasks.spawn(asyncio.sleep(TRIM_POLL_S)))
+            if polls >= TRIM_POLLS:
+                raise Unavailable("Too much is waiting to be sent to other servers")
 
     def _write(self, item: Item, row: StoredRow) -> None:
         self._items.append(item)
