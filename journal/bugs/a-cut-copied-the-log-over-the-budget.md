@@ -10,6 +10,6 @@
 
 **What lost.** Weighing them like pins. The cut would have been refused until the server's patience ran out, and the room frozen meanwhile.
 
-**The cost.** Such a cut takes a few seconds longer, and holds no write meanwhile. A cut does not wait while the shard has no sender at all, since nothing would trim the log. A cut is asked for through a front, so that lasts only until the fronts have subscribed again.
+**The cost.** Such a cut takes a few seconds longer. Sends in shared rooms wait if the log stays full for 10 s, as they do for any full log. A cut does not wait while the shard has no sender at all, since nothing would trim the log. A cut is asked for through a front, so that lasts only until the fronts have subscribed again.
 
 **Tests.** `tests/federation/test_cut_beside_a_full_log.py`.
