@@ -82,7 +82,7 @@ def test_a_server_with_no_figures_cannot_replay(on_shard, monkeypatch, first_cut
         old, was_here = branch.say(sender, "old"), first_cut_by == "format 3"
         if was_here:
             receive(room, old)
-            monkeypatch.setattr(last_heard, "note_cut", lambda room, cut: None)
+            monkeypatch.setattr(last_heard, "note_cut", lambda *_: None)
         for _ in range(1 + cuts_since):
             for n in range(80):
                 say(room, f"new {n}")
@@ -305,7 +305,7 @@ def test_a_message_on_top_of_a_newer_event_is_shown(on_shard, monkeypatch, doubt
     def check(shard):
         room, branch = shared_room(shard)
         if doubt == "a cut by format 4":
-            monkeypatch.setattr(last_heard, "note_cut", lambda room, cut: None)
+            monkeypatch.setattr(last_heard, "note_cut", lambda *_: None)
         else:
             branch.clock, branch.depth = branch.clock + 86_400_000, 2**40
             receive(room, branch.say(BOB, "odd"))

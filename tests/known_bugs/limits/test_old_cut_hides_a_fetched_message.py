@@ -18,6 +18,6 @@ async def test_it_is_shown(tmp_path, monkeypatch):
         return bodies(room)
 
     if not CONTROL:
-        monkeypatch.setattr(last_heard, "note_cut", lambda room, cut: None)
+        monkeypatch.setattr(last_heard, "note_cut", lambda *_: None)
     async with LocalCluster(tmp_path, shards=1) as local:
         bug_unless("missed" in await local.on_shard(0, story))

@@ -15,6 +15,7 @@ from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.rooms import pins
 from cairn.rooms.compaction import dead_relations, relied_on
 from cairn.rooms.compaction.tally import digest_at_cut
+from cairn.rooms.compaction.weighing import Weighing
 from cairn.rooms.gaps import last_heard, long_corrections, soft_failures
 from cairn.rooms.model import END, START, Checkpoint, Cursor
 from cairn.rooms.room import Room
@@ -72,7 +73,8 @@ def make_cut(room: Room, cut: int, packs: bool = False) -> Checkpoint:
     previous, state = room.checkpoint, room.events.kept_record(cut).current
     extremities = moments.extremities_at(room, cut)
     digest, size = digest_at_cut(room, state, previous)
-    last_heard.note_cut(room, cut)
+    weighing = Weighing(room)
+    last_heard.note_cut(room, cut, weighing.add)
     held = set(pins.held(room))
     seen_through, listed = room.end, relied_on.pinned_events(room)
     relied = relied_on.keep(room, chain(listed, relied_on.thread_roots(room, _past(cut))), cut)
@@ -96,6 +98,7 @@ def make_cut(room: Room, cut: int, packs: bool = False) -> Checkpoint:
         relied |= relied_on.keep(room, chain(new_pins, new_roots), cut)
         late = (pins.needed_lately(room, cut, extremities) | relied) - pinned
         pinned |= _pin(room, late, held, packs)
+        weighing.commit(cut)
         _commit(room, checkpoint)
         for number in held - pinned:
             pinned_bodies.delete(room.shard, room.events.key(number))
@@ -225,7 +228,6 @@ def _spare(room: Room, relied: set[int], pinned: set[int]) -> None:
 
 def _commit(room: Room, checkpoint: Checkpoint) -> None:
     UNSWEPT.put(room.shard, room.prefix, b"\1")
-    room.head.message_bytes -= freed_bytes(room, checkpoint.cut)
     checkpoints.append(room, checkpoint)
     save_head(room.shard, room.prefix, room.head)
     INDEXERS.cut.run(room, checkpoint)

@@ -7,7 +7,7 @@ Cuts before format 5 read only each remote server's last message, and those befo
 For what is dated before the last such cut, the figures are only a guess.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -89,14 +89,14 @@ def may_be_dated_ahead(room: StoredRoom, event: Event) -> bool:
     return heard is not None and heard.ahead is not None and heard.ahead.covers(event)
 
 
-def note_cut(room: StoredRoom, cut: int) -> None:
+def note_cut(room: StoredRoom, cut: int, weigh: Callable[[int, int], None]) -> None:
     """Before the cut is made. It reads every message that the cut drops, so it also notes what
-    else must outlast them. Pauses."""
+    else must outlast them, and gives `weigh` the number and length of each. Pauses."""
     shard, guessed = room.shard, Heard(Reach(0, _last_cut_before_format_5(room)))
     HEARD.put(shard, room.room_id, _EARLIER_CUTS, value=guessed)
     found, hashes = dict[str, Heard](), dict[str, Lately]()
     newest_ms = NEWEST_DATES.get(shard, room.room_id) or 0
-    for event_id, message, is_ahead in _messages(room, cut):
+    for event_id, message, is_ahead in _messages(room, cut, weigh):
         server, reach = server_of(message.sender), Reach(message.depth, message.origin_server_ts)
         if (heard := found.get(server)) is None:
             earlier = HEARD.get(shard, room.room_id, server)
@@ -144,7 +144,9 @@ def _last_cut_before_format_5(room: StoredRoom) -> int:
     return last.created_ts if last else 0
 
 
-def _messages(room: StoredRoom, cut: int) -> Iterator[tuple[bytes, _Message, bool]]:
+def _messages(
+    room: StoredRoom, cut: int, weigh: Callable[[int, int], None]
+) -> Iterator[tuple[bytes, _Message, bool]]:
     """Each with its ID, and whether it was dated well after it arrived. Pauses.
 
     Rejected state events are left out: they are never hidden, and a third-party invite can name
@@ -155,9 +157,13 @@ def _messages(room: StoredRoom, cut: int) -> Iterator[tuple[bytes, _Message, boo
         rows, start = MESSAGES.leading(room.shard, start, end, PAGE_ROWS)
         latest_ms = -(2**63)  # that an arrival so far explains. Arrivals rise with their numbers.
         for key, body in sorted(rows.items()):
-            if body and (message := _decode_message(body[2 + body[1] :])).state_key is None:
+            if not body:
+                continue
+            number, json = int.from_bytes(key[-8:]), body[2 + body[1] :]
+            weigh(number, len(json))
+            if (message := _decode_message(json)).state_key is None:
                 if message.origin_server_ts > latest_ms:
-                    record = room.events.kept_record(int.from_bytes(key[-8:]))
+                    record = room.events.kept_record(number)
                     latest_ms = record.received_s * 1000 + CLOCK_ERROR_MS
                 yield body[2 : 2 + body[1]], message, message.origin_server_ts > latest_ms
         room.shard.pause()

@@ -1,0 +1,17 @@
+# After a cut of short messages, a room's long ones hardly counted
+
+**Found by** an independent tester, a model: `small_then_large_hides_room`. 0.6.0 has the same code.
+
+**How it showed.** One room had 10,000 short messages and then 390 of 50 KB. The governor cut a quiet room to a sixth of its share, and left the busy one far over its own.
+
+**Cause.** A cut lowered the room's bytes in proportion to the number of events that it dropped, and nothing measured them again.
+
+**Fix.** A cut already reads every message that it drops, and now takes off their lengths. The figure is kept in two parts around a mark, so that an error goes with the messages that it was for. That repairs what earlier releases stored, once the upgrade is finalized and the messages of that time have been cut.
+
+**Options that lost.** Measuring each room again would read all history once. Sampling what is left misses a few long messages among many short ones. Exact lengths alone would keep old errors for good, and gain one for each redaction.
+
+**Cost.** A row for each compacted room, and a call for each dropped message. It was not timed.
+
+**What stays.** Within a room, the governor still takes each stretch of messages to be as large as the next: `messages-are-weighed-by-guess`.
+
+**Test.** `tests/rooms/test_size_after_a_cut.py`. All five cases failed without the fix.
