@@ -8,28 +8,36 @@ from cairn.cluster.sealed.manifest import Part
 from cairn.cluster.sealed.tree import PartReplaced, Tree
 from cairn.cluster.shard.shard import Shard
 
+_View = tuple[Part, int]
+"""With the counter of the last drop over it."""
 
-class _Known(dict[Tree, dict[Part, Counter[bytes]]]):
+
+class _Known(dict[Tree, dict[_View, Counter[bytes]]]):
     def __init__(self, shard: Shard) -> None:
         super().__init__()
 
 
 def sealed_by_group(tree: Tree, width: int, row_size: Callable[[bytes], float]) -> Counter[bytes]:
-    """By the first `width` bytes of the key. It pauses, and is current when it returns.
+    """By the first `width` bytes of the key, without what is dropped. It pauses.
 
-    `row_size` guesses at a group's rows, and counts only in a block that groups share.
+    It is current when it returns. `row_size` guesses at a group's rows, and counts only in a
+    block that groups share.
     """
     known, total = tree.shard.local(_Known).setdefault(tree, {}), Counter[bytes]()
-    while unknown := [part for part in tree.manifest.parts() if part not in known]:
-        for part in unknown:
+    while unknown := (views := _views(tree)) - known.keys():
+        for view in unknown:
             with suppress(PartReplaced):
-                known[part] = _split(tree, part, width, row_size)
+                known[view] = _split(tree, view[0], width, row_size)
             tree.shard.pause()
-    for part in known.keys() - tree.manifest.parts():
-        del known[part]
+    for view in known.keys() - views:
+        del known[view]
     for sizes in known.values():
         total.update(sizes)
     return total
+
+
+def _views(tree: Tree) -> set[_View]:
+    return {(part, tree.manifest.last_drop_over(part)) for part in tree.manifest.parts()}
 
 
 def _split(
@@ -42,7 +50,8 @@ def _split(
     for block, weight in zip(index.blocks, weights, strict=True):
         of_block[block] += weight
     for extent in index.extents_in(part.lower, None):
-        if index.lasts[extent].startswith(groups[extent]):
+        last = index.lasts[extent]
+        if last.startswith(groups[extent]) and not tree.manifest.hides(part, last):
             block = index.blocks[extent]
             size = index.offsets[block + 1] - index.offsets[block]
             sizes[groups[extent]] += int(size * weights[extent] / of_block[block])

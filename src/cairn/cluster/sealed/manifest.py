@@ -114,6 +114,11 @@ class Manifest:
         drop = self.drops[number]
         return key < drop.end and drop.counter > part.gathered
 
+    def last_drop_over(self, part: Part) -> int:
+        """Its counter, or 0."""
+        drops = self.drops_over(part, part.lower, part.end)
+        return max((drop.counter for drop in drops), default=0)
+
     def drops_over(self, part: Part, start: bytes, end: bytes) -> Iterator[Drop]:
         """The drops in a range that apply to the part."""
         return (drop for drop in self._overlapping(start, end) if drop.counter > part.gathered)

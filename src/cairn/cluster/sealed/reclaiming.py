@@ -61,8 +61,7 @@ def live_size(tree: Tree) -> int:
     """The bytes that the table's parts will take once they are rid of their dropped rows."""
     manifest, sizes = tree.manifest, {}
     for part in manifest.parts():
-        drops = manifest.drops_over(part, part.lower, part.end)
-        key = part, max((drop.counter for drop in drops), default=0)
+        key = part, manifest.last_drop_over(part)
         with suppress(PartReplaced):
             if (size := tree.live_sizes.get(key)) is None:
                 dead_bytes = _assess(tree, part).dead_bytes + tree.merged_bytes.get(part.blob, 0)
