@@ -50,9 +50,11 @@ def _split(
     for block, weight in zip(index.blocks, weights, strict=True):
         of_block[block] += weight
     for extent in index.extents_in(part.lower, None):
-        last = index.lasts[extent]
-        if last.startswith(groups[extent]) and not tree.manifest.hides(part, last):
+        first, last = index.firsts[extent], index.lasts[extent]
+        if last.startswith(groups[extent]):
+            drops = tree.manifest.drops_over(part, first, last + b"\0")
+            live = max(0, 1 - sum(drop.share_of(first, last) for drop in drops))
             block = index.blocks[extent]
             size = index.offsets[block + 1] - index.offsets[block]
-            sizes[groups[extent]] += int(size * weights[extent] / of_block[block])
+            sizes[groups[extent]] += int(live * size * weights[extent] / of_block[block])
     return sizes

@@ -50,6 +50,15 @@ class Drop(msgspec.Struct, array_like=True, frozen=True):
     counter: int
     since_ms: int
 
+    def share_of(self, first: bytes, last: bytes) -> float:
+        """How much it covers of an extent that it touches, if the keys are evenly spread."""
+        if self.start <= first and last < self.end:
+            return 1
+        keys = (first, last, max(first, self.start), min(last, self.end))
+        width = max(map(len, keys))
+        low, high, start, end = (int.from_bytes(key.ljust(width, b"\0")) for key in keys)
+        return (end - start) / (high - low + 1)
+
 
 Run = list[Part]
 

@@ -86,7 +86,7 @@ def _assess(tree: Tree, part: Part) -> _Damage:
         for extent in index.extents_in(max(drop.start, part.lower), drop.end):
             first, last = max(index.firsts[extent], part.lower), index.lasts[extent]
             is_dead, block = drop.start <= first and last < drop.end, index.blocks[extent]
-            dead_rows = index.rows[extent] * (1 if is_dead else _share(drop, first, last))
+            dead_rows = index.rows[extent] * drop.share_of(first, last)
             block_bytes = index.offsets[block + 1] - index.offsets[block]
             dead_extents += is_dead
             damage.drops.add(drop)
@@ -94,11 +94,3 @@ def _assess(tree: Tree, part: Part) -> _Damage:
             damage.dead_bytes += block_bytes * dead_rows / block_rows[block]
     damage.is_total = dead_extents == len(index.extents_in(part.lower, None))
     return damage
-
-
-def _share(drop: Drop, first: bytes, last: bytes) -> float:
-    """How much of an extent a drop covers, if its keys are evenly spread."""
-    keys = (first, last, max(first, drop.start), min(last, drop.end))
-    width = max(map(len, keys))
-    low, high, start, end = (int.from_bytes(key.ljust(width, b"\0")) for key in keys)
-    return (end - start) / (high - low + 1)

@@ -1,12 +1,15 @@
-"""Measuring each room's floor, since a sender can make any guess at it wrong."""
+"""Measuring each room's floor and messages, since a sender can make any guess at them wrong."""
 
 from collections import Counter
 from collections.abc import Callable, Mapping
+from contextlib import suppress
+from functools import cache
 
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from cairn.cluster.sealed import SealedTable
+from cairn.cluster.sealed.columns import CorruptBlock
 from cairn.cluster.sealed.groups import sealed_by_group
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.level import level_of
@@ -27,6 +30,8 @@ from cairn.rooms.compaction.growth import (
 )
 from cairn.rooms.store import schema
 from cairn.rooms.store.head import Head, load_head
+from cairn.runtime.errors import Unavailable
+from cairn.storage.vault import BlobMissing
 
 Tables = tuple[SealedTable, ...]
 _BODIES = schema.AUTH_EVENTS, schema.OTHER_STATE, schema.LAPSED
@@ -126,18 +131,41 @@ class FloorSurvey:
         for table in indexes:
             sizes.update(sealed_by_group(table.tree(shard), width, lambda _: 1))
         for table in bodies:
-            # Hot rows are few, and first, so that none is missed for being sealed meanwhile.
-            for page in table.tree(shard).hot_pages(b"", None):
-                for key, body in page:
-                    sizes[key[:width]] += packed_size(len(body or b""), 1)
-                shard.pause()
-            sizes.update(sealed_by_group(table.tree(shard), width, self._body_size))
+            sizes.update(body_bytes(shard, table, self._body_size))
         return sizes
 
     def _body_size(self, prefix: bytes) -> int:
         now = self._rooms[prefix][2] if prefix in self._rooms else Baseline(0, 0, 0, 0)
         usual = now.state_bytes // max(1, now.state_events, now.members)
         return packed_size(max(usual, ENVELOPE_BYTES), 1)
+
+
+def body_bytes(
+    shard: Shard, table: SealedTable, usual_size: Callable[[bytes], float]
+) -> Counter[bytes]:
+    """By prefix: what a table of events takes, or will once it is sealed. Pauses."""
+    sizes, width = Counter[bytes](), schema.PREFIX_BYTES
+    # Hot rows are few, and first, so that none is missed for being sealed meanwhile.
+    for page in table.tree(shard).hot_pages(b"", None):
+        for key, body in page:
+            sizes[key[:width]] += packed_size(len(body or b""), 1)
+        shard.pause()
+    return sizes + sealed_by_group(table.tree(shard), width, usual_size)
+
+
+def measure_messages(shard: Shard) -> Mapping[bytes, int] | None:
+    """By prefix. None while they must be guessed: as 0.6.0 does, or for an unreadable part."""
+
+    def usual_size(prefix: bytes) -> float:
+        if not schema.HEADS.get(shard, prefix):
+            return 1
+        head = load_head(shard, prefix)
+        return 1 + packed_size(head.message_bytes // max(1, head.last - head.cut), 1)
+
+    with suppress(Unavailable, BlobMissing, CorruptBlock):
+        if shard.host.level >= 7:
+            return body_bytes(shard, schema.MESSAGES, cache(usual_size))
+    return None
 
 
 def _has_arrived(head: Head) -> bool:

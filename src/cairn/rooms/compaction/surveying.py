@@ -1,9 +1,10 @@
 """What a shard holds, and how old it is, for the budget governor."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from msgspec import Struct
 
+from cairn.accounts.pool import MEASURERS
 from cairn.cluster.sealed import usage
 from cairn.cluster.sealed.upkeep import live_bytes
 from cairn.cluster.shard.ages import is_false_stamp
@@ -12,7 +13,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.rooms import relations
 from cairn.rooms.compaction.causes import SINGLED_OUT
 from cairn.rooms.compaction.growth import floor_growth, floor_size, packed_size, rows_in_members
-from cairn.rooms.compaction.measuring import IndexSizes
+from cairn.rooms.compaction.measuring import IndexSizes, measure_messages
 from cairn.rooms.compaction.retention import retention_of
 from cairn.rooms.compaction.worth import least_cut
 from cairn.rooms.registry import open_room, room_ids
@@ -84,7 +85,10 @@ def stored_layers(shard: Shard, index: int) -> dict[str, Stored]:
 @operation("compaction.message_ages")
 def message_ages(shard: Shard, index: int) -> list[Ages]:
     with shard.in_background():
-        return [_ages(room) for room in _rooms(shard)]
+        for measure in MEASURERS:  # A new owner has no measurements yet, and a cut is for good.
+            measure(shard)
+        measured = measure_messages(shard)
+        return [_ages(room, measured) for room in _rooms(shard)]
 
 
 @operation("compaction.newest_cut_ms")
@@ -107,7 +111,7 @@ def _rooms(shard: Shard) -> Iterator[Room]:
         shard.pause()
 
 
-def _ages(room: Room) -> Ages:
+def _ages(room: Room, measured: Mapping[bytes, int] | None) -> Ages:
     room.events.check_stamps()
     head = room.head
     cut, count, size = head.cut, head.last - head.cut, head.message_bytes
@@ -118,13 +122,14 @@ def _ages(room: Room) -> Ages:
         first_ms = NEVER_MS if least is None else _arrival_ms(room, least)
         ends_ms = [max(first_ms, end_ms) for end_ms in ends_ms]
     sealed, rows = room.shard.local(IndexSizes).get(room.prefix, (0, 0))
+    bodies = packed_size(size, count) if measured is None else measured.get(room.prefix, 0)
     return Ages(
         room_id=room.room_id,
         is_exempt=retention_of(room.shard, room.room_id).is_exempt,
         stretch_bytes=size // max(1, len(ends)),
         ends_ms=ends_ms,
         oldest_anchor_ms=_arrival_ms(room, head.horizon + 1) if cut > head.horizon else None,
-        packed_bytes=packed_size(size, count) + sealed + rows,
+        packed_bytes=bodies + sealed + rows,
         message_rows=rows,
         floor_bytes=floor_size(room),
         members=rows_in_members(room),
