@@ -23,7 +23,6 @@ These were listed on reading or on one sighting. A developer, a model, wrote a t
 | `conformance-failures` | A late event takes a place at the end of the timeline | Under `state` alone, members would never see it happen |
 | `upgrade-from-0-5-misjudges` | The migration applies today's rule for stranded messages. The test stands in for 0.5.0 by leaving that rule out | The message [cannot be told](../late-verdicts.md) from one that cites a made-up event |
 | `writes-wait-for-good` | Effects from one shard to another go in order, so one that cannot be parked stops all behind it | Dropping it would lose an acknowledged write |
-| `messages-are-weighed-by-guess` | The governor scales each room's guess to the true total | Each room's sealed messages would have to be measured, as floors are. The test gives the governor's rule its figures, and stores nothing |
 | `one-server-holds-up-joins` | A transaction is refused whole | Refusing one event with an error loses it, as senders do not repeat that |
 | `node-without-uplink-keeps-duties` | Only three silent servers count as our own fault | With fewer, [a dead peer looks the same](../our-own-outages.md) |
 | `dead-objector-bars-key` | An objection outlasts its server | We receive the same bytes as from [a forger](objection-was-forgotten.md) |

@@ -1,25 +1,25 @@
-"""History is over its room. Nearly all of it is one room's old messages. Another room has young
-ones, of 60 kB each, that pack to almost nothing. In the control those are short.
+"""A room's oldest tenth is long messages. The governor is told what cutting a tenth would free.
+In the control the long ones are spread evenly.
 """
 
-from cairn.rooms.compaction.growth import packed_size
-from cairn.rooms.compaction.surveying import Ages
-from cairn.services.budget.policy import Gauge
-from cairn.services.budget.sharing import Sharing
+from cairn.cluster.sealed import settle
+from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.compaction.surveying import message_ages
+from tests.budget.floods import noise
+from tests.budget.test_cuts_of_long_threads import on_small_server
+from tests.budget.test_weighing_rooms import talk
 from tests.rigs.known_bugs import CONTROL, bug_unless, known_bug
-
-MB, NOW_MS = 10**6, 10**9
+from tests.rooms.room_rig import new_room
 
 
 @known_bug("messages-are-weighed-by-guess")
-def test_the_old_messages_are_cut():
-    def room(name, count, length, first_ms):
-        size, ends_ms = count * length, [first_ms + 10_000 * step for step in range(100)]
-        return Ages(name, False, size // 100, ends_ms, None, packed_size(size, count))
+async def test_a_stretch_frees_about_what_the_governor_is_told(tmp_path):
+    def work(shard):
+        is_long = [number % 10 == 0 if CONTROL else number < 16 for number in range(160)]
+        talk(room := new_room(shard), [noise(50_000 if each else 10) for each in is_long])
+        settle(shard)
+        [ages], before = message_ages(shard, 0), room.head.message_bytes
+        compact_room(shard, room.room_id, 144)
+        return (before - room.head.message_bytes) / ages.stretch_bytes
 
-    old = room("!old", 1_000_000, 1200, 0)
-    young = room("!young", 100_000, 500 if CONTROL else 60_000, NOW_MS)
-    gauge = Gauge(space=1000 * MB, data=920 * MB, normal=920 * MB)
-    assert gauge.excess()
-    sharing = Sharing([old, young], {"!old": 1, "!young": 1}, gauge, 920 * MB, 0, NOW_MS - 1)
-    bug_unless("!old" in sharing.cut())
+    bug_unless(await on_small_server(tmp_path, work) < 3)
