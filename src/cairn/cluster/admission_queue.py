@@ -54,7 +54,7 @@ class Kind:
     """The weight that one party may have inside from one line.
     At most the window, and half the ceiling."""
     has_large_replies: bool = False
-    """Its calls wait while their caller has not taken earlier replies."""
+    """Its calls wait while their caller has not taken the replies of earlier ones."""
 
 
 INGEST = Kind(128 << 10, 4 << 20, 128 << 10)

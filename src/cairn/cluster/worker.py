@@ -414,7 +414,7 @@ class Worker:
         def done(reply: Raw, error: BaseException | None) -> None:
             if error is None:
                 shard.local(PositionTags).tell(caller)
-                caller.reply(number, reply)
+                caller.reply(number, reply, is_metered=is_read)
             else:
                 if isinstance(error, RolledBack):
                     caller.notify(ROLLED_BACK, pack(index))

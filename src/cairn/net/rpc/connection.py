@@ -10,6 +10,7 @@ import asyncio
 import logging
 import socket
 import struct
+from collections import deque
 from collections.abc import Callable, Hashable, Mapping
 from contextlib import suppress
 from functools import partial
@@ -102,7 +103,10 @@ class Connection(asyncio.Protocol):
         self._loop = asyncio.get_running_loop()
         self._received = bytearray()
         self._unsent: list[tuple[int, int, str, Raw]] = []
-        self._unsent_bytes = 0
+        self._unsent_bytes = self._written_bytes = 0
+        self._metered: deque[tuple[int, int]] = deque()
+        """Metered replies that may be unsent: about where each ends in the stream, and its size."""
+        self._metered_bytes = 0
         self._is_hurrying = self._is_gathering = False
         self._gatherer = gatherer(self._loop)
         self._calls: dict[int, tuple[Listener, float]] = {}
@@ -162,8 +166,16 @@ class Connection(asyncio.Protocol):
             del reply  # Its error refers to this frame, and would keep the body in a cycle.
 
     def is_congested(self) -> bool:
-        """Whether the far end takes replies more slowly than they are made."""
-        return self.is_open and self._transport.get_write_buffer_size() > CONGESTED_BYTES
+        """Whether the far end takes metered replies more slowly than they are made.
+
+        Other replies do not count, or they could keep those who heed this waiting for ever.
+        """
+        if not self.is_open:
+            return False
+        sent = self._written_bytes - self._transport.get_write_buffer_size()
+        while self._metered and self._metered[0][0] <= sent:
+            self._metered_bytes -= self._metered.popleft()[1]
+        return self._metered_bytes > CONGESTED_BYTES
 
     def is_awaited(self, number: int) -> bool:
         """Whether the far end still wants a call of its own to be run."""
@@ -224,7 +236,7 @@ class Connection(asyncio.Protocol):
         """Send what is waiting now."""
         self._flush()
 
-    def reply(self, number: int, body: Raw) -> None:
+    def reply(self, number: int, body: Raw, is_metered: bool = False) -> None:
         if len(body) > MAX_MESSAGE_BYTES:
             self.refuse(number, RuntimeError(f"A reply of {len(body)} bytes is too large to send"))
         elif number:
@@ -235,6 +247,9 @@ class Connection(asyncio.Protocol):
             self._send(_REPLY, number, "", body, number < 0)
             if is_large:
                 self._flush()
+            if is_metered:
+                self._metered.append((self._written_bytes + self._unsent_bytes, len(body)))
+                self._metered_bytes += len(body)
 
     def refuse(self, number: int, error: BaseException) -> None:
         self._awaited.pop(number, None)
@@ -411,6 +426,7 @@ class Connection(asyncio.Protocol):
         if not self.is_open or self._transport.is_closing():
             return
         self._transport.write(data)
+        self._written_bytes += len(data)
         if self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             self._loop.call_soon(self.close)
 
