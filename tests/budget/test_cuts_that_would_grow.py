@@ -10,10 +10,10 @@ from cairn.cluster.sealed.upkeep import live_bytes
 from cairn.protocol.errors import MatrixError
 from cairn.rooms import pins
 from cairn.rooms.actions.sent_events import sent_before
-from cairn.rooms.compaction import worth
+from cairn.rooms.compaction import cutting, worth
 from cairn.rooms.compaction.causes import compact_one_room
 from cairn.rooms.compaction.growth import floor_growth, set_frozen
-from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.compaction.operations import compact_room, compacting
 from cairn.rooms.compaction.retention import compact_with_all
 from cairn.rooms.compaction.surveying import message_ages
 from cairn.rooms.model import Found
@@ -300,6 +300,17 @@ async def test_the_grandparents_of_an_extremity_count_too(tmp_path):
         assert not room.head.cut
         compact_one_room(shard, room.room_id, None, None, False)
         assert room.head.cut == room.head.last and len(pins.held(room)) > 36
+        assert sum(len(body) for _, body in PINNED.under(shard, room.prefix)) < 300_000
+
+    async with LocalCluster(tmp_path, shards=1, budget=30_000_000) as local:
+        await local.on_shard(0, work)
+
+
+async def test_those_of_one_that_comes_after_the_weighing_are_packed(tmp_path):
+    def work(shard):
+        with compacting(room := wide_ancestry(shard)):
+            cutting.make_cut(room, room.head.last, packs=False)
+        assert len(pins.held(room)) > 36
         assert sum(len(body) for _, body in PINNED.under(shard, room.prefix)) < 300_000
 
     async with LocalCluster(tmp_path, shards=1, budget=30_000_000) as local:

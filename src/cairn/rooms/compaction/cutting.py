@@ -11,6 +11,7 @@ from contextlib import contextmanager
 from itertools import chain
 
 from cairn.cluster.shard.budget_classes import WORKING
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.rooms import pins
 from cairn.rooms.compaction import dead_relations, relied_on
@@ -29,6 +30,9 @@ from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.store.timeline import MAX_PAGE
 from cairn.rooms.write import moments, overtaking
 from cairn.runtime.clock import now_ms
+
+USUAL_ANCESTRY_BYTES = 256 << 10
+"""More than a line of the largest events leaves. Each cut lets go of what the last one kept."""
 
 UNSWEPT = Table(
     51, "unfinished cuts", Retention(Keep.QUEUE, "Until the cut's rows are deleted.", (WORKING,))
@@ -206,8 +210,11 @@ def _slot_of_newest(room: Room, count: int) -> int:
 def _pin(room: Room, numbers: set[int], held: set[int], packs: bool) -> set[int]:
     """A copy that is made ahead of the cut is kept up to date by `replace_body`."""
     pinned = {number for number in numbers & held if number <= room.head.cut}
+    size = 0
     for record in filter(None, map(room.events.record, sorted(numbers - pinned))):
         if not record.flags & KEPT and (body := room.events.stored_body(record)) is not None:
+            size += len(body)  # Events that came after the cut was weighed can need many more.
+            packs |= size > USUAL_ANCESTRY_BYTES and level_of(room.shard) >= 7
             pinned_bodies.put(room.shard, room.events.key(record.number), body, packs)
             pinned.add(record.number)
         room.shard.pause()

@@ -18,7 +18,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import MatrixError
 from cairn.rooms import pins
 from cairn.rooms.compaction import relied_on
-from cairn.rooms.compaction.cutting import cut_up_to, freed_bytes
+from cairn.rooms.compaction.cutting import USUAL_ANCESTRY_BYTES, cut_up_to, freed_bytes
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.record import KEPT
@@ -29,8 +29,6 @@ HARMLESS, LEAST_HARMLESS_BYTES = 0.005, 256 << 10
 """Of the space for data: what all cuts together may copy in a day, without paying for it."""
 DAY_S, NEGLIGIBLE_BYTES = 86_400, 4096
 REVIEW_S = 10.0
-USUAL_ANCESTRY_BYTES = 256 << 10
-"""More than a line of the largest events leaves. Each cut lets go of what the last one kept."""
 STEP, MOST_STEP_BYTES = 0.01, 64 << 20
 """Of the space for data: what one cut may copy before the originals are freed."""
 
