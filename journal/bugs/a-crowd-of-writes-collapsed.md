@@ -28,7 +28,7 @@ Two of my rules could starve honest writes. Enough long reads would have kept 12
 **Options that lost,** both reasoned. A limit on open requests at the front would fill with those for one dead shard or one silent server. Lending their places after a while is what once let first syncs collapse.
 
 **What stays.** In the last run about 350 requests timed out, against 10,000 answers and 25,000 refusals. A bystander's message waited up to 6 s, and the rate was back 10 s after the crowd left.
-A to-device request for several shards needs a turn at each, and one refusal wastes the others' work. One row before the last, its rate varied from 20 to 260 a second, against 250 with no crowd. That is open as `split-writes-waste-work`. Sending the refused part again as a later step was not tried.
+A to-device request for several shards needs a turn at each, and one refusal wastes the others' work. One row before the last, its rate varied from 20 to 260 a second, against 250 with no crowd. That is open as `split-writes-waste-work`. Sending the refused part again as a later step was not tried: an idle shard would then let any amount of work into a busy one.
 Requests from people who are not signed in, and calls of over 32 KiB, are bounded only at the front.
 
 **Tests.** `tests/cluster/test_crowds_of_writes.py`, and `test_a_request_whose_turn_comes_too_late_is_refused` in `tests/node/test_http_admission.py`.

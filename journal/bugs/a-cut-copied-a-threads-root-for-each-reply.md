@@ -9,6 +9,7 @@ A second script froze a room of plain short replies on SQLite, since each left 8
 **Cause.** A cut leaves a row for each dropped reply of a lasting thread, with the root's ID. The table was never packed, and the ID had no bound. Even a true ID cost several times what the packed reply had.
 
 **Fix.** The table is sealed, so a long thread costs under ten bytes a reply. The cut packs the rows as it goes, they count against their room, and the horizon drops them as one range. A root that cannot be an event's ID gets no rows.
+A thread that had a reply during the cut was walked a second time, with the room locked. It no longer is.
 
 | Option | Verdict |
 |---|---|

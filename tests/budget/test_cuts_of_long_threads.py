@@ -4,7 +4,7 @@ import pytest
 
 from cairn.cluster.sealed import settle
 from cairn.cluster.sealed.rewriting import limits_of
-from cairn.rooms import relations
+from cairn.rooms import pins, relations
 from cairn.rooms.compaction.growth import floor_growth
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
 from cairn.rooms.store.schema import CUT_REPLIES
@@ -86,4 +86,26 @@ async def test_a_reply_whose_row_is_packed_is_still_counted_out_once(tmp_path):
             send(room, ADA, "m.room.redaction", {"redacts": first})
             assert relations.bundle_of(room, root).replies == 9
 
+    await on_small_server(tmp_path, work)
+
+
+async def test_a_thread_that_goes_on_during_a_cut_is_not_walked_again(tmp_path, monkeypatch):
+    """The second walk would hold up the room's writes."""
+
+    def work(shard):
+        def reply_meanwhile(room, *args):
+            reply(room, [root])
+            return needed(room, *args)
+
+        root = say(room := counted_room(shard)).event.event_id
+        reply(room, [root] * 5)
+        monkeypatch.setattr(pins, "needed", reply_meanwhile)
+        monkeypatch.setattr(
+            relations, "children_of", lambda *a, **k: walks.append(a[1]) or children_of(*a, **k)
+        )
+        compact_room(shard, room.room_id, 1)
+        assert relations.bundle_of(room, root).replies == 6
+        assert walks == [root]
+
+    walks, needed, children_of = [], pins.needed, relations.children_of
     await on_small_server(tmp_path, work)

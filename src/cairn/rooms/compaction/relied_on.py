@@ -7,6 +7,7 @@ each with its latest edit.
 from collections.abc import Iterable, Iterator
 from itertools import chain
 
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.identifiers import is_event_id
 from cairn.rooms import relations
 from cairn.rooms.model import END, Cursor
@@ -15,6 +16,18 @@ from cairn.rooms.store.record import KEPT
 from cairn.rooms.store.schema import NUMBER_BYTES
 
 PINNED_EVENTS_KEY = ("m.room.pinned_events", "")
+
+
+class _Walked:
+    """The threads that the latest cut has been through. It asks again with the room locked."""
+
+    def __init__(self, shard: Shard) -> None:
+        self._cut, self._roots = (b"", 0), set[str]()
+
+    def roots_for(self, room: Room, cut: int) -> set[str]:
+        if self._cut != (room.prefix, cut):
+            self._cut, self._roots = (room.prefix, cut), set()
+        return self._roots
 
 
 def pinned_events(room: Room) -> set[str]:
@@ -33,9 +46,11 @@ def thread_roots(room: Room, replied_since: Cursor) -> Iterator[str]:
 
 def keep(room: Room, event_ids: Iterable[str], cut: int) -> set[int]:
     """The numbers of the bodies to keep behind a cut. Their bundles are made to outlast it."""
-    numbers = set()
+    numbers, walked = set(), room.shard.local(_Walked).roots_for(room, cut)
     for event_id in (event_ids := list(event_ids)):
-        relations.keep_replies(room, event_id, cut)
+        if event_id not in walked:
+            relations.keep_replies(room, event_id, cut)
+            walked.add(event_id)
     for event_id, number in _behind(room, event_ids, cut):
         numbers |= {number, relations.keep_bundle(room, event_id, cut)}
     return {number for number in numbers if 0 < number <= cut}
