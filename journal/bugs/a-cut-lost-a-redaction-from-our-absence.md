@@ -17,6 +17,8 @@ It tries again while servers fail, until a cut passes the rejoin.
 
 **A wrong guess.** The first walk ended at any known event. But the answer to the join brings the absence's state events, so it must end only at one with a place.
 
+**A hole,** found by the same tester: `brief_return_loses_redaction`. If the member left again before the absence was read, the task ended as if it were done. A room now lists its 16 newest unread absences, and each return takes them all up.
+
 **Cost.** A rejoin makes a request for each hundred events of the absence, and at most fifty to each of five servers.
 
 **What stays** is in `redaction-while-away-is-missed`: a redaction behind the newest 5,000 events, or one that no server gives before the cut.

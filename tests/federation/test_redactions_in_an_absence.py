@@ -1,10 +1,14 @@
 """Our last member leaves, the room goes on, and they return. Nobody pages back."""
 
+import asyncio
+
 import pytest
 
+from tests.federation.test_hidden_redactions import Scene
 from tests.known_bugs.steps import redact
 from tests.rigs.basics import q, until
 from tests.rigs.members import Member
+from tests.rigs.waiting import eventually
 
 
 def return_after(world, software, meanwhile, version="11"):
@@ -35,3 +39,29 @@ def test_a_redaction_is_found_and_applied(world, software, later):
 
     alice, room, secret = return_after(world, software, meanwhile)
     assert until(lambda: not has_text(alice, room, secret), 60)
+
+
+async def test_so_it_is_if_the_first_return_was_too_brief(cairn, peers, new_user):
+    """No server gives history until our member has left and returned again."""
+
+    async def leave():
+        (await alice.request("POST", f"/rooms/{room.id}/leave", {})).ok()
+        await eventually(lambda: "leave" in room.state["m.room.member", alice.user_id].raw.decode())
+
+    async def is_redacted():
+        return not (await alice.call("GET", "rooms", room.id, "event", secret.id))["content"]
+
+    scene = await Scene.set(peers)
+    await (alice := await new_user(cairn)).join((room := scene.room).id)
+    await peers.link(scene.senders).send([secret := scene.say("a secret")])
+    await alice.wait_for_event(room.id, secret.id, 60)
+    await leave()
+    scene.redact(scene.moderators, "admin", secret, {})
+    scene.say("later")
+    scene.moderators.refused = scene.senders.refused = {"backfill"}
+    await alice.join(room.id)
+    await leave()
+    await asyncio.sleep(3)  # For the first task to end. The test is right if it has not.
+    scene.moderators.refused = scene.senders.refused = set()
+    await alice.join(room.id)
+    await eventually(is_redacted, 60)

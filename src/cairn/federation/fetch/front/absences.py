@@ -17,6 +17,7 @@ from cairn.federation.fetch.front.true_copies import BETWEEN_TRIES
 from cairn.federation.fetch.shard.absences import (
     READ_ABSENCE,
     Absence,
+    end_absence,
     unplaced_among,
     unread_in_absence,
     unredacted_among,
@@ -38,16 +39,17 @@ async def read_absence(front: Front, task: Task) -> None:
     if not (starts := await call(unread_in_absence, room_id, absence)):
         return
     survey, _ = await call(plan_backfill, room_id)
-    found, failure = set[str](), None
+    found, failure, is_whole = set[str](), None, False
     for server in survey.sources:
         try:
-            if await _walk(front, Source(front, server, room_id, survey), room_id, starts, found):
-                failure = None
+            source = Source(front, server, room_id, survey)
+            if is_whole := await _walk(front, source, room_id, starts, found):
                 break
         except RemoteError as error:
             failure = error if error.is_passing else failure
-    await _fetch_down_to(front, room_id, absence, sorted(found))
-    if failure:
+    if await _fetch_down_to(front, room_id, absence, sorted(found)) and is_whole:
+        await call(end_absence, room_id, absence.join)
+    elif failure and not is_whole:
         raise Unavailable(failure.message)
 
 
@@ -79,12 +81,14 @@ async def _walk(
     return True
 
 
-async def _fetch_down_to(front: Front, room_id: str, absence: Absence, wanted: list[str]) -> None:
-    """As a reader would, so that each is judged in its place."""
+async def _fetch_down_to(front: Front, room_id: str, absence: Absence, wanted: list[str]) -> bool:
+    """As a reader would, so that each is judged in its place. Gives whether all have one."""
     call = front.cluster.call
-    for _ in range(2 * MAX_PAGES if wanted else 0):
-        starts = await call(unread_in_absence, room_id, absence)
-        if not (starts and await call(unplaced_among, room_id, wanted)):
-            return
+    for _ in range(2 * MAX_PAGES):
+        if not (wanted and await call(unplaced_among, room_id, wanted)):
+            return True
+        if not (starts := await call(unread_in_absence, room_id, absence)):
+            break
         if not await backfill(front, room_id, before=starts):
             raise Unavailable("No server gave the history in which a redaction lies")
+    return False

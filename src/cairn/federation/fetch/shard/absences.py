@@ -13,6 +13,7 @@ from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.cluster.tasks.queue import Task, schedule_task
 from cairn.federation.fetch.shard.hidden_redactions import LONGEST_SEARCH_MS
 from cairn.rooms.registry import require_room
@@ -23,6 +24,9 @@ from cairn.rooms.store.schema import NUMBER_BYTES
 FROM_LEVEL = 7
 READ_ABSENCE = "look for missed redactions"
 """A task, with an `Absence` as its details."""
+MAX_UNREAD = 16
+UNREAD = Records(1642, "unread absences", list[int], Retention(Keep.FLOOR, "At most a row a room."))
+"""By room: the numbers of the joins that ended them."""
 
 
 class Absence(Struct, array_like=True):
@@ -32,14 +36,33 @@ class Absence(Struct, array_like=True):
 
 
 def note_return(room: Room, join: int) -> None:
-    if level_of(room.shard) >= FROM_LEVEL and _missing_before(room, join):
-        details = msgspec.msgpack.encode(Absence(join, stamp_ms(room.shard)))
-        schedule_task(room.shard, Task(READ_ABSENCE, room.room_id, details))
+    """An earlier absence may be unread still, as no server gives history to one that has left."""
+    if level_of(shard := room.shard) < FROM_LEVEL:
+        return
+    joins = dict.fromkeys([*(UNREAD.get(shard, room.room_id) or ()), join])
+    _save(room, unread := [each for each in joins if _missing_before(room, each)][-MAX_UNREAD:])
+    for each in unread:
+        details = msgspec.msgpack.encode(Absence(each, stamp_ms(shard)))
+        schedule_task(shard, Task(READ_ABSENCE, room.room_id, details))
+
+
+@operation("federation.end_absence")
+def end_absence(shard: Shard, room_id: str, join: int) -> None:
+    room = require_room(shard, room_id)
+    with room.writing():
+        _save(room, [each for each in UNREAD.get(shard, room_id) or () if each != join])
+
+
+def _save(room: Room, joins: list[int]) -> None:
+    if joins:
+        UNREAD.put(room.shard, room.room_id, value=joins)
+    else:
+        UNREAD.delete(room.shard, room.room_id)
 
 
 @operation("federation.unread_in_absence")
 def unread_in_absence(shard: Shard, room_id: str, absence: Absence) -> list[str]:
-    """The newest events of the absence that we lack. None once it is too late to store them."""
+    """The newest events of the absence that we lack. None while they cannot be had or stored."""
     room = require_room(shard, room_id)
     is_due = room.is_joined and absence.ended_ms > ago_ms(shard, LONGEST_SEARCH_MS)
     return _missing_before(room, absence.join) if is_due else []
