@@ -1,7 +1,5 @@
 """Our last member leaves, the room goes on, and they return. Nobody pages back."""
 
-import asyncio
-
 import pytest
 
 from tests.federation.test_hidden_redactions import Scene
@@ -61,7 +59,6 @@ async def test_so_it_is_if_the_first_return_was_too_brief(cairn, peers, new_user
     scene.moderators.refused = scene.senders.refused = {"backfill"}
     await alice.join(room.id)
     await leave()
-    await asyncio.sleep(3)  # For the first task to end. The test is right if it has not.
     scene.moderators.refused = scene.senders.refused = set()
     await alice.join(room.id)
     await eventually(is_redacted, 60)
