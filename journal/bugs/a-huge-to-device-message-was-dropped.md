@@ -16,6 +16,8 @@ The bound of 500,000 fields now counts an EDU's devices, and not the fields of t
 | Raise the bound to one commit's | Tried before. It only moves the bound |
 | Several rows in the device's inbox | A sync between two commits would acknowledge half a message |
 
+**A regression,** found by a tester of this fix, a model: `strangers_large_message_blocks`. A stranger with no room is told to retry, so one huge message kept back all its others. Over 1 MiB, a stranger's message that does not fit is now dropped, as it was before.
+
 **Cost.** Checking a message of 10 MB takes a few seconds of a front, in short turns. Its sync is as large. Ordinary messages are stored as before.
 What its share cannot hold is still dropped, which the earlier proof covers.
 

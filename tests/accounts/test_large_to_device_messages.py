@@ -12,7 +12,7 @@ from cairn.accounts.message_parts import PARTS, UNFINISHED
 from cairn.accounts.sessions import DEVICES
 from cairn.cluster.budget import reservations
 from cairn.cluster.budget.payers import Payer
-from cairn.cluster.shard.budget_classes import TO_DEVICE
+from cairn.cluster.shard.budget_classes import STRANGERS, TO_DEVICE
 from cairn.cluster.shard.lifetimes import sweep
 from cairn.protocol.canonical import MAX_NESTING
 from cairn.services.accounts.to_device import Edu, _well_formed_events, deliver_edus
@@ -115,3 +115,11 @@ async def test_it_is_checked_like_a_small_one(takes_large):
     edu = Edu("@bob:far.test", "x", "1", {ADA: contents})
     events = await _well_formed_events(edu, takes_large=takes_large)
     assert list(events[ADA]) == ["SOUND"] * takes_large + ["SMALL"]
+
+
+@pytest.mark.parametrize("local", [1 << 30], indirect=True)
+async def test_one_that_a_strangers_share_cannot_hold_keeps_back_no_other(local):
+    payer = Payer(STRANGERS.name, "far.test")
+    edus = [[(ADA, text[:9], {"HERE": text}, payer)] for text in (TEXT.encode(), b"small")]
+    await local.call(deliver_edus, 0, edus)
+    assert await sync(local, "HERE") == ["small"]

@@ -12,12 +12,15 @@ from cairn.accounts.account_data import GLOBAL, write_account_data
 from cairn.accounts.ignoring import IGNORED_USERS
 from cairn.rooms.actions.sending import send_state
 from cairn.rooms.actions.summaries import describe_room
+from cairn.rooms.history.pages import Walk, read_messages
 from cairn.rooms.notifications.unread import list_notifications
+from cairn.rooms.views.filters import EVERYTHING
+from cairn.services.history import timeline
 from cairn.services.push.inbox import notifications
 from cairn.services.rooms import spaces
 from cairn.services.rooms.creation import NewRoom, create_room
 from cairn.services.rooms.spaces import Stop, Walks
-from cairn.services.sync import device_lists
+from cairn.services.sync import device_lists, paging
 from cairn.services.sync_tokens import Token
 from tests.accounts.test_joins_that_overlap_changes import ADA, front
 from tests.rigs.waiting import eventually
@@ -66,6 +69,33 @@ async def test_only_a_member_with_large_settings_takes_turns(front, monkeypatch,
         return notifications(front, ADA, None, 10, False)
 
     assert await most_at_once(front, monkeypatch, list_notifications, ask, expected) == expected
+
+
+async def test_pages_that_wait_for_another_server_hold_no_turn(front, monkeypatch):
+    async def fill(*_):
+        waiting.append(True)
+        await asyncio.Event().wait()
+
+    async def call(operation, *arguments):
+        if operation is read_messages:
+            return SimpleNamespace(gap="a gap", events=[])
+        return await front.local.cluster.call(operation, *arguments)
+
+    users = json.dumps({"ignored_users": {f"@u{n}:a.test": {} for n in range(1000)}})
+    await front.call(write_account_data, ADA, GLOBAL, IGNORED_USERS, users.encode())
+    front.cluster, waiting = SimpleNamespace(call=call), []
+    monkeypatch.setattr(paging, "Hub", device_lists.Hub)
+    monkeypatch.setattr(paging, "ReadAhead", lambda _: SimpleNamespace(gaps_of=lambda *_: None))
+    monkeypatch.setattr(paging, "recent_page", AsyncMock(return_value=None))
+    monkeypatch.setattr(timeline, "_fill", fill)
+    monkeypatch.setattr(timeline, "page_of", lambda *_: {})
+    asked = paging.PageRequest(ADA, "PHONE", "!a:far.test", Walk(None, None, True, 10, EVERYTHING))
+    crowd = asyncio.gather(*[paging.read_page(front, asked) for _ in range(CROWD)])
+    try:
+        await eventually(lambda: len(waiting) == CROWD)
+    finally:
+        crowd.cancel()
+        await asyncio.gather(crowd, return_exceptions=True)
 
 
 async def test_changes_of_keys_bring_no_account_data(front, monkeypatch):

@@ -309,7 +309,8 @@ def _deliver(
     if large:
         discard_unfinished(shard, transaction)  # An earlier try must not take up this one's room.
     if not is_repeat(shard, transaction):
-        _find_room(shard, payer, _checked_cost(shard, user_id, messages, payer), deadline_s)
+        cost = _checked_cost(shard, user_id, messages, payer)
+        _find_room(shard, payer, cost, deadline_s, is_large=bool(large))
     if large and not is_repeat(shard, transaction):
         parts = write_parts(shard, transaction, large[:-TAIL_BYTES], payer)
     # Other operations may have run meanwhile.
@@ -345,11 +346,13 @@ def _checked_cost(shard: Shard, user_id: str, messages: dict[str, bytes], payer:
     return size
 
 
-def _find_room(shard: Shard, payer: Payer, size: int, deadline_s: float) -> None:
+def _find_room(shard: Shard, payer: Payer, size: int, deadline_s: float, is_large: bool) -> None:
     """Or refuse. Refusing a stranger holds up no room."""
     budget_class, owner = payer.budget_class, payer.owner
     if budget_class is not TO_DEVICE:
         fits = reservations.make_room(shard, budget_class, owner, size)
+        if is_large and not fits:  # It would keep back all the stranger's others, maybe for good.
+            raise too_large("The message is larger than the space that is left for a stranger")
     elif is_user_id(owner):
         fits = _has_room_for_member(shard, owner, size, deadline_s)
     else:

@@ -4,9 +4,13 @@ before any server gives that history. In the control the servers give it at once
 
 from contextlib import suppress
 
-from tests.federation.test_hidden_redactions import Scene, compact
+from tests.federation.conftest import new_user, peers
+from tests.federation.test_hidden_redactions import Scene
+from tests.federation.test_serving_history import compact
 from tests.rigs.known_bugs import CONTROL, bug_unless, known_bug
 from tests.rigs.waiting import eventually
+
+__all__ = ["new_user", "peers"]
 
 
 @known_bug("redaction-while-away-is-missed")

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
+from contextlib import AbstractAsyncContextManager
 
 from msgspec import Raw, json
 from msgspec.structs import replace
@@ -28,6 +30,9 @@ BACKFILL_PATIENCE_S = 15.0
 """Well inside the 30 s after which clients give a request up."""
 MAX_BACKFILLS = 10
 
+Viewing = Callable[[], AbstractAsyncContextManager[Viewer]]
+"""Gives the viewer for one read, so that none is held while another server is awaited."""
+
 
 def room_token(front: Front, room_id: str, token: str | None) -> str | None:
     """A pagination token as it is, or the part of a sync token that concerns one room."""
@@ -39,13 +44,13 @@ def room_token(front: Front, room_id: str, token: str | None) -> str | None:
     return dated_token(parsed.position_in(room_id, shard), parsed.eras.get(shard, 0))
 
 
-async def messages(front: Front, room_id: str, viewer: Viewer, walk: Walk) -> JsonObject:
+async def messages(front: Front, room_id: str, viewing: Viewing, walk: Walk) -> JsonObject:
     start = room_token(front, room_id, walk.start)
     if walk.backwards and start == position_token(0):
         # The token's holder was in no room of this shard, so it says nothing of this room.
         start = None
     asked = replace(walk, start=start, stop=room_token(front, room_id, walk.stop))
-    return page_of(front, room_id, walk, await _read_filling_gaps(front, room_id, viewer, asked))
+    return page_of(front, room_id, walk, await _read_filling_gaps(front, room_id, viewing, asked))
 
 
 def page_of(front: Front, room_id: str, walk: Walk, chunk: Chunk) -> JsonObject:
@@ -105,20 +110,23 @@ async def event_at(front: Front, room_id: str, user_id: str, ts: int, back: bool
     return {"event_id": nearest.event_id, "origin_server_ts": nearest.origin_server_ts, **signed}
 
 
-async def _read_filling_gaps(front: Front, room_id: str, viewer: Viewer, walk: Walk) -> Chunk:
+async def _read_filling_gaps(front: Front, room_id: str, viewing: Viewing, walk: Walk) -> Chunk:
+    async def read(asked: Walk) -> Chunk:
+        async with viewing() as viewer:
+            return await front.cluster.call(read_messages, room_id, viewer, asked)
+
     deadline = asyncio.get_running_loop().time() + BACKFILL_PATIENCE_S
-    chunk = await front.cluster.call(read_messages, room_id, viewer, walk)
+    chunk = await read(walk)
     for _ in range(MAX_BACKFILLS):
         if chunk.gap is None or (walk.backwards and len(chunk.events) >= walk.limit):
             break
         gap, has_gained = chunk.gap, await _fill(front, room_id, chunk.gap, deadline)
         # A push or another reader may have filled it meanwhile.
-        chunk = await front.cluster.call(read_messages, room_id, viewer, walk)
+        chunk = await read(walk)
         if not has_gained and chunk.gap == gap:
             # A client takes an empty chunk to be the end, so go on to the other side.
             if walk.backwards and not chunk.events:
-                beyond = replace(walk, start=chunk.end, crosses_gap=True)
-                return await front.cluster.call(read_messages, room_id, viewer, beyond)
+                return await read(replace(walk, start=chunk.end, crosses_gap=True))
             break
     return chunk
 

@@ -1,7 +1,8 @@
 """Who is reading, with what their account says about how rooms look to them.
 
 Each request holds its own copy of those settings, and sends one with each call. So a member reads
-them only a few times at once, and one whose settings are large keeps that turn until the reply.
+them only a few times at once, and one whose settings are large keeps that turn while a shard
+reads for them. Syncs have turns of their own.
 """
 
 import asyncio
@@ -28,13 +29,14 @@ _Stored = list[bytes | None]
 """The ignore list, and the push rules."""
 
 
-def _turns(front: Front) -> WeakValueDictionary[str, asyncio.Semaphore]:
+def _turns(front: Front) -> WeakValueDictionary[tuple[str, bool], asyncio.Semaphore]:
     return WeakValueDictionary()
 
 
-def turn_of(front: Front, user_id: str) -> asyncio.Semaphore:
-    """Never take one while holding another."""
-    return front.service(_turns).setdefault(user_id, asyncio.Semaphore(TURNS_OF_A_MEMBER))
+def turn_of(front: Front, user_id: str, *, for_sync: bool = False) -> asyncio.Semaphore:
+    """Never take one while holding another, nor wait for another server in one."""
+    turns = front.service(_turns)
+    return turns.setdefault((user_id, for_sync), asyncio.Semaphore(TURNS_OF_A_MEMBER))
 
 
 @operation("history.preferences")
@@ -44,18 +46,21 @@ def _preferences(shard: Shard, user_id: str) -> list[bytes | None]:
 
 @asynccontextmanager
 async def _viewing(
-    front: Front, user_id: str, device_id: str, read: Callable[[], Awaitable[_Stored]]
+    turns: asyncio.Semaphore, user_id: str, device_id: str, read: Callable[[], Awaitable[_Stored]]
 ) -> AsyncIterator[Viewer]:
     async with AsyncExitStack() as turn:
-        await turn.enter_async_context(turn_of(front, user_id))
+        await turn.enter_async_context(turns)
         ignored, rules = await read()
         if len(ignored or b"") + len(rules or b"") <= SMALL_BYTES:
             await turn.aclose()
         yield Viewer(user_id, device_id, ignored_in(ignored, user_id), rules or b"")
 
 
-def viewing_with_rules(front: Front, user_id: str) -> AbstractAsyncContextManager[Viewer]:
-    return _viewing(front, user_id, "", lambda: front.cluster.call(_preferences, user_id))
+def viewing_with_rules(
+    front: Front, user_id: str, *, for_sync: bool = False
+) -> AbstractAsyncContextManager[Viewer]:
+    turns = turn_of(front, user_id, for_sync=for_sync)
+    return _viewing(turns, user_id, "", lambda: front.cluster.call(_preferences, user_id))
 
 
 def viewing(
@@ -69,7 +74,7 @@ def viewing(
             return [await ignored, None]
         return [(await asyncio.gather(ignored, check_remembered(front, user_id, room_id)))[0], None]
 
-    return _viewing(front, user_id, device_id, read)
+    return _viewing(turn_of(front, user_id), user_id, device_id, read)
 
 
 async def check_remembered(front: Front, user_id: str, room_id: str) -> None:

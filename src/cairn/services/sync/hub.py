@@ -118,7 +118,7 @@ class Hub:
             reader.is_followed = all(feed.is_current(reader.user_id) for feed in feeds)
             if reader.is_followed and not reader.is_ready():
                 announced = reader.announced[EVERY_DEVICE]
-                async with viewing_with_rules(self.front, reader.user_id) as viewer:
+                async with viewing_with_rules(self.front, reader.user_id, for_sync=True) as viewer:
                     reader.ignored, reader.rules = viewer.ignored, viewer.rules
                 reader.preferences_at = announced
 

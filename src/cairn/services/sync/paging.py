@@ -45,8 +45,7 @@ async def _page(front: Front, request: PageRequest) -> JsonObject:
         return page
     if gaps and (chunk := await gaps.take(room_id, walk)):
         return timeline.page_of(front, room_id, walk, chunk)
-    async with _viewing(front, request) as viewer:
-        page = await timeline.messages(front, room_id, viewer, walk)
+    page = await timeline.messages(front, room_id, lambda: _viewing(front, request), walk)
     if gaps:
         gaps.go_on(room_id, replace(walk, start=page.get("end")))
     return page
