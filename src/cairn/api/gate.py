@@ -296,10 +296,11 @@ class Gate:
         )
 
     async def _read_page(
-        self, room_id: str, version: str, numbers: list[int], hidden_from: str | None
+        self, room_id: str, version: str, numbers: list[int], hidden_from: str | None, is_cited: bool
     ) -> Page:
+        read = target.read_signed_chain if is_cited else target.read_signed_page
         return await self._ask_successor(
-            lambda peer: peer.call(target.read_signed_page, room_id, version, numbers, hidden_from)
+            lambda peer: peer.call(read, room_id, version, numbers, hidden_from)
         )
 
     async def _ask_successor(self, ask: Callable[[Peer], Awaitable[T]], may_ask: bool = True) -> T:

@@ -207,11 +207,24 @@ async def read_signed_page(
     target: Target, room_id: str, version: str, numbers: list[int], hidden_from: str | None
 ) -> Page:
     """Go on with an answer to another server, which an old front can no longer sign."""
+    history = await _history(target)
+    return await history.page(room_id, ROOM_VERSIONS[version], numbers, hidden_from)
+
+
+@remote("move.read_signed_chain")
+async def read_signed_chain(
+    target: Target, room_id: str, version: str, numbers: list[int], hidden_from: str | None
+) -> Page:
+    """Likewise, with an auth chain."""
+    history = await _history(target)
+    return await history.page(room_id, ROOM_VERSIONS[version], numbers, hidden_from, is_cited=True)
+
+
+async def _history(target: Target) -> History:
     await target.require_recent_handover()
     if target.front is None or not target.is_serving:
         raise Unavailable("This front has yet to take up the key")
-    history = target.front.service(History)
-    return await history.page(room_id, ROOM_VERSIONS[version], numbers, hidden_from)
+    return target.front.service(History)
 
 
 @remote("move.node_profiles")
@@ -251,6 +264,7 @@ OFFERED = (
     unread_shards,
     latest_attempt,
     read_signed_page,
+    read_signed_chain,
     ask,
     relay,
 )

@@ -36,13 +36,15 @@ Runs = AsyncIterator[bytes]
 """Each is some elements of a JSON array, joined by commas."""
 Page = tuple[bytes, int]
 """A run of events, and how many it has."""
+ReadPage = Callable[[str, str, list[int], str | None, bool], Awaitable[Page]]
+"""Takes the arguments of `History.page`, with the version by name."""
 
 
 class Successor:
     """After a move, the cluster that has the signing key."""
 
     def __init__(self, front: Front) -> None:
-        self.read_page: Callable[[str, str, list[int], str | None], Awaitable[Page]] | None = None
+        self.read_page: ReadPage | None = None
 
 
 class History:
@@ -140,7 +142,7 @@ class History:
         )
         if found.numbers is None:
             raise self._absent(found)
-        chain = self.events(origin, room_id, ROOM_VERSIONS[found.version], found.numbers)
+        chain = self.chain(origin, room_id, ROOM_VERSIONS[found.version], found.numbers)
         return stream_object({}, {"auth_chain": [chain]})
 
     async def state(
@@ -174,11 +176,25 @@ class History:
                 async for run in self._states.ids(origin, room_id, state, flag):
                     yield run
                 return
+            is_cited = flag == IN_CHAIN and await self._hides_cited(room_id)
             async for numbers in self._states.numbers(origin, room_id, state, flag):
-                async for run in self.events(origin, room_id, version, numbers, is_hidden):
+                async for run in self.events(
+                    origin, room_id, version, numbers, is_hidden or is_cited, is_cited
+                ):
                     yield run
 
         return runs(IN_STATE), runs(IN_CHAIN)
+
+    async def chain(
+        self, origin: str, room_id: str, version: RoomVersion, numbers: list[int]
+    ) -> Runs:
+        hides = bool(numbers) and await self._hides_cited(room_id)
+        async for run in self.events(origin, room_id, version, numbers, hides, hides):
+            yield run
+
+    async def _hides_cited(self, room_id: str) -> bool:
+        is_able = self._front.cluster.view.level >= 7
+        return is_able and await self._call(reading.has_hidden_history, room_id)
 
     async def events(
         self,
@@ -187,29 +203,38 @@ class History:
         version: RoomVersion,
         numbers: list[int],
         is_hidden: bool = False,
+        is_cited: bool = False,
     ) -> Runs:
         """State events by rising number. No page is kept, as a redaction can change a body."""
         hidden_from = origin if is_hidden else None
 
         async def read(part: list[int]) -> Page:
             try:
-                return await self.page(room_id, version, part, hidden_from)
+                return await self.page(room_id, version, part, hidden_from, is_cited)
             except Moved:
                 if (read_page := self._front.service(Successor).read_page) is None:
                     raise
-            return await read_page(room_id, version.identifier, part, hidden_from)
+            return await read_page(room_id, version.identifier, part, hidden_from, is_cited)
 
         done = 0
         while part := numbers[done : done + PAGE_EVENTS]:
-            name = (hidden_from, *part)
+            name = (hidden_from, is_cited, *part)
             run, count = await self._reads.shared(origin, room_id, name, partial(read, part))
             done += count
             yield run
 
     async def page(
-        self, room_id: str, version: RoomVersion, numbers: list[int], hidden_from: str | None
+        self,
+        room_id: str,
+        version: RoomVersion,
+        numbers: list[int],
+        hidden_from: str | None,
+        is_cited: bool = False,
     ) -> Page:
-        bodies = await self._call(reading.read_bodies, room_id, numbers, hidden_from)
+        if hidden_from and is_cited:
+            bodies = await self._call(reading.read_cited_bodies, room_id, numbers, hidden_from)
+        else:
+            bodies = await self._call(reading.read_bodies, room_id, numbers, hidden_from)
         return await self._join_bodies(bodies, version), len(bodies)
 
     async def signed(self, events: Iterable[Event], version: RoomVersion) -> list[orjson.Fragment]:

@@ -85,7 +85,7 @@ async def accept_join(
         "event": orjson.Fragment(front.service(Signer).pdu(join, version)),
         "members_omitted": omit_members,
     }
-    chain = [history.events(origin, room_id, version, welcome.auth_chain)]
+    chain = [history.chain(origin, room_id, version, welcome.auth_chain)]
     if omit_members:
         fields["servers_in_room"] = welcome.servers
         state = history.events(origin, room_id, version, welcome.partial_state)
