@@ -11,7 +11,6 @@ and ACLs read: a server keeps the copy that it gets, and judges by it.
 
 **Cost.** Such pages are not shared between servers, and each of their events is read singly.
 
-**What lost.** Refusing the request: Synapse asks for it while it backfills. **What remains.** An auth chain, in `/event_auth` or a join's answer, has earlier
-member events whole, as from Synapse.
+**What lost.** Refusing the request: Synapse asks for it while it backfills. Auth chains were [mended later](auth-chains-showed-hidden-members.md).
 
 **Test.** `tests/federation/test_what_outsiders_get_and_give.py`.

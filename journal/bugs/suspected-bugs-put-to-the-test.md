@@ -6,7 +6,6 @@ These were listed on reading or on one sighting. A developer, a model, wrote a t
 
 | Bug | Cause | Why it is not fixed |
 |---|---|---|
-| `auth-chains-show-hidden-members` | A chain is served in pages that all servers share | Judging each replaced member event searches up to 2,000 members of its state, and no page could be shared. A large private room's join could time out. Hiding them in `/event_auth` alone gains nothing, as the join gives the same events |
 | `removed-machine-gives-false-keys` | Any recognised machine may give a list with a higher version | A cluster that has not heard of the removal cannot tell that machine from the others. A list would have to be signed by a majority of the last, which is a new protocol |
 | `stranger-picks-whom-we-ask` | A request can fail before its signature is checked | Waking only known servers would silence, for ten minutes, a Synapse whose first invite met a 503 |
 | `long-lazy-sync-hides-bans` | Past the bound, the changes are not listed | [Fixed](churn-hid-a-ban-from-a-lazy-sync.md) but for the largest rooms |

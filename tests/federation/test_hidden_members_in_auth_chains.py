@@ -1,6 +1,7 @@
 """An auth chain hides earlier names as history does, and keeps all that authorises an event."""
 
 import json
+from functools import partial
 from urllib.parse import quote
 
 import pytest
@@ -8,7 +9,9 @@ import pytest
 from cairn.rooms.serving import reading
 from cairn.rooms.serving.reading import has_hidden_history, read_bodies, read_cited_bodies
 from tests.federation.scenes import text
+from tests.rigs.basics import until
 from tests.rigs.local import LocalCluster
+from tests.rigs.members import Member
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
 
 MEMBER, VISIBILITY = "m.room.member", "m.room.history_visibility"
@@ -50,6 +53,27 @@ async def test_a_name_from_before_a_join(cairn, peers, new_user, setting, omit_m
         chain = json.dumps((await link.request("GET", path)).ok()["auth_chain"])
         assert "Seen" in chain
         assert ("Unseen" in chain) == (setting == "shared")
+
+
+def test_other_servers_join_by_such_a_chain(world):
+    home, others = world.cairn(), [world.synapse(), world.cairn()]
+    world.start()
+    alice, carol = Member(home), Member(home, "carol")
+    setting = {"type": VISIBILITY, "content": {"history_visibility": "joined"}}
+    room = alice.room("private_chat", initial_state=[setting])
+    alice.do(room, "invite", carol.id)
+    carol.join(room)
+    for name in "Unseen", "Current":
+        for member in alice, carol:
+            member.put_state(room, MEMBER, {"membership": "join", "displayname": name}, member.id)
+    for server in others:
+        alice.do(room, "invite", (bob := Member(server, "bob")).id)
+        bob.join(room, home)
+        joined = bob.ok("GET", f"/rooms/{quote(room)}/joined_members")["joined"]
+        assert [joined[each.id]["display_name"] for each in (alice, carol)] == ["Current"] * 2
+        for sender, reader in (carol, bob), (bob, carol):
+            said = sender.say(room)
+            assert until(partial(reader.sees, room, said), 90)
 
 
 def private_room(shard, version="11"):
