@@ -296,7 +296,12 @@ class Gate:
         )
 
     async def _read_page(
-        self, room_id: str, version: str, numbers: list[int], hidden_from: str | None, is_cited: bool
+        self,
+        room_id: str,
+        version: str,
+        numbers: list[int],
+        hidden_from: str | None,
+        is_cited: bool,
     ) -> Page:
         read = target.read_signed_chain if is_cited else target.read_signed_page
         return await self._ask_successor(
