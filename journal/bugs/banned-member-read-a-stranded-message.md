@@ -27,8 +27,15 @@ The missing parent may be a message or the reader's ban, and all that we hold is
 | Show nothing before its verdict | Acknowledged messages of a plain member's dead server would never be seen |
 | Ask the message's origin, and show it on silence | This was weighed first. The origin has gone silent in the common case, which would stay open |
 | Do not ask a moderator's server that is also the origin | After an outage Synapse sends only its newest event. If our requests then fail, that is the leak |
-| Ask for the template of a leave, as roll calls do | Either would serve. A join's is the one that every server in a room must give |
 
 **Tests.** `tests/federation/test_unseen_bans.py`. Its first also passed once with a real Synapse as the moderator's server.
 
-**What is left** of `unseen-ban-lets-member-read` is a moderator whose server is not in the room by our state, or whom our ACL denies. Waiting for every server that was ever given power would hide these messages in most old rooms.
+**What the first version broke.** A tester, a model, found three faults. Each has a case in that file.
+
+| Fault | Fix |
+|---|---|
+| After one failed question, the waiting messages counted as ones that cannot be shown. A restart of 40 s so gave 75 of 120 a final error, once they filled their origin's share | A 429 instead (`rooms/inbox/hold.py`). After ten minutes of silence, an origin that has denied the parent and filled its share has its messages shown, as before the fix. A 429 for good would stop its other rooms, and errors would lose messages |
+| The current state brought its visibility along, so an outsider read a message from before the room was opened | The visibility is that of its date |
+| Under the join rule `private`, no server gives even a member the template of a join | That of a leave is asked for next |
+
+**What is left** of `unseen-ban-lets-member-read` is that full share, and a moderator whose server is not in the room by our state, or whom our ACL denies. Waiting for every server that was ever given power would hide these messages in most old rooms.

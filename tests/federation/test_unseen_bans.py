@@ -5,7 +5,10 @@ import pytest
 from cairn.federation.fetch.front.vouching import vouches
 from cairn.federation.fetch.shard import moderators
 from cairn.federation.fetch.shard.fetch_plans import Answer
-from cairn.rooms.inbox.inbox import Inbox
+from cairn.protocol.errors import MatrixError
+from cairn.rooms.compaction.operations import compact_room, verify_room
+from cairn.rooms.inbox import hold
+from cairn.rooms.inbox.inbox import DEAD_END, Inbox
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.sight import Sight
 from tests.federation.test_inbox_trays import verdicts
@@ -13,9 +16,11 @@ from tests.federation.test_stranded_messages import (
     CAROL,
     LEVELS,
     branch_in,
+    hold_at_most,
     in_room,
     is_shown,
     scene,  # noqa: F401
+    send_until_taken,
     stays_unseen,
 )
 from tests.rigs.basics import need, until
@@ -40,6 +45,10 @@ def test_members_read_past_a_withheld_event_only_if_it_removes_none(world, missi
     room, questions = admin.room(), []
     for member in bob, alice, carol:
         member.join(room, founder)
+    if missing == "a message":  # This rule refuses even a member the template of a join.
+        need(until(lambda: admin.membership(room, carol.id) == "join"), "the last join")
+        rule = admin.put_state(room, "m.room.join_rules", {"join_rule": "private"})
+        need(until(lambda: carol.sees(room, rule) and bob.sees(room, rule)), "the rule")
     hello = carol.say(room)
     need(until(lambda: admin.sees(room, hello) and bob.sees(room, hello)), "the joins")
     home.gate.rule = lambda request: 502 if request.origin == founder.server_name else None
@@ -97,14 +106,69 @@ async def test_each_new_hole_waits_until_the_moderators_vouch(scene, answer):  #
     assert {(*each.servers, *each.readers) for each in questions_in(scene)} == {("m.test", BEN)}
 
 
-async def test_nothing_counts_as_a_dead_end_before_they_have_been_asked(scene):  # noqa: F811
-    """A full share would give errors for messages that are about to be shown."""
+@pytest.mark.parametrize("end", ["it vouches", "it stays silent", "it denies"])
+async def test_a_full_share_gives_no_error_at_first(scene, monkeypatch, end):  # noqa: F811
+    def is_dead_end(shard):
+        backlog = shard.local(Inbox).backlogs[scene.room_id]
+        return backlog.is_dead_end_for("a.test") and len(questions_in(scene)) > 1
+
+    hold_at_most(monkeypatch, 3)
     branch = await moderated(scene)
-    scene.answers[""] = None
+    scene.answers[""] = Answer.REFUSED if end == "it denies" else Answer.UNHEARD
+    _, *waiting, last = (branch.say(CAROL, str(number) * 2000) for number in range(5))
+    await scene.push("a.test", *waiting)
+    await eventually(lambda: scene.run(is_dead_end))
+    assert await stays_unseen(scene, *waiting)
+    with pytest.raises(MatrixError, match="Too many"):
+        await scene.push("a.test", last)
+    assert await stays_unseen(scene, *waiting)
+    if end == "it vouches":
+        scene.answers[""] = Answer.HELPED
+    else:
+        monkeypatch.setattr(hold, "PATIENCE_S", 0)
+    errors = await send_until_taken(scene, last)
+    if end == "it denies":
+        assert errors == {last.event_id: DEAD_END}
+        assert await stays_unseen(scene, *waiting)
+    else:
+        assert errors == {}
+        await is_shown(scene, last)
+
+
+async def test_with_space_left_no_silence_is_long_enough(scene, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(hold, "PATIENCE_S", 0)
+    branch = await moderated(scene)
+    scene.answers[""] = Answer.UNHEARD
     _, said = branch.say(CAROL), branch.say(CAROL)
     await scene.push("a.test", said)
+    await eventually(lambda: len(questions_in(scene)) > 1)
     assert await stays_unseen(scene, said)
-    assert await scene.run(lambda s: s.local(Inbox).backlogs[scene.room_id].offered_at) < 0
+
+
+async def test_a_departure_does_not_bring_in_a_later_visibility(scene):  # noqa: F811
+    def open_up(room):
+        room.head.received_s += 10
+        with room.writing():
+            room.send(BEN, "m.room.member", {"membership": "leave"}, BEN)
+            setting = {"history_visibility": "world_readable"}
+            room.send(ADA, "m.room.history_visibility", setting, "")
+
+    def is_public(room):
+        entry = room.lookup(said.event_id).entry
+        return Sight(room, Viewer("@outsider:cairn.test", "device")).sees(entry)
+
+    branch = await moderated(scene)
+    branch.clock += 2000
+    missing, said = branch.say(CAROL), branch.say(CAROL)
+    await in_room(scene, open_up)
+    await scene.push("a.test", said)
+    await is_shown(scene, said)
+    assert not await in_room(scene, is_public)
+    assert await in_room(scene, lambda room: readers_of(said, room)) == [ADA]
+    await scene.run(lambda shard: compact_room(shard, scene.room_id, 1))
+    await scene.push("a.test", missing)
+    await is_shown(scene, missing)
+    assert await scene.run(lambda shard: verify_room(shard, scene.room_id).problems) == []
 
 
 @pytest.mark.parametrize("users", [{MODERATOR: 49}, {MODERATOR: 50, BEN: 50}])
@@ -171,7 +235,7 @@ async def test_what_a_template_proves(cited, has_more_events, is_complete, asked
         async def call(self, *_):
             return not has_more_events
 
-        async def cited_by_join(self, user_id):
+        async def cited_for(self, user_id):
             self.users.append(user_id)
             return ["$newest"], cited
 

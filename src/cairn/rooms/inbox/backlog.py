@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from math import inf
 
+from cairn.rooms.inbox.hold import Hold
 from cairn.runtime import clock
 
 FIRST_STRIDE = 20
@@ -124,8 +125,7 @@ class Backlog:
         """The waiters that members can read already, oldest first, and what each is behind."""
         self.offered_at = -inf
         """What waited behind an overdue hole by then has been shown, if it can be."""
-        self.awaits_word = False
-        """Something is behind an overdue hole, and behind one that is not vouched for."""
+        self.hold = Hold()
         self.descendants: dict[str, int] = {}
         """For events that waiters lack: the earliest descendant in the timeline. See `ordering`."""
         self.unordered: set[str] = set()
@@ -239,6 +239,12 @@ class Backlog:
     def overdue(self) -> list[Hole]:
         self._overdue = {hole for hole in self._overdue if self.holes.get(hole.event_id) is hole}
         return list(self._overdue)
+
+    def note_crowded(self, origin: str) -> None:
+        is_news = origin in self.hold.origins and origin not in self.hold.crowded
+        if is_news and self.is_dead_end_for(origin):
+            self.hold.crowded.add(origin)
+            self._on_stuck()
 
     def unvouched(self) -> list[Hole]:
         return [hole for hole in self.holes.values() if not hole.is_vouched]

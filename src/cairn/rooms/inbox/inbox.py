@@ -181,8 +181,11 @@ class Inbox:
                 self._drop_shown(stuck_id)
             if self.has_space(room_id, origin, size):
                 return None
-            if room_id in self._dead_bytes(origin) and self.is_full(room_id, origin, size, 1.0):
-                return DEAD_END
+            if self.is_full(room_id, origin, size, 1.0):
+                if room_id in self._dead_bytes(origin):
+                    return DEAD_END
+                for stuck_id in self._stuck_rooms(origin):
+                    self.backlogs[stuck_id].note_crowded(origin)
         is_stranger = class_for(self._shard, room_id, origin) is STRANGERS
         if is_stranger and is_full(self._shard, STRANGERS, origin, size + ROW_BYTES):
             return "The sending server is not in the room, and there is no space for its events"
@@ -394,6 +397,7 @@ class Inbox:
             for room_id in self._stuck_rooms(origin)
             if (tray := self._trays[room_id][origin]).grown_at < self.backlogs[room_id].offered_at
             and self.backlogs[room_id].is_dead_end_for(origin)
+            and not self.backlogs[room_id].hold.may_yet_show(origin)
         }
 
     def _has_overdraft(self, room_id: str, origin: str, size: int, share: float) -> bool:

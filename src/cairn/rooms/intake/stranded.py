@@ -292,12 +292,15 @@ def _lacks_proof_of_age(room: StoredRoom, candidate: Candidate) -> bool:
 def _readers_state(room: StoredRoom, event: Event) -> StateVersion:
     """The state that decides who may read it, or 0 if none will do. Pauses.
 
-    Its date cannot show that it came before a removal that we hold.
+    Its date cannot show that it came before a removal that we hold. It does fix its visibility.
     """
     if not _may_have_lost_readers(room, then := _state_when_sent(room, event)):
         return then
-    setting = precautions.visibility_in(room, PastState(then))
-    return room.current if visible(setting, None, joined_later=True) else 0
+    if not visible(precautions.visibility_in(room, PastState(then)), None, joined_later=True):
+        return 0
+    setting = room.state_number(key := HISTORY_VISIBILITY_KEY, then)
+    changes = {} if setting == room.state_number(key) else {key: setting}
+    return room.history.derive(room.current, changes)
 
 
 def _may_have_lost_readers(room: StoredRoom, since: StateVersion) -> bool:

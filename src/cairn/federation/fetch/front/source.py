@@ -139,11 +139,14 @@ class Source:
         found = await self._sound([body for body in bodies if body is not None])
         return [event for event in found if event.event_id in event_ids]
 
-    async def cited_by_join(self, user_id: str) -> tuple[list[str], list[str]]:
-        """The parents and auth events that it would give a join of this user of ours."""
+    async def cited_for(self, user_id: str) -> tuple[list[str], list[str]]:
+        """The parents and auth events that it would give a member event of this user of ours."""
         query = {"ver": [self._survey.version]}
         uri = endpoint("v1/make_join/{}/{}", self._room_id, user_id, query=query)
         template = await self._ask("GET", uri, _Template, None, MAX_TEMPLATE_BYTES)
+        if template is None:  # Some join rules refuse even a member.
+            uri = endpoint("v1/make_leave/{}/{}", self._room_id, user_id)
+            template = await self._ask("GET", uri, _Template, None, MAX_TEMPLATE_BYTES)
         draft = template.event if template else _Draft()
         parents, auth_events = (
             [each if isinstance(each, str) else each[0] for each in cited]

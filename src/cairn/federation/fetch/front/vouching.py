@@ -9,7 +9,7 @@ from cairn.protocol.building import MAX_CITED_PARENTS
 async def vouches(front: Front, source: Source, room_id: str, question: Question) -> bool:
     """A passing fault raises `RemoteError`."""
     for user_id, wanted in question.readers.items():
-        parents, auth_events = await source.cited_by_join(user_id)
+        parents, auth_events = await source.cited_for(user_id)
         if not set(wanted) <= set(auth_events):
             return False
         names_all = 0 < len(parents) < MAX_CITED_PARENTS

@@ -361,7 +361,7 @@ class Errands:
 
     def _doubts(self, room_id: str) -> list[Hole]:
         backlog = self._inbox.backlogs.get(room_id)
-        return backlog.unvouched() if backlog and backlog.awaits_word else []
+        return backlog.unvouched() if backlog and backlog.hold.origins else []
 
     async def _ask_moderators(self, room_id: str) -> None:
         """An answer counts only for the holes that were known before it was asked for."""
@@ -370,8 +370,13 @@ class Errands:
             has_news.clear()
             errand = await self._plan(room_id, plan_vouching)
             answer = await self._send(errand) if errand else Answer.INTERRUPTED
-            for hole in doubts if answer is not Answer.INTERRUPTED else ():
-                hole.is_vouched = answer is Answer.HELPED
+            if answer is not Answer.INTERRUPTED and (backlog := self._inbox.backlogs.get(room_id)):
+                for hole in doubts:
+                    hole.is_vouched = answer is Answer.HELPED
+                if answer is Answer.HELPED:
+                    backlog.hold.note_vouched()
+                else:
+                    backlog.hold.note_failure(is_denied=answer is Answer.REFUSED)
             self._ask_to_show(room_id)
             failures = 0 if answer is Answer.HELPED else failures + 1
             await _rest_until(has_news, max(failures, 1))

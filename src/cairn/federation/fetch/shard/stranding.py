@@ -45,7 +45,7 @@ def show_stranded(shard: Shard, room_id: str) -> None:
     if (backlog := inbox.backlogs.get(room_id)) is None:
         return
     if not room.is_joined:
-        backlog.awaits_word = False
+        backlog.hold.origins = set()
         return
     new = _not_yet_offered(shard, backlog)
     ordered = _parents_first(shard, backlog) if new else []
@@ -55,6 +55,9 @@ def show_stranded(shard: Shard, room_id: str) -> None:
     date_waiting = cache(partial(_date_waiting, shard, room_id, ordered))
     doubts = backlog.unvouched() if new and moderators.question_for(room) else []
     held_back = _held_back(room, backlog, doubts, descendants) & new.keys()
+    held_origins = {origin for each in held_back for origin, _ in each.copies}
+    if excused := backlog.hold.excused():
+        held_back = {w for w in held_back if excused.isdisjoint(origin for origin, _ in w.copies)}
     for heir in (each for each in ordered if each in new and each not in held_back):
         waiting.room = room = require_room(shard, room_id)
         with room.writing():
@@ -75,9 +78,7 @@ def show_stranded(shard: Shard, room_id: str) -> None:
                     note_placed(room, candidate.event)
                     follow_links(room)
         shard.pause()
-    backlog.awaits_word = bool(held_back)
-    if not (held_back and any(hole.is_vouched is None for hole in doubts)):
-        backlog.offered_at = began_s
+    backlog.offered_at, backlog.hold.origins = began_s, held_origins
 
 
 def _held_back(
