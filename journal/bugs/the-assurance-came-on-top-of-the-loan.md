@@ -22,6 +22,8 @@ So device keys always have room beside the backups, and history keeps about a te
 | Tell small backups from borrowed ones by their size | A row can measure several times what it was let in as, so small ones would turn into large ones without end |
 | Lend less when there are many members | It refuses backups, which cannot be made again, on a server that is nearly empty |
 
+**A tester of this fix,** a model, found that large account data and backups, all accepted while history was empty, used up the 8% once history had grown. Members who held nothing could then publish no keys, and nobody could register. Now only small holdings count against the 8%, and members always share a third of what would be left with no history. `test_history_that_comes_later_ends_nobodys_assurance` shows it.
+
 **Cost.** On a server whose pool is full, members are refused sooner: they share 8% of the space, instead of up to 30%. Many small backups can still take their 30% from a full server's history, as the manual says.
 
 **Test.** `test_what_is_assured_does_not_come_on_top_of_what_is_lent` in `tests/budget/test_the_members_pool.py`.

@@ -5,6 +5,7 @@ from contextlib import suppress
 from itertools import count
 
 import pytest
+from msgspec.structs import replace
 
 from cairn.accounts import backups
 from cairn.accounts.account_data import write_account_data
@@ -13,6 +14,7 @@ from cairn.accounts.lifecycle import create_account
 from cairn.accounts.memberships import MEMBERSHIPS, Membership
 from cairn.accounts.pool import ALL_ASSURED, BULK, Pool, Tally, note_unused_room
 from cairn.accounts.users import ACCOUNTS, Account
+from cairn.cluster.shard.budget_classes import ROW_COST
 from cairn.protocol.errors import MatrixError
 from cairn.services.budget.holdings import read_holdings
 from cairn.services.budget.policy import Gauge
@@ -161,3 +163,19 @@ async def test_many_small_key_backups_leave_everyone_the_other_kinds(tmp_path):
         pool = await local.on_shard(0, back_up)
     assert pool.assurance() > 60_000
     assert pool.assurance(is_bulk=True) < 0
+
+
+@pytest.mark.parametrize(("holders", "share"), [(3, 0.09), (30, 0.12), (3, 0.4)])
+async def test_history_that_comes_later_ends_nobodys_assurance(tmp_path, holders, share):
+    """All was taken while history was empty, or in the last case by the last release."""
+
+    def hold(shard):
+        tally, space = shard.local(Tally), BUDGET // ROW_COST
+        tally.unused, tally.lendable = 0.0, 0.47
+        for number in range(holders):
+            tally.add(f"@u{number}:cairn.test", "account data", int(share * space / holders))
+        tally.add("@u0:cairn.test", BULK, int(0.25 * space))
+        return Pool.of(BUDGET, [replace(tally.holdings(0), members=40)])
+
+    async with LocalCluster(tmp_path, shards=1, budget=BUDGET) as local:
+        assert (await local.on_shard(0, hold)).assurance() > 8000

@@ -40,6 +40,8 @@ ASSURED_IN_FULL, ALL_ASSURED = 0.15, 0.3
 second. So no number of accounts takes more."""
 BESIDE_POOL = ALL_ASSURED - IN_FLOOR - LENT
 """Of the space: what is left to assure members of, whatever the pool and key backups have taken."""
+DESPITE_HISTORY = 1 / 3
+"""Of what would be left with no history. So history that grows never ends the assurance."""
 UNREPORTED = 1 / 8
 """Of the pool: the most that all shards together let in before they hear from each other."""
 BULK, KEPT_FROM_BULK = "key backups", 1 / 8
@@ -126,10 +128,12 @@ class Pool:
     def assurance(self, growth: int = 0, is_bulk: bool = False) -> float:
         """The most that is assured of one kind, once the pool has grown by so much."""
         taken = self.assured + self.assured_bulk * is_bulk + growth
-        left = self._assured_up_to(is_bulk) - self.total - growth
-        if taken < ASSURED_IN_FULL * self.space and left > BESIDE_POOL * self.space / 2:
+        reserve, total = BESIDE_POOL * self.space, self.total + growth
+        left = max(self._assured_up_to(is_bulk) - total, reserve - taken)
+        if taken < ASSURED_IN_FULL * self.space and left > reserve / 2:
             return inf
-        return min(ALL_ASSURED * self.space - taken, left) / self.members
+        least = DESPITE_HISTORY * (self._assured_up_to(is_bulk=True) - total)
+        return min(ALL_ASSURED * self.space - taken, max(left, least)) / self.members
 
     def _assured_up_to(self, is_bulk: bool) -> float:
         """For all kinds together, or the assurance would come on top of all that is lent."""
