@@ -19,8 +19,10 @@ It tries again while servers fail, until a cut passes the rejoin.
 
 **A hole,** found by the same tester: `brief_return_loses_redaction`. If the member left again before the absence was read, the task ended as if it were done. A room now lists its 16 newest unread absences, and each return takes them all up.
 
-**Cost.** A rejoin makes a request for each hundred events of the absence, and at most fifty to each of five servers.
+**A regression,** found by a tester of this fix, a model: `return_cuts_what_we_held`. One redaction behind 45 MB of messages had all of them fetched under a budget of 60 MB, and the cut for space took the room's earlier history. The walk now also ends at a 500th of the budget.
 
-**What stays** is in `redaction-while-away-is-missed`: a redaction behind the newest 5,000 events, or one that no server gives before the cut.
+**Cost.** Up to that much is stored though nobody asked, and a full budget cuts as much. A rejoin makes a request for each hundred events of the absence, and at most fifty to each of five servers.
+
+**What stays** is in `redaction-while-away-is-missed`: a redaction behind those bounds, or one that no server gives before the cut.
 
 **Test.** `tests/federation/test_redactions_in_an_absence.py`.

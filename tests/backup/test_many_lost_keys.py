@@ -52,6 +52,7 @@ async def test_a_peers_copy_of_our_keys_tells_what_a_short_id_stands_for(monkeyp
     peer = SimpleNamespace(call=AsyncMock(return_value=SimpleNamespace(server_keys=[document])))
     monkeypatch.setattr(lost_keys, "remote", lambda _: peer)
     monkeypatch.setattr(lost_keys, "SHARE_INTERVAL_S", 0)
-    assert (keys := LostKeys(front)).find(short.key_id) == {}
+    keys = LostKeys(front)
+    assert keys.find(short.key_id) == {}
     await keys.ask("b.test")
     assert keys.find(short.key_id)[short.key_id].key == long.public_key

@@ -1,7 +1,10 @@
 """Our last member leaves, the room goes on, and they return. Nobody pages back."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from cairn.federation.fetch.front.absences import _walk
 from tests.federation.test_hidden_redactions import Scene
 from tests.known_bugs.steps import redact
 from tests.rigs.basics import q, until
@@ -62,3 +65,25 @@ async def test_so_it_is_if_the_first_return_was_too_brief(cairn, peers, new_user
     scene.moderators.refused = scene.senders.refused = set()
     await alice.join(room.id)
     await eventually(is_redacted, 60)
+
+
+@pytest.mark.parametrize(("budget_bytes", "expected"), [(60_000_000, set()), (10**10, {"$0"})])
+async def test_none_is_fetched_from_behind_more_than_a_small_part_of_the_budget(
+    budget_bytes, expected
+):
+    """The redaction is followed by forty messages of 30 kB."""
+
+    async def history_with_unproven(starts, limit):
+        number = int(starts[0][1:])
+        event = SimpleNamespace(event_id=starts[0], json=b"x" * 30_000, redacts="$held")
+        event.type = "m.room.message" if number else "m.room.redaction"
+        event.prev_events = [f"${number - 1}"] if number else []
+        return [event], []
+
+    async def call(operation, room_id, event_ids):
+        return event_ids
+
+    found, source = set(), SimpleNamespace(history_with_unproven=history_with_unproven)
+    cluster = SimpleNamespace(call=call, view=SimpleNamespace(budget_bytes=budget_bytes))
+    assert await _walk(SimpleNamespace(cluster=cluster), source, "!a:b.test", ["$40"], found)
+    assert found == expected

@@ -28,7 +28,7 @@ from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 
-MAX_PAGES = 50
+MAX_PAGES, BUDGET_SHARE = 50, 1 / 500
 """What is fetched counts as history, and takes the place of the room's other messages."""
 
 
@@ -61,11 +61,14 @@ async def _walk(
     Gives whether no other server need be asked, as this one has withheld nothing.
     """
     call, seen, is_whole = front.cluster.call, set[str](), True
+    spare_bytes = BUDGET_SHARE * front.cluster.view.budget_bytes
     for _ in range(MAX_PAGES):
         asked = starts[:MAX_STARTS]
         sound, unproven = await source.history_with_unproven(asked, MAX_EVENTS)
         given = {event.event_id: event for event in (*unproven, *sound)}
         new = set(await call(unplaced_among, room_id, list(given.keys() - seen)))
+        if (spare_bytes := spare_bytes - sum(len(given[each].json) for each in new)) < 0:
+            break
         seen.update(given)
         if given.keys().isdisjoint(asked):
             is_whole = False
