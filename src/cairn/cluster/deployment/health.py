@@ -137,7 +137,8 @@ class Health:
             for name in down
             if name not in self.estranged + self.outdated
         ]
-        found += self.advise_naming_together()
+        if {*running_here, *self.estranged, *self.outdated}.isdisjoint(down):
+            found += self.advise_naming_together()
         found += [
             f"{name} is {report.drain_state}. It takes work again after its next start, or after: "
             f"cairn node resume {name}"
