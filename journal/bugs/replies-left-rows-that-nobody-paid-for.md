@@ -22,6 +22,8 @@
 | Seal the unread counts, and drop a range | A new format, which would have to wait for level 7 |
 | Rewrite the relations in a job | The governor would cut again before the space came back |
 
+**A tester of this fix,** a model, saw that dead relations which were too few to rewrite counted against their room's later messages. The estimate is now taken off, and after a failover a room's relations count for no more than its messages' JSON.
+
 **Cost.** A cut takes longer by the rows that it deletes. Now and then it rewrites a shard's relations, at most about four bytes for each that it frees. Rooms with many relations are cut sooner than before.
 
 **What is not repaired.** Rows that have leaked go at their room's next cut, and count against it until then. History that was cut for them is gone.

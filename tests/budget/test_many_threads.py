@@ -8,7 +8,7 @@ from cairn.cluster.sealed import settle
 from cairn.cluster.sealed.upkeep import live_bytes
 from cairn.cluster.shard.tables import PAGE_ROWS
 from cairn.rooms import relations
-from cairn.rooms.compaction import cutting
+from cairn.rooms.compaction import cutting, dead_relations
 from cairn.rooms.compaction.operations import compact_room, finish_cuts
 from cairn.rooms.compaction.surveying import message_ages
 from cairn.rooms.history.spans import SPANS
@@ -24,7 +24,7 @@ from tests.budget.test_floods_of_rows import (
     no_tidying,  # noqa: F401
 )
 from tests.rigs.members import text
-from tests.rooms.room_rig import Branch, receive
+from tests.rooms.room_rig import Branch, new_room, receive, say
 
 pytestmark = pytest.mark.usefixtures("no_tidying")
 
@@ -101,5 +101,28 @@ async def test_a_room_weighs_what_its_replies_take(tmp_path):
         after = measure()
         assert after.weight - before.weight > 0.8 * (after.taken - before.taken)
         assert after.floor - before.floor < 0.1 * (after.taken - before.taken)
+
+    await on_small_server(tmp_path, work)
+
+
+@pytest.mark.parametrize("has_failed_over", [False, True])
+async def test_dead_relations_do_not_count_against_later_messages(tmp_path, has_failed_over):
+    """They are too few beside the other room's to be rewritten."""
+
+    def work(shard):
+        talk(counted_room(shard), 2000)
+        receive(small := new_room(shard, name="b"), Branch(small).member(BOB))
+        talk(small, 500)
+        settle(shard)
+        compact_room(shard, small.room_id, 0)
+        if has_failed_over:
+            shard.local(dead_relations._Dead).clear()
+        for _ in range(3):
+            say(small, noise(2000))
+        settle(shard)
+        owned.survey(shard, 0)
+        [ages] = [each for each in message_ages(shard, 0) if each.room_id == small.room_id]
+        assert len(list(relations.threads_of(small, b"\xff"))) > 400
+        assert ages.packed_bytes - ages.message_rows < (20_000 if has_failed_over else 9000)
 
     await on_small_server(tmp_path, work)

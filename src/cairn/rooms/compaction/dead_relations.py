@@ -4,7 +4,7 @@ Their keys are hashes, so they go only when their tables are rewritten. Left to 
 could wait for ever, and other rooms' history would pay.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import suppress
 
 from cairn.cluster.sealed import SealedTable
@@ -22,11 +22,19 @@ WORTH_REWRITING = 0.25
 """The dead share of a table."""
 
 
-class _Dead(Counter[SealedTable]):
-    """Bytes, by estimate. What a failover forgets still counts against its room."""
+class _Dead(defaultdict[SealedTable, Counter[bytes]]):
+    """Bytes by room, by estimate. A failover forgets them."""
 
     def __init__(self, shard: Shard) -> None:
-        super().__init__()
+        super().__init__(Counter)
+
+
+def live_by_room(shard: Shard, table: SealedTable) -> Counter[bytes]:
+    """Sealed bytes. Pauses."""
+    sizes = sealed_by_group(table.tree(shard), PREFIX_BYTES, lambda _: 1)
+    dead = shard.local(_Dead)[table]
+    dead &= sizes  # A merge may have left them out.
+    return sizes - dead
 
 
 def reclaim(room: Room, share: float) -> None:
@@ -34,12 +42,12 @@ def reclaim(room: Room, share: float) -> None:
     shard, dead = room.shard, room.shard.local(_Dead)
     with suppress(Unavailable, BlobMissing, CorruptBlock):
         for table in relations.SEALED_WITH_EVENTS:
-            sizes = sealed_by_group(table.tree(shard), PREFIX_BYTES, lambda _: 1)
-            dead[table] += int(share * sizes[room.prefix])
-        if dead.total() < limits_of(shard).hot_bytes:
+            live = live_by_room(shard, table)[room.prefix]
+            dead[table][room.prefix] += int(share * live)
+        if sum(each.total() for each in dead.values()) < limits_of(shard).hot_bytes:
             return
         for table in relations.SEALED_WITH_EVENTS:
             whole = sum(part.size for part in table.tree(shard).manifest.parts())
-            if dead[table] > WORTH_REWRITING * whole:
-                del dead[table]
+            if dead[table].total() > WORTH_REWRITING * whole:
+                dead[table].clear()
                 table.sweep(shard)

@@ -16,6 +16,7 @@ from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms import relations
+from cairn.rooms.compaction.dead_relations import live_by_room
 from cairn.rooms.compaction.growth import (
     BASELINES,
     ENVELOPE_BYTES,
@@ -66,7 +67,7 @@ def measure_indexes(shard: Shard, rows: Mapping[bytes, int]) -> None:
     """Pauses."""
     sealed, sizes = Counter[bytes](), shard.local(IndexSizes)
     for table in relations.SEALED_WITH_EVENTS:
-        sealed.update(sealed_by_group(table.tree(shard), schema.PREFIX_BYTES, lambda _: 1))
+        sealed.update(live_by_room(shard, table))
     sizes.clear()
     sizes.update({prefix: (sealed[prefix], rows.get(prefix, 0)) for prefix in {*sealed, *rows}})
 

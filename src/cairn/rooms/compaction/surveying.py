@@ -129,7 +129,7 @@ def _ages(room: Room, measured: Mapping[bytes, int] | None) -> Ages:
         stretch_bytes=size // max(1, len(ends)),
         ends_ms=ends_ms,
         oldest_anchor_ms=_arrival_ms(room, head.horizon + 1) if cut > head.horizon else None,
-        packed_bytes=bodies + sealed + rows,
+        packed_bytes=bodies + min(sealed, size) + rows,  # Any more are dead relations.
         message_rows=rows,
         floor_bytes=floor_size(room),
         members=rows_in_members(room),
