@@ -30,11 +30,12 @@ The missing parent may be a message or the reader's ban, and all that we hold is
 
 **Tests.** `tests/federation/test_unseen_bans.py`. Its first also passed once with a real Synapse as the moderator's server.
 
-**What the first version broke.** A tester, a model, found three faults. Each has a case in that file.
+**What the first version broke.** A tester, a model, found four faults. Each has a case in that file.
 
 | Fault | Fix |
 |---|---|
 | After one failed question, the waiting messages counted as ones that cannot be shown. A restart of 40 s so gave 75 of 120 a final error, once they filled their origin's share | A 429 instead (`rooms/inbox/hold.py`). After ten minutes of silence, an origin that has denied the parent and filled its share has its messages shown, as before the fix. A 429 for good would stop its other rooms, and errors would lose messages |
+| That remedy forgot a denial at the next silence, and a silent server kept the others from being asked | A denial stands until all have vouched, and all are asked |
 | The current state brought its visibility along, so an outsider read a message from before the room was opened | The visibility is that of its date |
 | Under the join rule `private`, no server gives even a member the template of a join | That of a leave is asked for next |
 

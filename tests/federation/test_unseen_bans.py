@@ -1,8 +1,11 @@
 """A missing event may put a member of ours out, so nobody reads past it on a guess."""
 
+from types import SimpleNamespace
+
 import pytest
 
-from cairn.federation.fetch.front.vouching import vouches
+from cairn.federation.errors import Unreachable
+from cairn.federation.fetch.front.vouching import all_vouch, vouches
 from cairn.federation.fetch.shard import moderators
 from cairn.federation.fetch.shard.fetch_plans import Answer
 from cairn.protocol.errors import MatrixError
@@ -106,7 +109,7 @@ async def test_each_new_hole_waits_until_the_moderators_vouch(scene, answer):  #
     assert {(*each.servers, *each.readers) for each in questions_in(scene)} == {("m.test", BEN)}
 
 
-@pytest.mark.parametrize("end", ["it vouches", "it stays silent", "it denies"])
+@pytest.mark.parametrize("end", ["it vouches", "it stays silent", "it denies", "it denied"])
 async def test_a_full_share_gives_no_error_at_first(scene, monkeypatch, end):  # noqa: F811
     def is_dead_end(shard):
         backlog = shard.local(Inbox).backlogs[scene.room_id]
@@ -114,7 +117,7 @@ async def test_a_full_share_gives_no_error_at_first(scene, monkeypatch, end):  #
 
     hold_at_most(monkeypatch, 3)
     branch = await moderated(scene)
-    scene.answers[""] = Answer.REFUSED if end == "it denies" else Answer.UNHEARD
+    scene.answers[""] = Answer.REFUSED if "denie" in end else Answer.UNHEARD
     _, *waiting, last = (branch.say(CAROL, str(number) * 2000) for number in range(5))
     await scene.push("a.test", *waiting)
     await eventually(lambda: scene.run(is_dead_end))
@@ -122,12 +125,15 @@ async def test_a_full_share_gives_no_error_at_first(scene, monkeypatch, end):  #
     with pytest.raises(MatrixError, match="Too many"):
         await scene.push("a.test", last)
     assert await stays_unseen(scene, *waiting)
+    if end == "it denied":
+        scene.answers[""], asked = Answer.UNHEARD, len(questions_in(scene))
+        await eventually(lambda: len(questions_in(scene)) > asked + 1)
     if end == "it vouches":
         scene.answers[""] = Answer.HELPED
     else:
         monkeypatch.setattr(hold, "PATIENCE_S", 0)
     errors = await send_until_taken(scene, last)
-    if end == "it denies":
+    if "denie" in end:
         assert errors == {last.event_id: DEAD_END}
         assert await stays_unseen(scene, *waiting)
     else:
@@ -243,3 +249,17 @@ async def test_what_a_template_proves(cited, has_more_events, is_complete, asked
     question, peer = moderators.Question(["m.test"], readers, is_complete), Peer()
     assert await vouches(peer, peer, "!room", question) == has_vouched
     assert len(peer.users) == asked
+
+
+async def test_a_silent_server_neither_vouches_nor_hides_a_denial():
+    async def fail(_):
+        raise Unreachable("m.test", "It does not answer")
+
+    async def deny(_):
+        return [], []
+
+    silent, denying = (SimpleNamespace(cited_for=answer) for answer in (fail, deny))
+    question = moderators.Question([], {BEN: ["$join"]}, True)
+    assert not await all_vouch(None, [silent, denying], "!room", question)
+    with pytest.raises(Unreachable):
+        await all_vouch(None, [silent], "!room", question)

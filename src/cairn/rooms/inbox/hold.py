@@ -24,10 +24,11 @@ class Hold:
     is_denied: bool = False
 
     def note_vouched(self) -> None:
-        self.failing_since, self.crowded = inf, set()
+        self.failing_since, self.is_denied, self.crowded = inf, False, set()
 
     def note_failure(self, is_denied: bool) -> None:
-        self.failing_since, self.is_denied = min(self.failing_since, clock.monotonic_s()), is_denied
+        self.failing_since = min(self.failing_since, clock.monotonic_s())
+        self.is_denied |= is_denied
 
     def may_yet_show(self, origin: str) -> bool:
         return origin in self.origins and not (self.is_denied and self._is_overdue())

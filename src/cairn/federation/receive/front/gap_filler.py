@@ -24,13 +24,12 @@ from cairn.federation.fetch.front.rechecking import ask_about_old_edges, recheck
 from cairn.federation.fetch.front.source import KEY_PATIENCE_S, Source
 from cairn.federation.fetch.front.successions import settle_successions
 from cairn.federation.fetch.front.true_copies import with_true_copies, with_whole_settings
-from cairn.federation.fetch.front.vouching import vouches
+from cairn.federation.fetch.front.vouching import all_vouch
 from cairn.federation.fetch.shard.fetch_plans import ERRAND, Answer, Blocked, Bypass, Errand
 from cairn.federation.fetch.shard.fetch_requests import attend
 from cairn.federation.fetch.shard.gaps import Stashed, Step, Survey, cross, stash
 from cairn.federation.fetch.shard.long_gaps import Page, take_page
 from cairn.federation.fetch.shard.merges import better_sources
-from cairn.federation.fetch.shard.moderators import Question
 from cairn.federation.receive.front.receiver import Receiver
 from cairn.federation.receive.shard.receiving import (
     settle_unverified,
@@ -125,7 +124,8 @@ class _Run:
             if errand.survey and errand.blocked:
                 return await self._unblock(errand.survey)
             if errand.survey and errand.question:
-                has_helped = await self._all_vouch(errand.question)
+                sources = self._sources(errand.question.servers)
+                has_helped = await all_vouch(self._front, sources, self._room_id, errand.question)
             elif errand.survey and errand.doubted:
                 has_helped = await self._revise_merges()
             elif errand.survey:
@@ -390,12 +390,6 @@ class _Run:
                         await self._cross(event_id, source, {WHOLE: state}, False)
                         del doubted[event_id]
         return not doubted
-
-    async def _all_vouch(self, question: Question) -> bool:
-        for source in self._sources(question.servers):
-            if not await vouches(self._front, source, self._room_id, question):
-                return False
-        return True
 
     def _sources(self, servers: list[str]) -> list[Source]:
         survey = self._errand.survey
