@@ -53,3 +53,14 @@ def test_a_server_of_roots_stays_roots(home):
     with leaving_to_owner(home):
         (home / "nodes").mkdir()
     assert owners(home) == {0}
+
+
+@pytest.mark.parametrize(
+    ("held", "owner"), [("lost+found", SERVICE), ("cairn.toml", SERVICE), ("letters", 0)]
+)
+def test_an_open_directory_must_hold_nothing_of_other_use(home, held, owner):
+    home.chmod(0o755)
+    (home / held).touch()
+    with leaving_to_owner(home):
+        (home / "nodes").mkdir()
+    assert (home / "nodes").stat().st_uid == owner

@@ -5,6 +5,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from cairn.cluster.deployment.home import Home
+from cairn.storage.files import LOST_AND_FOUND
+
 
 @contextmanager
 def leaving_to_owner(home: Path) -> Iterator[None]:
@@ -27,7 +30,8 @@ def _is_meant_for_another(home: Path) -> bool:
         return False
     if (secrets := home / "secrets").exists():
         return secrets.stat().st_uid == found.st_uid
-    return not found.st_mode & 0o077 or not any(home.glob("[!.]*"))
+    others = {path.name for path in home.glob("[!.]*")} - {LOST_AND_FOUND}
+    return not found.st_mode & 0o077 or others <= {Home(home).settings_file.name}
 
 
 def _files_of_root(home: Path) -> Iterator[tuple[str, str, int]]:
