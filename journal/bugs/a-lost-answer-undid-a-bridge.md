@@ -12,7 +12,7 @@
 
 **What is left.** A third server can deliver a message after the bridge, whose only child is a state event of ours. We have dropped that message, so Synapse could take our event only as an outlier, and the late message becomes an extremity with an old state. A span cannot cite it in advance: Synapse takes no event whose parent it cannot fetch from the sender. Keeping every such message is what the full share forbids. Pushing our event again later would only race that server's next message. It is part of `full-share-resets-synapse`.
 
-**A later fix** keeps not every such message, but only the parents of our state events, and theirs (`rooms/outbox/essentials.py`). A cut lists the event as it does a redaction, so it is pushed and Synapse takes it in full. The bodies are packed, and share a room's allowance with its redactions, which come first. So a stranger who writes large messages before each of our state events has no more kept than half of `shares.outbound` takes.
+**A later fix** keeps not every such message, but only the parents of our state events, and theirs (`rooms/outbox/essentials.py`). A cut lists the event as it does a redaction, so it is pushed and Synapse takes it in full. The bodies are packed, and share a room's allowance with its redactions, which come first. So a stranger who writes large messages before each of our state events has no more kept than half of `shares.outbound` takes. That bound was at first for each room, and a tester, a model, had thirty rooms keep a quarter of the budget. It is now divided evenly among all rooms.
 
 With a real Synapse the ban then stayed in 8 runs of 8, against 0 of 3 without the fix. It does not help where a plain message of ours is the child, which the expected failure now shows (3 runs of 3). Keeping those too would be keeping the path. And by my reading, the backlog's first messages are forks until its last have come. The cost is one more read of the state events that a cut passes while a server is away, and that those few messages can be fetched by ID for up to 30 days after a cut. It needs level 7.
 

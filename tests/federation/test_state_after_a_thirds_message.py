@@ -2,6 +2,8 @@
 
 import pytest
 
+from cairn.cluster.budget.reservations import most_for_one
+from cairn.cluster.shard.budget_classes import OUTBOUND
 from cairn.federation.send.shard.catch_up import missed_events
 from cairn.rooms import pins
 from cairn.rooms.compaction.causes import compact_one_room
@@ -70,5 +72,21 @@ async def test_a_stranger_can_have_only_so_much_kept(tell, caplog):
         kept = list(dict(debts.essentials_for(shard, room.room_id, AWAY, 0)))
         assert 4 < len(kept) < 15 and kept == topics[-len(kept) :]
         assert len(pins.held(room)) < 35 and "may miss" in caplog.text
+
+    await tell(story)
+
+
+async def test_nor_any_more_by_using_many_rooms(tell):
+    def story(shard):
+        kept = 0
+        for scene in [Scene(shard, str(number)) for number in range(6)]:
+            scene.owe(scene.ours())
+            for number in range(5):
+                scene.theirs(2, noise(15_000))
+                send(scene.room, "m.room.topic", {"topic": str(number)}, "")
+                shard.pause()
+            cut(scene)
+            kept += len(list(debts.essentials_for(shard, scene.room.room_id, AWAY, 0)))
+        assert 0 < kept * 11_000 < most_for_one(shard, OUTBOUND), "Each pair packs to over 11 kB"
 
     await tell(story)

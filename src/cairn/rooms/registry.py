@@ -98,8 +98,7 @@ def room_for_import(shard: Shard, room_id: str, version: RoomVersion) -> Room:
     rooms = shard.local(OpenRooms)
     room = rooms.by_id(room_id)
     if room is None:
-        last = HEADS.scan(shard, b"", None, 1, reverse=True)
-        prefix = (int.from_bytes(last[0][0]) + 1 if last else 1).to_bytes(PREFIX_BYTES)
+        prefix = (room_count(shard) + 1).to_bytes(PREFIX_BYTES)
         shard.local(Anchors).ensure_key()
         ROOM_PREFIXES.put(shard, room_id.encode(), prefix)
         save_head(
@@ -111,6 +110,12 @@ def room_for_import(shard: Shard, room_id: str, version: RoomVersion) -> Room:
     if room.version is not version:
         raise MatrixError(400, "M_INCOMPATIBLE_ROOM_VERSION", "The room has another version")
     return room
+
+
+def room_count(shard: Shard) -> int:
+    """Prefixes are given out in order."""
+    last = HEADS.scan(shard, b"", None, 1, reverse=True)
+    return int.from_bytes(last[0][0]) if last else 0
 
 
 def room_ids(shard: Shard, after: str = "") -> Iterator[str]:

@@ -21,6 +21,7 @@ from cairn.rooms.outbox.copies import senders
 from cairn.rooms.outbox.debts import DEBTS, ESSENTIALS, OWED_FOR_MS, REPLAYS, Essential
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.undelivered import MOST_OF_SHARE
+from cairn.rooms.registry import room_count
 from cairn.rooms.store.record import KEPT
 from cairn.rooms.stored_room import StoredRoom
 
@@ -98,8 +99,14 @@ def _surplus(room: StoredRoom, owed: list[int], cut: int) -> list[int]:
     """Those that may go, and do not fit. Pauses."""
     shard, packer, counted = room.shard, zlib.compressobj(), set[int]()
     space = PACKED_PER_ROW_BYTE * MOST_OF_SHARE * most_for_one(shard, OUTBOUND)
-    optional = _optional(room, owed, cut) if owed and level_of(shard) >= FROM_LEVEL else []
+    if not owed or level_of(shard) < FROM_LEVEL:
+        return []
+    redactions, state = _optional(room, owed, cut)
+    # Other servers choose how many rooms have such state events, so all rooms share one allowance.
+    optional, for_state = redactions + state, space / (room_count(shard) * shard.host.shard_count)
     for rank, number in enumerate(optional):
+        if rank == len(redactions):
+            space = min(space, for_state)
         for each in sorted(_with_ancestors(room, number) - counted):
             json = entry.event.json if (entry := room.entry(each)) else b""
             space -= PIN_BYTES + len(packer.compress(json) + packer.flush(zlib.Z_SYNC_FLUSH))
@@ -110,8 +117,8 @@ def _surplus(room: StoredRoom, owed: list[int], cut: int) -> list[int]:
     return []
 
 
-def _optional(room: StoredRoom, owed: list[int], cut: int) -> list[int]:
-    """The redactions and then the state events, each from the newest on. Pauses."""
+def _optional(room: StoredRoom, owed: list[int], cut: int) -> tuple[list[int], list[int]]:
+    """The redactions and the state events, each from the newest on. Pauses."""
     shard, room_id, in_log = room.shard, room.room_id, _in_log(room) or cut + 1
     starts = sorted(n for table in (DEBTS, REPLAYS) for _, n in table.under(shard, room_id))
     redactions, state = [], []
@@ -124,7 +131,7 @@ def _optional(room: StoredRoom, owed: list[int], cut: int) -> list[int]:
                 is_held = bisect_right(starts, target.number) != bisect_right(starts, number)
                 redactions += [] if is_held else [number]
         shard.pause()
-    return redactions + state
+    return redactions, state
 
 
 def _with_ancestors(room: StoredRoom, number: int) -> set[int]:
