@@ -189,11 +189,13 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [rougher-traffic](rougher-traffic.md) | Distances, crowds, bursts and several devices in the simulator, and a cluster after overload |
 | [first-version](first-version.md) | The first whole version beside Synapse, before any work on speed |
 | [known-bugs-of-0.4](known-bugs-of-0.4.md) | What became of each bug and loosened check that the papers of 0.4.0 admitted |
+| [cuts-wait-for-gaps](cuts-wait-for-gaps.md) | Why a cut for space stops short of an open gap, and who pays for that |
 | [aimed-faults](aimed-faults.md) | Faults that are timed against one request, and which of them the last release fails |
 | [upkeep-at-full-size](upkeep-at-full-size.md) | Sweeps, surveys, filters, ages and `cairn verify`, whose costs grew with the data |
 | [counting-the-disk](counting-the-disk.md) | The vault's use of disk is counted as files come and go, where it was walked |
 | [checking-the-promises](checking-the-promises.md) | A checker written from outside, what it found, and where it was wrong |
 | [promises-of-0.6.0](promises-of-0.6.0.md) | What the release promises, what checks each promise, and the last independent runs |
+| [weakened-promises](weakened-promises.md) | Which promises that 0.6.0 had weakened are restored, open or given up, and why |
 | [runs-of-the-benchmarks](runs-of-the-benchmarks.md) | Each benchmark up to 0.3.1, on one machine and on twelve |
 | [runs-under-faults](runs-under-faults.md) | The long runs of that checker, and why some failed |
 | [runs-of-the-scenarios](runs-of-the-scenarios.md) | Each run of the scenarios at full size |
