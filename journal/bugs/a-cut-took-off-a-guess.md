@@ -15,3 +15,6 @@
 **What stays.** Within a room, the governor still takes each stretch of messages to be as large as the next: `messages-are-weighed-by-guess`.
 
 **Test.** `tests/rooms/test_size_after_a_cut.py`. All five cases failed without the fix.
+
+**A bug of the first fix,** found by an independent tester of it, a model: `cut_zeroes_rooms_figure`. True lengths soon used up a figure that 0.6.0 had left too low. The governor then saw nothing to cut in that room, and with a lowered budget all sends were refused.
+Such a figure now falls by the number of events until the mark, as it also does before finalizing, and a room is offered for a cut by its measured size too. Both tests of this failed first.

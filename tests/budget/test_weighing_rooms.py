@@ -72,3 +72,14 @@ async def test_the_first_answer_is_measured_like_later_ones(tmp_path):
         assert first.floor_bytes == pytest.approx(later.floor_bytes, rel=0.1)
 
     await on_small_server(tmp_path, work)
+
+
+async def test_a_room_whose_length_is_far_too_low_is_still_offered_for_a_cut(tmp_path):
+    def work(shard):
+        talk(room := new_room(shard), [noise(26_000) for _ in range(100)])
+        settle(shard)
+        room.head.message_bytes = 100
+        [ages] = message_ages(shard, 0)
+        assert ages.stretch_bytes * len(ages.ends_ms) > 0.9 * ages.packed_bytes
+
+    await on_small_server(tmp_path, work)

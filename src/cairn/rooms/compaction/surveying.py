@@ -126,7 +126,7 @@ def _ages(room: Room, measured: Mapping[bytes, int] | None) -> Ages:
     return Ages(
         room_id=room.room_id,
         is_exempt=retention_of(room.shard, room.room_id).is_exempt,
-        stretch_bytes=size // max(1, len(ends)),
+        stretch_bytes=max(size, bodies) // max(1, len(ends)),
         ends_ms=ends_ms,
         oldest_anchor_ms=_arrival_ms(room, head.horizon + 1) if cut > head.horizon else None,
         packed_bytes=bodies + min(sealed, size) + rows,  # Any more are dead relations.

@@ -6,14 +6,21 @@ up to a mark and for the rest. A cut that passes the mark takes off the whole fi
 error in it, and moves the mark to the newest event.
 """
 
+from msgspec import Struct
+
 from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.rooms.room import Room
 
-OLDER = Records(
-    1700, "bytes of older messages", tuple[int, int], Retention(Keep.FLOOR, "A row a room.")
-)
-"""By room: the mark, and the part of the figure that is for the events up to it."""
+
+class Older(Struct, array_like=True):
+    mark: int
+    size: int
+    is_guess: bool = False
+    """True lengths could use it up early, so it falls by the number of events instead."""
+
+
+OLDER = Records(1700, "bytes of older messages", Older, Retention(Keep.FLOOR, "A row a room."))
 
 
 class Weighing:
@@ -21,24 +28,27 @@ class Weighing:
 
     def __init__(self, room: Room) -> None:
         self._room, head = room, room.head
-        self._mark, self._older = OLDER.get(room.shard, room.room_id) or (
-            head.last,
-            head.message_bytes,
-        )
+        self._is_stored = level_of(room.shard) >= 7
+        whole = Older(head.last, head.message_bytes, head.cut > 0 or not self._is_stored)
+        self._older = OLDER.get(room.shard, room.room_id) or whole
         self._dropped_older = self._dropped_newer = 0
 
     def add(self, number: int, json_bytes: int) -> None:
-        if number <= self._mark:
+        if number <= self._older.mark:
             self._dropped_older += json_bytes
         else:
             self._dropped_newer += json_bytes
 
     def commit(self, cut: int) -> None:
-        """The caller saves the head."""
-        room, head = self._room, self._room.head
-        older = max(0, self._older - self._dropped_older) if cut < self._mark else 0
-        newer = max(0, head.message_bytes - self._older - self._dropped_newer)
-        head.message_bytes = older + newer if cut < head.last else 0
-        if level_of(room.shard) >= 7:
-            row = (self._mark, older) if cut < self._mark else (head.last, head.message_bytes)
-            OLDER.put(room.shard, room.room_id, value=row)
+        """Before the head has the cut. The caller saves the head."""
+        room, head, older = self._room, self._room.head, self._older
+        newer = max(0, head.message_bytes - older.size - self._dropped_newer)
+        if cut >= older.mark:
+            older = Older(head.last, newer if cut < head.last else 0)
+            head.message_bytes = older.size
+        else:
+            guess = older.size * (cut - head.cut) // (older.mark - head.cut)
+            older.size = max(0, older.size - (guess if older.is_guess else self._dropped_older))
+            head.message_bytes = older.size + newer
+        if self._is_stored:
+            OLDER.put(room.shard, room.room_id, value=older)
