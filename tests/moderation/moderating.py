@@ -58,7 +58,8 @@ if os.path.exists("{directory}/lowered"):
     server = world.cairn(program=patched_program(directory / "full", code))
     world.start()
 
-    def fill_disk(member):
+    def fill_disk():
+        member = newcomer(server)  # It may still make a room before the line is noticed.
         server.stop()
         (directory / "lowered").touch()
         server.start()

@@ -178,7 +178,7 @@ def test_it_outlives_a_move(start_cairn, tmp_path):
 def test_it_works_on_a_disk_too_full_for_messages(world, tmp_path):
     server, fill_disk = server_to_fill(world, tmp_path)
     spammer, room, sent = flood(server, 100)
-    fill_disk(spammer)
+    fill_disk()
     operator, wish = Operator(server), {"suspended": True, "locked": False}
     for version in "v1", "unstable/uk.timedout.msc4323":
         for verb in "suspend", "lock":

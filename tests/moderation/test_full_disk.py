@@ -9,7 +9,7 @@ def test_reports_and_an_admins_join_are_refused_while_redactions_pass(world, tmp
     admin, member = new_admin(server), newcomer(server)
     room = member.room()
     path, event = f"/rooms/{q(room)}", q(member.say(room))
-    fill_disk(member)
+    fill_disk()
     assert refusal(member.ask("POST", f"{path}/report/{event}", {})) == (429, "M_LIMIT_EXCEEDED")
     assert refusal(admin.ask("POST", f"{path}/join", {})) == (429, "M_LIMIT_EXCEEDED")
     member.ok("PUT", f"{path}/redact/{event}/a", {})

@@ -129,7 +129,7 @@ def test_it_works_on_a_full_disk(world, tmp_path):
     server, fill_disk = server_to_fill(world, tmp_path)
     operator, member = Operator(server), newcomer(server)
     room = member.room()
-    fill_disk(member)
+    fill_disk()
     assert outcome(operator, begin(operator, room))["kicked_users"] == [member.id]
     assert room not in member.ok("GET", "/joined_rooms")["joined_rooms"]
 
