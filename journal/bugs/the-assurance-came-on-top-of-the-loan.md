@@ -23,6 +23,7 @@ So device keys always have room beside the backups, and history keeps about a te
 | Lend less when there are many members | It refuses backups, which cannot be made again, on a server that is nearly empty |
 
 **A tester of this fix,** a model, found that large account data and backups, all accepted while history was empty, used up the 8% once history had grown. Members who held nothing could then publish no keys, and nobody could register. Now only small holdings count against the 8%, and members always share a third of what would be left with no history. `test_history_that_comes_later_ends_nobodys_assurance` shows it.
+CI also had a registration refused while a large backup was under way, which the sums count for a moment as if it were of another kind. The 8% no longer depends on those sums, and a shard that has let in much hears from the others before it refuses (`test_a_large_backup_that_is_under_way_bars_no_small_write`).
 
 **Cost.** On a server whose pool is full, members are refused sooner: they share 8% of the space, instead of up to 30%. Many small backups can still take their 30% from a full server's history, as the manual says.
 

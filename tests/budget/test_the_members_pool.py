@@ -16,6 +16,7 @@ from cairn.accounts.pool import ALL_ASSURED, BULK, Pool, Tally, note_unused_room
 from cairn.accounts.users import ACCOUNTS, Account
 from cairn.cluster.shard.budget_classes import ROW_COST
 from cairn.protocol.errors import MatrixError
+from cairn.runtime.clock import monotonic_s
 from cairn.services.budget.holdings import read_holdings
 from cairn.services.budget.policy import Gauge
 from cairn.services.budget.weights import room_weights
@@ -179,3 +180,22 @@ async def test_history_that_comes_later_ends_nobodys_assurance(tmp_path, holders
 
     async with LocalCluster(tmp_path, shards=1, budget=BUDGET) as local:
         assert (await local.on_shard(0, hold)).assurance() > 8000
+
+
+@pytest.mark.parametrize("is_let_in", [False, True])
+async def test_a_large_backup_that_is_under_way_bars_no_small_write(
+    tmp_path, monkeypatch, is_let_in
+):
+    """The shard has just heard of one that waits at another shard, and may have taken one too."""
+
+    def hear(shard):
+        tally, size = shard.local(Tally), BUDGET // ROW_COST // 8
+        waiting = replace(tally.holdings(0), total=5 * size, bulk=2 * size, lendable=0.47)
+        tally._heard, tally._pool = [waiting], Pool.of(BUDGET, [waiting])
+        tally._heard_at = monotonic_s()
+        tally.add(BEN, BULK, size * is_let_in)
+
+    monkeypatch.setattr("cairn.accounts.pool.FRESH_S", 600)
+    async with LocalCluster(tmp_path, shards=1, budget=BUDGET) as local:
+        await local.on_shard(0, hear)
+        await local.call(write_account_data, ADA, "", "small", blob(200))

@@ -223,7 +223,8 @@ class Tally:
         growth, slack = self._unreported()
         fits = held + size <= self._pool.ceiling(growth, is_bulk)
         is_fresh = monotonic_s() < self._heard_at + FRESH_S
-        is_refused = held + size > self._pool.ceiling(0, is_bulk)
+        # After much growth the assurance was only a guess, which is no ground for a refusal.
+        is_refused = held + size > self._pool.ceiling(0, is_bulk) and growth <= slack / 2
         if is_fresh and (is_refused or (fits and size <= self._announced and growth <= slack)):
             return fits
         if not (fits and self._heard and growth + size <= slack / 2):
