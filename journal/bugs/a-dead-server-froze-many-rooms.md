@@ -4,9 +4,8 @@
 
 **How it showed.** Thirty rooms shared a dead server, and a third server sent messages of 20 kB in each, under a budget of 30 MB. After 27 MB, 10 to 14 rooms were frozen, and stayed so at rest. With no server dead, 60 MB were taken.
 
-**Cause.** One is known. A cut pins the messages before each state event of ours that an absent server lacks. That is bounded for each room and not for all together, and it counts as floor. In process, ten rooms' floors grew by 1.9 MB in three rounds of cuts, against 26 kB with no server away.
-The tester's rooms also froze with no state events. In process, the floor did not grow in that case, so its cause is not known.
+**Cause.** Not known. The tester also saw it with state events of ours among the messages. A cut pins the messages before each of those, which was bounded for each room and not for all together. That half is [fixed](a-lost-answer-undid-a-bridge.md).
 
-**No fix was built.** Without those pins, a returning Synapse lifts bans, which is worse than a freeze. A bound for all rooms needs a rule for which room loses its pins.
+**What was tried.** In process, ten rooms that owed an absent server were cut four times, and their floors stayed level. So it takes something that a running sender does. Dropped copies are not the cause, as only live rows are counted. No fix was built.
 
-**Test.** `tests/known_bugs/limits/test_absent_server_pins_add_up.py`, for the known cause.
+**Test.** `tests/known_bugs/limits/test_dead_server_freezes_many_rooms.py`.
