@@ -20,6 +20,7 @@ It tries again while servers fail, until a cut passes the rejoin.
 **A hole,** found by the same tester: `brief_return_loses_redaction`. If the member left again before the absence was read, the task ended as if it were done. A room now lists its 16 newest unread absences, and each return takes them all up.
 
 **A regression,** found by a tester of this fix, a model: `return_cuts_what_we_held`. One redaction behind 45 MB of messages had all of them fetched under a budget of 60 MB, and the cut for space took the room's earlier history. The walk now also ends at a 500th of the budget.
+It counts whole pages, as they are stored whole, so under a tiny budget even the newest page can be too large. The same tester showed that: `absence_page_is_discarded`.
 
 **Cost.** Up to that much is stored though nobody asked, and a full budget cuts as much. A rejoin makes a request for each hundred events of the absence, and at most fifty to each of five servers.
 
