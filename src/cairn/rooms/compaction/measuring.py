@@ -3,7 +3,6 @@
 from collections import Counter
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from functools import cache
 
 from msgspec import Struct
 from msgspec.structs import astuple, replace
@@ -156,16 +155,17 @@ def body_bytes(
 
 def measure_messages(shard: Shard) -> Mapping[bytes, int] | None:
     """By prefix. None while they must be guessed: as 0.6.0 does, or for an unreadable part."""
+    usual: dict[bytes, int] = {}
 
     def usual_size(prefix: bytes) -> float:
-        if not schema.HEADS.get(shard, prefix):
-            return 1
-        head = load_head(shard, prefix)
-        return 1 + packed_size(head.message_bytes // max(1, head.last - head.cut), 1)
+        if prefix not in usual and schema.HEADS.get(shard, prefix):
+            head = load_head(shard, prefix)
+            usual[prefix] = packed_size(head.message_bytes // max(1, head.last - head.cut), 1)
+        return 1 + usual.get(prefix, 0)
 
     with suppress(Unavailable, BlobMissing, CorruptBlock):
         if shard.host.level >= 7:
-            return body_bytes(shard, schema.MESSAGES, cache(usual_size))
+            return body_bytes(shard, schema.MESSAGES, usual_size)
     return None
 
 
