@@ -9,3 +9,5 @@
 **What was tried.** In process, ten rooms that owed an absent server were cut four times, and their floors stayed level. So it takes something that a running sender does. Dropped copies are not the cause, as only live rows are counted. No fix was built.
 
 **Test.** `tests/known_bugs/limits/test_dead_server_freezes_many_rooms.py`.
+
+**A later measurement** by that tester found the cause. The rooms held 230 bodies behind their cuts, about eight each, which took 4.35 MB in the engine and counted as 10.45 MB of floor. Each room stayed under the size from which such bodies are weighed or packed. Packing them always is the fix left to try.
