@@ -10,7 +10,7 @@ An audit of 0.6.0 listed 26 promises that had become weaker or had vanished. Eac
 | 2 | Longer waits after deaths, and readers overtaken by cuts | Open: `overload-lingers`, `readers-fall-behind-cuts` |
 | 4, 5 | A long outage cuts history, and a dead node's disk leaves the budget | Kept, after a day and a warning, where no eviction is possible. The alternative stops all sends, and `eviction.after = 0` chooses it. Stated as Cairn's own limit |
 | 6 | Frozen rooms and allowances refuse valid events | Kept. State cannot be dropped, so otherwise one member fills the budget for all |
-| 7 | Cuts go by room and weight, not by age alone | Kept. By age alone, one room's flood costs every room. Rooms are now weighed by measurement |
+| 7 | Cuts go by room and weight, not by age alone | Kept. By age alone, one room's flood costs every room. Once finalized, rooms are weighed by measurement. Open: `messages-are-weighed-by-guess` |
 | 8 | A full share dropped a server's oldest to-device messages | Restored for a device that is syncing: its sender gets a 429. For one that stays away it is a proved limit |
 | 9 | A push is given up after a day | Kept. A gateway answers alike for an outage and for a push that it will never take, and the message itself is not lost |
 | 10 | A restore ends sessions | Kept. Otherwise a session that was ended after the backup returns. `--keep-sessions` gives the old way |
@@ -22,7 +22,7 @@ An audit of 0.6.0 listed 26 promises that had become weaker or had vanished. Eac
 | 16 | A 513th fork is soft-failed | Open: `many-forks-lose-state` |
 | 17 | A handshake that got a 502 may still take effect | Kept. The other server may have taken it, and taking it back made the two disagree. Open: `first-invites-can-be-dropped` |
 | 18 | Later replies under load, and a sync without counts | Kept. These are speed, and a count is left out rather than guessed |
-| 19 | Open bugs were called unavoidable | Each was fixed, narrowed to what its proof shows, or listed as a bug again |
+| 19 | Open bugs were called unavoidable | Most were fixed, narrowed to what a proof shows, or listed as bugs again. Copies for an absent server still go sooner than they must, once their share is crowded |
 | 20 | The checker was looser | `delivery` is strict again. `saved` still excuses a cut by weight, as in 7 |
 | 21 | The README left out what its run lacked | Restored |
 | 22 | One who has left may get only a checkpoint's hash | Kept. The checkpoint would tell them of later events |

@@ -26,3 +26,5 @@ They are `late-write-windows`.
 2. **The heir's time is one that the old owner had not heard.** A clock was stepped forward between the write and the late step, or a node with a fast clock was first heard then, or the clocks differ by less than a heartbeat's age and the client waited less still.
    The front knows the request's age, and the old owner knew the write's, each by its own steady clock. To order the two, one needs the time between the old owner's last commit and the heir's start, which neither saw pass.
    Taking it as zero closes this window, and is the second option above. So this one is a choice between two wrong answers, and the one that needs a changing clock is the rarer.
+
+**A second reader,** a model, found the argument about the proxy sound, and the one about a stepped clock no proof. A request's first step could take the shard's position, and a later step be refused if its subject was written since. That is not built.

@@ -17,3 +17,5 @@ A second reader found that a hash also matched across two neighbours, which is m
 I looked at that again, and built nothing. Hashes that are found by a message's date take four bytes in the engine, and so about 16 on disk, where a whole anchor takes about 20. Such a list would only be a second kind of anchor. And anchors go only for the budget: when no message is left to cut, or when they take a tenth of it. So I think that what is left is the limit above.
 
 **Tests.** `tests/federation/test_overtaken_message_behind_a_cut.py`, which was the expected failure, and `test_an_overtaken_message_is_shown_if_it_was_never_here`.
+
+**A second reader,** a model, found that this proves the need for some bound, and not for this one. Blocks of hashes by room, server and date, within a share, would reach about six times as far as anchors. That is not built, so the bug stays open.

@@ -1,6 +1,7 @@
 """A server signs so slowly that a task sends one of a new room's invites beside the request."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.known_bugs.steps import pair
@@ -48,6 +49,7 @@ def test_a_cutover_among_forty_invites_gives_one_room_with_them_all(world):
                 has_moved.wait(120)
 
     far.gate.rule = hold_the_rest
+    began_at = time.monotonic()
     with ThreadPoolExecutor(1) as pool:
         creating = pool.submit(alice.once, "POST", "/createRoom", {"invite": guests}, timeout=240)
         try:
@@ -55,7 +57,7 @@ def test_a_cutover_among_forty_invites_gives_one_room_with_them_all(world):
             old.must("move", "cutover", "--force")
         finally:
             has_moved.set()
-    status, reply = creating.result()
+    (status, reply), took_s = creating.result(), time.monotonic() - began_at
     assert status == 200, reply
     assert alice.ok("GET", "/joined_rooms")["joined_rooms"] == [reply["room_id"]]
 
@@ -64,4 +66,6 @@ def test_a_cutover_among_forty_invites_gives_one_room_with_them_all(world):
         return sorted(event["state_key"] for event in members)
 
     # The reply waits only so long for them. See `first-invite-follows-reply`.
-    assert until(lambda: invited() == sorted(guests), 120), invited()
+    if took_s >= 50:
+        until(lambda: invited() == sorted(guests), 120)
+    assert invited() == sorted(guests)

@@ -44,11 +44,12 @@ def largest_event(most=MAX_EVENT_BYTES, is_join=False):
     raise AssertionError("No size fits")
 
 
-def largest_of_an_earlier_release():
+def largest_of_an_earlier_release(less=0):
     """Those left 160 bytes, and as many as the sender's ID has."""
     event = largest_event()
-    more = MAX_EVENT_BYTES - 160 - len(event.sender) - len(event.json)
-    return replace(event, json=event.json.replace(b'"body":"', b'"body":"' + b"x" * more))
+    more = MAX_EVENT_BYTES - 160 - len(event.sender) - len(event.json) - less
+    padded = event.json.replace(b'"body":"' + b"x" * 200, b'"body":"' + b"x" * (200 + more))
+    return replace(event, json=padded)
 
 
 def rotated(tmp_path):
@@ -72,6 +73,15 @@ async def test_the_largest_that_we_build_has_the_long_id(tmp_path, is_join):
     [key_id] = orjson.loads(sent)["signatures"]["a.test"]
     assert MAX_EVENT_BYTES - 1024 < len(sent + ADDED_BY_SYNAPSE) <= MAX_EVENT_BYTES
     assert public_key_in(key_id, first)
+
+
+async def test_of_an_earlier_releases_only_the_very_largest_lack_it(tmp_path):
+    front, first = rotated(tmp_path)
+    for less in range(200):
+        sent = front.service(Signer).pdu(largest_of_an_earlier_release(less), VERSION)
+        [key_id] = orjson.loads(sent)["signatures"]["a.test"]
+        assert len(sent + ADDED_BY_SYNAPSE) <= MAX_EVENT_BYTES
+        assert less < 100 or public_key_in(key_id, first)
 
 
 @pytest.mark.parametrize("has_come_back", [False, True])
