@@ -51,6 +51,16 @@ Every one found a regression, over twenty in all, though each fix had passed its
 
 A real cluster of 0.6.0 went forward one node at a time under load, back, forward again and was finalized, at 58c13dbd among other commits. Nothing acknowledged was lost. That check would miss a field that 0.6.0 drops in silence.
 
+## The last fixes
+
+Three more testers, all models, found 21 bugs in the code of b721818e and the fixes that followed it. Nine of them lost history, all under a small or full budget.
+Three testers of the fixes then found 12, of which nine were regressions. All nine were repaired, and most of the repairs had only a rerun of their script.
+
+A second reader, a model, judged two changed tests looser, and they were mended: `test_first_invites_to_a_slow_server.py` and `test_signing_the_largest_event.py`.
+`test_measured_floors.py` promises less: until the upgrade is finalized, padded state hides a flood as it did in 0.6.0, since measuring it sooner [cut history](bugs/an-upgrade-cut-what-a-flood-had-excused.md).
+
+Of the 217 scripts for 0.4.0 and 0.5.0, 215 passed at b721818e. One shows a stated limit. `sqlite_flipped_byte_hides_row` now meets the bound on members' data, and passed in a copy with a budget of 2 GB in place of 1.2.
+
 ## Tests that changed
 
 A model that wrote none of the changes read each. Three were first judged weaker, and mended: `test_room_twin.py`, `test_state_beside_open_gaps.py` and `test_what_a_round_pushes.py`. These doubts remain:
