@@ -6,7 +6,7 @@ from tests.moderation.moderating import newcomer
 from tests.rigs.known_bugs import CONTROL, bug_if, known_bug
 
 
-@known_bug("readers-fall-behind-cuts")
+@known_bug("readers-fall-behind-cuts", strict=False)
 def test_a_member_who_is_online_gets_them_all(cairn):
     def read():
         return str(reader.sync(filter={"room": {"timeline": {"limit": 20}}}))

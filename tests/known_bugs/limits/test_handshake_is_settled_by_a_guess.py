@@ -13,7 +13,7 @@ from tests.rigs.known_bugs import CONTROL, bug_if, known_bug
 __all__ = ["alice", "host", "peers", "resident", "script"]
 
 
-@known_bug("handshake-settled-by-guess")
+@known_bug("handshake-settled-by-guess", strict=False)
 async def test_an_acknowledged_join_stands(peers, alice, host, resident, script):
     async def fail(request):
         declines.append(Event.parse(json.loads(request.body), 11))

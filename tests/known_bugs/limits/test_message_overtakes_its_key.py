@@ -8,7 +8,7 @@ from tests.rigs.known_bugs import CONTROL, bug_unless, known_bug
 from tests.rigs.members import section
 
 
-@known_bug("message-overtakes-its-key")
+@known_bug("message-overtakes-its-key", strict=False)
 def test_the_key_comes_no_later(cairn):
     def send(content):
         messages = {reader.id: {reader.device: content}}

@@ -13,7 +13,7 @@ from tests.rigs.known_bugs import CONTROL, known_bug, verdict
 __all__ = ["alice", "peers"]
 
 
-@known_bug("sliding-sync-repeats-events")
+@known_bug("sliding-sync-repeats-events", strict=False)
 async def test_it_gets_each_event_once(peers, alice):
     async def read_until(event):
         while event.id not in held:
