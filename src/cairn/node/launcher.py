@@ -81,6 +81,8 @@ class Launcher:
         self._lanes = lanes
         self._nodes: dict[str, Child] = {}
         self._started: set[tuple[str, str, int]] = set()
+        self._awaited: set[str] = set()
+        """The nodes that run, or whose end has yet to be judged."""
         self._due: dict[str, float] = {}
         self._tasks = Tasks()
         self._is_stopping = asyncio.Event()
@@ -140,14 +142,14 @@ class Launcher:
         nodes = self._home.read_charter().roster.startable()
         # A node that is added may take the name and address of one that was removed.
         self._started &= {(node.name, node.host, node.generation) for node in nodes}
-        for node in nodes:
-            child = self._nodes.get(node.name)
-            if (child and child.is_running) or NodeDirectory(self._home, node.name).run.holder():
+        for node in () if self._is_stopping.is_set() else nodes:
+            if node.name in self._awaited or NodeDirectory(self._home, node.name).run.holder():
                 self._due[node.name] = monotonic_s() + RESTART_DELAY_S
                 continue
             is_new = (node.name, node.host, node.generation) not in self._started
             if is_new or (restarts and monotonic_s() > self._due.get(node.name, 0.0)):
                 self._started.add((node.name, node.host, node.generation))
+                self._awaited.add(node.name)
                 self._tasks.spawn(self._run_node(node.name))
 
     async def _run_node(self, name: str) -> None:
@@ -159,6 +161,7 @@ class Launcher:
         except Exception as error:
             logger.warning("%s could not be started: %r", name, error)
             code = 1
+        self._awaited.discard(name)
         logger.warning("%s ended with code %d", name, code)
         if code == os.EX_DATAERR:
             self._give_up("This release cannot read the data, and has left it as it was.")
