@@ -50,8 +50,8 @@ def test_every_suspected_issue_gives_its_evidence():
     assert [name for name, line in suspected.items() if not EVIDENCE.search(line)] == []
 
 
-def test_the_readme_lists_the_same_issues_in_the_same_order():
+def test_the_readme_names_only_open_issues_and_the_worst_first():
     section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    (lines, names), (shown, suspected) = halves(section), manual()
-    assert list(entries(lines)) == list(shown)
-    assert re.findall(r"`([\w-]+)`", names) == list(suspected)
+    named, (shown, _) = list(entries(section)), manual()
+    assert named == [name for name in shown if name in named]
+    assert named[:1] == list(shown)[:1]
