@@ -9,6 +9,7 @@ import pytest
 from cairn.cluster.levels import NEWEST_LEVEL, OLDEST_LEVEL
 from tests.schema.entries import CURRENT, FOLDER, parse
 from tests.schema.shapes import can_read
+from tests.schema.waits_for_level import WAITS_FOR_LEVEL
 
 RELEASED = dict(
     line.split()[::-1] for line in (FOLDER / "released.sha256").read_text().splitlines()
@@ -19,41 +20,6 @@ EXCUSED = {}
 
 A table is never removed: its declaration moves to the migration that empties it.
 """
-
-WAITS_FOR_LEVEL = {
-    "table 00840 sign-on tickets": "No ticket has an asker before level 7, and none is omitted.",
-    "call accounts.issue_ticket": "The same.",
-    "call accounts.read_ticket": "The same.",
-    "call accounts.spend_ticket": "The same.",
-    "call rooms.summarise_published": "Only the type of links differs, and its replies have none.",
-    "table 00095 to-device messages": "No message has parts before level 7, and None is omitted.",
-    "call media.write_chunk": "0.6.0 ignores the draft's last field, which only adds a check.",
-    "call importing.copy_chunk": "Its drafts omit that field.",
-    "call importing.begin_file": "The same.",
-    "call importing.copy_steps": "Nothing is copied from Synapse before level 7.",
-    "call importing.copy_outliers": "The same.",
-    "value log import": "The same.",
-    "call cluster.current_view": "0.6.0 skips two fields, and its own views do without them",
-    "call sync.sync_here": "The author is the device's ID before level 7, and 0.6.0 skips it.",
-    "call sync.page_here": "The same.",
-    "call rooms.load_window": "0.6.0 skips the last field. Without it more redactions are told.",
-    "call rooms.store_window": "The same.",
-    "value relation bundle": "counts_from is 0 before level 7, and 0.6.0 ignores it.",
-    "call compaction.message_ages": "0.6.0 skips message_rows in a reply.",
-    "call cluster.node_report": "disk_failure is only shown, and level 6 skips it in a reply",
-    "table 00910 bulk redactions": "0.6.0 ignores the last three fields, and may drop them.",
-    "call rooms.redaction_progress": "It gives a row of table 910.",
-    "table 00091 devices": "The last field is empty before level 7, and 0.6.0 ignores it.",
-    "topic sessions": "The same.",
-    "call accounts.list_devices": "It has rows of table 91.",
-    "call accounts.read_device": "The same.",
-    "call importing.copy_devices": "The same.",
-    "table 00165 states on a peer's word": "0.6.0 ignores the last field, and may drop it.",
-    "value room head": "Nothing is overtaken before level 7, and 0.6.0 ignores both fields.",
-    "value backup point": "lost is empty before level 7, and level 6 skips it",
-    "value backup report": "only the backup itself reads mount, and level 6 skips it",
-}
-"""Entries that have changed since an earlier level, each with what keeps to the old form there."""
 
 NEVER_STORED = ("call ", "hint ", "topic ", "version wire")
 FEATURE_PACKAGES = "accounts api cluster federation migrations monitoring move rooms services"
@@ -91,7 +57,8 @@ def test_every_frozen_level_at_which_this_release_runs_is_kept_exactly():
     for level in range(OLDEST_LEVEL, NEWEST_LEVEL):
         frozen = parse((FOLDER / f"released/format-{level}.txt").read_text())
         changed = {key for key, _ in frozen.items() - current.items()}
-        assert changed <= WAITS_FOR_LEVEL.keys(), f"A release of level {level} needs these"
+        waiting = {key for later, keys in WAITS_FOR_LEVEL.items() if later > level for key in keys}
+        assert not changed - waiting, f"A release of level {level} needs these"
     if (name := f"format-{NEWEST_LEVEL}.txt") in RELEASED:
         frozen = parse((FOLDER / "released" / name).read_text())
         assert current == frozen, "This level is frozen. Raise NEWEST_LEVEL"

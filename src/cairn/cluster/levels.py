@@ -11,7 +11,7 @@ from cairn.storage.errors import UnknownFormat
 FIRST_LEVEL = 6
 """Earlier formats had no rolling upgrades. Their data takes this level when it is opened."""
 OLDEST_LEVEL = 6
-NEWEST_LEVEL = 7
+NEWEST_LEVEL = 8
 """This release runs at those two, and at any between them. A new cluster has the newest."""
 
 
