@@ -3,19 +3,23 @@
 import contextlib
 import io
 import json
+import ssl
 import subprocess
 import sys
 import tarfile
 import threading
 import time
 from collections.abc import Iterator
+from http import HTTPStatus
+from http.client import HTTPSConnection
 
-from sim.machines.plan import Plan
+from sim.machines.plan import FEDERATION_PORT, Plan
 from sim.matrix.signing import Json
 from sim.servers.authority import Authority
 from sim.servers.processes import LaunchError, environment
 
 _START_SECONDS = 180.0
+_METRICS_SECONDS = 10.0
 _COMPACTION_REST_SECONDS = 10.0
 
 
@@ -55,6 +59,21 @@ def unpack_kit(plan: Plan, archive: bytes) -> None:
 
 def status(plan: Plan) -> Json:
     return dict(json.loads(_run(plan, "status", "--json").stdout or "{}"))
+
+
+def metrics(plan: Plan) -> str:
+    """In Prometheus's format, from the first machine that answers. Empty if none does."""
+    token = _run(plan, "dashboard", "--token").stdout.strip()
+    trust = ssl.create_default_context(cafile=Authority(plan.kit / "ca").certificate)
+    for host in plan.servers:
+        link = HTTPSConnection(host, FEDERATION_PORT, timeout=_METRICS_SECONDS, context=trust)
+        with contextlib.closing(link), contextlib.suppress(OSError):
+            link.request(
+                "GET", "/_cairn/admin/v1/metrics", headers={"Authorization": f"Bearer {token}"}
+            )
+            if (reply := link.getresponse()).status == HTTPStatus.OK:
+                return reply.read().decode()
+    return ""
 
 
 def wait_until_ready(plan: Plan) -> None:

@@ -16,10 +16,30 @@ def usage_report(usages: dict[str, list[Usage]]) -> Json:
             host: {
                 "busy_cores": round(fmean(each.busy_cores for each in own), 2),
                 "stolen_cores": round(fmean(each.stolen_cores for each in own), 2),
+                **_spending(own),
                 "last_minute": _together(own[-1:]),
             }
             for host, own in usages.items()
         },
+    }
+
+
+def _spending(usages: list[Usage]) -> Json:
+    """In cores, in disks and in loops: seconds for each second."""
+    seconds = sum(each.seconds for each in usages)
+
+    def rates(samples: list[dict[str, float]]) -> dict[str, float]:
+        names = sorted({name for sample in samples for name in sample})
+        return {
+            name: round(sum(each.get(name, 0.0) for each in samples) / seconds, 3) for name in names
+        }
+
+    spent = [each.spending for each in usages]
+    programs = sorted({program for each in spent for program in each.loops})
+    return {
+        "cores_by_use": rates([each.cores for each in spent]),
+        "disk_busy": round(sum(each.disk for each in spent) / seconds, 3),
+        "loops": {name: rates([each.loops.get(name, {}) for each in spent]) for name in programs},
     }
 
 

@@ -9,6 +9,7 @@ import msgspec
 import psutil
 
 from sim.machines.plan import Action, Plan
+from sim.machines.spending import Spending, Watcher
 from sim.servers.processes import Programs, allocated_bytes, send_signal
 
 SAMPLE_SECONDS = 60.0
@@ -31,6 +32,7 @@ class Usage(msgspec.Struct):
     memory: dict[str, int]
     """Resident bytes, by program."""
     disk_bytes: int
+    spending: Spending
 
 
 class Node:
@@ -71,6 +73,8 @@ class Node:
             if last:
                 usages.append(sample.since(last, self._plan.kit / "data" / "nodes"))
             last = sample
+        if last:
+            last.watcher.finish(0.0)
         return usages
 
 
@@ -83,9 +87,11 @@ class _Sample:
         self._stolen = times.steal
         cards = psutil.net_io_counters(pernic=True)
         self._packets = sum(card.packets_sent for name, card in cards.items() if name != "lo")
+        self.watcher = Watcher(programs)
 
     def since(self, earlier: "_Sample", directory: Path) -> Usage:
         seconds = self._at - earlier._at
+        spending = earlier.watcher.finish(seconds)
         cores: dict[str, list[float]] = {}
         for process, used in self._cpu.items():
             share = (used - earlier._cpu.get(process, 0.0)) / seconds
@@ -98,4 +104,5 @@ class _Sample:
             (self._packets - earlier._packets) / seconds,
             self._programs.memory_by_program(),
             allocated_bytes(directory),
+            spending,
         )

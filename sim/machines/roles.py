@@ -14,6 +14,7 @@ from sim.machines.figures import usage_report
 from sim.machines.meeting import Meeting
 from sim.machines.node import Node, Usage
 from sim.machines.plan import FEDERATION_PORT, Plan
+from sim.machines.reply_times import ReplyTimes
 from sim.matrix.signing import Json
 from sim.workloads.fleet import Fleet, allow_many_files
 from sim.workloads.report import report
@@ -45,8 +46,10 @@ def take_part(plan: Plan, host: str, port: int, on_stage: Callable[[Json], None]
             (_serving if host in plan.servers else _loading)(plan, host, meeting)
         )
 
+        reply_times = ReplyTimes(plan)
+
         def publish(stage: Stage, words: list[bytes]) -> bytes:
-            on_stage(_report(plan, stage, words))
+            on_stage(_report(plan, stage, words) | {"replies_by_host": reply_times.since_last()})
             return b""
 
         for number, (rate, seconds) in enumerate(plan.loads, 1):

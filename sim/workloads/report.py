@@ -12,7 +12,7 @@ from sim.workloads.spec import Stage
 from sim.workloads.tally import P99_LIMITS_SECONDS, Histogram, Incidents, Rush, Tally
 
 _WINDOW_SECONDS = 5
-_QUANTILES = {"p50": 0.5, "p99": 0.99, "p99.9": 0.999, "max": 1.0}
+_QUANTILES = {"p50": 0.5, "p90": 0.9, "p99": 0.99, "p99.9": 0.999, "max": 1.0}
 
 
 @dataclass(frozen=True, slots=True)
