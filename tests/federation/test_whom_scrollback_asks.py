@@ -116,3 +116,18 @@ async def test_history_that_only_a_late_gap_gave_is_not_kept_as_the_newest(cairn
     assert OLD[0] in await bodies(alice, room.id)
     await compact(cairn, room.id, 4)
     assert (await bodies(alice, room.id))[:3] == numbered("new", range(2, 5))
+
+
+@pytest.mark.parametrize("count", [10, 250])
+async def test_such_history_is_shown_before_our_join(cairn, peers, new_user, count):
+    peer, alice = await peers.add_server(), await new_user(cairn)
+    set_membership(room := found_room(peers, peer), peer, "bob")
+    old = [say(room, peer, "admin", body) for body in numbered("old", range(count))]
+    say(room, peer, "admin", "withheld")
+    edit_history(peers, peer, lambda pdus: [] if pdus[0]["content"] == text("withheld") else pdus)
+    await alice.join(room.id)
+    sent = [say(room, peer, "admin", "new"), say(room, peer, "bob", "late", [old[-1]])]
+    await peers.link(peer).send(sent)
+    await alice.wait_for_event(room.id, sent[-1].id, 60)
+    shown = [each for each in await bodies(alice, room.id) if not each.startswith("Some")]
+    assert shown == [*numbered("old", range(count)), "new", "late"]

@@ -20,7 +20,7 @@ from cairn.importing.shard.states import (
 from cairn.protocol.events import redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.inbox import arrivals
-from cairn.rooms.intake.ingest import take_place
+from cairn.rooms.intake.places import take_place
 from cairn.rooms.model import ACCEPTED, REJECTED, SOFT_FAILED, StateVersion
 from cairn.rooms.room import Room
 from cairn.rooms.store.imported_places import note_late_place, note_place

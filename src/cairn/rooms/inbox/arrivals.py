@@ -61,7 +61,7 @@ def own_join(room: Room) -> Entry | None:
 def precede_join(shard: Shard, room_id: str, missing: list[str]) -> bool:
     """Whether each of these events is a missing parent of that join, or of an event before it.
 
-    The timeline tells, since a sender chooses depths and dates but cannot get ahead of our join.
+    The timeline tells, since a sender chooses depths and dates but earns no place ahead of it.
     """
     room = require_room(shard, room_id)
     if (join := own_join(room)) is None:
@@ -69,4 +69,4 @@ def precede_join(shard: Shard, room_id: str, missing: list[str]) -> bool:
     order, fingerprint = room.order, room.events.fingerprint
     limit = order.cursor_of(join.number)
     children = [order.waiting_children(fingerprint(event_id)) for event_id in missing]
-    return all(any(order.cursor_of(child) <= limit for child in each) for each in children)
+    return all(any(order.earned_place(child) <= limit for child in each) for each in children)

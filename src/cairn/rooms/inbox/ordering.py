@@ -14,7 +14,7 @@ from cairn.rooms.inbox.backlog import Backlog
 from cairn.rooms.inbox.built_on import copy_of
 from cairn.rooms.inbox.cycles import Cycles
 from cairn.rooms.inbox.inbox import Inbox
-from cairn.rooms.intake.ingest import pull_ancestors
+from cairn.rooms.intake.places import pull_ancestors
 from cairn.rooms.intake.settling import settle
 from cairn.rooms.model import Cursor, Entry
 from cairn.rooms.room import Room
@@ -132,5 +132,5 @@ def _earliest_descendant(room: Room, backlog: Backlog, event_id: str) -> int:
 
 def _rank(room: Room, number: int) -> tuple[bool, Cursor]:
     """Nothing is put ahead of a compacted event, so any other counts for more."""
-    place = room.order.cursor_of(number)
+    place = room.order.earned_place(number)
     return room.order.is_behind_cut(place), place

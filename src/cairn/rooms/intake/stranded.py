@@ -28,7 +28,8 @@ from cairn.protocol.names import CREATE, HISTORY_VISIBILITY_KEY, MEMBER, POWER_L
 from cairn.protocol.versions import EventIds
 from cairn.protocol.visibility import visible
 from cairn.rooms.gaps import cited_hashes, expired, latecomers
-from cairn.rooms.intake.ingest import ceiling_of, missing_for, take_place
+from cairn.rooms.intake.ingest import missing_for
+from cairn.rooms.intake.places import ceiling_of, take_place
 from cairn.rooms.intake.settling import settle
 from cairn.rooms.model import ACCEPTED, REJECTED, StateVersion
 from cairn.rooms.past.past_states import PastState

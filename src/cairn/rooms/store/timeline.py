@@ -17,6 +17,7 @@ from cairn.rooms.store.event_store import LIVE, EventStore
 from cairn.rooms.store.head import Head, save_head
 from cairn.rooms.store.record import DISPLACED, Record
 from cairn.rooms.store.schema import (
+    EARNED_PLACES,
     GAPS,
     MOVES,
     NUMBER_BYTES,
@@ -179,6 +180,10 @@ class Timeline:
         record = self._events.record(number)
         return (record and self._events.cursor(record)) or _LONG_AGO
 
+    def earned_place(self, number: int) -> Cursor:
+        """Where links alone put it. History from before our join may be shown further back."""
+        return EARNED_PLACES.get(self._shard, self._events.key(number)) or self.cursor_of(number)
+
     def moves_of(self, number: int) -> list[tuple[int, Cursor]]:
         """Each place that an event has left, with how many moves the room had had before."""
         data = MOVES.get(self._shard, self._events.key(number))
@@ -237,6 +242,10 @@ class Timeline:
             if self.is_behind_cut(cursor):
                 return
         TIMELINE.put(self._shard, self._prefix + cursor, value)
+
+    def note_earned(self, number: int, place: Cursor | None) -> None:
+        if place is not None:
+            EARNED_PLACES.put(self._shard, self._events.key(number), place)
 
     def open_gap(self, number: int, depth: int, cursor: Cursor, missing: Sequence[str]) -> None:
         deepest = max((tip.depth for tip in self._head.tips), default=0)

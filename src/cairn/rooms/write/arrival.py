@@ -58,6 +58,8 @@ class Arrival(Struct, gc=False):
     cursor: Cursor | None = None
     """Its place in a gap. None for the end of the timeline."""
     keeps_body: bool = True
+    earned_place: Cursor | None = None
+    """Set if that is later than `cursor`. See `gaps.old_history`."""
     has_new_readers: bool = False
     """It was stranded, and some members may be allowed to read it only now."""
 

@@ -137,7 +137,7 @@ def _applies(room: StoredRoom, claim: Claim, target: _Target) -> bool:
     if claim.former_moderator is None:
         return False
     # Within one gap we know nothing of their order, nor of the states in between.
-    gap = room.order.cursor_of(claim.number)[:NUMBER_BYTES]
+    gap = room.order.earned_place(claim.number)[:NUMBER_BYTES]
     if target.fetched_to is not None and target.fetched_to[:NUMBER_BYTES] == gap:
         return True
     state = target.state_before

@@ -1,0 +1,104 @@
+"""Finding places in the timeline for events that come after their descendants."""
+
+from collections.abc import Iterable
+
+from cairn.cluster.shard.level import level_of
+from cairn.protocol.events import Event
+from cairn.rooms.gaps import long_corrections, old_history
+from cairn.rooms.gaps.misplaced import ancestors_after
+from cairn.rooms.model import END, START, Cursor
+from cairn.rooms.store.indexing import INDEXERS
+from cairn.rooms.store.record import PLACED
+from cairn.rooms.store.schema import NUMBER_BYTES
+from cairn.rooms.store.timeline import GapFiller
+from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import failures, overtaking, provisional
+from cairn.rooms.write.arrival import Arrival
+
+
+def ceiling_of(room: StoredRoom, children: Iterable[int]) -> Cursor | None:
+    """The place ahead of which their parent belongs. None for the end of the timeline.
+
+    A parent follows its child behind the cut only if the checkpoint stands for both. A cut also
+    passes stranded and refused events. Their parents go ahead of all that the cut has left.
+    """
+    order, places = room.order, list[Cursor]()
+    for child in children:
+        place = order.earned_place(child)
+        came_expired = child > order.horizon >= int.from_bytes(place[:NUMBER_BYTES])
+        if order.is_behind_cut(place) and not (
+            came_expired or provisional.is_in_checkpoint(room, child)
+        ):
+            places += (cursor for cursor, _ in order.rows(order.cut, END, 1, backwards=False))
+        else:
+            places.append(place)
+    return min(places, default=None)
+
+
+def take_place(
+    room: StoredRoom,
+    arrival: Arrival,
+    filler: GapFiller,
+    planned: Cursor | None,
+    shown_at: Cursor | None = None,
+) -> None:
+    """`planned` is the place that it earns, and `shown_at` any that `old_history` has chosen."""
+    child = ceiling_of(room, arrival.children)
+    if child is not None and (planned is None or planned > child):
+        planned = filler.reserve(filler.latest_of(arrival.event.prev_events), child)
+    arrival.cursor = planned
+    if planned is None:
+        return
+    pull_ancestors(room, event := arrival.event, filler, planned)
+    old_history.confirm_ancestors(room, event, planned)
+    shown_at = shown_at or old_history.ahead_of_children(
+        room, event, arrival.children, planned, filler
+    )
+    if shown_at is not None and shown_at < planned:
+        arrival.cursor, arrival.earned_place = shown_at, planned
+        pull_ancestors(room, event, filler, shown_at, is_earned=False)
+
+
+def pull_ancestors(
+    room: StoredRoom, event: Event, filler: GapFiller, ahead_of: Cursor, is_earned: bool = True
+) -> None:
+    for number in ancestors_after(room, event, ahead_of):
+        if not is_earned:
+            room.order.note_earned(number, room.order.earned_place(number))
+        long_corrections.note_move(room, ahead_of[:NUMBER_BYTES])
+        filler.pull(number, ahead_of)
+        if (entry := room.entry(number)) is not None:
+            with failures.guarded(room.shard, failures.write_of(event)):
+                INDEXERS.moved.run(room, entry)
+        room.shard.pause()
+
+
+def plan_places(room: StoredRoom, ordered: list[Event], filler: GapFiller) -> dict[str, Cursor]:
+    """Places are found newest first, though states can only be found oldest first.
+
+    One that belongs behind the cut is stored only if that closes a gap after the cut.
+    """
+    crosses_cut = level_of(room.shard) >= overtaking.FROM_LEVEL
+    floors: dict[str, Cursor] = {}
+    for event in ordered:
+        inherited = (floors.get(parent, START) for parent in event.prev_events)
+        floors[event.event_id] = max([filler.latest_of(event.prev_events), *inherited])
+    places: dict[str, Cursor] = {}
+    ceilings: dict[str, list[Cursor]] = {}
+    for event in reversed(ordered):
+        room.shard.pause()
+        event_id = event.event_id
+        if (record := room.events.find(event_id)) and record.flags & PLACED:
+            continue
+        waiting = room.order.waiting_children(room.events.fingerprint(event_id))
+        above = [*filter(None, (ceiling_of(room, [each]) for each in waiting))]
+        if not (above := above + ceilings.get(event_id, [])):
+            continue
+        place = min(above)
+        if not room.order.is_behind_cut(max(above) if crosses_cut else place):
+            own = record and room.events.cursor(record)
+            place = min(own, place) if own else filler.reserve(floors[event_id], place)
+            places[event_id] = place
+        for parent in event.prev_events if crosses_cut or event_id in places else ():
+            ceilings.setdefault(parent, []).append(place)
+    return places
