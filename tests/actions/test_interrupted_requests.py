@@ -3,7 +3,7 @@
 import asyncio
 import json
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -23,7 +23,7 @@ from cairn.rooms.registry import require_room
 from cairn.runtime.errors import Unavailable
 from cairn.services.accounts import limits
 from cairn.services.accounts.registration import TokenRefused, spending_token
-from cairn.services.rooms import first_invites
+from cairn.services.rooms import creation, first_invites
 from cairn.services.rooms.creation import InitialEvent, NewRoom, create_room
 from cairn.services.rooms.first_invites import invite_before_leaving
 from cairn.services.rooms.membership import change_membership
@@ -37,7 +37,9 @@ WISH = NewRoom(room_alias_name="hall", invite=GUESTS)
 
 
 @pytest.fixture
-async def front(tmp_path):
+async def front(tmp_path, monkeypatch):
+    """Its guests stand in for other servers' users, whose invites follow the first state."""
+    monkeypatch.setattr(creation, "_local_invites", AsyncMock(return_value={}))
     async with LocalCluster(tmp_path, shards=1) as local:
         for user_id in ADA, *GUESTS:
             await local.call(create_account, user_id, Account(0), "Name", None)
@@ -61,7 +63,7 @@ async def memberships(front):
 async def test_invites_outlive_their_front_and_undo_no_kick(front):
     front.before[change_other_membership] = die
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("cairn.services.rooms.first_invites.CALL_PATIENCE_S", 0)
+        patch.setattr("cairn.services.rooms.first_invites.CALL_PATIENCE_S", 0.5)
         patch.setattr("cairn.rooms.actions.first_invites.monotonic_s", lambda: -60)
         room_id = await create_room(front, ADA, WISH)
     for membership in "invite", "leave":
@@ -80,17 +82,14 @@ async def test_a_suspension_ends_the_invites(front):
     assert await memberships(front) == ["invite", None]
 
 
-@pytest.mark.parametrize("leaves", [False, True])
-async def test_invites_are_paid_first_and_those_past_a_burst_follow(front, monkeypatch, leaves):
+async def test_invites_past_a_burst_are_sent_at_once_and_the_next_room_waits(front, monkeypatch):
     monkeypatch.setattr(limits, "monotonic_s", lambda: 0.0)
-    for module in "creation", "first_invites":
-        monkeypatch.setattr(f"cairn.services.rooms.{module}.INVITE", ONE_AT_A_TIME)
-    room_id = await create_room(front, ADA, WISH)
-    assert await memberships(front) == ["invite", None]
-    with pytest.raises(MatrixError, match="Too many"):
-        await create_room(front, ADA, NewRoom(invite=GUESTS))
-    await (invite_before_leaving(front, room_id, ADA) if leaves else run_scheduled(front))
+    monkeypatch.setattr(creation, "INVITE", ONE_AT_A_TIME)
+    await create_room(front, ADA, WISH)
     assert await memberships(front) == ["invite", "invite"]
+    with pytest.raises(MatrixError, match="Too many") as refusal:
+        await create_room(front, ADA, NewRoom(invite=GUESTS))
+    assert refusal.value.extra["retry_after_ms"] == 2000
 
 
 def put_off_until(front, is_taken):
@@ -106,6 +105,14 @@ def put_off_until(front, is_taken):
 def no_head_start(monkeypatch):
     monkeypatch.setattr("cairn.rooms.actions.first_invites.HEAD_START_S", 0)
     monkeypatch.setattr(first_invites, "POLL_S", 0)
+
+
+async def test_an_invite_that_is_put_off_is_never_given_up(front, no_head_start):
+    put_off_until(front, lambda invitee: invitee == GUESTS[0])
+    await create_room(front, ADA, WISH)
+    for task in await front.call(unfinished_tasks, 0):
+        await _RUNNERS[task.kind](Front(front.local), replace(task, failures=1_000_000))
+    assert await memberships(front) == ["invite", "invite"]
 
 
 async def test_a_leave_waits_for_invites_that_are_put_off(front, no_head_start):
@@ -142,11 +149,10 @@ async def test_a_leave_is_refused_while_invites_get_through(front, no_head_start
 
 
 @pytest.mark.parametrize(("level", "last"), [(0, "invite"), (50, None)])
-async def test_invites_go_before_levels_that_would_stop_them(front, monkeypatch, level, last):
-    monkeypatch.setattr(first_invites, "INVITE", ONE_AT_A_TIME)
-    monkeypatch.setattr(limits, "monotonic_s", lambda: 0.0)
-    front.service(limits.Limiter).spend(ONE_AT_A_TIME, ADA)
+async def test_invites_go_before_levels_that_would_stop_them(front, no_head_start, level, last):
+    put_off_until(front, lambda invitee: invitee == GUESTS[0])
     room_id = await create_room(front, ADA, replace(WISH, room_version="11"))
+    front.cluster.call = front.call
     levels = json.dumps({"users": {ADA: level}, "invite": 50}).encode()
     await first_invites.invite_before_levels(front, room_id, ADA, levels)
     assert await memberships(front) == ["invite", last]

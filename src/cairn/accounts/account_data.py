@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from cairn.accounts.ignoring import IGNORED_USERS, reveal_invites
+from cairn.accounts.ignoring import reveal_invites
 from cairn.accounts.pool import Kind
 from cairn.accounts.quotas import USED, Quota
 from cairn.accounts.stream import announce
@@ -62,8 +62,8 @@ def store_account_data(shard: Shard, user_id: str, entry: Entry, is_owed: bool =
     position = announce(shard, user_id)
     POSITIONS.put(shard, user_id, room_id, kind, value=position)
     ENTRIES.put(shard, user_id, position, value=entry)
-    if old and (room_id, kind) == (GLOBAL, IGNORED_USERS):
-        reveal_invites(shard, user_id, old[2], entry[2])
+    if old and room_id == GLOBAL:
+        reveal_invites(shard, user_id, kind, old[2], entry[2])
 
 
 def remove_account_data(shard: Shard, user_id: str, entry: Entry) -> None:

@@ -8,6 +8,7 @@ from cairn.api.client.auth import (
     Requester,
     for_writers,
 )
+from cairn.api.client.discovery import UNSTABLE_FEATURES
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.identifiers import is_server_name
@@ -15,6 +16,8 @@ from cairn.services.accounts.limits import INVITE, JOIN, SEND
 from cairn.services.rooms.aliases import resolve_alias
 from cairn.services.rooms.first_invites import invite_before_leaving
 from cairn.services.rooms.membership import change_membership
+
+UNSTABLE_FEATURES["org.matrix.msc4380.stable"] = True  # Without it, Element offers no block.
 
 _ROOM = "/_matrix/client/v3/rooms/{room_id}"
 

@@ -1,4 +1,4 @@
-"""The invites that a new room still owes. They are stored with the room, so no fault loses them."""
+"""The invites that a new room owes other servers. Stored with the room, they outlast any fault."""
 
 from http import HTTPStatus
 

@@ -270,7 +270,7 @@ class _Sender:
         return sum(unread) + sum(map(self._is_open_invite, held))
 
     def _is_open_invite(self, held: Membership) -> bool:
-        return held.membership == "invite" and held.sender not in self._watcher.reader.ignored
+        return held.membership == "invite" and not self._watcher.reader.hides_invite(held)
 
     async def _count_quiet_rooms(self) -> bool:
         """A sync counts only the rooms that have had news. False if a shard has not answered."""

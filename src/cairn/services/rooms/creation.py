@@ -37,6 +37,7 @@ from cairn.rooms.actions.founding import (
 from cairn.rooms.actions.listings import set_published
 from cairn.runtime.clock import now_ms
 from cairn.services.accounts.allowance import EVENT_BYTES, Allowances
+from cairn.services.accounts.invite_blocking import refuse_blocked_invite
 from cairn.services.accounts.limits import INVITE, Limiter
 from cairn.services.accounts.profiles import member_profile
 from cairn.services.rooms.aliases import check_first_aliases, checked_alias
@@ -94,9 +95,9 @@ async def create_room(front: Front, creator: str, wish: NewRoom) -> str:
     state = _initial_state(wish, version, [creator, *peers], alias)
     check_first_aliases(state.get((CANONICAL_ALIAS, ""), {}), alias)
     invitees = list(dict.fromkeys(wish.invite))
-    await asyncio.gather(*[_check_invitee(front, creator, invitee) for invitee in invitees])
-    if invitees:
-        front.service(Limiter).spend(INVITE, creator, min(len(invitees), INVITE.burst))
+    state |= await _local_invites(front, creator, invitees, wish.is_direct)
+    _pay_for_invites(front, creator, len(invitees))
+    invitees = [invitee for invitee in invitees if (names.MEMBER, invitee) not in state]
     inviter, is_published = Inviter(creator, wish.is_direct), wish.visibility == "public"
     opening = Opening(inviter, invitees, is_published) if front.cluster.view.level >= 7 else None
     room_id = await start_room(front, creator, version, content, state, alias, invitees, opening)
@@ -106,11 +107,32 @@ async def create_room(front: Front, creator: str, wish: NewRoom) -> str:
     return room_id
 
 
-async def _check_invitee(front: Front, creator: str, invitee: str) -> None:
-    if invitee == creator:
-        raise forbidden("You cannot invite yourself")
-    if front.is_local(invitee) and await front.cluster.call(read_account, invitee) is None:
-        raise not_found(f"There is no user {invitee}")
+async def _local_invites(
+    front: Front, creator: str, invitees: list[str], is_direct: bool
+) -> InitialState:
+    """They end the room's first state, so no reply, fault or moderator can come before them."""
+
+    async def content_for(invitee: str) -> JsonObject:
+        if invitee == creator:
+            raise forbidden("You cannot invite yourself")
+        if await front.cluster.call(read_account, invitee) is None:
+            raise not_found(f"There is no user {invitee}")
+        await refuse_blocked_invite(front, creator, invitee)
+        profile = await member_profile(front, invitee)
+        await front.service(Allowances).count(creator, len(encode_canonical(profile)))
+        return profile | ({"is_direct": True} if is_direct else {}) | {"membership": "invite"}
+
+    ours = list(filter(front.is_local, invitees))
+    contents = await asyncio.gather(*map(content_for, ours))
+    return {(names.MEMBER, each): content for each, content in zip(ours, contents, strict=True)}
+
+
+def _pay_for_invites(front: Front, creator: str, count: int) -> None:
+    """Those past a burst are a debt, for which the creator's next invite waits."""
+    if count:
+        limiter, at_once = front.service(Limiter), min(count, INVITE.burst)
+        limiter.spend(INVITE, creator, at_once)
+        limiter.spend(INVITE, creator, count - at_once, may_owe=True)
 
 
 async def start_room(

@@ -1,4 +1,7 @@
-"""Sending a new room's invites, at their sender's rate, and only while the sender may invite."""
+"""Sending a new room's invites to other servers, for as long as their sender may invite.
+
+The request has paid for them all, so they go as fast as those servers take them.
+"""
 
 import asyncio
 import logging
@@ -27,38 +30,31 @@ from cairn.rooms.actions.first_invites import (
 )
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.errors import Unavailable
-from cairn.services.accounts.limits import INVITE, Limiter, limit_rate
 from cairn.services.rooms.membership import change_membership
 
 logger = logging.getLogger(__name__)
 
 POLL_S, LEAVING_PATIENCE_S = 0.5, 30.0
-MAX_ROUNDS = 60_000
-"""About a week."""
 
 
 async def invite_all(
     front: Front, room_id: str, inviter: Inviter, invitees: list[str], *, are_stored: bool
 ) -> None:
     """The room exists, so its creator must get its ID. A task sends what is stored and left."""
-    try:
-        left = await _send(
-            front, room_id, inviter, invitees, set(invitees[INVITE.burst :]), are_stored=are_stored
-        )
-    except Unavailable:
-        if not are_stored:
-            raise
-        left = set(invitees)
-    with suppress(Unavailable, TimeoutError):
-        await _wait_for_task(front, room_id, left.intersection(invitees[: INVITE.burst]))
-
-
-async def _wait_for_task(front: Front, room_id: str, awaited: set[str]) -> None:
-    if not awaited:
+    if not are_stored:
+        await _send(front, room_id, inviter, invitees, are_stored=False)
         return
-    async with asyncio.timeout(CALL_PATIENCE_S):
-        while await front.cluster.call(awaits_invites, room_id, sorted(awaited)):
-            await asyncio.sleep(POLL_S)
+    # A client that gave up waiting would make a second room.
+    with suppress(Unavailable, TimeoutError):
+        async with asyncio.timeout(CALL_PATIENCE_S):
+            try:
+                left = await _send(front, room_id, inviter, invitees, are_stored=True)
+            except Unavailable:
+                left = set(invitees)
+            if not left:
+                return
+            while await front.cluster.call(awaits_invites, room_id, sorted(left)):
+                await asyncio.sleep(POLL_S)
 
 
 async def invite_before_leaving(front: Front, room_id: str, user_id: str) -> None:
@@ -79,17 +75,16 @@ async def _owed_by(front: Front, room_id: str, user_id: str) -> dict[str, Invite
 
 
 async def _send_at_once(front: Front, room_id: str, owed: dict[str, Inviter]) -> None:
-    """Afterwards nobody could send them. The member's later invites wait for as long instead.
+    """Afterwards nobody could send them.
 
     It refuses while a server is still taking them. One that takes none costs a single wait.
     """
     call, invitees, inviter = front.cluster.call, list(owed), next(iter(owed.values()))
     skipped: set[str] = set()
-    front.service(Limiter).spend(INVITE, inviter.user_id, len(owed), may_owe=True)
     with suppress(TimeoutError):
         async with asyncio.timeout(LEAVING_PATIENCE_S):
             while True:
-                skipped |= await _send(front, room_id, inviter, list(owed), set(), are_stored=True)
+                skipped |= await _send(front, room_id, inviter, list(owed), are_stored=True)
                 owed = await call(owed_invites, room_id)
                 if not owed and not skipped:
                     return
@@ -100,18 +95,11 @@ async def _send_at_once(front: Front, room_id: str, owed: dict[str, Inviter]) ->
     slow = set(map(server_of, owed))
     theirs = [each for each in invitees if server_of(each) in slow]
     if await call(count_invited, room_id, theirs):
-        front.service(Limiter).spend(INVITE, inviter.user_id, -len(owed), may_owe=True)
         raise retry_later("The room's first invites are still being sent", 1000)
 
 
 async def _send(
-    front: Front,
-    room_id: str,
-    inviter: Inviter,
-    invitees: list[str],
-    unpaid: set[str],
-    *,
-    are_stored: bool,
+    front: Front, room_id: str, inviter: Inviter, invitees: list[str], *, are_stored: bool
 ) -> set[str]:
     """Gives the invitees whom it left to another front."""
     left: set[str] = set()
@@ -145,8 +133,6 @@ async def _send(
                 if not await may_invite():
                     await call(end_invites, room_id, theirs)
                     return
-                if invitee in unpaid:
-                    limit_rate(front, INVITE, sender)
                 if await call(begin_invite, room_id, invitee):
                     await invite(invitee)
                     await call(end_invites, room_id, [invitee])
@@ -163,9 +149,6 @@ async def finish_invites(front: Front, task: Task) -> None:
     await call(finish_opening, room_id)
     if not (owed := await call(owed_invites, room_id)):
         return
-    if task.failures > MAX_ROUNDS:
-        await call(end_invites, room_id, list(owed))
-        return
-    await _send(front, room_id, next(iter(owed.values())), list(owed), set(owed), are_stored=True)
+    await _send(front, room_id, next(iter(owed.values())), list(owed), are_stored=True)
     if left := await call(owed_invites, room_id):
-        raise retry_later(f"{len(left)} invites await their turn", int(HEAD_START_S * 1000))
+        raise retry_later(f"{len(left)} invites await their servers", int(HEAD_START_S * 1000))

@@ -16,6 +16,7 @@ from cairn.protocol.identifiers import is_room_id, is_user_id, server_of
 from cairn.rooms.actions import members
 from cairn.rooms.actions.members import Elsewhere, NeedsRooms
 from cairn.services.accounts.allowance import Allowances
+from cairn.services.accounts.invite_blocking import refuse_blocked_invite
 from cairn.services.accounts.profiles import member_fields, member_profile
 from cairn.services.membership.front.driver import change_by_handshake
 from cairn.services.membership.front.invites import invite_remote
@@ -52,6 +53,8 @@ async def change_membership(
     if shows_profile:
         if await front.cluster.call(read_account, target) is None:
             raise not_found(f"There is no user {target}")
+        if membership == "invite":
+            await refuse_blocked_invite(front, sender, target)
         content = await _with_profile(front, sender, await member_profile(front, target), content)
     if membership == "invite" and not front.is_local(target):
         return await invite_remote(front, sender, room_id, target, content)

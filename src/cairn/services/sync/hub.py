@@ -9,6 +9,7 @@ from cairn.cluster.front import Front
 from cairn.cluster.shard.eras import Lineage, is_in_history
 from cairn.cluster.site import Site
 from cairn.runtime.places import Places
+from cairn.services.accounts.invite_blocking import has_block, passes_block
 from cairn.services.history.viewers import viewing_with_rules
 from cairn.services.sync.pacer import Pacer, SyncSettings
 from cairn.services.sync.tail import Tail, Watching
@@ -29,6 +30,7 @@ class Reader:
         self.announced: dict[str, int] = {}
         """The position of the latest change to the account, for every device and for each."""
         self.ignored: frozenset[str] = frozenset()
+        self.blocks_invites = False
         self.rules = b""
         self.preferences_at = -1
         self.lineage = Lineage()
@@ -39,6 +41,10 @@ class Reader:
 
     def is_ready(self) -> bool:
         return self.is_followed and self.preferences_at == self.announced[EVERY_DEVICE]
+
+    def hides_invite(self, invite: Membership) -> bool:
+        is_blocked = self.blocks_invites and not passes_block(invite.sender, self.user_id)
+        return is_blocked or invite.sender in self.ignored
 
     def joined_rooms(self) -> set[str]:
         return {
@@ -120,6 +126,7 @@ class Hub:
                 announced = reader.announced[EVERY_DEVICE]
                 async with viewing_with_rules(self.front, reader.user_id, for_sync=True) as viewer:
                     reader.ignored, reader.rules = viewer.ignored, viewer.rules
+                reader.blocks_invites = await has_block(self.front, reader.user_id)
                 reader.preferences_at = announced
 
     async def survives(self, reader: Reader, token: Token) -> bool:

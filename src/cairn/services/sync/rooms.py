@@ -578,7 +578,7 @@ class RoomReader:
                 want.owed = Owed(after, since)
 
     def _is_ignored(self, held: Membership) -> bool:
-        return held.membership == "invite" and held.sender in self._watcher.reader.ignored
+        return held.membership == "invite" and self._watcher.reader.hides_invite(held)
 
     def _may_be_revealed(self, held: Membership) -> bool:
         """The row of an invite can come ahead of the list that no longer ignores its sender."""

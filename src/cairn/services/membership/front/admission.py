@@ -22,6 +22,7 @@ from cairn.protocol.identifiers import is_user_id, server_of
 from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
 from cairn.rooms.serving.state_reads import WholeState
+from cairn.services.accounts.invite_blocking import refuse_blocked_invite
 from cairn.services.accounts.limits import Rate, limit_rate
 from cairn.services.membership.front.previews import verified_preview
 from cairn.services.membership.front.retries import hasten_invite
@@ -124,6 +125,7 @@ async def accept_invite(
         raise invalid_param("The invite is not for a user of this server")
     if await call(read_account, invitee) is None:
         raise forbidden("There is no such user")
+    await refuse_blocked_invite(front, invite.sender, invitee)
     payer = await front.service(Strangers).payer(invite.sender, INVITES)
     shown = await verified_preview(front, room_id, version, server_of(invite.sender), preview)
     membership = remote_membership(invite, version_name, shown, payer)

@@ -140,7 +140,7 @@ def _views(user_id: str, body: Body, selection: Selection) -> dict[str, View]:
 
 def _is_listed(reader: Reader, held: Membership, began_at: int) -> bool:
     if held.membership == "invite":
-        return held.sender not in reader.ignored
+        return not reader.hides_invite(held)
     was_removed = held.sender != reader.user_id and not held.is_forgotten
     return held.membership == "knock" or was_removed or held.position > began_at
 

@@ -1,4 +1,4 @@
-"""A creator steps back by `PUT /state` while the invites past the first 50 are owed."""
+"""A room is made with more invites than the rate limit allows at once."""
 
 from tests.moderation.moderating import ADMIN, Operator, newcomer
 from tests.rigs.basics import SETTINGS
@@ -12,7 +12,10 @@ def test_every_invitee_is_invited(start_cairn):
         operator.ask("PUT", f"{ADMIN}/v2/users/{guest}", {})
     for is_leaving in True, False:
         bot = newcomer(server)
-        owner.join(room := bot.room(invite=[owner.id, *guests]))
+        owner.join(room := bot.room(invite=[*guests, owner.id]))
+        assert {owner.membership(room, guest) for guest in guests} == {"invite"}
+        status, refusal = bot.once("POST", "/createRoom", {"invite": guests})
+        assert (status, refusal["errcode"]) == (429, "M_LIMIT_EXCEEDED")
         if is_leaving:
             bot.put_state(room, "m.room.member", {"membership": "leave"}, bot.id)
         else:
