@@ -30,6 +30,7 @@ from cairn.rooms.compaction.growth import (
 )
 from cairn.rooms.store import schema
 from cairn.rooms.store.head import Head, load_head
+from cairn.rooms.store.skeletons import SKELETONS
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import BlobMissing
 
@@ -94,7 +95,7 @@ class FloorSurvey:
     def finish(self, rows: Mapping[bytes, Size], price: Callable[[Size], int]) -> None:
         """`rows` is by prefix. `price` gives the sealed bytes that would take as much disk."""
         shard, sealed = self._shard, self._sealed_bytes(_INDEXES, _BODIES)
-        pinned = self._sealed_bytes((), (schema.PACKED_PINS,))
+        pinned = self._sealed_bytes((), (schema.PACKED_PINS, SKELETONS))
         measurements, remembered = shard.local(Measurements), shard.local(_OldSizes)
         for prefix, (room_id, old, now) in self._rooms.items():
             size = replace(rows.get(prefix) or Size(), sealed=sealed[prefix] + pinned[prefix])

@@ -1,6 +1,7 @@
 """An event's own hash and those that it cites, kept past the cut where senders choose IDs.
 
-They are kept for the same events as `links`, and for as long. See `gaps.cited_hashes`.
+Those that it cites are kept for the same events as `links`, and for as long. A cut keeps every
+message's own. See `gaps.cited_hashes`.
 """
 
 from hashlib import sha256
@@ -47,12 +48,14 @@ def of_stored(room: StoredRoom, number: int) -> Hashes:
     return Hashes(None, {})
 
 
-def keep(room: StoredRoom, number: int, event: Event) -> None:
+def keep(room: StoredRoom, number: int, event: Event, with_cited: bool = True) -> None:
     """Only the first body counts: a compacted stranded message can be judged with another."""
     shard, key = room.shard, room.events.key(number)
     if room.version.event_ids is EventIds.CHOSEN and HASHES.get(shard, key) is None:
         first = unjudged.COPIES.get(shard, room.room_id, number) or event
-        HASHES.put(shard, key, msgspec.msgpack.encode(of_event(room, first)))
+        hashes = of_event(room, first)
+        hashes.cited = hashes.cited if with_cited else {}
+        HASHES.put(shard, key, msgspec.msgpack.encode(hashes))
 
 
 def _by_fingerprint(

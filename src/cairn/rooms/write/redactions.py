@@ -52,14 +52,15 @@ def on_redaction_accepted(room: StoredRoom, redaction: Entry, target_id: str) ->
     if record is None:
         _wait(room, room.prefix + room.events.fingerprint(target_id), claim)
         return
-    target = None if record.flags & REDACTED else room.events.entry(record.number)
+    target = None if record.flags & REDACTED else room.events.outline(record.number)
     if target is None or target.event.type == CREATE:
         return
     if _applies(room, claim, _stored_target(room, record, target.event.sender)):
         record = room.events.kept_record(record.number)
         redact(room, record, target.event, claim.number)
         room.events.save(record)
-        INDEXERS.redacted.run(room, target, redaction)
+        if room.events.stored_body(record) is not None:  # No index or reader has a skeleton.
+            INDEXERS.redacted.run(room, target, redaction)
 
 
 def has_effect(room: StoredRoom, redaction: Entry) -> bool:
