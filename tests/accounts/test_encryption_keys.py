@@ -146,3 +146,22 @@ def test_a_backup_of_several_pages_comes_back_whole(cairn):
     user.ok("DELETE", f"/room_keys/version/{version}")
     assert user.refusal("GET", "/room_keys/version") == (404, "M_NOT_FOUND")
     assert new_backup(user) != version
+
+
+def test_a_key_that_is_signed_again_is_the_same_key(cairn):
+    owner, other = register(cairn), register(cairn)
+
+    def upload(numbers, signature):
+        def signed(keys):
+            return {
+                name: key | {"signatures": {owner.user_id: {"ed25519:D": signature}}}
+                for name, key in keys.items()
+            }
+
+        body = {"one_time_keys": signed(one_time(numbers)), "fallback_keys": signed(one_time("f"))}
+        return owner.ok("POST", "/keys/upload", body)["one_time_key_counts"]["signed_curve25519"]
+
+    assert [upload([1], "a"), upload([1, 2], "b")] == [1, 2]
+    assert [name for _ in range(3) for name in other.claim(owner)] == list(one_time([1, 2, "f"]))
+    assert upload([1, 2], "c") == 0
+    assert owner.sync()["device_unused_fallback_key_types"] == []

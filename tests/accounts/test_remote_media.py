@@ -12,6 +12,7 @@ import pytest
 from cairn.runtime.clock import now_ms
 from cairn.services.media.encodings import decoded
 from cairn.services.media.reads import PIECE_BYTES
+from sim.servers.ports import free_port
 from tests.accounts.members import operator, register
 
 DATA = random.Random(5).randbytes(3 << 20)
@@ -26,7 +27,10 @@ def multipart(headers=b"Content-Type: text/plain\r\n", data=DATA, end=b"\r\n--ed
 
 @pytest.fixture
 def peer(authority):
-    """Serves `peer.files`, a content type and body by path, and lists what was `asked`."""
+    """Serves `peer.files`, a content type and body by path, and lists what was `asked`.
+
+    Its port is never an earlier peer's, whose files the shared Cairn has cached.
+    """
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
@@ -43,7 +47,7 @@ def peer(authority):
             self.end_headers()
             self.wfile.write(body)
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+    with ThreadingHTTPServer(("127.0.0.1", free_port()), Handler) as server:
         context = authority.issue().server_context()
         server.socket = context.wrap_socket(server.socket, server_side=True)
         server.files, server.asked, server.refusal = {}, [], (404, b"M_UNRECOGNIZED")

@@ -312,3 +312,14 @@ async def test_key_changes_notice_a_room_that_was_quiet_and_rooms_come_and_gone(
     inside = ada.since
     await ada.act(room, "leave")
     assert await changes(inside) == {"changed": [], "left": [bob.user_id]}
+
+
+async def test_a_stale_device_does_not_move_the_read_marker_back(ada, bob):
+    room = await shared_room(ada, bob)
+    events = await ada.say(room, *"abcdef")
+    await asyncio.gather(
+        *(bob.act(room, "read_markers", **{"m.fully_read": each}) for each in reversed(events))
+    )
+    await bob.act(room, "receipt", "m.fully_read", events[0])
+    marker = {"type": "m.fully_read", "content": {"event_id": events[-1]}}
+    assert section(await bob.now(), room)["account_data"]["events"] == [marker]

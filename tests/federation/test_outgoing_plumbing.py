@@ -14,6 +14,7 @@ from cairn.federation.errors import Unreachable
 from cairn.services.keys import peers
 from cairn.services.keys.claims import claim
 from cairn.services.keys.queries import query_keys
+from cairn.services.rooms import spaces
 from tests.federation.network import Network
 
 
@@ -23,16 +24,53 @@ async def network(authority, tmp_path):
         yield network
 
 
-async def test_a_new_name_server_is_asked_at_once(tmp_path, monkeypatch):
-    async def answer_with_own_address(self, name, kind, **_):
-        return [SimpleNamespace(address=each) for each in self.nameservers if kind == "A"]
+async def answer_with_own_address(self, name, kind, **_):
+    return [SimpleNamespace(address=each) for each in self.nameservers if kind == "A"]
 
+
+async def test_a_new_name_server_is_asked_at_once(tmp_path, monkeypatch):
     monkeypatch.setattr(dns.asyncresolver.Resolver, "resolve", answer_with_own_address)
     monkeypatch.setattr(resolver, "RESOLV_CONF", file := tmp_path / "resolv.conf", raising=False)
     names = resolver.Resolver(hosts_file=tmp_path / "hosts")
     for host, server in ("a.test", "127.0.0.2"), ("b.test", "127.0.0.3"):
         file.write_text(f"nameserver {server}\n")
         assert await names.addresses(host) == [server]
+
+
+@pytest.mark.parametrize(
+    ("text", "server", "complaints"),
+    [
+        (b"# R\xe9seau\nnameserver 127.0.0.2\n", "127.0.0.2", 0),
+        (b"nameserver 127.0.0.2\r\nnameserver 127.0.0.3, 127.0.0.4\r\n", "127.0.0.2", 1),
+        (b"nameserver dns.test\nsearch a..test\nnameserver 127.0.0.2", "127.0.0.2", 2),
+        (b"search a.test\n", "127.0.0.1", 0),
+        (None, "127.0.0.1", 0),
+    ],
+)
+async def test_an_odd_line_is_passed_over(tmp_path, monkeypatch, caplog, text, server, complaints):
+    monkeypatch.setattr(dns.asyncresolver.Resolver, "resolve", answer_with_own_address)
+    monkeypatch.setattr(resolver, "RESOLV_CONF", file := tmp_path / "resolv.conf")
+    if text is not None:
+        file.write_bytes(text)
+    names = resolver.Resolver(hosts_file=tmp_path / "hosts")
+    assert [await names.addresses(host) for host in ("a.test", "b.test")] == [[server]] * 2
+    assert caplog.text.count(str(file)) == complaints
+
+
+async def test_one_odd_child_hides_no_other_room_of_a_space(network, monkeypatch):
+    def room(room_id):
+        facts = {"num_joined_members": 1, "world_readable": True, "guest_can_join": False}
+        return {"room_id": room_id, **facts}
+
+    async def answer(request):
+        children = [room("!odd") | {"name": 7}, None, room("!sound")]
+        space = {"room": room("!space"), "children": children, "inaccessible_children": None}
+        return web.json_response(space)
+
+    step = spaces._Step("!space", [await network.serve("a.test", answer)])
+    monkeypatch.setattr(spaces, "remote", lambda front: network.client)
+    found = await spaces._ask_peers(SimpleNamespace(server_name="home.test"), step, False, set())
+    assert [child.room_id for child in found.children] == ["!sound"]
 
 
 async def test_an_error_does_not_quote_the_query(network):

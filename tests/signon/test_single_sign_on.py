@@ -265,3 +265,27 @@ def test_an_approval_to_deactivate_does_not_erase(server):
     approved = {"auth": {"session": session}}
     assert ada.refusal("POST", "/account/deactivate", approved | {"erase": True})[0] == 401
     ada.ok("POST", "/account/deactivate", approved)
+
+
+async def test_a_linked_member_needs_no_userinfo():
+    async def given(*_):
+        return SimpleNamespace(jwks_uri="keys", userinfo_endpoint="userinfo", access_token="a")
+
+    async def ask(kind, url, *_):
+        if url == "userinfo":
+            raise MatrixError(502, "M_UNKNOWN", "Refused")
+
+    async def is_linked(person):
+        return person.sub == "ada"
+
+    (front := bare_front()).settings = Settings(
+        {"oidc": {"issuer": "https://id.test", "client_id": "cairn"}}
+    )
+    provider = upstream.Provider(front)
+    provider._metadata = provider._exchange = given
+    provider._ask, provider._verified = ask, lambda *_: upstream.Person(subject)
+    subject = "ada"
+    assert (await provider.identify("code", "n", "v", None, is_linked)).sub == "ada"
+    subject = "newcomer"
+    with pytest.raises(MatrixError):
+        await provider.identify("code", "n", "v", None, is_linked)

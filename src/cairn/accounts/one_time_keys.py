@@ -8,15 +8,19 @@ from xxhash import xxh3_64_digest
 from cairn.accounts.stream import announce
 from cairn.cluster.restores import unused_from
 from cairn.cluster.shard.budget_classes import FLOOR
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import command
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.protocol.canonical import decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError, invalid_param, too_large
 
 DEVICES_IN_STEP = 50
 MAX_KEYS = 1000
 MAX_ALGORITHMS = 8
 REMEMBERED_CLAIMS = 200
+UNSIGNED_DIGESTS_LEVEL = 8
+"""Below this level, the digest of a claimed key covers its signatures."""
 USUAL_ALGORITHM = "signed_curve25519"
 
 Keys = dict[str, bytes]
@@ -78,7 +82,7 @@ def add_keys(shard: Shard, user_id: str, device_id: str, one_time: Keys, fallbac
     stock.counts = dict(Counter(stock.counts) + Counter(map(_algorithm_of, fresh)))
     for key_id, key in fallback.items():
         old = stock.fallbacks.get(_algorithm_of(key_id))
-        if old is None or (old.key_id, old.key) != (key_id, key):
+        if old is None or (old.key_id, _unsigned(old.key)) != (key_id, _unsigned(key)):
             stock.fallbacks[_algorithm_of(key_id)] = Fallback(key_id, key)
     if sum(stock.counts.values()) > MAX_KEYS:
         raise too_large(f"A device may hold at most {MAX_KEYS} one-time keys")
@@ -140,6 +144,8 @@ def _discard_all(shard: Shard, user_id: str, device_id: str) -> None:
 def _note_claimed(
     shard: Shard, user_id: str, device_id: str, keys: list[tuple[str, bytes]]
 ) -> None:
+    if level_of(shard) >= UNSIGNED_DIGESTS_LEVEL:
+        keys = [(key_id, _unsigned(key)) for key_id, key in keys]
     claimed = (CLAIMED.get(shard, user_id, device_id) or []) + [_digest(*key) for key in keys]
     CLAIMED.put(shard, user_id, device_id, value=claimed[-REMEMBERED_CLAIMS:])
 
@@ -148,13 +154,21 @@ def _unseen(shard: Shard, user_id: str, device_id: str, keys: Keys) -> Keys:
     held = dict(row for _, row in KEYS.under(shard, user_id, device_id))
     claimed = set(CLAIMED.get(shard, user_id, device_id) or [])
     for key_id in keys.keys() & held.keys():
-        if keys[key_id] != held[key_id]:
+        if _unsigned(keys[key_id]) != _unsigned(held[key_id]):
             raise MatrixError(400, "M_UNKNOWN", f"One time key {key_id} already exists")
     return {
         key_id: key
         for key_id, key in keys.items()
-        if key_id not in held and _digest(key_id, key) not in claimed
+        if key_id not in held
+        and claimed.isdisjoint((_digest(key_id, key), _digest(key_id, _unsigned(key))))
     }
+
+
+def _unsigned(key: bytes) -> bytes:
+    """A client may sign the same key differently when it repeats an upload."""
+    if not key.startswith(b"{"):
+        return key
+    return encode_canonical({k: v for k, v in decode_object(key).items() if k != "signatures"})
 
 
 def _digest(key_id: str, key: bytes) -> bytes:

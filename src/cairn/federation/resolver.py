@@ -19,6 +19,7 @@ import dns.resolver
 from aiohttp.abc import AbstractResolver, ResolveResult
 
 from cairn.federation.errors import Unreachable
+from cairn.federation.resolv_conf import name_servers
 from cairn.runtime.cache import Cache
 from cairn.runtime.clock import monotonic_s, wall_s
 from cairn.runtime.memory import MIB, MemoryClass
@@ -73,7 +74,7 @@ class Resolver(AbstractResolver):
             answer = await self._query(name, "SRV")
         except (dns.resolver.NXDOMAIN, dns.resolver.NoAnswer, dns.resolver.NoNameservers):
             return []
-        except dns.exception.DNSException as error:
+        except (dns.exception.DNSException, OSError) as error:
             raise Unreachable(name, f"DNS failed: {error}") from None
         ttl_s = int(answer.expiration - wall_s())
         return [
@@ -107,7 +108,7 @@ class Resolver(AbstractResolver):
         return listed
 
     async def _query(self, name: str, kind: str) -> dns.resolver.Answer:
-        servers = self._servers or dns.asyncresolver.Resolver(str(RESOLV_CONF))
+        servers = self._servers or name_servers(RESOLV_CONF)
         return await servers.resolve(name, kind, lifetime=LOOKUP_TIMEOUT_S, search=kind != "SRV")
 
     async def _look_up(self, host: str) -> list[str]:

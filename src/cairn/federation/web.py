@@ -1,10 +1,12 @@
 """Outgoing HTTP. Every connection that leaves this server is made here, behind the guard."""
 
+import re
 import ssl
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from functools import cached_property
+from typing import Any
 
 import aiohttp
 from aiohttp.connector import Connection
@@ -12,6 +14,7 @@ from yarl import URL
 
 from cairn.federation.errors import NotConnected, Unreachable
 from cairn.federation.guard import AddressGuard
+from cairn.federation.links import as_written
 from cairn.federation.resolver import Resolver
 from cairn.federation.settings import FederationSettings
 
@@ -22,6 +25,7 @@ MAX_REDIRECTS = 5
 MAX_ANSWER_BYTES = 1 << 20
 
 FAILURES = (aiohttp.ClientError, OSError, TimeoutError, ValueError)
+_PLAIN = re.compile("[!-~]*")
 _CONNECT_FAILURES = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
 
 
@@ -33,6 +37,10 @@ class Answer:
 
 
 class _Request(aiohttp.ClientRequest):
+    def __init__(self, method: str, url: URL, **options: Any) -> None:
+        """A redirect's address comes here unchecked."""
+        super().__init__(method, url if _PLAIN.fullmatch(str(url)) else as_written(url), **options)
+
     async def send(self, conn: Connection) -> aiohttp.ClientResponse:
         """Have TLS read nothing ahead while the answer's reader is pausing.
 
@@ -104,6 +112,7 @@ class WebClient:
             headers={"User-Agent": USER_AGENT, "Accept-Encoding": "identity"},
             skip_auto_headers=("Accept",),
             auto_decompress=False,
+            requote_redirect_url=False,
         )
 
     async def close(self) -> None:
@@ -128,7 +137,7 @@ class WebClient:
         try:
             async with self.session.request(
                 method,
-                url,
+                url if isinstance(url, URL) else as_written(url),
                 data=body,
                 headers=headers,
                 timeout=aiohttp.ClientTimeout(timeout_s, sock_connect=CONNECT_TIMEOUT_S),
@@ -156,7 +165,7 @@ class WebClient:
         try:
             response = await self.session.request(
                 method,
-                url,
+                url if isinstance(url, URL) else as_written(url),
                 data=body,
                 headers=headers,
                 timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=silence_s),

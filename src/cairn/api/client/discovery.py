@@ -1,5 +1,6 @@
 """What a client learns about the server before and just after it signs in."""
 
+from cairn.accounts.media.settings import MediaSettings
 from cairn.api.client.auth import (
     Requester,
     for_members,
@@ -14,8 +15,15 @@ from cairn.services.signon.settings import ClientSettings, EmailSettings
 
 VERSIONS = ["r0.6.1", *(f"v1.{minor}" for minor in range(1, 18))]
 """Where these differ, as in the predefined push rules, Cairn follows the last."""
-UNSTABLE_FEATURES: dict[str, bool] = {}
-"""A module that implements a proposal names it here, so that nothing absent is claimed."""
+UNSTABLE_FEATURES: dict[str, bool] = {
+    "org.matrix.msc3827.stable": True,
+    "uk.tcpip.msc4133.stable": True,
+}
+"""A module that implements a proposal names it here, so that nothing absent is claimed.
+
+The first two are in `VERSIONS`, but Element looks for them only here: room types in the directory,
+and profile fields.
+"""
 
 
 @route("GET", "/_matrix/client/versions", for_anyone)
@@ -38,6 +46,7 @@ async def get_capabilities(request: Request, who: Requester) -> Reply:
             "m.set_displayname": {"enabled": True},
             "m.set_avatar_url": {"enabled": True},
             "m.profile_fields": {"enabled": True},
+            "m.preview_url": {"enabled": request.front.settings.of(MediaSettings).previews},
             "m.3pid_changes": {"enabled": bool(request.front.settings.of(EmailSettings).smtp)},
             "m.get_login_token": {"enabled": False},
         }

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from cairn.accounts.account_data import write_account_data
+from cairn.accounts.read_marker import FULLY_READ
 from cairn.api.client.auth import (
     Requester,
     for_members,
@@ -12,16 +12,15 @@ from cairn.api.client.auth import (
 )
 from cairn.api.http import Reply, Request, route
 from cairn.cluster.front import Front
-from cairn.protocol.canonical import MAX_INTEGER, encode_plain
+from cairn.protocol.canonical import MAX_INTEGER
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.identifiers import is_event_id
 from cairn.rooms.ephemeral.receipts import PUBLIC_RECEIPT, add_receipt
-from cairn.rooms.ephemeral.speakers import check_speaker
 from cairn.rooms.ephemeral.typists import set_typing
 from cairn.rooms.views.updates import PRIVATE_RECEIPT
+from cairn.services.rooms.read_marker import mark_as_read
 
 ROOM = "/_matrix/client/v3/rooms/{room_id}"
-FULLY_READ = "m.fully_read"
 
 
 class _Typing(msgspec.Struct):
@@ -70,8 +69,6 @@ async def _mark(
     if not is_event_id(event_id):
         raise invalid_param(f"{kind} needs an event ID")
     if kind == FULLY_READ:
-        await front.cluster.call(check_speaker, room_id, user_id)
-        content = encode_plain({"event_id": event_id})
-        await front.cluster.call(write_account_data, user_id, room_id, FULLY_READ, content)
+        await mark_as_read(front, room_id, user_id, event_id)
     else:
         await front.cluster.call(add_receipt, room_id, user_id, kind, event_id, thread_id)

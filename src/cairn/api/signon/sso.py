@@ -78,7 +78,11 @@ async def get_callback(request: Request) -> Reply:
     code = request.required("code")
     since_s = began_s if needs_new_sign_in(flow.goal) else None
     person = await request.front.service(Provider).identify(
-        code, flow.nonce, flow.verifier, since_s
+        code,
+        flow.nonce,
+        flow.verifier,
+        since_s,
+        lambda person: owner_of(request.front, _identity(request, person)),
     )
     if user_id := await _account_of(request, flow, person):
         return _consent_page(request, "consent", flow, person, user_id=user_id)

@@ -174,6 +174,14 @@ def add_receipt(
         broadcast_edu(shard, room_id, "m.receipt", {room_id: {kind: read}})
 
 
+@operation("rooms.is_backwards")
+def is_backwards(shard: Shard, room_id: str, user_id: str, old_id: str, new_id: str) -> bool:
+    """Whether a local reader who had read up to the one event has already read the other."""
+    room = require_speaker(shard, room_id, user_id)
+    old, new = _position_of(room, old_id), _position_of(room, new_id)
+    return old is not None and new is not None and new < old
+
+
 def adopt_receipt(room: Room, receipt: Receipt) -> None:
     """For an import. Other servers have had it already."""
     if server_of(receipt.user_id) == room.shard.server_name:

@@ -10,6 +10,7 @@ from yarl import URL
 from cairn.accounts.media.files import ORIGINAL, File
 from cairn.cluster.front import Front
 from cairn.federation.errors import Unreachable
+from cairn.federation.links import as_written
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, invalid_param
 from cairn.runtime.cache import Cache, deep_size
@@ -101,9 +102,10 @@ class Previews:
 
 def _web_url(address: str, base: URL | None = None) -> URL:
     with contextlib.suppress(ValueError):
-        url = URL(address) if base is None else base.join(URL(address))
+        given = URL(address, encoded=True)
+        url = as_written(given if base is None else base.join(given))
         if url.scheme in ("http", "https") and url.host and len(address) <= MAX_URL_LENGTH:
-            return url.with_fragment(None)
+            return url
     raise invalid_param(f"url must be an HTTP address of at most {MAX_URL_LENGTH} characters")
 
 

@@ -7,7 +7,7 @@ from itertools import islice
 from math import inf
 from typing import NamedTuple
 
-from msgspec import Raw, Struct, json
+from msgspec import DecodeError, Raw, Struct, json
 from msgspec.structs import replace
 
 from cairn.accounts.memberships import is_in_any, membership_in
@@ -42,6 +42,22 @@ class _RemoteAnswer(Struct):
     room: Summary
     children: list[Summary] = []
     inaccessible_children: list[str] = []
+
+
+class _AsSent(Struct):
+    """Go's servers send null for an empty list."""
+
+    room: Summary
+    children: list[Raw] | None = None
+    inaccessible_children: list[str] | None = None
+
+    def parsed(self) -> _RemoteAnswer:
+        """A malformed child is left out here, so the walk asks about it by itself."""
+        children = []
+        for child in self.children or ():
+            with suppress(DecodeError, UnicodeDecodeError, RecursionError):
+                children.append(json.decode(child, type=Summary))
+        return _RemoteAnswer(self.room, children, self.inaccessible_children or [])
 
 
 class _Link(NamedTuple):
@@ -245,7 +261,7 @@ async def _ask_peers(
     for server in servers[:MAX_SERVERS_ASKED]:
         try:
             answer = await remote(front).call(
-                server, "GET", uri, _RemoteAnswer, timeout_s=REMOTE_TIMEOUT_S
+                server, "GET", uri, _AsSent, timeout_s=REMOTE_TIMEOUT_S
             )
         except RemoteError as error:
             on_failure(error)
@@ -254,7 +270,7 @@ async def _ask_peers(
             continue
         if answer.room.room_id == step.room_id:
             answer.room.membership = None
-            return answer
+            return answer.parsed()
     return None
 
 

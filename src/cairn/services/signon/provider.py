@@ -1,7 +1,7 @@
 """Asking an OpenID Connect provider who a browser's user is, by the authorization code flow."""
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from typing import Annotated, Any, TypeVar
 
@@ -88,14 +88,26 @@ class Provider:
             max_age="0" if is_fresh else None,  # It obliges the provider to give `auth_time`.
         )
 
-    async def identify(self, code: str, nonce: str, verifier: str, since_s: int | None) -> Person:
-        """With `since_s`, they must have proved who they are since then."""
+    async def identify(
+        self,
+        code: str,
+        nonce: str,
+        verifier: str,
+        since_s: int | None,
+        is_linked: Callable[[Person], Awaitable[object]],
+    ) -> Person:
+        """With `since_s`, they must have proved who they are since then.
+
+        Only a new account needs a name, so the userinfo is not asked about one that `is_linked`.
+        """
         metadata = await self._metadata()
         # Fetched each time, so that a key counts from its publication until its withdrawal.
         keys = await self._ask(_Keys, metadata.jwks_uri)
         tokens = await self._exchange(metadata, code, verifier)
         person = self._verified(metadata, keys, tokens, nonce, since_s)
-        if metadata.userinfo_endpoint and not person.preferred_username:
+        if metadata.userinfo_endpoint and not (
+            person.preferred_username or await is_linked(person)
+        ):
             bearer = {"Authorization": f"Bearer {tokens.access_token}"}
             details = await self._ask(Person, metadata.userinfo_endpoint, bearer)
             if details.sub != person.sub:
