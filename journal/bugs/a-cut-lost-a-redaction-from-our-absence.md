@@ -24,6 +24,16 @@ It counts whole pages, as they are stored whole, so under a tiny budget even the
 
 **Cost.** Up to that much is stored though nobody asked, and a full budget cuts as much. A rejoin makes a request for each hundred events of the absence, and at most fifty to each of five servers.
 
-**What stays** is in `redaction-while-away-is-missed`: a redaction behind those bounds, or one that no server gives before the cut.
+## From level 8: only the redaction is stored
+
+Those bounds changed answers: a redaction was missed behind 5,000 events, behind a 500th of the budget, or if no server gave it before the cut.
+
+**A wrong guess** was the table's second row. A sender chooses a redaction's parents as freely as its auth events, so the state at its place proves no more than those do. What limits a former moderator is the state at the *target*, which we have.
+So the walk stores each redaction that concerns us as an outlier, and applies it as one that was fetched. Nothing else is stored, which removes the need for every bound, and a cut changes nothing.
+
+The walk saves its place after each page, so a failure or a new front repeats one page. What no server gives is asked for again, at most daily, for as long as a member is in the room.
+
+**Cost.** A request for each hundred events of the absence. In a room with an anchor horizon, a redaction of an unknown target is stored too, as that may have expired. Until a reader pages back to the redaction, members get no reason for it.
+An absence that 0.7.0 had read as far as its bounds is not read again.
 
 **Test.** `tests/federation/test_redactions_in_an_absence.py`.

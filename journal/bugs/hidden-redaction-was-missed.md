@@ -10,6 +10,6 @@
 
 **What lost.** Fetching our messages again, and erasing those that come back empty. A server also empties what it joined too late to see, and all that an erased user said, so that would erase sound history on a guess.
 
-**What is left.** A redaction that gives a reason cannot be restored (`redaction-while-away-is-missed`). Synapse 1.167 does not say which redaction emptied a message either: it keeps `redacted_by` out of what it serves to other servers.
+**Not Cairn's.** A redaction that gives a reason cannot be restored. The specification's redaction algorithm removes both the target and the reason before version 11, and the hash covers both. Stock Synapse serves the text after the same absence, which `test_no_server_finds_the_target_of_one_that_gave_a_reason` shows beside Cairn. Synapse 1.167 does not say which redaction emptied a message either: it keeps `redacted_by` out of what it serves to other servers.
 
 **Test.** `tests/federation/test_redaction_while_away.py`, which was the expected failure.

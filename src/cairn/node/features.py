@@ -66,6 +66,7 @@ FEATURES = {
         "api.federation.transactions",
         "api.federation.users",
         "federation.fetch.front.absences",
+        "federation.fetch.front.absences_at_level_7",
         "federation.fetch.front.compacted_targets",
         "federation.receive.front.gap_filler",
         "federation.send.front.sender",
@@ -144,6 +145,7 @@ FEATURES = {
         "migrations.m150_redacted_edits",
         "migrations.m151_emptied_history",
         "migrations.m152_voided_members",
+        "migrations.m215_unread_absences",
         "migrations.m195_closed_statuses",
     ),
 }

@@ -16,7 +16,7 @@ from cairn.protocol.power import LenientLevels
 from cairn.rooms.model import Cursor, Entry, StateVersion
 from cairn.rooms.past.past_states import levels_before
 from cairn.rooms.store.indexing import INDEXERS
-from cairn.rooms.store.record import AUTH, DISPLACED, KIND, REDACTED, Record
+from cairn.rooms.store.record import AUTH, DISPLACED, KIND, MARK, REDACTED, Record
 from cairn.rooms.store.schema import NUMBER_BYTES, ORIGINALS, REDACTED_BY, WAITING_REDACTIONS
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.arrival import Arrival
@@ -52,7 +52,10 @@ def on_redaction_accepted(room: StoredRoom, redaction: Entry, target_id: str) ->
     if record is None:
         _wait(room, room.prefix + room.events.fingerprint(target_id), claim)
         return
-    target = None if record.flags & REDACTED else room.events.outline(record.number)
+    if record.flags & REDACTED:
+        _follow_renumbering(room, record, claim.number)
+        return
+    target = room.events.outline(record.number)
     if target is None or target.event.type == CREATE:
         return
     if _applies(room, claim, _stored_target(room, record, target.event.sender)):
@@ -61,6 +64,13 @@ def on_redaction_accepted(room: StoredRoom, redaction: Entry, target_id: str) ->
         room.events.save(record)
         if room.events.stored_body(record) is not None:  # No index or reader has a skeleton.
             INDEXERS.redacted.run(room, target, redaction)
+
+
+def _follow_renumbering(room: StoredRoom, target: Record, number: int) -> None:
+    """A redaction that applied as an outlier gets a new number with its place."""
+    earlier = room.events.record(room.events.redacted_by(target.number))
+    if earlier is not None and earlier.flags == MARK:
+        REDACTED_BY.put(room.shard, room.events.key(target.number), number.to_bytes(NUMBER_BYTES))
 
 
 def has_effect(room: StoredRoom, redaction: Entry) -> bool:
@@ -116,20 +126,32 @@ def is_plain_member_event(event: Event) -> bool:
     return membership is not None and _ALSO_READ.get(membership) not in event.content
 
 
-def _claim_of(room: StoredRoom, redaction: Entry) -> Claim:
-    sender, number = redaction.event.sender, redaction.number
+def claims_power(room: StoredRoom, redaction: Entry) -> bool:
+    """Whether its auth events, and any state before it, let it reach other servers' events."""
     keys = {
         n: room.graph.node(n).key for n in map(room.events.require, redaction.event.auth_events)
     }
     cited = {key: room.event(n) for n, key in keys.items() if key[0] != MEMBER}
-    claimed = LenientLevels.of(room.version, cited.get), levels_before(room, redaction)
-    if not all(levels.may(sender, "redact") for levels in claimed):
+    claimed = [LenientLevels.of(room.version, cited.get)]
+    claimed += [] if _is_unplaced(redaction) else [levels_before(room, redaction)]
+    return all(levels.may(redaction.event.sender, "redact") for levels in claimed)
+
+
+def _is_unplaced(redaction: Entry) -> bool:
+    """Such a one is applied only if it was fetched, as an ancestor of our join."""
+    return redaction.state_before is None and redaction.event.state_key is None
+
+
+def _claim_of(room: StoredRoom, redaction: Entry) -> Claim:
+    sender, number = redaction.event.sender, redaction.number
+    if not claims_power(room, redaction):
         return Claim(number, server_of(sender))
     record = room.events.record(number)
     # One that came in the state of our join found no current state here.
     if _is_moderator(room, sender, (record and record.current) or room.current):
         return Claim(number, None)
-    return Claim(number, server_of(sender), sender if record and record.flags & DISPLACED else None)
+    was_fetched = _is_unplaced(redaction) or (record and record.flags & DISPLACED)
+    return Claim(number, server_of(sender), sender if was_fetched else None)
 
 
 def _applies(room: StoredRoom, claim: Claim, target: _Target) -> bool:

@@ -154,6 +154,15 @@ class Source:
         )
         return parents, auth_events
 
+    async def store_auth_events(self, events: list[Event], but_for: Collection[str] = ()) -> None:
+        """Store what these events cite and the room lacks."""
+        missing = await self._front.cluster.call(missing_for, self._room_id, events)
+        lacking = set(missing.auth_events).difference(but_for)
+        for event in events:
+            if cited := [event_id for event_id in event.auth_events if event_id in lacking]:
+                await self.store_auth_chain(event.event_id, cited)
+                lacking.difference_update(cited)
+
     async def store_auth_chain(self, event_id: str, missing: Sequence[str]) -> None:
         """Store the auth events that an event lacks, and theirs."""
         if len(missing) <= SINGLE_FETCHES_AT_ONCE:

@@ -15,10 +15,10 @@ import msgspec
 from msgspec import Struct
 
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
-from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
+from cairn.cluster.shard.budget_classes import DAY_MS, HISTORY, WORKING
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, parts_of
 from cairn.cluster.tasks.queue import Task, finish_task, schedule_task
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.protocol.errors import MatrixError
@@ -30,13 +30,15 @@ from cairn.protocol.signing import decode_base64
 from cairn.protocol.versions import EventIds
 from cairn.rooms import pins
 from cairn.rooms.gaps.restating import entries_from
-from cairn.rooms.model import ACCEPTED, REJECTED, START, Entry
+from cairn.rooms.model import ACCEPTED, END, REJECTED, START, Entry
 from cairn.rooms.past.past_states import levels_before
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import is_allowed
 from cairn.rooms.store import checkpoints
+from cairn.rooms.sync import unplaced_redactions
 from cairn.rooms.unverified import blank_copies
+from cairn.rooms.write.redactions import claims_power
 
 AT_ONCE = 256
 SEEK_TARGETS = "seek compacted targets"
@@ -57,6 +59,19 @@ MODERATORS = Records(
 )
 """By room and event number: the server of a moderator, whose redaction can have any target."""
 
+UNPLACED = Records(
+    2162,
+    "hidden redactions with no place",
+    tuple[int, Event],
+    Retention(
+        Keep.EXPIRES,
+        "Until its target is found, or for 30 days.",
+        (HISTORY,),
+        Lifetime(LONGEST_SEARCH_MS, lambda row: row[0]),
+    ),
+)
+"""By room and event number: since when, and the event, so that no cut ends the search."""
+
 
 class Sought(Struct, array_like=True):
     numbers: list[int]
@@ -76,6 +91,7 @@ class Search(Struct):
 class _Form(NamedTuple):
     """What a redaction may have been."""
 
+    number: int
     redaction: Event
     content: JsonObject
     digest: bytes | None
@@ -92,6 +108,13 @@ def note(room: Room, entry: Entry) -> None:
             MODERATORS.put(room.shard, room.room_id, entry.number, value=server)
         if entry.verdict is ACCEPTED and not entry.redacted_by:
             UNTRIED.put(room.shard, room.room_id, entry.number, value=True)
+
+
+def note_unplaced(room: Room, number: int, event: Event) -> None:
+    """For an accepted outlier that precedes our join."""
+    if _is_hidden(room, unplaced_redactions.entry_of(number, event)):
+        UNPLACED.put(room.shard, room.room_id, number, value=(stamp_ms(room.shard), event))
+        UNTRIED.put(room.shard, room.room_id, number, value=True)
 
 
 def moderators_after(room: Room, number: int) -> set[str]:
@@ -118,6 +141,8 @@ def _is_hidden(room: Room, entry: Entry) -> bool:
 
 
 def _is_moderators(room: Room, redaction: Entry) -> bool:
+    if redaction.cursor is None:
+        return claims_power(room, redaction)
     return levels_before(room, redaction).may(redaction.event.sender, "redact")
 
 
@@ -135,7 +160,7 @@ def _search(room: Room) -> None:
     shard = room.shard
     rows = islice(UNTRIED.under(shard, room.room_id), AT_ONCE)
     hidden = _still_hidden(room, numbers := [parts_of(key, int)[0] for key, _ in rows])
-    last = max((entry.cursor or START for entry in hidden), default=START)
+    last = max((entry.cursor or END for entry in hidden), default=START)
     earlier = takewhile(lambda each: (each.cursor or START) < last, entries_from(room, room.cut))
     held = chain(filter(None, map(room.entry, pins.held(room))), earlier)
     _try(room, hidden, ((each.event.event_id, each.event.sender) for each in held))
@@ -157,10 +182,11 @@ def plan_target_search(shard: Shard, room_id: str, task: int, sought: Sought) ->
     redactors = dict.fromkeys(server_of(entry.event.sender) for entry in hidden)
     allowed = [each for each in redactors if each != shard.server_name and is_allowed(room, each)]
     has_chosen_ids = room.version.event_ids is EventIds.CHOSEN
-    return Search(allowed, list(last.extremities), has_chosen_ids, _first_depth(room))
+    return Search(allowed, list(last.extremities), has_chosen_ids, first_depth(room))
 
 
-def _first_depth(room: Room) -> int:
+def first_depth(room: Room) -> int:
+    """Where our first member came. Pauses."""
     for number, (kind, user_id) in room.graph.keys(0):
         if kind == MEMBER and server_of(user_id) == room.shard.server_name:
             return room.event(number).depth
@@ -179,7 +205,11 @@ def try_targets(
 
 
 def _still_hidden(room: Room, numbers: list[int]) -> list[Entry]:
-    entries = filter(None, map(room.entry, numbers))
+    def entry_of(number: int) -> Entry | None:
+        row = UNPLACED.get(room.shard, room.room_id, number)
+        return unplaced_redactions.entry_of(number, row[1]) if row else room.entry(number)
+
+    entries = filter(None, map(entry_of, numbers))
     return [entry for entry in entries if not (entry.event.redacts or entry.redacted_by)]
 
 
@@ -188,7 +218,7 @@ def _try(room: Room, redactions: list[Entry], targets: Iterable[tuple[str, str]]
     by_server = dict[str | None, list[_Form]]()
     for entry in redactions:
         server = None if _is_moderators(room, entry) else server_of(entry.event.sender)
-        by_server.setdefault(server, []).extend(_forms(room, entry.event))
+        by_server.setdefault(server, []).extend(_forms(room, entry.number, entry.event))
         room.shard.pause()
     for target_id, sender in targets:
         quoted = encode_canonical(target_id)
@@ -198,7 +228,7 @@ def _try(room: Room, redactions: list[Entry], targets: Iterable[tuple[str, str]]
         room.shard.pause()
 
 
-def _forms(room: Room, redaction: Event) -> Iterator[_Form]:
+def _forms(room: Room, number: int, redaction: Event) -> Iterator[_Form]:
     """Some clients send an empty reason, and some servers repeat the target in the content."""
     contents: tuple[JsonObject, ...] = {}, {"reason": ""}, {"redacts": _MARK}
     for content in contents:
@@ -207,7 +237,7 @@ def _forms(room: Room, redaction: Event) -> Iterator[_Form]:
         covered.pop("signatures", None)
         parts = encode_pdu(covered, room.version).split(encode_canonical(_MARK))
         if len(parts) == 2 + ("redacts" in content):
-            yield _Form(redaction, content, digest, parts)
+            yield _Form(number, redaction, content, digest, parts)
 
 
 def _whole(redaction: Event, content: JsonObject, target_id: str) -> JsonObject:
@@ -219,4 +249,14 @@ def _restore(room: Room, form: _Form, target_id: str) -> None:
     """It then applies like any other, if its sender had the right."""
     json = encode_pdu(_whole(form.redaction, form.content, target_id), room.version)
     with room.writing():
-        blank_copies.offer(room, load_event(json, form.redaction.event_id, room.version))
+        whole = load_event(json, form.redaction.event_id, room.version)
+        blank_copies.offer(room, whole)
+        if UNPLACED.get(room.shard, room.room_id, form.number):
+            room.shard.atomically(_apply_unplaced, room, form.number, whole)
+
+
+def _apply_unplaced(room: Room, number: int, whole: Event) -> None:
+    if room.entry(number):
+        room.events.replace_body(room.events.kept_record(number), whole)
+    unplaced_redactions.apply(room, number, whole)
+    UNPLACED.delete(room.shard, room.room_id, number)
