@@ -133,9 +133,11 @@ async def test_a_full_share_gives_no_error_at_first(scene, monkeypatch, end):  #
     else:
         monkeypatch.setattr(hold, "PATIENCE_S", 0)
     errors = await send_until_taken(scene, last)
-    if "denie" in end:
+    if end != "it vouches":
         assert errors == {last.event_id: DEAD_END}
         assert await stays_unseen(scene, *waiting)
+        scene.answers[""] = Answer.HELPED
+        await is_shown(scene, waiting[-1])
     else:
         assert errors == {}
         await is_shown(scene, last)
@@ -186,16 +188,48 @@ async def test_nobody_is_asked_who_could_remove_none_of_ours(scene, users):  # n
     assert not questions_in(scene)
 
 
-@pytest.mark.parametrize("most", [1, 2])
-async def test_past_the_bound_one_member_is_named(scene, monkeypatch, most):  # noqa: F811
+async def test_every_member_is_named_however_many_there_are(scene):  # noqa: F811
     def ask(room):
-        receive(room, Branch(room).member("@cy:cairn.test"))
+        receive(room, *map(Branch(room).member, others))
         return moderators.question_for(room)
 
-    monkeypatch.setattr(moderators, "MAX_READERS", most)
+    others = [f"@member{number}:cairn.test" for number in range(150)]
     await moderated(scene)
     question = await in_room(scene, ask)
-    assert (len(question.readers), question.is_complete) == (most, most == 2)
+    assert question.is_complete and question.readers.keys() == {BEN, *others}
+
+
+@pytest.mark.parametrize("why", ["it has not joined", "our ACL denies it"])
+async def test_a_moderators_server_is_asked_though_it_seems_to_be_out(scene, why):  # noqa: F811
+    def prepare(room):
+        with room.writing():
+            room.send(BEN, "m.room.member", {"membership": "join"}, BEN)
+            room.send(ADA, LEVELS, {"users": {MODERATOR: 50}}, "")
+            if why == "our ACL denies it":
+                receive(room, Branch(room).member(MODERATOR))
+                room.send(ADA, "m.room.server_acl", {"allow": ["*"], "deny": ["m.test"]}, "")
+        return Branch(room)
+
+    await branch_in(scene)
+    branch = await in_room(scene, prepare)
+    branch.member(MODERATOR), branch.member(BEN, "ban", MODERATOR)
+    await scene.push("a.test", secret := branch.say(CAROL))
+    assert await stays_unseen(scene, secret)
+    await eventually(lambda: questions_in(scene))
+    assert questions_in(scene)[0].servers == ["m.test"]
+
+
+@pytest.mark.parametrize("is_outranked", [False, True])
+async def test_nobody_can_vouch_where_any_newcomer_could_ban(scene, is_outranked):  # noqa: F811
+    def ask(room):
+        with room.writing():
+            room.send(ADA, LEVELS, {"users_default": 50, "users": {BEN: 50 - is_outranked}}, "")
+        return moderators.question_for(room)
+
+    await moderated(scene)
+    question = await in_room(scene, ask)
+    assert bool(question) == is_outranked
+    assert not (question and await all_vouch(None, question.servers, "!room", question))
 
 
 @pytest.mark.parametrize("ban", ["was sent", "is in a later state"])

@@ -241,10 +241,7 @@ class Backlog:
         return list(self._overdue)
 
     def note_crowded(self, origin: str) -> None:
-        is_news = origin in self.hold.origins and origin not in self.hold.crowded
-        if is_news and self.is_dead_end_for(origin):
-            self.hold.crowded.add(origin)
-            self._on_stuck()
+        pass
 
     def unvouched(self) -> list[Hole]:
         return [hole for hole in self.holes.values() if not hole.is_vouched]

@@ -373,10 +373,7 @@ class Errands:
             if answer is not Answer.INTERRUPTED and (backlog := self._inbox.backlogs.get(room_id)):
                 for hole in doubts:
                     hole.is_vouched = answer is Answer.HELPED
-                if answer is Answer.HELPED:
-                    backlog.hold.note_vouched()
-                else:
-                    backlog.hold.note_failure(is_denied=answer is Answer.REFUSED)
+                backlog.hold.note_answer(answer is Answer.HELPED)
             self._ask_to_show(room_id)
             failures = 0 if answer is Answer.HELPED else failures + 1
             await _rest_until(has_news, max(failures, 1))
