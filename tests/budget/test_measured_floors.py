@@ -7,15 +7,17 @@ import pytest
 
 from cairn.accounts import backups
 from cairn.cluster.sealed import settle
+from cairn.rooms import upkeep
 from cairn.rooms.compaction import growth
 from cairn.rooms.compaction.surveying import message_ages
 from cairn.rooms.registry import require_room
+from cairn.rooms.write import parking
 from cairn.services.budget import owned, recounting
 from cairn.storage.engines import open_engine
 from tests.budget.test_frozen_rooms import send
 from tests.rigs.local import LocalCluster
 from tests.rigs.members import text
-from tests.rooms.room_rig import ADA, new_room
+from tests.rooms.room_rig import ADA, Branch, new_room, receive
 
 NO_LIMITS = {"limits": {"rate": False}}
 
@@ -55,6 +57,21 @@ async def test_state_that_packs_to_nothing_hides_no_other_rooms_flood(tmp_path):
 
     async with LocalCluster(tmp_path, shards=1, settings=NO_LIMITS) as local:
         assert await local.on_shard(0, work) == pytest.approx((0, 40 * 45_000), abs=300_000)
+
+
+async def test_forks_that_nobody_may_merge_are_growth_until_a_thaw(tmp_path, monkeypatch):
+    def work(shard):
+        start = send(room := counted_room(shard, "a"), ADA, "x", {}, "")
+        receive(room, *(Branch(room, start).event(ADA, "x", {}, str(n)) for n in range(400)))
+        owned.survey(shard, 0)
+        assert growth.floor_growth(room) > 50 * parking.STATE_BYTES
+        growth.thaw(shard, room.room_id)
+        owned.survey(shard, 0)
+        assert growth.floor_growth(room) == 0
+
+    monkeypatch.setattr(upkeep, "MAX_SENDERS_TRIED", 0)
+    async with LocalCluster(tmp_path, shards=1, settings=NO_LIMITS) as local:
+        await local.on_shard(0, work)
 
 
 async def test_until_level_7_rooms_weigh_what_the_last_release_guesses(tmp_path):

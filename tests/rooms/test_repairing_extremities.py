@@ -1,14 +1,17 @@
 """What format 4 left behind filled gaps and in folds is mended once, after the upgrade."""
 
+from itertools import count
+
 import pytest
 
 from cairn.rooms import upkeep
+from cairn.rooms.compaction import folds
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.gaps import closing
 from cairn.rooms.store.head import Parked
 from cairn.rooms.write import arrival, extremities, provisional
 from tests.rigs.migrations import migrate_again
-from tests.rooms.room_rig import ADA, Branch, receive, say, state_ids
+from tests.rooms.room_rig import ADA, Branch, crash_at_pause, receive, say, state_ids
 from tests.rooms.test_closing_gaps import EVE, LEVELS, MOD, TOPIC, TROLL, across, ban, fill, peopled
 
 upgrade = migrate_again(7)
@@ -91,8 +94,8 @@ def test_an_extremity_behind_a_cut_is_merged_before_it_can_reset_anything(on_sha
     on_shard(check)
 
 
-@pytest.mark.parametrize("by_format_5", [False, True])
-def test_a_fold(on_shard, monkeypatch, by_format_5):
+@pytest.mark.parametrize("migration", [None, 31, 210])
+def test_a_fold(on_shard, monkeypatch, migration):
     monkeypatch.setattr(upkeep, "MAX_SENDERS_TRIED", 0)
 
     def check(shard):
@@ -105,12 +108,16 @@ def test_a_fold(on_shard, monkeypatch, by_format_5):
         receive(room, *(Branch(room, start).event(ADA, "x", {}, str(n)) for n in range(100)))
         groups = room.head.parked
         room.head.parked = [
-            Parked(groups[-1].id, room.current, sum(g.count for g in groups), by_format_5)
+            Parked(groups[-1].id, room.current, sum(g.count for g in groups), migration == 31)
         ]
         receive(room, Branch(room, start).event(ADA, LEVELS, {"users": {ADA: 100}}, ""))
         assert state_ids(room)[TOPIC, ""] != topic.event_id
         assert verify_room(shard, room.room_id).problems
-        (migrate_again(31) if by_format_5 else upgrade)(shard)
+        for pause in count(0, 30) if migration == 210 else ():
+            assert not crash_at_pause(pause, lambda _: folds.unfold(room), shard)
+            if room.head.parked[1:]:  # It has stopped halfway.
+                break
+        (migrate_again(migration) if migration else upgrade)(shard)
         assert state_ids(room)[TOPIC, ""] == topic.event_id
         assert verify_room(shard, room.room_id).problems == []
 

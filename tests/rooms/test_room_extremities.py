@@ -8,6 +8,7 @@ from cairn.rooms import upkeep
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room
+from cairn.rooms.resolution import resolver
 from cairn.rooms.store.schema import PARKED
 from cairn.rooms.write import parking
 from tests.rooms.room_rig import (
@@ -33,11 +34,12 @@ def count_of(room):
 
 @pytest.mark.parametrize("version", ["1", "10", "12"])
 def test_parking_changes_no_state(on_shard, monkeypatch, version):
-    """Twins take the same forks. One parks all but its newest extremity."""
+    """Twins take the same forks. One parks all but its newest extremity, and resolves a crowd."""
 
     def story(shard, graph, most):
         monkeypatch.setattr(parking, "MAX_TIPS", most)
         monkeypatch.setattr(parking, "KEPT_TIPS", most)
+        monkeypatch.setattr(resolver, "MAX_FORKS", most)
         room, seen, parked = room_of(shard, graph), [], 0
         for event in events_of(graph).values():
             (outcome,) = receive(room, event)
@@ -115,7 +117,7 @@ def test_a_value_that_lost_among_parked_extremities_counts_again(on_shard, monke
 
 
 def test_many_different_states_are_merged_though_no_member_may_speak(on_shard, monkeypatch):
-    monkeypatch.setattr(upkeep, "MAX_PARKED_STATES", 40)
+    monkeypatch.setattr(parking, "COSTLY_STATES", 40)
 
     def check(shard):
         room, admin = new_room(shard, "10"), "@admin:peer.test"
@@ -136,8 +138,7 @@ def test_many_different_states_are_merged_though_no_member_may_speak(on_shard, m
 
 
 def test_a_burst_of_joins_is_taken_where_only_a_repeated_join_can_merge(on_shard, monkeypatch):
-    monkeypatch.setattr(upkeep, "MAX_PARKED_STATES", 15)
-    monkeypatch.setattr(parking, "MAX_STATES", 80)
+    monkeypatch.setattr(parking, "COSTLY_STATES", 15)
 
     def check(shard):
         room = new_room(shard, "10")
@@ -153,27 +154,25 @@ def test_a_burst_of_joins_is_taken_where_only_a_repeated_join_can_merge(on_shard
     on_shard(check)
 
 
-def test_states_that_nobody_may_merge_are_bounded_and_resolved_exactly(on_shard, monkeypatch):
+def test_states_that_nobody_may_merge_all_count_and_are_resolved_exactly(on_shard, monkeypatch):
     """Ben's topic beats Ada's, until he loses his power."""
     monkeypatch.setattr(upkeep, "MAX_SENDERS_TRIED", 0)
-    monkeypatch.setattr(upkeep, "MAX_PARKED_STATES", 15)
-    monkeypatch.setattr(parking, "MAX_STATES", 80)
 
     def check(shard):
         room, ben, levels = new_room(shard), "@ben:peer.test", "m.room.power_levels"
         receive(room, Branch(room).member(ben))
         with room.writing():
             start = room.send(ADA, levels, {"users": {ben: 50}}, "")
-        ours, adas, bens, *forks = (Branch(room, start) for _ in range(203))
+        ours, adas, bens, *forks = (Branch(room, start) for _ in range(603))
         bens.clock += 1000
         topics = [adas.event(ADA, "m.room.topic", {}, ""), bens.event(ben, "m.room.topic", {}, "")]
-        receive(room, ours.say(), *topics, *(f.say(body=str(n)) for n, f in enumerate(forks[::2])))
+        receive(room, ours.say(), *topics, *(f.say(body=str(n)) for n, f in enumerate(forks[::6])))
         for n, fork in enumerate(forks):
             [outcome] = receive(room, last := fork.event(ADA, "x", {}, str(n)))
             upkeep.merge(room)
-            assert len(room.head.tip_states()) <= 80
-            assert outcome.reason == (None if n < 77 else parking.TOO_MANY_FORKS)
-            assert len(list(room.state_items(type="x"))) == min(n + 1, 77)
+            assert outcome.verdict is Verdict.ACCEPTED and room.state_number(last.key)
+        assert len(list(room.state_items(type="x"))) == 600
+        assert all(len(each.forks) <= resolver.MAX_FORKS for each in room.resolvers._resolvers)
         assert receive(room, forks[0].say())[0].reason is None
         receive(room, ours.event(ADA, levels, {"users": {}}, "", also=[last.event_id]))
         assert state_ids(room)["m.room.topic", ""] == topics[0].event_id

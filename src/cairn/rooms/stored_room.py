@@ -46,8 +46,6 @@ class StoredRoom:
         self.save_head = head_saver(shard, prefix, head)
         self.forked_s = 0
         """How long the extremities have been seen to disagree about the state."""
-        self.is_unmergeable = False
-        """The last try to merge the extremities left several. See `write.parking`."""
         self.page_after: int | None = None
         """While a page of history is being stored, the last event number from before it."""
         self.uncitable: set[int] = set()

@@ -1,18 +1,11 @@
 """Undoing folds, in which formats 4 and 5 gave all parked extremities the current state."""
 
-from collections import Counter
-
 from cairn.rooms.model import StateVersion
 from cairn.rooms.past.amended_states import amended_after
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import Parked
 from cairn.rooms.store.schema import PARKED
-from cairn.rooms.write.parking import GROUP_BYTES
-
-MAX_STATES = 2000
-"""Resolving them takes memory that grows with the square of this."""
-MAX_EXTREMITIES = 50_000
-"""They are rewritten in one step."""
+from cairn.rooms.write import parking
 
 
 def is_folded(room: Room) -> bool:
@@ -26,26 +19,39 @@ def is_folded(room: Room) -> bool:
 
 
 def unfold(room: Room) -> None:
+    """Each extremity moves by itself, so the room counts as folded until the last step."""
     with room.writing():
         if not is_folded(room):
             return
-        states = {}
-        for key, _ in PARKED.under(room.shard, room.prefix):
+        states, ids, last = {}, {group.id for group in room.head.parked}, b""
+        for key, row in PARKED.under(room.shard, room.prefix):
             record = room.events.record(int.from_bytes(key[-8:]))
             states[key] = room.current if record is None else amended_after(room, record)
+            last = last if int.from_bytes(row) in ids else key
             room.shard.pause()
-        if len(states) <= MAX_EXTREMITIES and len(set(states.values())) <= MAX_STATES:
-            every = {*states.values(), *(tip.state for tip in room.head.tips)}
-            changes, _ = room.resolvers.changes_to_current(every)
-            room.shard.atomically(
-                _regroup, room, states, room.history.derive(room.current, changes)
-            )
+        every = {*states.values(), *(tip.state for tip in room.head.tips)}
+        changes, _ = room.resolvers.changes_to_current(every)
+        target, groups = room.history.derive(room.current, changes), dict[StateVersion, Parked]()
+        for key, state in states.items():
+            if key != last:
+                room.shard.atomically(_regroup, room, groups, key, state, None)
+                room.shard.pause()
+        room.shard.atomically(_regroup, room, groups, last, states[last], target)
 
 
-def _regroup(room: Room, states: dict[bytes, StateVersion], target: StateVersion) -> None:
-    counts = Counter(states.values())
-    groups = {state: Parked(n, state, counts[state]) for n, state in enumerate(counts, 1)}
-    for key, state in states.items():
-        PARKED.put(room.shard, key, groups[state].id.to_bytes(GROUP_BYTES))
-    room.head.parked, room.head.target, room.lagging = list(groups.values()), target, None
+def _regroup(
+    room: Room,
+    groups: dict[StateVersion, Parked],
+    key: bytes,
+    state: StateVersion,
+    target: StateVersion | None,
+) -> None:
+    head = room.head
+    if (group := groups.get(state)) is None:
+        head.parked.append(group := Parked(head.parked[-1].id + 1, state, 0))
+        groups[state] = group
+    group.count += 1
+    parking.remove(room, {int.from_bytes(key[-8:])})
+    PARKED.put(room.shard, key, group.id.to_bytes(parking.GROUP_BYTES))
+    head.target, room.lagging = target, None
     room.save_head()

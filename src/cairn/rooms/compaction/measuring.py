@@ -31,6 +31,7 @@ from cairn.rooms.compaction.growth import (
 from cairn.rooms.store import schema
 from cairn.rooms.store.head import Head, load_head
 from cairn.rooms.store.skeletons import SKELETONS
+from cairn.rooms.write import parking
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import BlobMissing
 
@@ -84,18 +85,21 @@ class FloorSurvey:
     def __init__(self, shard: Shard) -> None:
         self._shard = shard
         self._rooms: dict[bytes, tuple[str, Baseline, Baseline]] = {}
+        self._forks = Counter[bytes]()
         for key, old in BASELINES.under(shard):
             (room_id,) = parts_of(key, str)
             if prefix := schema.ROOM_PREFIXES.get(shard, room_id.encode()):
                 head = load_head(shard, prefix)
                 if _has_arrived(head):
                     self._rooms[prefix] = room_id, old, baseline_of(head)
+                    self._forks[prefix] = parking.weight(head)
             shard.pause()
 
     def finish(self, rows: Mapping[bytes, Size], price: Callable[[Size], int]) -> None:
         """`rows` is by prefix. `price` gives the sealed bytes that would take as much disk."""
         shard, sealed = self._shard, self._sealed_bytes(_INDEXES, _BODIES)
         pinned = self._sealed_bytes((), (schema.PACKED_PINS, SKELETONS))
+        sealed.update(self._forks)
         measurements, remembered = shard.local(Measurements), shard.local(_OldSizes)
         for prefix, (room_id, old, now) in self._rooms.items():
             size = replace(rows.get(prefix) or Size(), sealed=sealed[prefix] + pinned[prefix])
