@@ -13,3 +13,5 @@
 **What stays** is `large-room-hides-member-changes`. Sending all members over several syncs would close its first half, and needs a cursor for each room in the token. That was not built. A member who joined only in a lost future is in no record here, and a sync can remove only a key that it names.
 
 **Test.** `tests/rooms/test_lost_token_in_a_large_room.py`.
+
+**Since 0.8.0** the remainder is closed by [one rule for all such bounds](../state-in-pages.md).

@@ -18,3 +18,5 @@
 **What stays** is `old-token-hides-rollback`, beyond that span. A sound and a lost token then look alike, so only a sync that can repeat a stretch with no duplicates would close it.
 
 **Test.** In `tests/cluster/test_position_tags.py`. They failed without the fix.
+
+**Since 0.8.0** the remainder is closed by [one rule for all such bounds](../state-in-pages.md).

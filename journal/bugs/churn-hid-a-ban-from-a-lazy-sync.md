@@ -13,3 +13,5 @@
 **What remains** is `long-lazy-sync-hides-bans`: a room that also has over 250,000 memberships. Walking those with no bound lost, by reasoning: it could outlast the request each time, and the device would then never catch up.
 
 **Test.** `test_churn_that_is_too_long_to_follow_hides_no_departure` in `tests/client/test_news_that_a_token_passed.py`, which failed before the fix.
+
+**Since 0.8.0** the remainder is closed by [one rule for all such bounds](../state-in-pages.md).

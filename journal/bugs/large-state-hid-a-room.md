@@ -11,3 +11,5 @@
 **Options that lost, and what stays.** Sending the state in pages would let one member make every front hold any amount for each first sync, until replies are streamed. It was not built. What is left out is open as `large-state-syncs-in-part`.
 
 **Test.** `tests/client/test_oversized_state.py`.
+
+**Since 0.8.0** the remainder is closed by [one rule for all such bounds](../state-in-pages.md).

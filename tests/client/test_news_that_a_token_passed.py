@@ -7,7 +7,7 @@ import pytest
 
 from cairn.protocol.canonical import decode_json
 from cairn.rooms.sync import missed_updates as past
-from cairn.rooms.sync import stretch
+from cairn.rooms.sync import state_news
 from cairn.rooms.sync.catch_up import Question, Want, catch_up
 from cairn.rooms.sync.missed_updates import Span, read_past
 from cairn.rooms.views.filters import EventFilter
@@ -91,7 +91,7 @@ def state_since(room, since, is_lazy):
 
 @pytest.mark.parametrize("newcomers", [3, 10])
 async def test_a_lazy_sync_after_a_long_gap_has_its_bans(tmp_path, monkeypatch, newcomers):
-    monkeypatch.setattr(stretch, "MAX_LAZY_MEMBER_CHANGES", 3)
+    monkeypatch.setattr(state_news, "MAX_LAZY_MEMBER_CHANGES", 3)
 
     def ban_in_a_crowd(shard):
         branch = Branch(room := new_room(shard))
@@ -118,7 +118,7 @@ async def test_churn_that_is_too_long_to_follow_hides_no_departure(tmp_path, mon
         return state_since(room, since, is_lazy=True)
 
     eve, fay, gil = (f"@{name}:a.test" for name in ("eve", "fay", "gil"))
-    monkeypatch.setattr(stretch, "MAX_FOLLOWED_CHANGES", 10)
+    monkeypatch.setattr(state_news, "MAX_FOLLOWED_CHANGES", 10)
     async with LocalCluster(tmp_path) as local:
         state = await local.on_shard(0, churn)
     assert state == {(MEMBER, eve): {"membership": "ban"}, (MEMBER, fay): {"membership": "leave"}}

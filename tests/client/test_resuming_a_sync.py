@@ -8,6 +8,7 @@ import pytest
 from cairn.accounts.memberships import Membership
 from cairn.cluster.heard_tags import HeardTags
 from cairn.cluster.shard.eras import LOST_ERA
+from cairn.cluster.shard.position_tags import SOUND
 from cairn.rooms.sync.catch_up import Answer
 from cairn.rooms.views.news import News, View
 from cairn.services.sync import rooms
@@ -107,7 +108,7 @@ async def test_a_session_that_outlives_a_rollback_has_its_tags_judged_again(sess
         return await catch_up(operation, shard, question)
 
     async def are_lost(questions):
-        return [tag != (1, 8) for tag in questions]
+        return [SOUND if tag == (1, 8) else LOST_ERA for tag in questions]
 
     def having_heard(tag):
         tags = HeardTags(0, are_lost), HeardTags(1, are_lost)

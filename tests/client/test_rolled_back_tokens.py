@@ -192,4 +192,4 @@ async def test_a_shard_that_cannot_vouch_for_its_tag_holds_up_only_its_rooms(
 def test_a_token_from_before_eras_were_kept_is_read_as_era_zero():
     text = PREFIX + to_text([5, {"a": 7}, {2: 9}, {}])
     fields = msgspec.structs.astuple(parse_token(text, 4))
-    assert fields == (5, {"a": 7}, {2: 9}, {}, {}, [], {}, [], {}, {})
+    assert fields == (5, {"a": 7}, {2: 9}, {}, {}, [], {}, [], {}, {}, {}, {}, {}, "")

@@ -10,9 +10,15 @@ import pytest
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.shard import position_tags
-from cairn.cluster.shard.eras import Eras, era_of, is_in_history
+from cairn.cluster.shard.eras import BLOCK_POSITIONS, LOST_ERA, Eras, era_of, is_in_history
 from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.position_tags import TAGS, are_tags_lost, forget_old_tags
+from cairn.cluster.shard.position_tags import (
+    SOUND,
+    TAGS,
+    are_tags_lost,
+    forget_old_tags,
+    judge_tags,
+)
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.worker import Worker
 from cairn.runtime.errors import Unavailable
@@ -42,6 +48,11 @@ async def roll_back(local, position):
     await local.on_shard(0, work)
 
 
+def keep_few_tags(monkeypatch, local, rows):
+    """So many have rows of their own, and 32 times as many are packed."""
+    monkeypatch.setattr(position_tags, "BUDGET_BYTES_PER_POSITION", local.budget // rows)
+
+
 def token_of(era, position, tag):
     return Token(shards={0: position}, eras={0: era}, tags={0: tag})
 
@@ -61,7 +72,7 @@ async def test_a_lost_future_is_known_after_the_shard_has_passed_it(tmp_path, mo
             assert await verdicts() == [False, True, True, False, False]
             await local.reopen(0)
 
-        monkeypatch.setattr(position_tags, "MOST_POSITIONS", 1)
+        keep_few_tags(monkeypatch, local, 1)
         await local.on_shard(0, forget_old_tags)
         kept = await local.on_shard(0, lambda shard: dict(TAGS.under(shard)))
         assert int.from_bytes(min(kept)) > new[0][1]
@@ -70,20 +81,55 @@ async def test_a_lost_future_is_known_after_the_shard_has_passed_it(tmp_path, mo
         for _ in range(2):
             await advance(local, 1000)
         await local.on_shard(0, forget_old_tags)
-        assert not any(await verdicts()), "A token that is too old to judge is believed"
+        assert await local.call(judge_tags, 0, [tag for *_, tag in lost]) == [LOST_ERA] * 2
+
+
+@pytest.mark.parametrize("level", [7, 8])
+async def test_a_token_that_is_too_old_counts_only_up_to_its_block(tmp_path, monkeypatch, level):
+    async def surviving(era, position, tag):
+        await (token := token_of(era, position, tag)).check_tags(local.cluster)
+        return (await local.shard(0)).local(Eras).surviving(token.eras[0], position)
+
+    async with LocalCluster(tmp_path, shards=1, level=level) as local:
+        await advance(local, 2 * BLOCK_POSITIONS)
+        _, snapshot, _ = await advance(local, 5)
+        era, position, tag = await advance(local, 5)
+        await roll_back(local, snapshot)
+        local.cluster.tags[0].recent.clear()
+        await local.reopen(0)
+        for _ in range(3):
+            await advance(local, 1000)
+        keep_few_tags(monkeypatch, local, 1)
+        await local.on_shard(0, forget_old_tags)
+        if level == 7:
+            assert await local.call(are_tags_lost, 0, [tag]) == [False]
+            assert await token_of(era, position, tag).check_tags(local.cluster)
+            return
+        assert await surviving(era, position, tag) == 2 * BLOCK_POSITIONS
+        assert await surviving(era, 100, tag) == 100
+        assert await surviving(era, position, (tag[0], tag[1] ^ 1 << 31)) == 0
+
+
+async def test_only_the_budget_ends_the_span_of_packed_tags(tmp_path, monkeypatch):
+    monkeypatch.setattr(position_tags, "MOST_POSITIONS", 1)
+    async with LocalCluster(tmp_path, shards=1) as local:
+        tags = [(await advance(local, 1000))[2] for _ in range(3)]
+        await local.on_shard(0, forget_old_tags)
+        assert await local.call(judge_tags, 0, tags) == [SOUND] * 3
 
 
 @pytest.mark.parametrize("seed", range(3))
 async def test_packed_tags_tell_every_sound_token_from_a_changed_one(tmp_path, monkeypatch, seed):
-    monkeypatch.setattr(position_tags, "MOST_POSITIONS", kept := 50)
     chance, given = random.Random(seed), []
     async with LocalCluster(tmp_path, shards=1) as local:
+        keep_few_tags(monkeypatch, local, kept := 50)
         for _ in range(100):
             given.append((await advance(local, chance.choice((1, 1, 2, 7, 40, 600))))[2])
             if chance.random() < 0.3:
                 await local.on_shard(0, forget_old_tags)
             assert not any(await local.call(are_tags_lost, 0, given))
             young = [tag for tag in given if tag[0] > given[-1][0] - 32 * kept]
+            assert set(await local.call(judge_tags, 0, young)) == {SOUND}
             changed = [(position, drawn ^ 0x100) for position, drawn in young]
             assert all(await local.call(are_tags_lost, 0, changed))
 

@@ -1,35 +1,156 @@
-"""A lazy device whose token has no place in a room too large to list gets its newest members."""
+"""A lazy device whose token has no place in a large room gets the members that it may lack."""
 
 import orjson
+import pytest
 
-from cairn.rooms.sync import stretch
+from cairn.cluster.restores import RESTORES, Restore
+from cairn.cluster.shard.eras import ANY_ERA, LOST_ERA, era_of
+from cairn.rooms.compaction.operations import compact_room, expire_anchors
+from cairn.rooms.store.imported_places import note_place
+from cairn.rooms.sync import state_news, unlisted
 from cairn.rooms.sync.catch_up import Question, Want, catch_up
 from cairn.rooms.sync.missed_redactions import UNKNOWN, Owed
+from cairn.rooms.sync.unlisted import Former
 from cairn.rooms.views.filters import EventFilter
 from cairn.rooms.views.news import View, Viewer
 from cairn.rooms.views.standing import standing_of
-from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, new_room, say
 
+MEMBER = "m.room.member"
+USERS = [f"@u{n:02}:cairn.test" for n in range(20)]
+LAZY = View(2, state=EventFilter(lazy_load_members=True))
+CHANGED = {ADA: "join", USERS[0]: "ban"} | dict.fromkeys(USERS[12:], "join")
+EVERYONE = dict.fromkeys(USERS, "join") | CHANGED
 
-async def test_it_hears_of_a_ban_and_a_join(tmp_path, monkeypatch):
-    monkeypatch.setattr(stretch, "MAX_LAZY_MEMBER_CHANGES", 5)
-    users = [f"@u{n:02}:cairn.test" for n in range(12)]
 
+@pytest.fixture(autouse=True)
+def low_bounds(monkeypatch):
+    monkeypatch.setattr(state_news, "MAX_LAZY_MEMBER_CHANGES", 5)
+    monkeypatch.setattr(state_news, "MAX_EAGER_MEMBERS", 10)
+    monkeypatch.setattr(unlisted, "PAGE_CHANGES", 4)
+
+
+def replies(room, view, since, **lost):
+    """The state events of each, from a first question until nothing is unlisted."""
+    want = Want(room.room_id, standing_of(room, ADA).position, **lost)
+    while True:
+        answer = catch_up(room.shard, 0, Question(Viewer(ADA), [view], [want], since, era=ANY_ERA))
+        [news] = answer.joined
+        yield [orjson.loads(each) for each in (*news.state, *news.members.values())]
+        if news.unlisted is None:
+            return
+        want, since = Want(want.room_id, want.moved_at, unlisted=news.unlisted), answer.position
+
+
+def members_in(*pages):
+    members = (each for page in pages for each in page if each["type"] == MEMBER)
+    return {each["state_key"]: each["content"]["membership"] for each in members}
+
+
+def after_losing(room, former):
+    return list(replies(room, LAZY, 0, is_new=True, owed=Owed(0, UNKNOWN), former=former))
+
+
+def first_half(shard):
+    with (room := new_room(shard)).writing():
+        room.send(ADA, "m.room.name", {"name": "So that it has no heroes"}, "")
+        for user_id in USERS[:12]:
+            room.send(user_id, MEMBER, {"membership": "join"}, user_id)
+    say(room)
+    return room
+
+
+def second_half(room):
+    with room.writing():
+        room.send(ADA, MEMBER, {"membership": "ban"}, USERS[0])
+        for user_id in USERS[12:]:
+            room.send(user_id, MEMBER, {"membership": "join"}, user_id)
+    for _ in range(3):
+        say(room)
+
+
+def test_with_no_place_at_all_it_gets_the_newest_first_and_then_everyone(on_shard):
     def work(shard):
-        with (room := new_room(shard)).writing():
-            room.send(ADA, "m.room.name", {"name": "So that it has no heroes"}, "")
-            for user_id in users:
-                room.send(user_id, "m.room.member", {"membership": "join"}, user_id)
-            room.send(ADA, "m.room.member", {"membership": "ban"}, users[0])
-        for _ in range(3):
-            say(room)
-        want = Want(room.room_id, standing_of(room, ADA).position, is_new=True)
-        want.owed, view = Owed(0, UNKNOWN), View(2, state=EventFilter(lazy_load_members=True))
-        [news] = catch_up(shard, 0, Question(Viewer(ADA), [view], [want], 0)).joined
-        return [orjson.loads(each) for each in (*news.state, *news.members.values())]
+        second_half(room := first_half(shard))
+        pages = after_losing(room, None)
+        assert members_in(pages[0]).keys() >= set(USERS[-5:])
+        assert members_in(*pages) == EVERYONE
 
-    async with LocalCluster(tmp_path, shards=1) as local:
-        members = (e for e in await local.on_shard(0, work) if e["type"] == "m.room.member")
-    held = sorted((each["state_key"], each["content"]["membership"]) for each in members)
-    assert held == [(ADA, "join"), (users[0], "ban"), *((user, "join") for user in users[-4:])]
+    on_shard(work)
+
+
+def test_with_a_sound_place_it_gets_only_the_changes(on_shard):
+    def work(shard):
+        room, former = first_half(shard), Former(shard.position, era_of(shard))
+        second_half(room)
+        pages = after_losing(room, former)
+        assert members_in(*pages) == CHANGED
+        assert "$removed-" not in str(pages)
+
+    on_shard(work)
+
+
+@pytest.mark.parametrize(("token", "expected"), [("s70", CHANGED), ("s5", EVERYONE)])
+def test_synapses_token_is_such_a_place(on_shard, token, expected):
+    def work(shard):
+        room = first_half(shard)
+        note_place(shard, room.prefix, room.head.last_slot, 60, (0, 0))
+        second_half(room)
+        note_place(shard, room.prefix, room.head.last_slot, 80, (0, 0))
+        assert members_in(*after_losing(room, Former(0, 0, token))) == expected
+
+    on_shard(work)
+
+
+@pytest.mark.parametrize(
+    ("most", "is_encrypted", "expected"),
+    [(10, False, CHANGED), (10, True, EVERYONE), (50, False, EVERYONE)],
+    ids=["huge", "encrypted", "large"],
+)
+def test_after_a_restore_only_a_huge_room_starts_at_the_backup(
+    on_shard, monkeypatch, most, is_encrypted, expected
+):
+    def work(shard):
+        with (room := first_half(shard)).writing():
+            room.send(ADA, "m.room.encryption" if is_encrypted else "other", {}, "")
+        room.head.received_s += 100
+        backup_ms = (room.head.received_s - 1) * 1000
+        RESTORES.put(shard, backup_ms + 1, value=Restore(backup_ms, backup_ms + 1))
+        second_half(room)
+        assert members_in(*after_losing(room, Former(shard.position, LOST_ERA))) == expected
+
+    monkeypatch.setattr(state_news, "MAX_EAGER_MEMBERS", most)
+    on_shard(work)
+
+
+@pytest.mark.parametrize("followed", [5, 50])
+def test_a_long_gap_loses_no_ban_and_no_join(on_shard, monkeypatch, followed):
+    def work(shard):
+        room, since = first_half(shard), shard.position
+        second_half(room)
+        assert members_in(*replies(room, LAZY, since)) == CHANGED
+
+    monkeypatch.setattr(state_news, "MAX_FOLLOWED_CHANGES", followed)
+    on_shard(work)
+
+
+def test_a_sleep_past_the_anchor_horizon_costs_only_the_changes(on_shard):
+    def work(shard):
+        room, since = first_half(shard), shard.position
+        second_half(room)
+        compact_room(shard, room.room_id, 1)
+        expire_anchors(shard, room.room_id, 2**62)
+        assert room.state_at(since) is None
+        assert members_in(*replies(room, LAZY, since)) == CHANGED
+
+    on_shard(work)
+
+
+def test_a_device_that_is_not_lazy_gets_everyone(on_shard):
+    def work(shard):
+        second_half(room := first_half(shard))
+        assert members_in(*replies(room, View(2), None)) == EVERYONE
+        only_a_name = View(2, keys=frozenset([("m.room.name", "")]))
+        assert members_in(*replies(room, only_a_name, None)) == {}
+
+    on_shard(work)

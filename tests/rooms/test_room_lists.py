@@ -16,7 +16,7 @@ from cairn.rooms.past.past_states import PastState
 from cairn.rooms.serving import reading, state_reads
 from cairn.rooms.store import event_store
 from cairn.rooms.store.schema import AUTH_EVENTS
-from cairn.rooms.sync import stretch
+from cairn.rooms.sync import state_news
 from cairn.rooms.sync.catch_up import Question, Want, catch_up
 from cairn.rooms.views.filters import EventFilter
 from cairn.rooms.views.news import View, Viewer
@@ -237,8 +237,8 @@ def test_a_long_gap_gives_each_change_once(on_shard, wanted, limit):
 
 @pytest.mark.parametrize("most", [200, 100], ids=["counted", "known from the distance"])
 def test_too_many_changes_of_members_still_bring_the_new_count(on_shard, monkeypatch, most):
-    monkeypatch.setattr(stretch, "MAX_LAZY_MEMBER_CHANGES", most)
-    monkeypatch.setattr(stretch, "MAX_FOLLOWED_CHANGES", 2 * most)
+    monkeypatch.setattr(state_news, "MAX_LAZY_MEMBER_CHANGES", most)
+    monkeypatch.setattr(state_news, "MAX_FOLLOWED_CHANGES", 2 * most)
 
     def work(shard):
         room = new_room(shard)

@@ -14,6 +14,8 @@ from xxhash import xxh3_64_digest
 from cairn.cluster.admission_queue import HELD, READS, Stage, Ticket
 from cairn.cluster.directory import View
 from cairn.cluster.heard_tags import HeardTags
+from cairn.cluster.shard import position_tags
+from cairn.cluster.shard.eras import LOST_ERA
 from cairn.cluster.shard.late_calls import MOMENT, OTHER_TENURE, read_clock
 from cairn.cluster.shard.operations import (
     OPERATIONS,
@@ -22,7 +24,7 @@ from cairn.cluster.shard.operations import (
     Operation,
     shard_of,
 )
-from cairn.cluster.shard.position_tags import NEW_TAG, ROLLED_BACK, are_tags_lost, decode_tag
+from cairn.cluster.shard.position_tags import NEW_TAG, ROLLED_BACK, Tag, decode_tag
 from cairn.net.rpc.connection import LONGEST_CALL_S, Connection, pack
 from cairn.net.rpc.peers import Dialer
 from cairn.protocol.errors import MatrixError
@@ -148,7 +150,13 @@ class Cluster:
         self._hang_up(self.view.workers)
 
     def _no_tags(self, index: int) -> HeardTags:
-        return HeardTags(index, lambda asked: self.call(are_tags_lost, index, asked))
+        return HeardTags(index, lambda asked: self._judge_tags(index, asked))
+
+    async def _judge_tags(self, index: int, tags: list[Tag]) -> list[int]:
+        if self.view.level >= position_tags.FROM_LEVEL:
+            return await self.call(position_tags.judge_tags, index, tags)
+        verdicts = await self.call(position_tags.are_tags_lost, index, tags)
+        return [LOST_ERA if is_lost else position_tags.SOUND for is_lost in verdicts]
 
     def _on_tag(self, connection: Connection, number: int, body: Raw) -> None:
         index, tag = decode_tag(body)

@@ -12,7 +12,7 @@ TAGS_HEARD = 64
 MAX_QUESTIONS = 1000
 """In one call."""
 
-Ask = Callable[[list[Tag]], Awaitable[list[bool]]]
+Ask = Callable[[list[Tag]], Awaitable[list[int]]]
 
 
 class HeardTags:
@@ -26,7 +26,7 @@ class HeardTags:
         self._index, self._ask = index, ask
         self._tasks = Tasks()
         self._turn = asyncio.Lock()
-        self._next: tuple[list[Tag], asyncio.Task[list[bool]]] | None = None
+        self._next: tuple[list[Tag], asyncio.Task[list[int]]] | None = None
 
     def add(self, connection: Connection, tag: Tag) -> None:
         """A former owner's last tags can come late."""
@@ -41,8 +41,8 @@ class HeardTags:
         if self.recent:
             connection.notify(LAST_TAG, pack((self._index, self.recent[-1])))
 
-    async def is_lost(self, tag: Tag) -> bool:
-        """Ask the shard. One call is open at a time, and all who ask meanwhile share the next."""
+    async def judge(self, tag: Tag) -> int:
+        """As `judge_tags`. One call is open at a time, and all who ask meanwhile share the next."""
         if self._next is None or len(self._next[0]) >= MAX_QUESTIONS:
             fresh: list[Tag] = []
             self._next = fresh, self._tasks.spawn(self._ask_in_turn(fresh))
@@ -51,7 +51,7 @@ class HeardTags:
         questions.append(tag)
         return (await asyncio.shield(verdicts))[place]
 
-    async def _ask_in_turn(self, questions: list[Tag]) -> list[bool]:
+    async def _ask_in_turn(self, questions: list[Tag]) -> list[int]:
         async with self._turn:
             if self._next and self._next[0] is questions:
                 self._next = None

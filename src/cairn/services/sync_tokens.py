@@ -15,6 +15,7 @@ import msgspec
 from cairn.cluster.client import Cluster
 from cairn.cluster.shard.eras import LOST_ERA
 from cairn.protocol.errors import invalid_param
+from cairn.rooms.views.news import Unlisted
 
 PREFIX = "s1"
 """The format's version."""
@@ -36,7 +37,7 @@ LOST = "l"
 Position = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 
 _SYNAPSE_TOKEN = re.compile(
-    r"[sm][0-9~.]+(?:_m?[0-9~.]+){5}_(?P<to_device>[0-9]{1,18})(?:_m?[0-9~.]+)+"
+    r"(?P<rooms>[sm][0-9~.]+)(?:_m?[0-9~.]+){5}_(?P<to_device>[0-9]{1,18})(?:_m?[0-9~.]+)+"
 )
 _TO_URL = bytes.maketrans(b"+/", b"-_")
 _FROM_URL = bytes.maketrans(b"-_", b"+/")
@@ -64,6 +65,14 @@ class Token(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """Replaces the shard's position for redactions, if one reply could not take all of them."""
     tags: dict[int, tuple[Position, Position]] = {}
     """By shard. See `cluster.shard.position_tags`."""
+    unlisted: dict[str, Unlisted] = {}
+    """By room: what no reply has had space for yet. This and the rest are for `sync.arrears`."""
+    backlog: dict[int, str] = {}
+    """By shard, if a list of rooms has overflowed: all from this ID on are yet to be `owed`."""
+    former: dict[int, tuple[Position, Position]] = {}
+    """By shard: a position, and its era, at which the device had the rooms that it is owed."""
+    imported: str = ""
+    """The same for all shards, from Synapse's token."""
 
     def position_in(self, room_id: str, shard: int) -> int:
         position = self.shards.get(shard, 0)
@@ -82,13 +91,16 @@ class Token(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
         Where its era ended says nothing, as the era may have gone on after the rollback.
         """
         heard = cluster.tags[shard]
-        if is_lost := await heard.is_lost(self.tags[shard]):
-            self.eras[shard] = LOST_ERA
+        if parted := await heard.judge(self.tags[shard]):
+            self.eras[shard] = _earlier(self.eras.get(shard, 0), parted)
+            if shard in self.former:
+                position, era = self.former[shard]
+                self.former[shard] = position, _earlier(era, parted)
         if heard.recent:
             self.tags[shard] = heard.recent[-1]
         else:  # The shard has given out no position.
             del self.tags[shard]
-        return not is_lost
+        return not parted
 
     async def check_tags(self, cluster: Cluster) -> bool:
         checks = [self.check_tag(cluster, shard) for shard in self.unheard_tags(cluster)]
@@ -105,16 +117,23 @@ class Token(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
         return max(self.memberships, self.shards.get(home, 0), *streams)
 
 
+def _earlier(era: int, parted: int) -> int:
+    """A token may have failed one check already. Real eras are greater than any of those."""
+    return min(era, parted) if era >= LOST_ERA else parted
+
+
 _decoder = msgspec.msgpack.Decoder(Token)
 
 
 def parse_token(text: str, shard_count: int) -> Token:
     """Synapse's token knows no room, but imported to-device messages have kept their positions."""
     if imported := _SYNAPSE_TOKEN.fullmatch(text):
-        return Token(streams={ACCOUNT_STREAM: int(imported["to_device"])})
+        return Token(
+            streams={ACCOUNT_STREAM: int(imported["to_device"])}, imported=imported["rooms"]
+        )
     token: Token = from_text(text, PREFIX, _decoder)
     shards = (*token.shards, *token.behind, *token.redactions, *token.eras, *token.tags)
-    if not all(0 <= shard < shard_count for shard in shards):
+    if not all(0 <= shard < shard_count for shard in (*shards, *token.backlog)):
         raise invalid_param("This server did not issue that token")
     return token
 

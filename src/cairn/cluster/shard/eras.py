@@ -22,6 +22,7 @@ ANY_ERA = 1
 """For a position that is vouched for in another way."""
 LOST_ERA = 2
 """No shard has had it. For a position that is known in another way to be rolled back."""
+BLOCK_POSITIONS = 4096
 _RANDOM_BITS = 24
 """Below a count of openings, so that later eras have greater names."""
 
@@ -67,11 +68,18 @@ class Eras:
 
     def surviving(self, era: int, position: int) -> int:
         """How much of the history up to this position is also this shard's."""
+        if LOST_ERA < era < 1 << _RANDOM_BITS:
+            return min(position, (era - LOST_ERA) * BLOCK_POSITIONS, self._shard.position)
         end = self._shard.position if era in (self.current, ANY_ERA) else self._ends.get(era, 0)
         return min(position, end)
 
     def has(self, era: int, position: int) -> bool:
         return self.surviving(era, position) == position
+
+
+def parted_after(blocks: int) -> int:
+    """Like `LOST_ERA`, for a history that is known to share so many blocks of positions."""
+    return min(LOST_ERA + blocks, (1 << _RANDOM_BITS) - 1)
 
 
 def follows_from(later: Shard, earlier: Shard) -> bool:

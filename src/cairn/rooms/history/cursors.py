@@ -53,12 +53,24 @@ def position_from(room: Room, token: str, *, is_older_end: bool = False) -> int:
     return min(position, room.position)
 
 
+def last_imported_before(room: Room, token: str) -> int | None:
+    """The last event that Synapse's sync token surely covers. None if no event was imported."""
+    imported = SYNAPSE_TOKEN.fullmatch(token)
+    if imported and (slots := slots_at(room.shard, room.prefix, *_imported_place(room, imported))):
+        return slots[0]
+    return 0 if room.head.cut or not imported else None
+
+
+def _imported_place(room: Room, token: re.Match[str]) -> tuple[int, int]:
+    pairs = (each.split(".") for each in token["ahead"].split("~")[1:])
+    ahead = {int(persister): int(stream) for persister, stream in pairs}
+    stream = own_stream(room.shard, room.room_id, int(token["stream"]), ahead)
+    return int(token["depth"] or 0), stream
+
+
 def cursor_from(room: Room, token: str, *, is_older_end: bool = False) -> Cursor:
     if imported := SYNAPSE_TOKEN.fullmatch(token):
-        pairs = (each.split(".") for each in imported["ahead"].split("~")[1:])
-        ahead = {int(persister): int(stream) for persister, stream in pairs}
-        stream = own_stream(room.shard, room.room_id, int(imported["stream"]), ahead)
-        place = int(imported["depth"] or 0), stream
+        place = _imported_place(room, imported)
         if boundary := late_boundary(room.shard, room.room_id, *place):
             return boundary
         if slots := slots_at(room.shard, room.prefix, *place):

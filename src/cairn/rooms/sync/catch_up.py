@@ -15,6 +15,7 @@ from cairn.rooms.ephemeral.companions import device_changes, everyone_departed, 
 from cairn.rooms.ephemeral.presence import presence_in, withdrawals_in
 from cairn.rooms.ephemeral.receipts import receipts_after, receipts_for
 from cairn.rooms.ephemeral.typists import Typists
+from cairn.rooms.history.cursors import position_token
 from cairn.rooms.notifications.unread import unread_in
 from cairn.rooms.notifications.verdicts import Allowance
 from cairn.rooms.past.member_events import MAX_STEPS, member_events_from
@@ -27,11 +28,12 @@ from cairn.rooms.sync.missed_redactions import (
     Owed,
     add_missed,
 )
-from cairn.rooms.sync.oversized import shortened
+from cairn.rooms.sync.state_news import StateNews
 from cairn.rooms.sync.stretch import Stretch
+from cairn.rooms.sync.unlisted import Former, Held, held_at, version_by
 from cairn.rooms.views.failures import contained
 from cairn.rooms.views.gists import own_gists
-from cairn.rooms.views.news import COUNTS_ONLY, QUIET, News, Unread, View, Viewer
+from cairn.rooms.views.news import COUNTS_ONLY, QUIET, News, Unlisted, Unread, View, Viewer
 from cairn.rooms.views.sight import Sight
 from cairn.rooms.views.summary import summary_of
 from cairn.rooms.views.updates import DeviceChange
@@ -61,6 +63,9 @@ class Want(msgspec.Struct, array_like=True, gc=False):
     """Replaces the question's, if the last reply stopped early in this room."""
     owed: Owed | None = None
     """Set if the reader may lack redactions from before this question's stretch."""
+    unlisted: Unlisted | None = None
+    former: Former | None = None
+    """What is known of the reader's state, if the token is lost."""
 
     @property
     def is_token_lost(self) -> bool:
@@ -112,8 +117,10 @@ def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
     answer = Answer(question.through or shard.position, era=eras.current)
     if question.since and not eras.has(question.era, question.since):
         owed = Owed(eras.surviving(question.era, question.since), UNKNOWN)
-        answer.was_rolled_back, question.since = True, 0
+        since, answer.was_rolled_back, question.since = question.since, True, 0
         for want in question.wants:
+            if not want.is_token_lost:
+                want.former = Former(want.since or since, question.era)
             after = min(owed.after, want.since or UNKNOWN, (want.owed or owed).after)
             want.is_new, want.since, want.owed = True, None, Owed(after, UNKNOWN)
     wants = in_storage_order(shard, question.wants, lambda want: want.room_id)
@@ -130,8 +137,6 @@ def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
                 return None
             if len(told) > count:
                 question.stops -= told[-1].stops_at is not None
-                if (excess := _size(told[-1]) - MAX_ROOM_BYTES) > 0:
-                    told[-1].state = shortened(shard, told[-1].state, excess)
                 size += (room_bytes := _size(told[-1]))
                 if room_bytes > MAX_ROOM_BYTES:
                     del told[-1]
@@ -172,7 +177,8 @@ def _add_room(
             return True
         want = replace(want, moved_at=max(want.moved_at, left_at))
     if want.has_left:
-        answer.left.append(_departure(sight, question, want))
+        is_told = want.unlisted and not (want.is_new or want.is_unsent)
+        answer.left.append((_sequel if is_told else _departure)(sight, question, want))
         return True
     if not sight.is_joined or sight.standing.position != want.moved_at:
         return False
@@ -205,6 +211,7 @@ def _joined(
     held_to, was_joined = _held_before_joining(sight, question, want)
     since = None if (want.is_new and not was_joined) or want.is_unsent else question.since
     news = News(room.room_id, is_snapshot=since is None or question.full_state)
+    news.unlisted = want.unlisted
     start, shown = held_to if since is None else since, set[int]()
     if since is None or room.position > since or question.full_state:
         stretch = Stretch(sight, question.views[want.view], news, start, through)
@@ -218,13 +225,17 @@ def _joined(
         may_stop = question.stops and not (news.is_snapshot or want.is_new)
         if news.is_limited and may_stop and (part := stretch.oldest_part()):
             stretch, news = part
+            news.unlisted = want.unlisted
             stretch.add_timeline()
-        holds_other = want.is_token_lost or (held_to is not None and not was_joined)
-        if stretch.add_state(full=question.full_state or want.is_new, holds_other=holds_other):
+        other = _other_state(sight, question, want, None if was_joined else held_to)
+        if stretch.add_state(full=question.full_state or want.is_new, other=other):
             news.summary = summary_of(room)
             stretch.add_heroes(news.summary)
         shown = stretch.shown_redactions()
-    if owed := _owed(sight, question, want, start):
+    elif want.unlisted:
+        StateNews(sight, question.views[want.view], news, room.current).add_page()
+        news.prev_batch = position_token(through)
+    if owed := _with_arrears(news, _owed(sight, question, want, start)):
         end = news.stops_at[0] if news.stops_at else through
         add_missed(room, news, owed, end, shown, MAX_STAND_INS, sight)
         if news.redactions and start and not (news.timeline or news.is_limited):
@@ -238,6 +249,29 @@ def _joined(
     news.presence = presence_in(room.shard, room.room_id, known_to)
     has_news = news.prev_batch or news.receipts or news.devices or news.presence
     return news if has_news or news.redactions or news.typing is not None else None
+
+
+def _other_state(sight: Sight, question: Question, want: Want, away_at: int | None) -> Held | None:
+    """None if the device has the state at its token, or nothing. It was out at `away_at`."""
+    room, standing = sight.room, sight.standing
+    if want.is_token_lost:
+        held = held_at(room, want.former)
+        version = min(held.version, version_by(room, question.since or room.position))
+        if standing.left_position and version < version_by(room, standing.position):
+            version = min(version, standing.left_state)
+        return held._replace(version=version)
+    if away_at is None:
+        return None
+    position = min(away_at, standing.left_position or away_at)
+    return Held(version_by(room, position), is_exact=room.state_at(position) is not None)
+
+
+def _with_arrears(news: News, owed: Owed | None) -> Owed | None:
+    """Take over the redactions that an earlier departure had no space for."""
+    if not (news.unlisted and (after := news.unlisted.redactions_after)):
+        return owed
+    news.unlisted = news.unlisted.without_redactions()
+    return Owed(min(after, owed.after), owed.held_to) if owed else Owed(after, NOTHING)
 
 
 def _owed(sight: Sight, question: Question, want: Want, start: int | None) -> Owed | None:
@@ -316,16 +350,33 @@ def _departure(sight: Sight, question: Question, want: Want) -> News:
             since = since if _may_hold_events(sight, since) else None
     elif since is not None:
         since = want.moved_at - 1
-    news = News(room.room_id, is_snapshot=is_whole)
+    news = News(room.room_id, is_snapshot=is_whole, unlisted=want.unlisted)
     stretch = Stretch(sight, question.views[want.view], news, since, want.moved_at)
     stretch.end_at_departure(was_in)
     stretch.add_timeline()
     news.is_limited |= is_whole and since is not None
-    if owed := _owed(sight, question, want, since):
+    if owed := _with_arrears(news, _owed(sight, question, want, since)):
         through = min(want.moved_at, standing.left_position)
-        add_missed(room, news, owed, through, stretch.shown_redactions(), MAX_AT_DEPARTURE, sight)
-    stretch.add_state(full=question.full_state or is_whole)
+        _add_last_missed(sight, news, owed, through, stretch.shown_redactions())
+    other = held_at(room, want.former) if want.is_token_lost else None
+    stretch.add_state(full=question.full_state or is_whole, other=other)
     if question.since is not None and standing.left_position > question.since:
         news.devices = everyone_tracked(room, has_left=True)
         news.presence = withdrawals_in(room.shard, room.room_id)
     return news
+
+
+def _sequel(sight: Sight, question: Question, want: Want) -> News:
+    """More of what the reader was owed when they left."""
+    news, standing = News(want.room_id, unlisted=want.unlisted), sight.standing
+    if owed := _with_arrears(news, None):
+        _add_last_missed(sight, news, owed, standing.left_position, set())
+    StateNews(sight, question.views[want.view], news, standing.left_state).add_page()
+    return news
+
+
+def _add_last_missed(sight: Sight, news: News, owed: Owed, through: int, shown: set[int]) -> None:
+    """The token's position passes a room that was left, so that room has a cursor of its own."""
+    add_missed(sight.room, news, owed, through, shown, MAX_AT_DEPARTURE, sight)
+    if news.has_more_redactions:
+        news.unlisted = Unlisted(redactions_after=news.redactions[-1].position).plus(news.unlisted)

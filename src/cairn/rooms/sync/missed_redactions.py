@@ -27,7 +27,7 @@ from cairn.rooms.views.updates import ROOM, Start
 MAX_STAND_INS = MAX_LIMIT
 """For one room in one reply. The next reply goes on."""
 MAX_AT_DEPARTURE = 100_000
-"""No later reply tells of a room that was left."""
+"""The same for a room that was left, of which a front of 0.7.0 asks only once."""
 SEEK_SENDER = "ask who sent a redacted event"
 """A task, with an `Unproven` as its details. `front.forgotten_senders` runs it."""
 

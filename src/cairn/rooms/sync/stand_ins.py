@@ -15,6 +15,13 @@ from cairn.protocol.power import creator_of
 from cairn.rooms.room import Room
 from cairn.rooms.views.rendering import StateEvent
 
+CLEARABLE_KEYS = [
+    (f"m.room.{name}", "")
+    for name in ("name", "topic", "avatar", "canonical_alias", "pinned_events", "guest_access")
+] + [names.SERVER_ACL_KEY, names.JOIN_RULES_KEY, names.HISTORY_VISIBILITY_KEY]
+"""Settings that a stand-in is known to clear, so it can be sent on the chance that one was set.
+Clients take any tombstone or `m.room.encryption` at its word, even an empty one."""
+
 
 def stand_in(room: Room, key: StateKey) -> StateEvent:
     kind, state_key = key

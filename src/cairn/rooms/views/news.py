@@ -1,5 +1,7 @@
 """What a reader wants to know of a room, and the answer, whether a shard or a front gives it."""
 
+from typing import Annotated
+
 import msgspec
 
 from cairn.protocol import names
@@ -129,6 +131,37 @@ class Missed(msgspec.Struct, array_like=True, gc=False):
     ts: int
 
 
+_Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+
+
+class Unlisted(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True, gc=False):
+    """What a reader lacks of a room, as no reply has had space for it. A token carries it."""
+
+    after: _Count = 0
+    last: _Count = 0
+    """The changes of state between these two versions of the trunk."""
+    with_members: bool = False
+    done: _Count = 0
+    """So many changes of the version that follows `after` have been sent."""
+    redactions_after: _Count = 0
+    """A position, if the room was left with more redactions than one reply could take."""
+
+    def plus(self, other: "Unlisted | None") -> "Unlisted":
+        if other is None:
+            return self
+        spans = [(each.after, each.done) for each in (self, other) if each.last]
+        after, done = min(spans, default=(0, 0))
+        redacted = min(filter(None, (self.redactions_after, other.redactions_after)), default=0)
+        with_members = self.with_members or other.with_members
+        return Unlisted(after, max(self.last, other.last), with_members, done, redacted)
+
+    def without_state(self) -> "Unlisted | None":
+        return Unlisted(redactions_after=self.redactions_after) if self.redactions_after else None
+
+    def without_redactions(self) -> "Unlisted | None":
+        return msgspec.structs.replace(self, redactions_after=0) if self.last else None
+
+
 class Echo(msgspec.Struct, array_like=True, gc=False):
     """The first event of a timeline that the reader's own device sent."""
 
@@ -168,3 +201,5 @@ class News(msgspec.Struct, array_like=True):
     """Set if the timeline is `limited`, and the device lacks an event before one of its own."""
     stops_at: tuple[int, int] | None = None
     """If later events are left for the next reply: the positions of this end, and of theirs."""
+    unlisted: Unlisted | None = None
+    """What the next replies must still bring."""

@@ -45,6 +45,8 @@ class Fetched:
     whole: set[str]
     memberships: int
     """The reader's position when the question was put."""
+    continued: set[str] = field(default_factory=set)
+    """Rooms whose cursors in `Token.unlisted` the answer replaces."""
     is_in_tails: bool = False
     """The answer has only unread counts."""
     gaps: list[str] = field(default_factory=list)

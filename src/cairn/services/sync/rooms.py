@@ -21,6 +21,7 @@ from cairn.rooms.views.news import QUIET, News, Unread, View, Viewer
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.services.sync import arrears
 from cairn.services.sync.asking import ask_in_parts
 from cairn.services.sync.counting import (
     FINISHING_S,
@@ -135,7 +136,8 @@ class RoomReader:
         watcher, reader = self._watcher, self._watcher.reader
         watcher.changed.clear()
         watcher.moved.clear()
-        watcher.moved.update(self.token.redactions)
+        watcher.moved.update(self.token.redactions, self.token.backlog)
+        watcher.moved.update(map(watcher.hub.front.cluster.shard_of, self.token.unlisted))
         self.unsent.clear()
         self._miscounted.clear()
         if (counted_by := self.token.streams.get(COUNTED_BY)) != self._counted_by:
@@ -390,6 +392,8 @@ class RoomReader:
             del token.behind[shard]
         if not token.behind:
             token.streams.pop(LOST, None)
+        if token.former or token.imported:
+            arrears.forget_former(token, watcher.hub.front.cluster.shard_of)
         if watcher.moved - self._asking.keys():
             watcher.wake()
 
@@ -400,26 +404,25 @@ class RoomReader:
                 del self.absent[room_id]
 
     def _advance(self, shard: int, fetched: Fetched) -> None:
-        token, answer = self.token, fetched.answer
+        token, answer, watcher = self.token, fetched.answer, self._watcher
+        shard_of, memberships = watcher.hub.front.cluster.shard_of, watcher.reader.memberships
+        if arrears.note_answer(token, shard, fetched, memberships.get(shard, {}), shard_of):
+            watcher.moved.add(shard)
+        for idle in token.backlog.keys() - self._asking.keys():
+            if arrears.take_from_backlog(token, idle, memberships.get(idle, {})):
+                watcher.moved.add(idle)
         if answer.was_rolled_back:
             token.shards[shard], token.eras[shard] = answer.position, answer.era
         elif answer.position > token.shards.get(shard, 0):
             token.shards[shard] = answer.position
         token.note_era(shard, answer.era)
-        shard_of = self._watcher.hub.front.cluster.shard_of
         token.held = {
             room_id: at for room_id, at in token.held.items() if shard_of(room_id) != shard
         }
         token.redactions.pop(shard, None)
         if told_to := answer.end_redactions_alike():
             token.redactions[shard] = told_to
-            self._watcher.moved.add(shard)
-        if token.owed or answer.failed:
-            joined = {tail.room_id for tail in fetched.tails}
-            fetched.gaps = [r for r in answer.failed if r in joined and r not in token.owed]
-            token.owed = [r for r in token.owed if shard_of(r) != shard] + answer.failed
-            # Any more get their gap, but not the state in it.
-            del token.owed[MAX_NAMED_ROOMS:]
+            watcher.moved.add(shard)
 
     def _ask(self, shard: int) -> None:
         self._watcher.moved.discard(shard)
@@ -450,7 +453,7 @@ class RoomReader:
                 continue
             joined = [room_id for room_id, held in rooms.items() if held.membership == "join"]
             fetched = Fetched(Answer(0), {}, [], self.unsent & rooms.keys(), reader.position)
-            self._fill(question, fetched, rooms, known)
+            self._fill(shard, question, fetched, rooms, known)
             if not (joined or question.wants):
                 # The token may yet be used to page through a room that the user has left.
                 fetched.answer.position = max((m.room_position for m in rooms.values()), default=0)
@@ -488,7 +491,7 @@ class RoomReader:
             return False
         if any(w.is_new or w.is_unsent or w.has_left or w.since for w in question.wants):
             return False
-        if shard in self.token.redactions:
+        if shard in self.token.redactions or shard in self.token.backlog or fetched.continued:
             return False
         if any(tail.room_id in self._miscounted for tail in tails):
             return False
@@ -530,7 +533,12 @@ class RoomReader:
                     news.prev_batch = position_token(news.shown[0] - 1, news.shown[1])
 
     def _fill(
-        self, question: Question, fetched: Fetched, rooms: dict[str, Membership], known: int
+        self,
+        shard: int,
+        question: Question,
+        fetched: Fetched,
+        rooms: dict[str, Membership],
+        known: int,
     ) -> None:
         """Put each room that has anything to tell in the question, or else in `outside`."""
         views: dict[View, int] = {}
@@ -544,12 +552,18 @@ class RoomReader:
             is_news = held.position > known or room_id in self.token.owed
             if is_first and not is_unsent and (view is QUIET or not self._shows_at_first(held)):
                 continue
-            if is_joined or ((is_news or is_unsent) and not held.shown):
+            rest = self.token.unlisted.get(room_id)
+            goes_on = rest and not (is_news or is_unsent) and arrears.can_go_on(held)
+            if is_joined or goes_on or ((is_news or is_unsent) and not held.shown):
                 index = views.setdefault(view, len(views))
                 want = Want(room_id, held.room_position, not is_joined, is_news, is_unsent, index)
                 is_uncounted = room_id not in self.unread or room_id in self._unfinished.room_ids
                 want.needs_count = room_id in stirred and is_uncounted
-                question.wants.append(want)
+                if rest:
+                    fetched.continued.add(room_id)
+                    want.unlisted = None if is_unsent or view is QUIET else rest
+                if not (goes_on and not is_joined and view is QUIET):
+                    question.wants.append(want)
                 continue
             if is_news and not is_first:
                 # The row may have replaced a departure, with messages before it.
@@ -564,7 +578,7 @@ class RoomReader:
             self._add_arrears(question.wants, question.since)
         for want in () if is_first else question.wants:
             if (not known and LOST in self.token.streams) or want.room_id in self.token.owed:
-                want.owed = Owed(0, UNKNOWN)
+                want.owed, want.former = Owed(0, UNKNOWN), arrears.former_in(self.token, shard)
 
     def _add_arrears(self, wants: list[Want], since: int) -> None:
         token, shard_of = self.token, self._watcher.hub.front.cluster.shard_of

@@ -13,6 +13,7 @@ from cairn.runtime.cache import Cache, cached, deep_size
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.sync.account import AccountStream
+from cairn.services.sync.arrears import afresh
 from cairn.services.sync.counting import count_rooms
 from cairn.services.sync.echoes import harvest_around_echoes
 from cairn.services.sync.harvest import Scope
@@ -206,8 +207,9 @@ class _Session(Session):
         """After a rollback the device starts from nothing, and every timeline is `limited`."""
         if not await self._hub.survives(self._watcher.reader, self._rooms.token):
             self._account = AccountStream(self._watcher)
-            reader = self._watcher.reader
-            self._resume(Token(eras={reader.home: reader.lineage.current}), self._rooms.full_state)
+            reader, shard_of = self._watcher.reader, self._hub.front.cluster.shard_of
+            token = afresh(self._rooms.token, reader.home, reader.lineage.current, shard_of)
+            self._resume(token, self._rooms.full_state)
 
     async def _read(self, is_strict: bool) -> Reply:
         reader, reply = self._watcher.reader, Reply(self._style)
