@@ -97,22 +97,29 @@ async def test_a_broken_message_is_kept_and_applied_in_order_by_a_mended_release
         assert (await find_flaws(local.cluster)).is_sound
 
 
-async def test_with_no_room_to_park_its_effect_a_write_is_not_acknowledged(tmp_path, monkeypatch):
+@operation("test.adds_with_ballast", is_postable=True)
+def adds_with_ballast(shard: Shard, name: str, ballast: bytes) -> None:
+    ledger.add(shard, name, 1)
+
+
+@command("test.post_a_heavy_one")
+def post_a_heavy_one(shard: Shard, source: str, target: str) -> None:
+    outbox.post(shard, adds_with_ballast, target, bytes(50_000))
+
+
+async def test_however_much_is_parked_other_users_writes_are_answered(tmp_path):
     BUGS[:] = ["planted"]
-    monkeypatch.setattr(parked_messages, "MOST_PARKED_BYTES", 0)
-    offered, add = [], parked_messages.Parked.add
-    monkeypatch.setattr(parked_messages.Parked, "add", lambda *a: offered.append(a) or add(*a))
-    async with LocalCluster(tmp_path, shards=2) as local:
-        source, target, _ = names(local)
-        writing = asyncio.create_task(local.call(post_around_a_broken_one, source, target))
-        await eventually(lambda: local.call(parked_messages.count_parked, 1))
-        await eventually(lambda: len(offered) > 2)
-        assert await local.call(parked_messages.count_parked, 1) == {target: 1}
-        assert not writing.done()
-        writing.cancel()
+    async with LocalCluster(tmp_path, shards=2) as local, asyncio.timeout(60):
+        source, target, neighbour = names(local)
+        await local.call(post_around_a_broken_one, source, target)
+        for _ in range(40):
+            await local.call(post_a_heavy_one, source, target)
+        await local.call(ledger.transfer, source, neighbour, 1)
+        assert await local.call(ledger.balance, neighbour) == 1
+        assert await local.call(parked_messages.count_parked, 1) == {target: 42}
     BUGS.clear()
     async with LocalCluster(tmp_path, shards=2) as local:
-        await reaches(local, target, 1010)
+        await reaches(local, target, 1050)
 
 
 @pytest.mark.parametrize("fault", [BlobMissing("s0/1"), MemoryError(), LoanPending(WORKING)])
