@@ -61,6 +61,8 @@ class Hole:
     """Of the origin, in a row."""
     refused_by: tuple[str, ...] = ()
     """Servers that answered, and were no help."""
+    denied_by: tuple[str, ...] = ()
+    """Those of them whose last answer was a no, with no passing fault in the way."""
     others_asked: tuple[str, ...] = ()
     is_behind: bool = False
     """At the last try its children had other parents waiting, so none could be taken across."""
@@ -88,6 +90,12 @@ class Hole:
         """How long the walk has taken by now."""
         return self.walked_s + min(clock.monotonic_s() - self.since, LONGEST_STEP_S)
 
+    def is_denied_by(self, server: str) -> bool:
+        """Only the origin is asked for a state, so its no counts for others that were no help."""
+        return server in self.denied_by or (
+            server in self.refused_by and self.origin in self.denied_by
+        )
+
     def note_heard(self, asked_at: float) -> None:
         if self.first_heard_at is None:
             self.first_heard_at, self.failures = asked_at, 0
@@ -96,7 +104,7 @@ class Hole:
 
     def start_afresh(self) -> None:
         self.since, self.overdue_at, self.first_heard_at = clock.monotonic_s(), inf, None
-        self._heard_s, self._heard_since = 0.0, None
+        self._heard_s, self._heard_since, self.denied_by = 0.0, None, ()
 
     def note_unheard(self, asked_at: float) -> None:
         if self._heard_since is not None:
@@ -248,7 +256,7 @@ class Backlog:
 
     def is_dead_end_for(self, origin: str) -> bool:
         """Whether it has itself denied an overdue hole, and has opened none that is not overdue."""
-        return any(origin in hole.refused_by for hole in self.overdue()) and all(
+        return any(hole.is_denied_by(origin) for hole in self.overdue()) and all(
             hole in self._overdue for hole in self.holes.values() if hole.origin == origin
         )
 

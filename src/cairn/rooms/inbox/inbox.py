@@ -37,7 +37,8 @@ from cairn.cluster.shard.tables import (
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
 from cairn.rooms.inbox.backlog import Backlog, Hole, Waiter
-from cairn.rooms.inbox.quotas import class_for, has_space, is_quota_full
+from cairn.rooms.inbox.quotas import class_for, has_space, is_quota_full, most_for_origin
+from cairn.rooms.inbox.shortages import Shortages
 from cairn.rooms.model import Received, StateVersion, Verdict
 from cairn.rooms.registry import open_room
 from cairn.rooms.write.redactions import is_awaited
@@ -131,6 +132,7 @@ class Inbox:
         """By room and ID, refused events that were not stored: the state after each, and whether
         all its ancestors were known."""
         self._dropped: Cache[tuple[str, str], Hole] = Cache(REFUSED, lambda *_: 300)
+        self._shortages = Shortages()
         self.has_news = asyncio.Event()
         self._news = News()
         self._at_hand: Cache[tuple[str, str, int, str], tuple[Event, bytes, bytes]] = Cache(AT_HAND)
@@ -168,27 +170,40 @@ class Inbox:
             return True
         return is_quota_full(self._shard, *self._claim(room_id, origin, size, share))
 
-    def refusal(self, room_id: str, origin: str, size: int) -> str | None:
-        """None if there is space. Otherwise an error for the event, or a 429 for the request.
-
-        Strangers share their space, so a 429 would let them hold up one another's other rooms.
-        Nor does a 429 help if the space will never be freed. Pauses.
+    def refusal(
+        self, room_id: str, origin: str, size: int, event: Event | None = None
+    ) -> str | None:
+        """None if there is space. Otherwise a 429 for the request, or an error for the event if
+        waiting will not help. Without `event`, its parents are unknown. Pauses.
         """
-        if self.has_space(room_id, origin, size):
-            return None
-        if self._stuck_rooms(origin) and self.is_full(room_id, origin, size, 1.0):
-            for stuck_id in self._stuck_rooms(origin):
-                self._drop_shown(stuck_id)
-            if self.has_space(room_id, origin, size):
-                return None
+        is_dead_end = False
+        if not (fits := self.has_space(room_id, origin, size)) and self._stuck_rooms(origin):
             if self.is_full(room_id, origin, size, 1.0):
-                if room_id in self._dead_bytes(origin):
-                    return DEAD_END
                 for stuck_id in self._stuck_rooms(origin):
+                    self._drop_shown(stuck_id)
+                fits = self.has_space(room_id, origin, size)
+            if not fits and self.is_full(room_id, origin, size, 1.0):
+                is_dead_end = room_id in self._dead_bytes(origin)
+                for stuck_id in () if is_dead_end else self._stuck_rooms(origin):
                     self.backlogs[stuck_id].note_crowded(origin)
-        is_stranger = class_for(self._shard, room_id, origin) is STRANGERS
-        if is_stranger and is_full(self._shard, STRANGERS, origin, size + ROW_BYTES):
-            return "The sending server is not in the room, and there is no space for its events"
+        if is_dead_end:
+            needs = [*event.prev_events, *event.auth_events] if event else []
+            hole = self._shortages.denied_ancestor(self.backlogs[room_id], origin, needs)
+            if event and hole and self._is_filled_by_own_dead_ends(origin):
+                self._shortages.note_turned_away(event.event_id, hole)
+                return DEAD_END
+            # Its parents may well be given. Half of the overdraft is left for other rooms.
+            fits = hole is None and self._may_overdraw(room_id, origin, size, 0.5)
+        if fits:
+            self._shortages.note_space(room_id, origin)
+            return None
+        if self._shortages.note_refusal(room_id, origin):
+            if is_dead_end and self._is_filled_by_dead_ends():
+                return DEAD_END
+            # Strangers share their space, and could otherwise hold up one another's other rooms.
+            is_stranger = class_for(self._shard, room_id, origin) is STRANGERS
+            if is_stranger and is_full(self._shard, STRANGERS, origin, size + ROW_BYTES):
+                return "The sending server is not in the room, and there is no space for its events"
         raise retry_later("Too many of this server's events await their parents or keys", 5000)
 
     def make_space_for_ancestor(self, room_id: str, origin: str, size: int) -> bool:
@@ -400,10 +415,28 @@ class Inbox:
             and not self.backlogs[room_id].hold.may_yet_show(origin)
         }
 
+    def _is_filled_by_own_dead_ends(self, origin: str) -> bool:
+        """Half is enough, since loans to other shards keep an origin from ever having it all."""
+        waiting = sum(trays[origin].size for trays in self._trays.values() if origin in trays)
+        dead_share = sum(self._dead_bytes(origin).values()) / waiting
+        return dead_share * held(self._shard, INBOX, origin) > most_for_origin(self._shard) / 2
+
+    def _is_filled_by_dead_ends(self) -> bool:
+        """Whether most of what waits on this shard is behind what its origins have denied."""
+        trays = [(o, tray) for of_room in self._trays.values() for o, tray in of_room.items()]
+        dead = sum(sum(self._dead_bytes(origin).values()) for origin in {o for o, _ in trays})
+        return dead > sum(tray.size for _, tray in trays) / 2
+
     def _has_overdraft(self, room_id: str, origin: str, size: int, share: float) -> bool:
         """So that its other rooms can still wait for a parent, while dead ends fill its share."""
+        is_other_room = room_id not in self._dead_bytes(origin)
+        return is_other_room and self._may_overdraw(room_id, origin, size, share)
+
+    def _may_overdraw(self, room_id: str, origin: str, size: int, share: float) -> bool:
         dead = self._dead_bytes(origin)
-        if not dead or room_id in dead or class_for(self._shard, room_id, origin) is not INBOX:
+        if not dead or class_for(self._shard, room_id, origin) is not INBOX:
+            return False
+        if self._has_too_many_links(room_id, origin, share):
             return False
         allowed = min(sum(dead.values()), int(most_for_one(self._shard, INBOX) * OVERDRAFT * share))
         return has_space(self._shard, INBOX, origin, size + ROW_BYTES - allowed)

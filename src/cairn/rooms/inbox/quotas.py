@@ -6,8 +6,15 @@ stored for good, see `membership.outsiders`.
 
 from contextlib import suppress
 
-from cairn.cluster.budget.lending import capacity
-from cairn.cluster.budget.reservations import LoanPending, has_room, held, is_full, make_room
+from cairn.cluster.budget.lending import capacity, common_part
+from cairn.cluster.budget.reservations import (
+    LoanPending,
+    has_room,
+    held,
+    is_full,
+    make_room,
+    own_part,
+)
 from cairn.cluster.shard.budget_classes import EVERYONE, INBOX, STRANGERS, BudgetClass
 from cairn.cluster.shard.shard import Shard
 from cairn.rooms.membership.intents import join_under_way
@@ -37,6 +44,13 @@ def has_space(shard: Shard, budget_class: BudgetClass, origin: str, size: int) -
 def is_quota_full(shard: Shard, budget_class: BudgetClass, origin: str, size: int) -> bool:
     claims = _claims(shard, origin, size) if budget_class is INBOX else [(origin, size)]
     return any(is_full(shard, budget_class, *claim) for claim in claims)
+
+
+def most_for_origin(shard: Shard) -> int:
+    """What one origin could hold of `INBOX` on this shard, if nobody else held any."""
+    of_own_part = int(own_part(shard, INBOX) * INBOX.owner_share)
+    of_class = int(capacity(shard.host, INBOX) * INBOX.owner_share)
+    return min(of_class, of_own_part + common_part(shard.host, INBOX))
 
 
 def _claims(shard: Shard, origin: str, size: int) -> list[tuple[str, int]]:

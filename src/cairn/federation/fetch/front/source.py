@@ -103,6 +103,10 @@ class Source:
     def is_missing_keys(self) -> bool:
         return bool(self._verifier.keyless_servers)
 
+    @property
+    def may_yet_find_keys(self) -> bool:
+        return self._verifier.may_yet_find_keys
+
     async def missing_events(self, latest: Sequence[str], limit: int) -> list[Event]:
         body = {
             "earliest_events": self._survey.extremities,
@@ -282,7 +286,7 @@ class Source:
         try:
             return await fetch_state(self._front, self.server, "GET", uri, None)
         except Refused as refusal:
-            if refusal.is_passing:
+            if not _says_no(refusal):
                 raise
             return None
 
@@ -316,7 +320,11 @@ class Source:
         try:
             return await remote(self._front).call(self.server, method, uri, kind, body, limit=limit)
         except Refused as refusal:
-            # A 401 says that it could not fetch our key, and nothing of what it has.
-            if refusal.is_passing or refusal.remote_status == 401:
+            if not _says_no(refusal):
                 raise
             return None
+
+
+def _says_no(refusal: Refused) -> bool:
+    """A 401 says that it could not fetch our key, and nothing of what it has."""
+    return not refusal.is_passing and refusal.remote_status != 401

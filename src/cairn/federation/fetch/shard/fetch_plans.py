@@ -31,13 +31,16 @@ class Answer(enum.IntEnum):
 
     HELPED = enum.auto()
     REFUSED = enum.auto()
-    """The server that it was for answered, and was no help."""
+    """The server that it was for answered, and said no."""
     WAITING = enum.auto()
     """For keys, or for a server that is away while others answer."""
     UNHEARD = enum.auto()
     """No server answered, so it may be this one that is cut off."""
     INTERRUPTED = enum.auto()
     """By a fault of this server's own."""
+    FAILED = enum.auto()
+    """The server answered and was no help, but has not said no, or a fault that may pass was in the
+    way. The room may go on past the hole, and no event gets an error for it. From level 8."""
 
 
 class Blocked(msgspec.Struct):

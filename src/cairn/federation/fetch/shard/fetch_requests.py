@@ -244,9 +244,11 @@ class Errands:
         is_heard = answer not in (Answer.UNHEARD, Answer.INTERRUPTED)
         if is_heard:
             hole.note_heard(asked_at)
-        if answer is Answer.REFUSED:
+            others = tuple(each for each in hole.denied_by if each != server)
+            hole.denied_by = (*others, server) if answer is Answer.REFUSED else others
+        if is_no_help := answer in (Answer.REFUSED, Answer.FAILED):
             self._note_refusal(hole, server)
-        if answer is Answer.REFUSED and server == hole.origin:
+        if is_no_help and server == hole.origin:
             self._set_deadline(hole, hole.since + stranding.AFTER_REFUSAL_S)
         elif answer not in (Answer.HELPED, Answer.INTERRUPTED):
             self._set_deadline(hole, hole.since + stranding.AFTER_SILENCE_S)

@@ -30,6 +30,7 @@ from cairn.federation.fetch.shard.fetch_requests import attend
 from cairn.federation.fetch.shard.gaps import Stashed, Step, Survey, cross, stash
 from cairn.federation.fetch.shard.long_gaps import Page, take_page
 from cairn.federation.fetch.shard.merges import better_sources
+from cairn.federation.fetch.shard.releasing import is_passing
 from cairn.federation.receive.front.receiver import Receiver
 from cairn.federation.receive.shard.receiving import (
     settle_unverified,
@@ -38,6 +39,7 @@ from cairn.federation.receive.shard.receiving import (
 )
 from cairn.federation.receive.shard.removals import take_removal
 from cairn.federation.verify.front.left_out import retry_left_out
+from cairn.federation.verify.front.reserving import NoSpace
 from cairn.federation.verify.front.verifier import Verifier
 from cairn.federation.verify.shard.left_out_store import settle_left_out
 from cairn.net.rpc.connection import Connection, pack
@@ -67,6 +69,7 @@ KEY_GRACE_S = 2.5
 """How long to wait for a server's keys before taking a state that lacks its events."""
 HEAD_START_S = 2.0
 """That one server has over the next, where one that hangs must not hold up the room."""
+FAILED_FROM_LEVEL = 8
 TRAILS = MemoryClass("walks that wait for space", 4 * MIB)
 
 States = dict[str, StateVersion]
@@ -117,6 +120,10 @@ class _Run:
         """Each missing parent, with a child."""
         self._lacking: set[Source] = set()
         """Those that have answered, and did not give what is wanted."""
+        self._denying: set[Source] = set()
+        """Those that have said no to an event or a state."""
+        self._faulted: set[Source | None] = set()
+        """Those that may yet help, as a fault was in the way. None stands for this server."""
 
     async def run(self) -> Answer:
         errand = self._errand
@@ -219,6 +226,7 @@ class _Run:
                 if await self._step_back(source, patience_s):
                     return Answer.HELPED
             except RemoteError as error:
+                self._note_fault(source, error)
                 failure = error if source is origin else failure
             except TimeoutError:
                 continue
@@ -233,7 +241,22 @@ class _Run:
             return Answer.HELPED
         if failure:
             raise failure
-        return Answer.WAITING if None in outcomes else Answer.REFUSED
+        if None in outcomes:
+            return Answer.WAITING
+        is_denied = (
+            origin in self._denying
+            and self._faulted.isdisjoint((origin, None))
+            and not origin.may_yet_find_keys
+            and all(each.missing.parents or each in due for each in errand.blocked)
+        )
+        can_tell = self._front.cluster.view.level >= FAILED_FROM_LEVEL
+        return Answer.FAILED if can_tell and not is_denied else Answer.REFUSED
+
+    def _note_fault(self, source: Source, error: MatrixError) -> None:
+        if isinstance(error, RemoteError) and not isinstance(error, NoSpace):
+            self._faulted.add(source)
+        elif is_passing(error):
+            self._faulted.add(None)
 
     async def _step_back(self, source: Source, patience_s: float | None = None) -> bool:
         """Whether it gave some of what is wanted. It is not asked again once it has said no."""
@@ -260,9 +283,10 @@ class _Run:
             nonlocal step
             try:
                 events, step = await self._page(source, wanted, step)
-            except RemoteError:
+            except RemoteError as error:
                 if hole_id in wanted:
                     raise
+                self._note_fault(source, error)
                 return []  # Its child goes to the inbox, and the failure counts for that hole.
             return events
 
@@ -275,6 +299,8 @@ class _Run:
                 trails[key] = trail
         if Page.TAKEN not in ends and ends & {Page.MUST_WAIT, Page.UNWANTED}:
             raise Unavailable("The inbox has no space until older events leave it")
+        if source not in self._denying:  # It gave all that was asked for, and we had no space.
+            self._faulted.add(None)
         return Page.TAKEN in ends
 
     async def _take_page(
@@ -289,6 +315,8 @@ class _Run:
         """Some of what is wanted with its ancestors, or else nothing, and how to ask next."""
         async with asyncio.timeout(patience_s):
             events = await self._ancestors_from(source, wanted, step)
+        if wanted.keys().isdisjoint(event.event_id for event in events):
+            self._denying.add(source)
         is_stock = step.is_stock or len(events) == STOCK_STRIDE < step.stride
         survey, step = self._errand.survey, Step(min(step.stride * 4, LONGEST_STRIDE), is_stock)
         events = [event for event in events if survey and event.depth >= survey.min_depth]
@@ -343,6 +371,7 @@ class _Run:
                     return None
                 if (states := await _parent_states(source, blocked)) is None:
                     refusals += 1
+                    self._denying.add(source)
                     if not is_bypass:  # A message needs them to be shown without a state.
                         await source.store_auth_chain(blocked.event_id, blocked.missing.auth_events)
                     continue
@@ -351,9 +380,11 @@ class _Run:
                     return None
                 if await self._cross_with_care(blocked, source, states, is_bypass):
                     return True
+                self._denying.add(source)  # What it gave was not enough to judge the event.
                 if source.is_missing_keys:
                     break
             except MatrixError as error:
+                self._note_fault(source, error)
                 logger.info("The gap before %s stays open: %s", blocked.event_id, error.message)
         is_refused = bool(sources) and refusals == len(sources)
         return is_refused and await self._call(take_removal, self._room_id, blocked.event_id)

@@ -226,7 +226,7 @@ def _receive(
     if room is None or not room.is_joined:
         if join_under_way(shard, event.room_id):
             if not is_acknowledged and (
-                refusal := inbox.refusal(event.room_id, origin, len(event.json))
+                refusal := inbox.refusal(event.room_id, origin, len(event.json), event)
             ):
                 return refusal
             inbox.store(origin, event)
@@ -271,7 +271,9 @@ def hold(
     inbox = room.shard.local(Inbox)
     if inbox.dropped_behind(room.room_id, event.event_id):
         return None
-    if not is_acknowledged and (refusal := inbox.refusal(room.room_id, origin, len(event.json))):
+    if not is_acknowledged and (
+        refusal := inbox.refusal(room.room_id, origin, len(event.json), event)
+    ):
         return refusal
     waiter = inbox.add(origin, event, room.current)
     inbox.backlogs[room.room_id].note(waiter, first_needs(missing), origin)

@@ -57,6 +57,11 @@ class Verifier:
         """Those of which some key was not found."""
         return {server for _, server, _ in self._not_found}
 
+    @property
+    def may_yet_find_keys(self) -> bool:
+        """Whether someone who could supply a key that was not found has yet to answer."""
+        return not all(self._not_found.values())
+
     def lacks(self, event: UnverifiedEvent) -> dict[str, list[str]]:
         """The key IDs of each server that signed, if no usable key of it is at hand.
 

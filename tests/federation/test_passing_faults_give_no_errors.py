@@ -1,0 +1,164 @@
+"""A sender never repeats an event that got an error, so no passing fault may cause one."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from cairn.cluster.budget.reservations import charge, most_for_one, release
+from cairn.cluster.shard.budget_classes import INBOX, STRANGERS
+from cairn.federation.errors import Refused, Unreachable
+from cairn.federation.fetch.shard.fetch_plans import Answer, Blocked, Errand
+from cairn.federation.fetch.shard.gaps import Survey
+from cairn.federation.receive.front import gap_filler
+from cairn.federation.verify.front.reserving import NoSpace
+from cairn.protocol.errors import MatrixError, retry_later
+from cairn.rooms.inbox import shortages
+from cairn.rooms.inbox.inbox import DEAD_END, Inbox
+from cairn.rooms.model import Missing
+from cairn.rooms.registry import require_room
+from tests.federation.test_inbox_trays import Scene, errors
+from tests.federation.test_stranded_messages import CAROL, branch_in, hold_at_most, is_shown
+from tests.federation.test_stranded_messages import scene as patient_scene
+from tests.rigs.local import LocalCluster
+from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import Branch
+
+__all__ = ["patient_scene"]
+
+
+@pytest.fixture
+async def scene(patient_scene, tmp_path):
+    async with LocalCluster(tmp_path / "small", shards=1, budget=100_000_000) as local:
+        yield Scene(local)
+
+
+async def stuck_in(scene, answer=Answer.REFUSED, count=1):
+    """A branch whose first event is missing, and whose next ones wait and cannot be shown."""
+
+    def is_offered(shard):
+        backlog = shard.local(Inbox).backlogs[scene.room_id]
+        return backlog.overdue() and backlog.offered_at > 0
+
+    branch = await branch_in(scene, answer)
+    _, *waiting = (branch.member(CAROL, x=str(number) * 2000) for number in range(count + 1))
+    await scene.push("a.test", *waiting)
+    await eventually(lambda: scene.run(is_offered))
+    return branch
+
+
+def fill(scene, budget_class, change=charge):
+    def work(shard):
+        for owner in "b.test", "c.test", "d.test", "e.test", "f.test":
+            change(shard, budget_class, owner, most_for_one(shard, budget_class))
+
+    return scene.run(work)
+
+
+async def is_put_off(scene, origin, event):
+    """More than once, as the first refusal may come before the lender has answered."""
+    for _ in range(3):
+        with pytest.raises(MatrixError) as refusal:
+            await errors(scene, origin, event)
+        assert refusal.value.status == 429
+    return True
+
+
+def outcome_of(scene, origin, event):
+    async def attempt():
+        try:
+            return [await errors(scene, origin, event)]
+        except MatrixError as refusal:
+            assert refusal.status == 429
+
+    return eventually(attempt)
+
+
+async def test_one_stuck_event_does_not_make_others_shortage_final(scene):
+    event = (await stuck_in(scene)).member(CAROL, x="more")
+    await fill(scene, INBOX)
+    assert await is_put_off(scene, "a.test", event)
+    await fill(scene, INBOX, release)
+    assert await outcome_of(scene, "a.test", event) == [{}]
+
+
+async def test_a_lasting_shortage_holds_up_no_server_for_good(scene, monkeypatch):
+    event = (await stuck_in(scene)).member(CAROL, x="more")
+    await fill(scene, INBOX)
+    monkeypatch.setattr(shortages, "PATIENCE_S", 0)
+    assert await outcome_of(scene, "a.test", event) == [{event.event_id: DEAD_END}]
+
+
+async def test_a_stranger_waits_out_a_shortage_before_it_gets_errors(scene, monkeypatch):
+    branch = await branch_in(scene, None)
+    _, event = branch.say(CAROL), branch.say(CAROL)
+    await fill(scene, STRANGERS)
+    assert await is_put_off(scene, "new.test", event)
+    monkeypatch.setattr(shortages, "PATIENCE_S", 0)
+    assert list((await outcome_of(scene, "new.test", event))[0]) == [event.event_id]
+
+
+async def test_only_descendants_of_a_denied_parent_get_errors(scene, monkeypatch):
+    hold_at_most(monkeypatch, 2)
+    branch = await stuck_in(scene, count=2)
+    aside = await scene.run(lambda shard: Branch(require_room(shard, scene.room_id)))
+    for event in [branch.member(CAROL, x=str(number)) for number in range(3)]:
+        assert await outcome_of(scene, "a.test", event) == [{event.event_id: DEAD_END}]
+    scene.answer, parent, child = None, aside.say(CAROL, "parent"), aside.say(CAROL, "child")
+    assert await outcome_of(scene, "a.test", child) == [{}]
+    assert await scene.pull("a.test", parent, parent)
+    await is_shown(scene, child)
+
+
+async def test_a_server_that_failed_has_not_denied(scene, monkeypatch):
+    hold_at_most(monkeypatch, 2)
+    monkeypatch.setattr(shortages, "PATIENCE_S", 0)
+    event = (await stuck_in(scene, Answer.FAILED, 2)).member(CAROL, x="more")
+    assert await is_put_off(scene, "a.test", event)
+    assert await scene.run(lambda shard: shard.local(Inbox).backlogs[scene.room_id].dead_ends)
+
+
+BUSY, OLD_PARENT = Refused("a.test", 429, {}), SimpleNamespace(event_id="$parent", depth=1)
+
+
+@pytest.mark.parametrize(
+    ("case", "expected"),
+    [
+        ({}, Answer.REFUSED),
+        ({"gives": [OLD_PARENT]}, Answer.REFUSED),
+        ({"others_state": BUSY}, Answer.REFUSED),
+        ({"may_cross": False}, Answer.REFUSED),
+        ({"state": BUSY}, Answer.FAILED),
+        ({"state": BUSY, "level": 7}, Answer.REFUSED),
+        ({"state": Unreachable("a.test", "timed out")}, Answer.FAILED),
+        ({"others_state": NoSpace(429, "M_LIMIT_EXCEEDED", "")}, Answer.FAILED),
+        ({"others_state": retry_later("The room is frozen", 1)}, Answer.FAILED),
+        ({"may_yet_find_keys": True}, Answer.FAILED),
+        ({"gives": [OLD_PARENT], "may_cross": False}, Answer.FAILED),
+        ({"missing": Missing([], ["$auth"]), "may_cross": False}, Answer.FAILED),
+    ],
+)
+async def test_only_its_own_no_is_a_denial(monkeypatch, case, expected):
+    class Source:
+        is_missing_keys, may_yet_find_keys = False, case.get("may_yet_find_keys", False)
+
+        def __init__(self, front, server, *_):
+            self.server = server
+
+        async def events(self, *_):
+            return case.get("gives", [])
+
+        async def state_after(self, *_):
+            if fault := case.get("state" if self.server == "a.test" else "others_state"):
+                raise fault
+
+        missing_events, store_auth_chain, state_before = events, events, state_after
+
+    async def call(*_):
+        return False
+
+    monkeypatch.setattr(gap_filler, "Source", Source)
+    cluster = SimpleNamespace(call=call, view=SimpleNamespace(level=case.get("level", 8)))
+    missing = case.get("missing", Missing(["$parent"], []))
+    blocked = Blocked("$child", missing, case.get("may_cross", True), 0.0)
+    errand = Errand("!r", "a.test", Survey("12", [], 5, []), [blocked], ["b.test"])
+    assert await gap_filler._Run(SimpleNamespace(cluster=cluster), errand).run() is expected
