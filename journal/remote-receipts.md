@@ -47,8 +47,16 @@ overload before, and 1,143 to 1,439/s at `f2f03c0`, which has other changes too.
 
 ## What is still not kept
 
-A receipt from someone who is not joined is ignored, even if their join waits in the inbox for a parent. A room keeps its newest 1,000.
+A receipt from someone who is not joined is ignored, even if their join waits in the inbox for a parent.
 Typing and presence remain best effort.
+
+## Past a room's newest 1,000
+
+Up to 0.7.0 a room deleted every remote receipt beyond its newest 1,000. So a device that had been away showed the other readers where they were before it left.
+Now only those of non-members go, and a member's beyond 200 threads. The rest are bounded by the room's members, and count as its floor.
+A row in the same table marks how far the trimming has got, so each receipt is looked at once. Every receipt of a flood now reaches the table, at the cost in the second row above.
+
+A sync still brings at most 20,000 of a room's receipts, and a first sync 200. Bringing the rest needs a cursor in the token, which is not built.
 
 ## With no space to wait
 

@@ -109,3 +109,30 @@ def test_a_reader_whose_name_is_too_long_for_a_user_reaches_no_shard():
     edu = {"edu_type": "m.receipt", "content": {"!room:other.test": {"m.read": readers}}}
     (found,) = receipts_in([edu], "other.test").values()
     assert [receipt.user_id for receipt in found] == USERS[:1]
+
+
+def test_a_room_keeps_every_members_receipt_and_bounds_the_rest(on_shard):
+    users = [f"@guest{number}:other.test" for number in range(receipts.MAX_KEPT + 500)]
+    threads = [f"$thread{number}" for number in range(receipts.MAX_PER_USER + 50)]
+    leaver = "@leaver:other.test"
+
+    def hear(shard):
+        branch = Branch(room := new_room(shard))
+        for user in leaver, *users:
+            receive(room, branch.member(user))
+            shard.pause()
+        receipts.receive_receipts(
+            shard, {room.room_id: [Receipt(0, leaver, "m.read", "", "$e", 1)]}
+        )
+        receive(room, branch.member(leaver, "leave"))
+        heard = [Receipt(0, users[0], "m.read", thread, "$e", 1) for thread in threads]
+        heard += [Receipt(0, user, "m.read", "", "$e", 1) for user in users]
+        receipts.receive_receipts(shard, {room.room_id: heard})
+
+    def check(shard):
+        receipts.trim_receipts(shard)
+        found = receipts.receipts_for(require_room(shard, next(room_ids(shard))), Viewer(ADA), 1)
+        assert [each.user_id for each in found if not each.thread_id] == users
+        assert [each.thread_id for each in found if each.thread_id] == threads[50:]
+
+    on_shard(hear, check, check)

@@ -16,7 +16,7 @@ T = TypeVar("T", Receipt, DeviceChange)
 
 MARKS = MemoryClass("newest positions of rooms", 16 * MIB)
 
-_ROW, _INDEX = b"\0", b"\1"
+_ROW, _INDEX, _TRIMMED = b"\0", b"\1", b"\2"
 _encode = msgspec.msgpack.Encoder().encode
 
 
@@ -75,6 +75,13 @@ class Latest(Generic[T]):
             return []
         rows = self.table.under(room.shard, room.prefix + _INDEX + subject_prefix)
         return [update for _, position in rows if (update := self._at(room, position))]
+
+    def trimmed_to(self, room: Room) -> int:
+        """The position up to which the table's owner has deleted what it does not keep."""
+        return int.from_bytes(self.table.get(room.shard, room.prefix + _TRIMMED) or b"")
+
+    def note_trimmed(self, room: Room, position: int) -> None:
+        self.table.put(room.shard, room.prefix + _TRIMMED, position.to_bytes(8))
 
     def _is_quiet(self, room: Room, since: int) -> bool:
         marks, key = room.shard.local(_Marks).newest, self.table.prefix + room.prefix

@@ -2,6 +2,7 @@
 
 from collections import OrderedDict, deque
 from collections.abc import Callable
+from itertools import islice
 from math import inf
 from operator import attrgetter
 
@@ -13,6 +14,7 @@ from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, key_of_
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden
 from cairn.protocol.identifiers import server_of
+from cairn.protocol.names import MEMBER
 from cairn.rooms.ephemeral import early_receipts, older_receipts
 from cairn.rooms.ephemeral.latest import Latest
 from cairn.rooms.ephemeral.sender_order import LONGEST_DELAY_MS
@@ -33,7 +35,9 @@ from cairn.runtime.clock import now_ms
 
 PUBLIC_RECEIPT = "m.read"
 MAX_IN_SNAPSHOT = 200
+MAX_IN_REPLY = 20_000
 MAX_KEPT = 1000
+"""A room's newest are kept whoever sent them, and older ones only if a member did."""
 TRIM_AFTER = 250
 MAX_PER_USER = 200
 MAX_IN_STEP = 100
@@ -48,7 +52,7 @@ RECEIPTS = Latest(
     Receipt,
     Retention(
         Keep.EXPIRES,
-        f"A room's newest {MAX_KEPT}, and each local member's newest {MAX_PER_USER} threads.",
+        f"A room's newest {MAX_KEPT}, and each member's newest {MAX_PER_USER} threads.",
         (FLOOR,),
     ),
 )
@@ -58,8 +62,8 @@ FLOODS = Records(
     list[Receipt],
     Retention(Keep.QUEUE, "A busy room's last 10 seconds, until they are trimmed.", (WORKING,)),
 )
-"""By room and position: receipts as they came, a transaction's in one row. Most of a busy room's
-would go into `RECEIPTS` only to be trimmed, at several reads and writes each."""
+"""By room and position: receipts as they came, a transaction's in one row. Putting one into
+`RECEIPTS` takes several reads and writes, which the transaction need not wait for."""
 
 on_pushed_out: Hook[Callable[[Room, Receipt], None]] = Hook()
 """A local user's receipt is no longer among their newest threads."""
@@ -78,8 +82,6 @@ class _Flood:
         for receipt in receipts:
             self.newest[subject := (receipt.user_id, receipt.thread_id)] = receipt
             self.newest.move_to_end(subject)
-            if len(self.newest) > MAX_KEPT:
-                self.newest.popitem(last=False)
 
 
 class _Growth:
@@ -102,7 +104,7 @@ def receipts_for(room: Room, viewer: Viewer, since: int | None) -> list[Receipt]
     They may be later than the reader's new token, and then come again. One that was within it may
     have been replaced since, and the reader is owed one of the two.
     """
-    limit = MAX_IN_SNAPSHOT if since is None else MAX_KEPT
+    limit = MAX_IN_SNAPSHOT if since is None else MAX_IN_REPLY
     found = receipts_after(room, since or 0, limit)
     if len(found) == limit:
         own = own_receipts(room, viewer.user_id)
@@ -119,7 +121,8 @@ def receipts_for(room: Room, viewer: Viewer, since: int | None) -> list[Receipt]
 def receipts_after(room: Room, since: int, limit: int) -> list[Receipt]:
     found = RECEIPTS.newest(room, since, room.shard.position, limit)
     if flood := room.shard.local(_Growth).floods.get(room.room_id):
-        found += [receipt for receipt in flood.newest.values() if receipt.position > since]
+        newest = islice(reversed(flood.newest.values()), limit)
+        found += [receipt for receipt in newest if receipt.position > since]
         found = sorted(found, key=_position)[-limit:]
     return found
 
@@ -163,9 +166,7 @@ def add_receipt(
         raise forbidden(FROZEN)
     _store(room, receipt)
     if adds_thread:
-        threads = [r for r in own_receipts(room, user_id) if r.thread_id not in ("", MAIN_THREAD)]
-        threads.sort(key=_position)
-        for stale in threads[:-MAX_PER_USER]:
+        for stale in _in_older_threads(room, user_id):
             RECEIPTS.delete(room, _subject(stale))
             for observer in on_pushed_out.observers:
                 observer(room, stale)
@@ -180,6 +181,11 @@ def is_backwards(shard: Shard, room_id: str, user_id: str, old_id: str, new_id: 
     room = require_speaker(shard, room_id, user_id)
     old, new = _position_of(room, old_id), _position_of(room, new_id)
     return old is not None and new is not None and new < old
+
+
+def _in_older_threads(room: Room, user_id: str) -> list[Receipt]:
+    threads = [r for r in own_receipts(room, user_id) if r.thread_id not in ("", MAIN_THREAD)]
+    return sorted(threads, key=_position)[:-MAX_PER_USER]
 
 
 def adopt_receipt(room: Room, receipt: Receipt) -> None:
@@ -313,18 +319,30 @@ def _sort_in(room: Room, flood: _Flood) -> None:
 
 
 def _trim(room: Room) -> None:
+    """Each receipt is looked at once, when it is no longer among the newest."""
     kept = RECEIPTS.newest(room, 0, room.shard.position, MAX_KEPT)
     if len(kept) < MAX_KEPT:
         return
-    for receipt in RECEIPTS.after(room, 0):
+    counted = set[str]()
+    for receipt in RECEIPTS.after(room, RECEIPTS.trimmed_to(room)):
         if receipt.position >= kept[0].position:
-            return
-        subject = _subject(receipt)
-        is_remote = server_of(receipt.user_id) != room.shard.server_name
-        # It may have been replaced during a pause.
-        if is_remote and RECEIPTS.get(room, subject) == receipt:
-            RECEIPTS.delete(room, subject)
+            break
+        if server_of(user_id := receipt.user_id) == room.shard.server_name:
+            unwanted = []
+        elif room.history.newest((MEMBER, user_id)).membership != "join":
+            unwanted = [receipt]
+        elif receipt.thread_id not in ("", MAIN_THREAD) and user_id not in counted:
+            counted.add(user_id)
+            unwanted = _in_older_threads(room, user_id)
+        else:
+            unwanted = []
+        for each in unwanted:
+            # It may have been replaced during a pause.
+            if RECEIPTS.get(room, _subject(each)) == each:
+                RECEIPTS.delete(room, _subject(each))
+            room.shard.pause()
         room.shard.pause()
+    RECEIPTS.note_trimmed(room, kept[0].position - 1)
 
 
 def _store(room: Room, receipt: Receipt) -> None:
