@@ -266,7 +266,8 @@ async def test_a_new_owner_finds_the_holes_again(scene):
     assert scene.asked() == [("0.test", events[0].event_id)]
 
 
-async def test_what_has_waited_too_long_is_dropped_and_asked_for_again(scene):
+async def test_what_has_waited_too_long_is_dropped_and_asked_for_again(scene, monkeypatch):
+    monkeypatch.setattr(inbox, "is_crowded", lambda *_: True)
     missing, old, new = await scene.set(3)
     await scene.push("a.test", old)
     await asyncio.sleep(0.01)

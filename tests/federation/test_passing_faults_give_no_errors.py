@@ -12,7 +12,7 @@ from cairn.federation.fetch.shard.gaps import Survey
 from cairn.federation.receive.front import gap_filler
 from cairn.federation.verify.front.reserving import NoSpace
 from cairn.protocol.errors import MatrixError, retry_later
-from cairn.rooms.inbox import shortages
+from cairn.rooms.inbox import inbox, shortages
 from cairn.rooms.inbox.inbox import DEAD_END, Inbox
 from cairn.rooms.model import Missing
 from cairn.rooms.registry import require_room
@@ -20,6 +20,7 @@ from tests.federation.test_inbox_trays import Scene, errors
 from tests.federation.test_stranded_messages import CAROL, branch_in, hold_at_most, is_shown
 from tests.federation.test_stranded_messages import scene as patient_scene
 from tests.rigs.local import LocalCluster
+from tests.rigs.time_passing import expire_all
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import Branch
 
@@ -115,6 +116,30 @@ async def test_a_server_that_failed_has_not_denied(scene, monkeypatch):
     event = (await stuck_in(scene, Answer.FAILED, 2)).member(CAROL, x="more")
     assert await is_put_off(scene, "a.test", event)
     assert await scene.run(lambda shard: shard.local(Inbox).backlogs[scene.room_id].dead_ends)
+
+
+async def test_a_refused_transaction_loses_nothing_and_its_other_rooms_events_are_taken(
+    scene, monkeypatch
+):
+    hold_at_most(monkeypatch, 2)
+    branch = await stuck_in(scene, Answer.UNHEARD, 2)
+    event = branch.member(CAROL, x="more")
+    elsewhere = (await branch_in(scene, Answer.UNHEARD, "other")).say(CAROL)
+    with pytest.raises(MatrixError, match="Too many"):
+        await scene.push("a.test", event, elsewhere)
+    await is_shown(scene, elsewhere)
+    hold_at_most(monkeypatch, 3)
+    await scene.push("a.test", event, elsewhere)
+
+
+async def test_a_strangers_event_outlasts_its_lifetime_while_there_is_space(scene, monkeypatch):
+    branch = await branch_in(scene, None)
+    missing, event = branch.say(CAROL), branch.say(CAROL)
+    await scene.push("new.test", event)
+    monkeypatch.setattr(inbox, "LIFETIME_MS", -3_600_000)
+    await scene.run(expire_all)
+    await scene.push("a.test", missing)
+    await is_shown(scene, event)
 
 
 BUSY, OLD_PARENT = Refused("a.test", 429, {}), SimpleNamespace(event_id="$parent", depth=1)

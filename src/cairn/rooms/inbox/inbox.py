@@ -497,7 +497,7 @@ class Inbox:
 
     def _is_kept(self, table: Table, key: bytes, budget_class: BudgetClass) -> bool:
         """Past its lifetime. What was acknowledged, and nobody has seen, goes only for space."""
-        if budget_class is not INBOX or is_crowded(self._shard, INBOX):
+        if is_crowded(self._shard, budget_class):
             return False
         kinds = (str, str, str) if table is UNVERIFIED else (str, str, int, str)
         room_id, *_, event_id = parts_of(key, *kinds)
