@@ -48,7 +48,8 @@ async def inbox(local):
 
 
 async def test_a_refused_delivery_is_told_and_holds_up_no_other(local):
-    deliveries = [(ADA, each[:9], {"A": each}, FAR) for each in (b"1", bytes(80_000), b"2")]
+    payer = Payer(TO_DEVICE.name, ADA)  # Only a member can be told.
+    deliveries = [(ADA, each[:9], {"A": each}, payer) for each in (b"1", bytes(80_000), b"2")]
     with pytest.raises(MatrixError, match="larger than"):
         await local.call(deliver_each, 0, deliveries, True)
     await local.call(deliver_each, 0, deliveries, False)

@@ -184,8 +184,6 @@ class Inbox:
                 fits = self.has_space(room_id, origin, size)
             if not fits and self.is_full(room_id, origin, size, 1.0):
                 is_dead_end = room_id in self._dead_bytes(origin)
-                for stuck_id in () if is_dead_end else self._stuck_rooms(origin):
-                    self.backlogs[stuck_id].note_crowded(origin)
         if is_dead_end:
             needs = [*event.prev_events, *event.auth_events] if event else []
             hole = self._shortages.denied_ancestor(self.backlogs[room_id], origin, needs)
