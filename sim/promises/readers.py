@@ -95,7 +95,7 @@ async def read_context(world: World, place: Place, event_id: str) -> None:
     path = path_of("rooms", place.id, "context", event_id, limit=20)
     answer = await world.ask(place.steward, "GET", path, allowed=(200, 404))
     reply = answer.json
-    if answer.status == 404:
+    if answer.status == 404 or "event_id" in reply.get(COMPACTED, {}):
         missing = {"as_peer": False, "digest": None, "compacted": reply.get(COMPACTED)}
         world.note("looked_up", room=place.id, id=event_id, **missing, **answer.timing)
         return

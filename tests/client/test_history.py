@@ -126,9 +126,9 @@ async def test_compacted_history_is_never_silently_absent(start_cairn, enrol):
     await ada.say(room, "x", "y")
     server.run("compact", "--room", room, "--keep-newest", "3")
 
-    for part in ("event", "context"):
+    for part, status in ("event", 404), ("context", 200):
         gone = await ada.read(room, part, ids[0])
-        assert (gone.status, gone.json()[COMPACTED]["event_id"]) == (404, ids[0])
+        assert (gone.status, gone.json()[COMPACTED]["event_id"]) == (status, ids[0])
         assert server.server_name in gone.json()[COMPACTED]["signatures"]
         never = await ada.read(room, part, "$" + "A" * 43)
         assert (never.status, COMPACTED in never.json()) == (404, False)

@@ -54,6 +54,15 @@ def cut_notice(front: Front, room_id: str, cut: Checkpoint, ts: int) -> JsonObje
     return _notice(front, room_id, event_id, body, marker, ts or cut.created_ts)
 
 
+def removal_notice(
+    front: Front, room_id: str, event_id: str, cut: Checkpoint, ts: int
+) -> JsonObject:
+    """It takes the ID of the message that it stands for, since clients look for that."""
+    body = "This message was removed to save space."
+    marker = {"reason": "compacted", "checkpoint": cut.number}
+    return _notice(front, room_id, event_id, body, marker, ts or cut.created_ts)
+
+
 def timeline_of(front: Front, news: News, wanted: EventFilter, has_notice: bool = True) -> bytes:
     """The inside of a sync's list of events."""
     notice = _cut_notice_for(front, news, wanted) if has_notice else b""

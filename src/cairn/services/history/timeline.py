@@ -8,15 +8,17 @@ from contextlib import AbstractAsyncContextManager
 from msgspec import Raw, json
 from msgspec.structs import replace
 
+from cairn.accounts.account_data import read_account_data
 from cairn.accounts.memberships import event_of, membership_in
+from cairn.accounts.read_marker import FULLY_READ
 from cairn.cluster.front import Front
 from cairn.federation.fetch.front.backfill import backfill
-from cairn.protocol.canonical import JsonObject
+from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError, not_found
 from cairn.rooms.history.cursors import SYNAPSE_TOKEN, cursor_token, dated_token, position_token
 from cairn.rooms.history.dates import find_by_date
-from cairn.rooms.history.pages import Chunk, Walk, read_context, read_event, read_messages
-from cairn.rooms.model import Gap, Unknown
+from cairn.rooms.history.pages import Absent, Chunk, Walk, read_context, read_event, read_messages
+from cairn.rooms.model import START, Checkpoint, Compacted, Gap, Unknown
 from cairn.rooms.views.filters import EventFilter
 from cairn.rooms.views.news import Viewer
 from cairn.runtime.clock import now_ms
@@ -82,7 +84,11 @@ async def context(
 ) -> JsonObject:
     found, absent = await front.cluster.call(read_context, room_id, viewer, event_id, limit, wanted)
     if found is None:
-        raise markers.no_such_event(front, room_id, event_id, absent or Unknown())
+        absent = absent or Unknown()
+        if cut := await _cut_that_took(front, room_id, viewer, event_id, absent):
+            at_cut = await _context_at_cut(front, room_id, viewer, event_id, cut, limit, wanted)
+            return at_cut | markers.compacted_key(front, room_id, absent, event_id)
+        raise markers.no_such_event(front, room_id, event_id, absent)
     return {
         "event": Raw(found.event),
         "events_before": _events(front, room_id, found.before, wanted, backwards=True),
@@ -91,6 +97,42 @@ async def context(
         "end": found.after.end or found.after.reached,
         "state": list(map(Raw, found.state)),
         **_marks(front, room_id, [found.before, found.after]),
+    }
+
+
+async def _cut_that_took(
+    front: Front, room_id: str, viewer: Viewer, event_id: str, absent: Absent
+) -> Checkpoint | None:
+    """An unknown event may be yet to come, and a client would keep a notice in its place for good.
+
+    But the member has read the one that their marker is on.
+    """
+    if isinstance(absent, Compacted) or not absent.may_have_expired:
+        return absent.checkpoint if isinstance(absent, Compacted) else None
+    marker = await front.cluster.call(read_account_data, viewer.user_id, room_id, FULLY_READ)
+    return absent.checkpoint if decode_object(marker or b"{}").get("event_id") == event_id else None
+
+
+async def _context_at_cut(
+    front: Front,
+    room_id: str,
+    viewer: Viewer,
+    event_id: str,
+    cut: Checkpoint,
+    limit: int,
+    wanted: EventFilter,
+) -> JsonObject:
+    """For a 404, clients show an error of their own, and nothing of the reply."""
+    walk = Walk(None, None, False, max(limit, 1), wanted)
+    after = await front.cluster.call(read_messages, room_id, viewer, walk)
+    return {
+        "event": markers.removal_notice(front, room_id, event_id, cut, after.first_ts),
+        "events_before": [],
+        "events_after": _events(front, room_id, after, wanted, backwards=False) if limit else [],
+        "start": cursor_token(START),
+        "end": after.reached if limit else cursor_token(START),
+        "state": list(map(Raw, after.members)),
+        **_marks(front, room_id, [after]),
     }
 
 
