@@ -12,6 +12,8 @@ When 100 wait in a room, from all senders together, it deletes each that another
 | Scripted servers got children before parents | A failover made a long queue into a replay, whose first page was every eighth event |
 | The end of a replay could erase a debt that had just been made | Neither `settle` nor `caught_up` said which debt it meant |
 
+[Deliver first](deliver-first.md) has since replaced the size of the window, its chains, and the waits for a server that refuses every question.
+
 ## The design
 
 **One window for each room and server** (`federation/send/front/window.py`), for live events and replays alike. At most 11 events are outstanding ([32 at first](#outliers-and-order)). They go whole and in order.
@@ -223,7 +225,7 @@ Synapse asks for the state before each of our events whose parent was crowded ou
 **A server that answers no question about a room.** Take two that answer 200 to every transaction. One stores at once, and the other is a Synapse that is stuck for a time T behind a proxy.
 While events come in order, neither asks for a parent before something has been dropped, so a sender sees the same from both. Any pace that ever sends a hundredth event overruns the second, for some T.
 A later pull may go to any server of the room, so it need not tell us. Only sending everything for ever is safe, and that needs every event for ever.
-So a sender can only lower the odds. A server that may be a Synapse gets each page twice, 10 s apart (`test_a_server_that_refuses_all_questions_gets_each_page_twice`).
+So a sender can only lower the odds. A server that may be a Synapse got each page twice, 10 s apart, and now gets [33 events a second](deliver-first.md).
 
 **A third server's burst that cites our queued events.** Our member writes A, B and C. Synapse S is stuck, for a time that no sender knows, and T is a third server in the room.
 The proof lets a sender push anything to S at any time, and assumes two promises. By the seventh, S cannot stop the room for T, so T gets each event of a member, and its ancestors, while S is still stuck. By the fifth, our events in a room form one line of descent.

@@ -19,6 +19,8 @@ from sim.matrix.events import Event
 PEER = "b.test"
 EXACT = ["timestamp_to_event", "state_ids", "state"]
 QUESTIONS = [*EXACT, "event_auth", "event", "backfill", "get_missing_events"]
+TRUSTED = {"server": {"name": "Cairn"}}
+"""What every other server answers."""
 
 
 class Peer:
@@ -32,6 +34,8 @@ class Peer:
         self.lost_answers = set()
         """The numbers of the pulls whose answers never reach it."""
         self.software, self.is_silent = "Synapse", False
+        self.names_events = False
+        """Its answers to transactions list the events, though it is no Synapse."""
         self.hidden, self.hidden_status = set(), 404
         """The endpoints that its proxy blocks, and with what."""
         self.outliers = {}
@@ -155,17 +159,21 @@ class Peer:
 async def peer(rig, monkeypatch):
     async def answer(self, server, method, uri, body=None, **_):
         await asyncio.sleep(0)
-        return orjson.dumps(peer.answer(uri, body))
+        return orjson.dumps(peer.answer(uri, body) if server == PEER else TRUSTED)
 
-    def attempt(self, transaction):
-        self.names_events = peer.software == "Synapse"
-        return peer.take(transaction)
+    async def attempt(self, transaction):
+        if self.server != PEER:
+            return 200
+        self.names_events = peer.software == "Synapse" or peer.names_events
+        return await peer.take(transaction)
 
     peer = Peer(rig)
     monkeypatch.setattr(Transmitter, "_attempt", attempt)
     monkeypatch.setattr(FederationClient, "call_raw", answer)
     monkeypatch.setattr(absences, "FIRST_REST_MS", 1)
     monkeypatch.setattr(window, "RESEND_S", 3600)
+    monkeypatch.setattr(window, "AUDIT_S", 0.02)
+    monkeypatch.setattr(window, "BLIND_S", 0.001)
     monkeypatch.setattr(window, "POLL", Backoff(0.005, 0.02))
     working = asyncio.create_task(peer.work())
     yield peer

@@ -148,7 +148,7 @@ async def test_live_events_do_not_wait_for_repeats(rig, peer, monkeypatch, try_a
         return peer.pushed
 
     monkeypatch.setattr(doubts, "FIRST_REST_MS", 0)
-    monkeypatch.setattr(replay, "REPEAT_S", 3600)
+    monkeypatch.setattr(replay, "BLIND_S", 3600)
     room_id, entries = await doubt(rig, BODIES)
     hold_as_outliers(peer, entries)
     peer.ignored, peer.can_pull, peer.needs_parents = BODIES, False, False

@@ -239,8 +239,8 @@ async def test_an_outage_of_its_answers_is_no_delivery(
 
 
 @pytest.mark.parametrize(("status", "also"), [(403, []), (404, []), (404, ["version"])])
-async def test_a_server_that_refuses_all_questions_gets_each_page_twice(
-    rig, peer, monkeypatch, short_silence, status, also
+async def test_a_synapse_that_refuses_all_questions_is_not_waited_for(
+    rig, peer, monkeypatch, status, also
 ):
     monkeypatch.setattr(refusals, "FIRST_REST_MS", refusals.LONGEST_REST_MS)
     await miss(rig.local, peer)
@@ -248,7 +248,7 @@ async def test_a_server_that_refuses_all_questions_gets_each_page_twice(
     peer.hidden, peer.hidden_status = {*QUESTIONS, *also}, status
     peer.start_sender()
     assert await has_stored(rig, peer, BODIES) == BODIES
-    assert peer.pushed == 2 * len(BODIES)
+    assert peer.pushed == len(BODIES)
     assert await rig.local.on_shard(0, lambda s: len(list(debts.DOUBTS.under(s)))) == len(BODIES)
 
 

@@ -7,7 +7,6 @@ import orjson
 import pytest
 
 from cairn.federation.send.front import window
-from cairn.federation.send.shard.catch_up import within_one_pull
 from cairn.rooms.registry import require_room
 from tests.federation.pulling_peer import PEER, peer  # noqa: F401
 from tests.federation.test_long_catch_up import (  # noqa: F401
@@ -73,15 +72,13 @@ async def test_its_own_events_between_ours_do_not_end_a_window(rig, peer, timely
     assert peer.asked <= 60 // 4
 
 
-@pytest.mark.parametrize(("other", "last"), [(PEER, 5), (THIRD, None)])
-async def test_a_third_servers_do(rig, peer, other, last):
-    entries = await talk(rig, peer, BODIES[:11], other=other)
-    numbers = [entry.number for entry in entries]
-    reach = await rig.local.call(within_one_pull, entries[0].event.room_id, PEER, numbers)
-    assert reach == (numbers[last] if last else 0)
+async def test_nor_do_a_third_servers(rig, peer, timely_polls):
+    await talk(rig, peer, BODIES[:60], other=THIRD)
+    assert await delivered(rig, peer) == BODIES[:60]
+    assert peer.asked <= 60 // 4
 
 
-async def test_what_it_has_fetched_is_passed_over_but_for_an_outlier(rig, peer, timely_polls):
+async def test_what_it_has_fetched_is_pushed_once_and_mends_an_outlier(rig, peer, timely_polls):
     def fetch_all(shard):
         room = require_room(shard, entries[0].event.room_id)
         events = [room.entry(n).event for n in range(entries[0].number, room.last_number + 1)]
@@ -92,7 +89,8 @@ async def test_what_it_has_fetched_is_passed_over_but_for_an_outlier(rig, peer, 
     outlier = entries[20].event.event_id
     peer.outliers = {outlier: peer.stored.pop(outlier)}
     assert sorted(await delivered(rig, peer)) == sorted(BODIES)
-    assert peer.pushed < len(BODIES) // 2
+    assert peer.pushed == len(BODIES)
+    assert peer.asked <= len(BODIES) // 8
 
 
 @pytest.mark.parametrize("place", [4, 10, 29])
@@ -111,6 +109,21 @@ async def test_a_listing_pays_for_no_outlier(rig, peer, short_silence, place):
     assert sorted(await delivered(rig, peer)) == sorted(BODIES[:30])
 
 
+async def test_a_copy_of_our_hash_in_anothers_event_pays_for_nothing(rig, peer, short_silence):
+    def with_a_forgery(uri, body, answer=peer.answer):
+        reply = answer(uri, body)
+        return {"pdus": [*reply["pdus"], forgery]} if reply.get("pdus") else reply
+
+    event = (await talk(rig, peer, BODIES[:5]))[2].event
+    forgery = orjson.loads(event.json) | {"sender": f"@eve:{THIRD}"}
+    peer.answer, peer.ignored = with_a_forgery, [BODIES[2]]
+    peer.can_pull = peer.needs_parents = False
+    peer.start_sender()
+    await eventually(lambda: peer.pushed > 5)
+    peer.ignored = ()
+    await eventually(lambda: sorted(peer.bodies()) == BODIES[:5])
+
+
 async def test_a_full_window_does_not_wait_for_quiet_rooms_turns(rig, peer):
     [first] = await talk(rig, peer, ["first"])
     front = peer.start_sender()
@@ -118,8 +131,8 @@ async def test_a_full_window_does_not_wait_for_quiet_rooms_turns(rig, peer):
     async with queue_of(front)._questions.unhurried:
         await say_live(rig.local, peer, BODIES[:1], first.event.room_id)
         await eventually(lambda: len(peer.bodies()) == 2)
-        await say_live(rig.local, peer, BODIES[1:30], first.event.room_id)
-        await eventually(lambda: peer.bodies() == ["first", *BODIES[:30]])
+        await say_live(rig.local, peer, BODIES[1:], first.event.room_id)
+        await eventually(lambda: peer.bodies() == ["first", *BODIES])
 
 
 @pytest.mark.parametrize("rejected", [BODIES[:30], BODIES[10:11]], ids=["all", "a window's last"])

@@ -4,6 +4,7 @@
 import pytest
 
 from cairn.federation.send.front import window
+from cairn.federation.send.shard import refusals
 from cairn.federation.send.shard.pulls import MAX_OFFERS, answer_pull, order_pulls
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.outbox.debts import OFFERS
@@ -69,6 +70,15 @@ async def test_live_events_keep_their_order(rig, peer, stall, try_again, fault):
     peer.is_working.set()
     assert await try_again(peer, bodies) == bodies
     assert await rig.local.on_shard(0, lambda shard: list(OFFERS.under(shard))) == []
+
+
+async def test_its_first_pull_after_the_stall_brings_the_next_try(rig, peer, stall, monkeypatch):
+    """However far off that was. The room is quiet, and nothing else prompts it."""
+    monkeypatch.setattr(refusals, "FIRST_REST_MS", refusals.LONGEST_REST_MS)
+    await say_live(rig.local, peer, bodies := BODIES[:60])
+    await stall()
+    peer.is_working.set()
+    await eventually(lambda: peer.bodies() == bodies)
 
 
 async def test_pulls_pass_over_what_the_server_has_and_what_it_never_takes(rig):

@@ -34,7 +34,7 @@ OVER_THE_SHARE = [orjson.dumps([number, "x" * 1000]) for number in range(1000)]
 
 @pytest.fixture
 async def rig(tmp_path, monkeypatch, request):
-    """Its parameter, if any, is the number of shards."""
+    """Its parameter, if any, is the number of shards, or a dictionary of the cluster's options."""
 
     async def attempt(self, transaction):
         rig.attempts[self.server] += 1
@@ -62,8 +62,9 @@ async def rig(tmp_path, monkeypatch, request):
     monkeypatch.setattr(sender, "ACKNOWLEDGE_INTERVAL_S", 0.01)
     (key := tmp_path / "key").write_text(SigningKey.generate("cairn.test").to_text())
     fronts = []
-    shards = getattr(request, "param", 1)
-    async with LocalCluster(tmp_path, shards=shards, budget=50_000_000) as local:
+    param = getattr(request, "param", 1)
+    options = {"shards": param} if isinstance(param, int) else {"shards": 1} | param
+    async with LocalCluster(tmp_path, budget=50_000_000, **options) as local:
         rig = SimpleNamespace(local=local, answer=promptly, promptly=promptly, start=start_sender)
         rig.attempts, rig.taken, rig.poison = defaultdict(int), defaultdict(list), set()
         yield rig

@@ -235,7 +235,7 @@ def queue_for(deliver):
     sending = SimpleNamespace(server="b", is_connected=True, deliver=deliver, refused=set())
     sending.names_events, sending.ask_version = False, lambda: asyncio.sleep(0, b"")
     queue = Destination(context, sending)
-    queue._questions.is_trusted = True
+    queue._questions._keeps_all = True
     return queue
 
 

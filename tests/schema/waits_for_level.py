@@ -39,6 +39,9 @@ _LEVEL_8 = {
     "call rooms.catch_up": "0.7.0 skips the last fields, and then sends no more than it used to.",
     "call rooms.tracked_changes": "Its news has a last field more, which it never sets.",
     "value sync token": "A front of 0.7.0 drops the last fields, with the same outcome.",
+    "table 00142 outbound cursors": "The last field is None before level 8, and 0.7.0 ignores it.",
+    "call federation.acknowledge": "The same cursor.",
+    "table 00640 events in doubt": "None is blind before level 8, and 0.7.0 ignores that field.",
 }
 
 WAITS_FOR_LEVEL = {7: _LEVEL_7, 8: _LEVEL_8}

@@ -38,6 +38,8 @@ class Versions(Struct, array_like=True, frozen=True, gc=False):
 class Doubt(Struct, array_like=True, gc=False):
     since_ms: int
     due_ms: int = 0
+    is_blind: bool = False
+    """The server refuses every question, so nothing would end the doubt. A cut does."""
 
 
 class Offer(Struct, array_like=True, frozen=True, gc=False):
@@ -164,6 +166,17 @@ def doubts_of(
         number, holder = parts_of(key, int, str)
         if holder == server:
             yield number, doubt
+        shard.pause()
+
+
+def forget_blind_doubts(shard: Shard, room_id: str, cut: int) -> None:
+    """Up to a cut. Pauses."""
+    for key, doubt in DOUBTS.under(shard, room_id):
+        number, server = parts_of(key, int, str)
+        if number > cut:
+            return
+        if doubt.is_blind:
+            DOUBTS.delete(shard, room_id, number, server)
         shard.pause()
 
 

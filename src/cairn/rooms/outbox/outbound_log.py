@@ -228,10 +228,17 @@ class OutboundLog:
 
     def is_owed(self, room_id: str, server: str) -> bool:
         """Whether the server is not yet known to have taken some event of the room's."""
+        taken = self._cursors[lane_of(server)].taken_by(server)
+        return self._first_after(taken, room_id, server) is not None
+
+    def first_unconfirmed(self, room_id: str, server: str) -> int | None:
+        """The number, in its room, of the first event that the server is not known to show."""
         cursor = self._cursors[lane_of(server)]
-        reached = cursor.behind.get(server, cursor.number)
+        return self._first_after(cursor.behind.get(server, cursor.number), room_id, server)
+
+    def _first_after(self, reached: int, room_id: str, server: str) -> int | None:
         events = self._events.get(room_id, ())
-        return any(number > reached and server in item.recipients for number, _, item in events)
+        return next((n for row, n, i in events if row > reached and server in i.recipients), None)
 
     # For compaction.
 
@@ -343,15 +350,18 @@ class OutboundLog:
             if subscriber.applied == (mask, reported):
                 continue
             subscriber.applied = mask, reported
-            level = Cursor(reported.number)
+            level, unsent = Cursor(reported.number), reported.unsent
             lanes = subscriber.lanes if mask == subscriber.mask else lanes_in(mask)
             moved = dict.fromkeys(lanes, level)
             for server, reached in reported.behind.items():
                 if moved.get(lane := lane_of(server)) is level:
-                    moved[lane] = Cursor(reported.number)
+                    moved[lane] = Cursor(reported.number, {}, None if unsent is None else {})
                 if lane in moved:
                     # Numbering resumes from the cursors, so none may point at rows that are gone.
                     moved[lane].behind[server] = max(reached, self._first - 1)
+            for server, reached in (unsent or {}).items():
+                if (own := moved.get(lane_of(server), level).unsent) is not None:
+                    own[server] = reached
             for lane, cursor in moved.items():
                 if cursor.number >= cursors[lane].number:
                     cursors[lane] = cursor

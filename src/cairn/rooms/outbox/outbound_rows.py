@@ -4,6 +4,9 @@ from msgspec import Raw, Struct
 
 from cairn.protocol.events import Event
 
+FROM_LEVEL = 8
+"""From which a cursor tells unsent rows from unconfirmed ones."""
+
 
 class Pdu(Struct, array_like=True, tag=1, gc=False):
     event: Event
@@ -59,6 +62,19 @@ class Cursor(Struct, array_like=True, gc=False):
 
     number: int = 0
     behind: dict[str, int] = {}
+    unsent: dict[str, int] | None = None
+    """Like `behind`, but past the events that a server has acknowledged and is yet to show.
+
+    None means that `behind` is all that is known."""
+
+    def all_unsent(self) -> dict[str, int]:
+        return self.behind if self.unsent is None else self.unsent
+
+    def taken_by(self, server: str) -> int:
+        return self.all_unsent().get(server, self.number)
+
+    def is_level_with(self, number: int) -> bool:
+        return self.number == number and not self.behind
 
 
 class Push(Struct, array_like=True, gc=False):
@@ -73,6 +89,8 @@ class Push(Struct, array_like=True, gc=False):
     means those of the last row of the same room."""
     scanned: int
     """The last row that has been pushed or passed over."""
+    taken: dict[str, int] = {}
+    """In a subscription's first push: how far servers have acknowledged more than they show."""
 
 
 class Progress(Struct, array_like=True, gc=False):

@@ -51,6 +51,12 @@ class Subscriber:
         self._cursors = list(cursors)
         self._replay_until = max(cursors[lane].number for lane in self.lanes)
         """Up to here an earlier sender has served some of the servers."""
+        self._taken = {
+            server: taken
+            for lane in self.lanes
+            for server, shown in cursors[lane].behind.items()
+            if (taken := cursors[lane].taken_by(server)) > max(shown, after)
+        }
         self._last_pushed = after
         self._acknowledged = Cursor()
         self._sent_bytes = self._received_bytes = self._told = 0
@@ -87,8 +93,8 @@ class Subscriber:
             if item.recipients.mask & mask and (row := self._row(0, item)):
                 rows.append(row)
         if rows or self._told < min(number, last_edu):
-            self._told, sent = number, self._sent_bytes
-            push = Push(self._shard, self.subscription, sent, forgets_rooms, rows, number)
+            self._told, sent, taken, self._taken = number, self._sent_bytes, self._taken, {}
+            push = Push(self._shard, self.subscription, sent, forgets_rooms, rows, number, taken)
             self.connection.notify(OUTBOUND_PUSH, pack(push))
         elif forgets_rooms:
             self._known = known
@@ -110,7 +116,7 @@ class Subscriber:
         """A sender that has acknowledged all it was sent has also passed what was for others."""
         if self._acknowledged.number < self._last_pushed:
             return self._acknowledged
-        return Cursor(self.scanned, self._acknowledged.behind)
+        return Cursor(self.scanned, self._acknowledged.behind, self._acknowledged.unsent)
 
     def _row(self, number: int, item: Item) -> tuple[int, str, list[str] | None, Raw] | None:
         if item.encoded is None:

@@ -9,7 +9,7 @@ from itertools import chain, takewhile
 
 from msgspec.structs import replace
 
-from cairn.federation.send.front.parcels import Context, Parcel, mark_delivered, tracked
+from cairn.federation.send.front.parcels import Context, Parcel, in_order, mark_delivered, tracked
 from cairn.federation.send.front.questions import Questions
 from cairn.federation.send.front.replay import Replay
 from cairn.federation.send.front.transmitter import Transmitter, rest_after
@@ -70,13 +70,13 @@ class Destination:
     def is_busy(self) -> bool:
         return self.is_active or bool(self._windows)
 
-    def add_pdu(self, parcel: Parcel, room_id: str) -> None:
+    def add_pdu(self, parcel: Parcel, room_id: str, was_taken: bool = False) -> None:
         replay = self._replays.get(room_id)
         if room_id in self._owed_rooms or (replay and replay[0].takes(parcel)):
             return
         if room_id in self._windows or not self._questions.is_trusted:
-            self._queue([parcel], room_id)
-        else:
+            self._queue([parcel], room_id, was_taken)
+        elif not was_taken:
             self.pdus.append(parcel)
             if not self.is_active or self._alarm or len(self.pdus) >= MAX_PDUS:
                 self._wake()
@@ -97,13 +97,27 @@ class Destination:
             self._wake()
 
     def events(self) -> list[Parcel]:
-        unchecked = [parcel for parcel in self.pdus if parcel.room_id not in self._windows]
-        return [*chain(unchecked, *(window.parcels for window, _ in self._windows.values()))]
+        """Those that the server is behind with."""
+        waiting = chain(self.pdus, *(window.waiting() for window, _ in self._windows.values()))
+        return list({p.row.event.event_id: p for p in waiting if isinstance(p.row, Pdu)}.values())
+
+    def unsent(self) -> Iterator[Parcel]:
+        """All but the events that it has acknowledged, and that only await their question."""
+        held = [replay.held for replay, _ in self._replays.values()]
+        held += [window.waiting() for window, _ in self._windows.values()]
+        return chain(self.pdus, *held, self._edus, self._signals_sent, self._signals.values())
+
+    def unconfirmed(self) -> Iterator[Parcel]:
+        return chain.from_iterable(window.parcels for window, _ in self._windows.values())
 
     def parcels(self) -> Iterator[Parcel]:
-        held = [replay.held for replay, _ in self._replays.values()]
-        held += [window.parcels for window, _ in self._windows.values()]
-        return chain(self.pdus, *held, self._edus, self._signals_sent, self._signals.values())
+        return chain(self.unsent(), self.unconfirmed())
+
+    def hurry(self, shard: int) -> None:
+        """Confirm the events that keep this shard from trimming its log."""
+        for window, _ in self._windows.values():
+            if window.parcels and window.parcels[-1].shard == shard:
+                window.hurry()
 
     def note_absence(self, retry_at: float) -> None:
         self._retry_at, self._must_catch_up = retry_at, True
@@ -135,12 +149,12 @@ class Destination:
         if self._is_sending:
             self._transmitter.abandon()
 
-    def _queue(self, parcels: list[Parcel], room_id: str) -> None:
+    def _queue(self, parcels: list[Parcel], room_id: str, was_taken: bool = False) -> None:
         if room_id not in self._windows:
             hooks = self._enqueue, self._owe_unshown, partial(self._is_retrying, room_id)
             window = Window(self._context, self._questions, *hooks)
             self._windows[room_id] = window, self._context.tasks.spawn(self._watch(room_id))
-        (window := self._windows[room_id][0]).add(parcels)
+        (window := self._windows[room_id][0]).add(parcels, was_taken)
         if len(window.parcels) > MAX_QUEUED:
             self.write_off_soon("too much is waiting for it")
 
@@ -389,7 +403,8 @@ class Destination:
         for parcel in self._logged(begun):
             held[parcel.room_id].append(parcel)
         self._withdraw(begun)
-        for room_id, live in held.items():
+        for room_id, logged in held.items():
+            live = in_order(logged)
             replay = Replay(self._context, self._questions, self._turns, room_id, self._queue, live)
             task = self._context.tasks.spawn(replay.run(owed.rooms[room_id]))
             task.add_done_callback(lambda _: self._wake())

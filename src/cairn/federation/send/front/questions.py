@@ -3,6 +3,7 @@
 from asyncio import Lock, Semaphore, gather
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from itertools import takewhile
 from typing import Final, Literal
 
 import msgspec
@@ -13,13 +14,16 @@ from cairn.federation.errors import Refused, Unreachable, is_passing_status
 from cairn.federation.outside import remote
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.events import Event
-from cairn.protocol.parsing import claimed_event_id
-from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.outbox.outbound_rows import Pdu
+from cairn.runtime.clock import monotonic_s
 
 NO_ANSWER = 408
 MAX_LISTED = 100
 """The most that Synapse's `/backfill` gives."""
+LISTED_FOR_A_QUESTION = 16
+"""A listing has every server's events. It is asked for if it saves a question for so many."""
+MUTE_S = 60.0
+"""A server that refuses every question is not asked again for so long."""
 NOT_IN_ROOM, BANNED = "not in room", "banned from room"
 """Words of Synapse's own 403s. A proxy's may have the same error code."""
 STILL_JOINING = "UNABLE_DUE_TO_PARTIAL_STATE"
@@ -31,6 +35,42 @@ KEEP_WHAT_THEY_TAKE = frozenset(
 HELD: Final = "held"
 """The server has the event, but only questions that also count an outlier say so."""
 Answer = bool | Literal["held"] | None
+
+
+class _Hashes(msgspec.Struct, frozen=True, gc=False):
+    sha256: str = ""
+
+
+class _Mark(msgspec.Struct, frozen=True, gc=False):
+    """Tells events apart, redacted or not, for far less than deriving their IDs would cost.
+
+    Another server can copy a content hash into its own event, but cannot sign for our member.
+    """
+
+    sender: str = ""
+    hashes: _Hashes = _Hashes()
+
+
+class _Listing(msgspec.Struct, gc=False):
+    pdus: list[_Mark]
+
+
+_mark_of = msgspec.json.Decoder(_Mark).decode
+
+
+def _is_worth_listing(pdus: list[Pdu]) -> bool:
+    saved = len(pdus) - 1
+    return saved > 0 and pdus[-1].number - pdus[0].number <= LISTED_FOR_A_QUESTION * saved
+
+
+def for_one_listing(pdus: list[Pdu]) -> list[Pdu]:
+    """The first of them that one listing covers, or all if they are better asked about singly."""
+    near = list(takewhile(lambda pdu: pdu.number - pdus[0].number < MAX_LISTED, pdus))
+    return near if _is_worth_listing(near) else pdus
+
+
+def _is_about_the_room(answer: JsonObject) -> bool:
+    return any(words in str(answer.get("error")) for words in (NOT_IN_ROOM, BANNED))
 
 
 class _StillJoining(Exception):
@@ -47,8 +87,8 @@ class Questions:
         self.server, self._front = server, front
         self.on_held: Callable[[list[Pdu]], Awaitable[None]] | None = None
         """Keeps pushed events owed. It is called before any that is `HELD` passes for shown."""
-        self.is_trusted = False
-        """Its 200 for a transaction counts as delivery, so it is asked nothing more."""
+        self.wary_until = 0.0
+        """It has dropped an event lately, so few may be outstanding."""
         self.turns = Semaphore(REQUESTS_AT_ONCE * 3 // 4)
         """So that members' joins and claims of keys do not queue behind the questions."""
         self.unhurried = Lock()
@@ -58,20 +98,34 @@ class Questions:
         """Its answers are failing. Until the next poll it is not asked, and shows nothing."""
         self._software: str | None = None
         """Empty if the server will not say."""
-        self._is_unlike_synapse = self._has_tried_shortcut = False
+        self._is_unlike_synapse = self._has_tried_shortcut = self._keeps_all = False
+        self._mute_until = 0.0
+
+    @property
+    def is_mute(self) -> bool:
+        """It has lately refused every question, and not because of the room in question."""
+        return self._mute_until > 0 and monotonic_s() < self._mute_until
+
+    @property
+    def is_trusted(self) -> bool:
+        """Its 200 for a transaction counts as delivery, so it is asked nothing.
+
+        A fork of Synapse may have any name, but it answers questions.
+        """
+        if self._keeps_all or not self.is_mute:
+            return self._keeps_all
+        return "synapse" not in self._software if self._software else self._is_unlike_synapse
 
     def note_answer(self, names_events: bool) -> None:
         """Of a transaction with events. Synapse's answer lists them, whatever its proxy hides."""
         self._is_unlike_synapse = not names_events
         if self._software:
             self._judge(self._software)
-        elif names_events:
-            self.is_trusted = False
 
     def _judge(self, software: str) -> None:
         """A fork of Synapse may have any name, so an unknown one must also answer unlike it."""
         self._software = software.lower()
-        self.is_trusted = self._software in KEEP_WHAT_THEY_TAKE or (
+        self._keeps_all = self._software in KEEP_WHAT_THEY_TAKE or (
             self._is_unlike_synapse and "synapse" not in self._software
         )
 
@@ -110,8 +164,10 @@ class Questions:
         return None if answer is None else bool(answer)
 
     async def _shows(self, event: Event, was_pushed: bool) -> Answer:
-        if self.is_silent or self.is_trusted:
-            return self.is_trusted
+        if was_pushed and self.is_trusted:
+            return True
+        if self.is_mute or self.is_silent:
+            return None if self.is_mute else False
         room_id, event_id, date = event.room_id, event.event_id, event.origin_server_ts
         query: Query = {"ts": date, "dir": "b"}
         first_status, dated = await self._ask(
@@ -147,29 +203,31 @@ class Questions:
         if is_passing_status(first_status) or is_passing_status(status):
             self.is_silent = True
             return False
-        if "event_id" not in dated and found.get("errcode") != "M_FORBIDDEN":
-            self.is_trusted |= self._software == "" and self._is_unlike_synapse
+        if not ("event_id" in dated or _is_about_the_room(dated) or _is_about_the_room(found)):
+            self._mute_until = monotonic_s() + MUTE_S
         return None
 
-    async def listed(self, pdus: list[Pdu], seeds: list[Pdu]) -> list[Pdu] | None:
+    async def listed(self, pdus: list[Pdu]) -> list[Pdu] | None:
         """Those that `/backfill` gives, or None if it is refused or would save no question.
 
-        Synapse walks back through its timeline only, so all are shown except perhaps the seeds.
+        Synapse walks back through its timeline only, so all are shown except perhaps the last.
         """
-        if len(pdus) == 1 or self.is_silent or self.is_trusted:
+        if self.is_silent or self.is_mute or self.is_trusted or not _is_worth_listing(pdus):
             return None
         limit = min(max(pdus[-1].number - pdus[0].number + 1, len(pdus)), MAX_LISTED)
-        query: Query = {"v": [pdu.event.event_id for pdu in seeds], "limit": limit}
-        match await self._ask(endpoint("v1/backfill/{}", pdus[0].event.room_id, query=query)):
-            case 200, {"pdus": list(given)}:
-                version = ROOM_VERSIONS[pdus[0].version]
-                names = {claimed_event_id(each, version) for each in given[:limit]}
-                return [pdu for pdu in pdus if pdu.event.event_id in names]
-        return None
+        query: Query = {"v": pdus[-1].event.event_id, "limit": limit}
+        uri = endpoint("v1/backfill/{}", pdus[0].event.room_id, query=query)
+        try:
+            async with self.turns:
+                listing = await remote(self._front).call(self.server, "GET", uri, _Listing)
+        except (Refused, Unreachable):
+            return None
+        given = set(listing.pdus)
+        return [pdu for pdu in pdus if _mark_of(pdu.event.json) in given]
 
     async def unlisted(self, pdus: list[Pdu]) -> list[Pdu]:
         """Those that one listing does not show, of which the last is always one."""
-        listed = await self.listed(pdus, pdus[-1:]) or []
+        listed = await self.listed(pdus) or []
         return [pdu for pdu in pdus[:-1] if pdu not in listed] + pdus[-1:]
 
     async def lacking(self, pdus: list[Pdu], *, was_pushed: bool = True) -> list[Pdu]:
@@ -204,7 +262,7 @@ class Questions:
     async def denies_sharing(self, event: Event) -> bool:
         """Whether the server says that one of us is out of the event's room, or shut out."""
         _, answer = await self._ask(endpoint("v1/event_auth/{}/{}", event.room_id, event.event_id))
-        return any(words in str(answer.get("error")) for words in (NOT_IN_ROOM, BANNED))
+        return _is_about_the_room(answer)
 
     async def holds_auth_of(self, event: Event) -> bool:
         return all([await self.holds(each) for each in event.auth_events])

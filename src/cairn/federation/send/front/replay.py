@@ -8,13 +8,11 @@ from itertools import count
 from cairn.federation.send.front.parcels import Context, Parcel, in_order, tracked
 from cairn.federation.send.front.questions import Questions
 from cairn.federation.send.front.transmitter import rest_after
+from cairn.federation.send.front.window import BLIND_S
 from cairn.federation.send.shard.catch_up import missed_events
 from cairn.federation.send.shard.doubts import due_doubts, end_doubts
 from cairn.rooms.outbox.debts import Versions, has_only_doubts, pay
 from cairn.rooms.outbox.outbound_rows import Pdu
-
-REPEAT_S = 0.03
-"""For each event in doubt. No answer says when a repeat has left the server's queue."""
 
 
 @dataclass
@@ -71,17 +69,22 @@ class Replay:
             async with self._turns[-1]:
                 if not (pdus := await call(due_doubts, *names, after)):
                     return
-                await questions.are_needed()
-                # One question at a time leaves the others to live events.
-                held = await questions.unlisted(pdus)
-                held = [
-                    p for p in held if not await questions.has_judged(p.event, was_pushed=False)
-                ]
+                held = await self._still_in_doubt(pdus)
                 await call(end_doubts, *names, [pdu.number for pdu in pdus if pdu not in held])
                 if held and questions.on_held:
                     await questions.on_held(held)
-                    await sleep(REPEAT_S * len(held))
+                    await sleep(BLIND_S * len(held))
                 after = pdus[-1].number
+
+    async def _still_in_doubt(self, pdus: list[Pdu]) -> list[Pdu]:
+        """One question at a time leaves the others to live events."""
+        questions = self._questions
+        if await questions.are_needed():
+            await questions.has_judged(pdus[-1].event)  # This finds out whether it is mute.
+        if questions.is_trusted:
+            return []
+        unlisted = await questions.unlisted(pdus)
+        return [p for p in unlisted if not await questions.has_judged(p.event, was_pushed=False)]
 
     async def _take_turn(self) -> None:
         context, questions, self._will_read_again = self._context, self._questions, False

@@ -1,11 +1,13 @@
 """A front's share of outbound federation: it is pushed every shard's log for the lanes it holds.
 
 Nothing here needs to survive. A front that gains lanes starts again from the shards' cursors, which
-repeats at most the last few seconds. Receivers ignore repeats.
+repeats at most the last few seconds. Receivers ignore repeats. It only asks about the events that
+were acknowledged before that, and are yet to be confirmed.
 """
 
 import asyncio
 import heapq
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import count
 
@@ -29,7 +31,7 @@ from cairn.net.rpc.connection import Connection
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.outbox.lanes import LANES, lane_of, share_lanes
 from cairn.rooms.outbox.outbound_log import acknowledge, subscribe
-from cairn.rooms.outbox.outbound_rows import Cursor, Pdu, Progress, Push, SentRow
+from cairn.rooms.outbox.outbound_rows import FROM_LEVEL, Cursor, Pdu, Progress, Push, SentRow
 from cairn.rooms.outbox.subscribers import OUTBOUND_PUSH, WINDOW_BYTES
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
@@ -166,6 +168,9 @@ class _Stream:
     read: int = 0
     """The last row that has been given to its destinations, or is held for its keys."""
     read_earlier: int = 0
+    taken: dict[str, int] = field(default_factory=dict)
+    """By server, the last row that an earlier sender got acknowledged, if not all is confirmed."""
+    taken_through: int = 0
     progress: Cursor = field(default_factory=Cursor)
     acknowledged: Progress = field(default_factory=lambda: Progress(0, 0, Cursor()))
     is_acknowledging: bool = False
@@ -207,7 +212,7 @@ class _Assignment:
     def has_work(self) -> bool:
         """Whether starting again would repeat or interrupt anything."""
         return any(each.is_busy for each in self._destinations.values()) or any(
-            stream.acknowledged.cursor != Cursor(stream.read) for stream in self._streams
+            not stream.acknowledged.cursor.is_level_with(stream.read) for stream in self._streams
         )
 
     def narrow(self, mask: int) -> None:
@@ -300,6 +305,8 @@ class _Assignment:
     async def _distribute(self, stream: _Stream, push: Push) -> None:
         if push.forgets_rooms:
             stream.servers.clear()
+        if push.taken:
+            stream.taken, stream.taken_through = push.taken, max(push.taken.values())
         now = slice_start = monotonic_s()
         for number, room_id, servers, encoded in push.rows:
             if servers is not None:
@@ -327,6 +334,11 @@ class _Assignment:
 
     def _hand_out(self, parcel: Parcel, room_id: str, servers: list[str]) -> None:
         known, add = self._destinations.get, self._add
+        if 0 < parcel.number <= (stream := self._streams[parcel.shard]).taken_through:
+            takers = {server for server in servers if stream.taken.get(server, 0) >= parcel.number}
+            servers = [server for server in servers if server not in takers]
+            for server in takers if isinstance(parcel.row, Pdu) else ():
+                (known(server) or add(server)).add_pdu(parcel, room_id, was_taken=True)
         if parcel.signal is not None:
             subject = parcel.signal.subject
             for server in servers:
@@ -347,9 +359,13 @@ class _Assignment:
             self._sender.faults.note_backlog()
         # Reporting the last round's reading leaves out servers that only await their turn.
         cursors = [Cursor(stream.read_earlier) for stream in self._streams]
-        for destination in self._destinations.values():
-            if destination.is_busy:
-                _note_debts(destination, cursors)
+        busy = [each for each in self._destinations.values() if each.is_busy]
+        for destination in busy:
+            _note_debts(destination.server, destination.unsent(), cursors)
+        for cursor in cursors if self._front.cluster.view.level >= FROM_LEVEL else ():
+            cursor.unsent = dict(cursor.behind)
+        for destination in busy:
+            _note_debts(destination.server, destination.unconfirmed(), cursors)
         self._has_news.clear()
         first_held = self._key_order.first_held()
         for stream, cursor in zip(self._streams, cursors, strict=True):
@@ -357,7 +373,7 @@ class _Assignment:
             stream.progress, stream.read_earlier = cursor, handed_out
             # Only a reply says that the log is full, and other lanes' rows may have filled it.
             is_reported = self._acknowledge_if_due(stream, wants_reply=bool(cursor.behind))
-            if is_reported or cursor != Cursor(stream.read):
+            if is_reported or not cursor.is_level_with(stream.read):
                 self._has_news.set()
         if len(self._destinations) > MAX_IDLE_DESTINATIONS:
             for server in [name for name, each in self._destinations.items() if not each.is_busy]:
@@ -387,15 +403,17 @@ class _Assignment:
             stream.is_acknowledging = False
             return
         stream.acknowledged, stream.is_acknowledging = progress, False
+        unsent = progress.cursor.all_unsent()
         for server, reached in progress.cursor.behind.items():
             if reached < needed and (destination := self._destinations.get(server)):
-                destination.write_off_soon("the outbound log is full")
+                destination.hurry(stream.index)
+                if unsent.get(server, needed) < needed:
+                    destination.write_off_soon("the outbound log is full")
         self._acknowledge_if_due(stream)
 
 
-def _note_debts(destination: Destination, cursors: list[Cursor]) -> None:
-    server = destination.server
-    for parcel in destination.parcels():
+def _note_debts(server: str, parcels: Iterable[Parcel], cursors: list[Cursor]) -> None:
+    for parcel in parcels:
         cursor = cursors[parcel.shard]
         if 0 < parcel.number <= cursor.number and parcel.number <= cursor.behind.get(
             server, cursor.number

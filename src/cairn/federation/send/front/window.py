@@ -2,40 +2,44 @@
 
 Synapse answers 200 once it has queued a transaction's events. When 100 wait in one room, from all
 senders together, it drops every one that another of them cites. It also drops an event whose parent
-it cannot fetch. So only a few are outstanding at a time, and each event stays in the outbound log,
-or in its debt, until the server shows it. `journal/owed-until-shown.md` has the cases.
+it cannot fetch. So events go at once while few are unconfirmed, and each stays in the outbound log,
+or in its debt, until the server shows it. `journal/deliver-first.md` has the design, and
+`journal/owed-until-shown.md` the cases.
 """
 
 import logging
-from asyncio import Timeout, timeout
+from asyncio import Event, Timeout, sleep, timeout
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import count, pairwise, takewhile
+from itertools import count
+from math import inf
 
+from cairn.federation.send.front.blame import MOST_OWED_S
 from cairn.federation.send.front.parcels import Context, Parcel, mark_delivered, tracked
-from cairn.federation.send.front.questions import MAX_LISTED, Questions
+from cairn.federation.send.front.questions import Questions, for_one_listing
 from cairn.federation.send.front.transmitter import rest_after
-from cairn.federation.send.shard.catch_up import (
-    PAGE_EVENTS,
-    PULLED_EVENTS,
-    ancestors_of,
-    is_cut_off,
-    who_is_out,
-    within_one_pull,
-)
-from cairn.federation.send.shard.doubts import note_doubts
+from cairn.federation.send.shard.catch_up import PULLED_EVENTS, ancestors_of, is_cut_off, who_is_out
+from cairn.federation.send.shard.doubts import note_blind_doubts, note_doubts
 from cairn.federation.send.shard.pulls import order_pulls
-from cairn.rooms.outbox.outbound_rows import Pdu
-from cairn.rooms.outbox.paths import FROM_LEVEL
+from cairn.rooms.outbox import paths
+from cairn.rooms.outbox.outbound_rows import FROM_LEVEL, Pdu
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
 
 logger = logging.getLogger(__name__)
 
-WINDOW_EVENTS = PULLED_EVENTS + 1
-"""If Synapse keeps only the newest, it pulls the ten before it, and so stores them in order."""
+LEAD_EVENTS = 48
+"""Live events go at once until so many are unconfirmed. Two senders' fit in Synapse's queue."""
+WARY_EVENTS = PULLED_EVENTS + 1
+"""For replays, repeats, and a server that has lately dropped an event. If Synapse keeps only the
+newest, it pulls the ten before it, and so loses none."""
+WARY_S = 600.0
+AUDIT_EVENTS, AUDIT_S = 32, 10.0
+"""The server is asked once so many are unconfirmed, or the oldest has been for so long."""
+BLIND_S = 0.03
+"""For each event that goes with no answer to say when it has left the server's queue."""
 POLL = Backoff(0.05, 1.0, factor=1.5)
 UNHURRIED_POLL = 5
 """The step of `POLL` between rooms in which nothing waits. Others begin by their batch's size."""
@@ -43,8 +47,8 @@ LATE_POLL = 8
 """The step from which a poll also asks whether the event was rejected, which is rare."""
 RESEND_S = 10.0
 TRIES, FEW_TRIES = 12, 2
-"""Few do if the server refuses all questions, has stored a later event and so is not stuck, has
-had all its tries of these events before, or may need parents that we have dropped."""
+"""Few do if the server refuses all questions about the room, has stored a later event and so is not
+stuck, has had all its tries of these events before, or may need parents that we have dropped."""
 MAX_ANCESTORS = 512
 """In memory at once."""
 
@@ -53,9 +57,10 @@ def _pdus(parcels: list[Parcel]) -> list[Pdu]:
     return [parcel.row for parcel in parcels if isinstance(parcel.row, Pdu)]
 
 
-def _is_link(pair: tuple[Pdu, Pdu]) -> bool:
-    """Whether the first is the sole parent of the second."""
-    return list(pair[1].event.prev_events) == [pair[0].event.event_id]
+def _is_awaited(parcel: Parcel) -> bool:
+    """A replay waits until it is shown, or a member's next join may."""
+    membership = isinstance(parcel.row, Pdu) and parcel.row.event.membership
+    return bool(parcel.delivered or (membership and membership != "join"))
 
 
 @dataclass
@@ -67,78 +72,107 @@ class Window:
     _is_retry: Callable[[], bool]
     parcels: list[Parcel] = field(default_factory=list)
     is_late: bool = False
+    """A question about the present batch has been in vain."""
     _sent: int = 0
-    _has_waited_in_vain: bool = False
-    """For the last batch. Short chains would only multiply that wait, so windows go full."""
-    _reach: range = range(0)
-    """The numbers of events that one pull covers, though they are no chain."""
+    _replayed: int = 0
+    _hurried: int = 0
+    """These three count from the first parcel through the last that is so."""
+    _taken: Event | None = None
+    _sent_at: float = 0.0
+    _asking_since: float = inf
     _patience: Timeout | None = None
 
-    def add(self, parcels: list[Parcel]) -> None:
+    def add(self, parcels: list[Parcel], was_taken: bool = False) -> None:
+        """`was_taken` says that the server has acknowledged them to an earlier sender."""
+        if was_taken and self._sent == len(self.parcels):
+            self._sent += len(parcels)
         self.parcels += parcels
-        if not self._questions.is_trusted and (fresh := self.parcels[self._sent : self._size()]):
+        if any(map(_is_awaited, parcels)):
+            self._hurried = len(self.parcels)
+            self._replayed = self._hurried if parcels[-1].delivered else self._replayed
+        is_wary = self._replayed or monotonic_s() < self._questions.wary_until
+        fresh = self.parcels[self._sent : WARY_EVENTS if is_wary else LEAD_EVENTS]
+        if fresh and not self._questions.is_trusted:
             self._sent += len(fresh)
             self._send(fresh)
         if self._patience and not self._patience.expired() and self._is_urgent():
             self._patience.reschedule(0)
 
-    def _size(self) -> int:
-        """One pull from the newest must bring every outstanding event, as it does in a chain."""
-        pdus = _pdus(self.parcels[:WINDOW_EVENTS])
-        if self._has_waited_in_vain:
-            return len(pdus)
-        chain = 1 + len(list(takewhile(_is_link, pairwise(pdus))))
-        return max(chain, len(list(takewhile(lambda pdu: pdu.number in self._reach, pdus))))
+    def hurry(self) -> None:
+        """Ask at once about all that has come so far."""
+        self._hurried = len(self.parcels)
+        self.add([])
+
+    def waiting(self) -> list[Parcel]:
+        """Those that the server is behind with. One that only awaits its question is not."""
+        if monotonic_s() - self._asking_since > MOST_OWED_S:
+            return self.parcels
+        awaited = filter(_is_awaited, self.parcels[: min(self._hurried, self._sent)])
+        return [*awaited, *self.parcels[self._sent :]]
 
     def _is_urgent(self) -> bool:
-        """More events wait for the answer, or a replay does, or a member's next join may."""
-        return (
-            self._sent < len(self.parcels)
-            or any(parcel.delivered for parcel in self.parcels)
-            or any(pdu.event.membership for pdu in _pdus(self.parcels))
-        )
+        return self._hurried > 0 or self._sent >= AUDIT_EVENTS or self._sent < len(self.parcels)
 
     async def run(self) -> None:
         """Until nothing is left, or the server turns out to need no window."""
-        failures, questions = count(1), self._questions
+        failures = count(1)
         while self._sent:
             try:
                 await self._take_turn()
-                batch = _pdus(self.parcels[: self._sent])
-                await self._taken.wait()
-                shown = await self._wait_for(batch, may_slide=True)
-                if shown and shown == batch[:-1] and len(self.parcels) > len(batch):
-                    # The last stays outstanding, and the next listing will show it.
-                    batch, self._has_waited_in_vain = shown, False
-                elif unshown := await self._confirm(batch, shown):
-                    names = questions.server, len(unshown), batch[0].event.room_id
-                    logger.warning("%s does not show %d events that it took in %s", *names)
-                    await self._step_aside(unshown)
+                done = await self._check()
             except Exception as error:
-                await rest_after(error, f"Checking {questions.server}", next(failures))
+                await rest_after(error, f"Checking {self._questions.server}", next(failures))
                 continue
-            mark_delivered(self.parcels[: len(batch)])
-            self.parcels, self._sent = self.parcels[len(batch) :], self._sent - len(batch)
+            mark_delivered(self.parcels[:done])
+            self.parcels, self._sent = self.parcels[done:], self._sent - done
+            self._replayed = max(0, self._replayed - done)
+            self._hurried = max(0, self._hurried - done)
+            self._asking_since, self.is_late = inf, False
             self.add([])
         self._enqueue(self.parcels)
 
     async def _take_turn(self) -> None:
         """Before the first question about a batch, which may grow meanwhile."""
         questions = self._questions
-        await self._taken.wait()
+        await self._until_taken()
         if await questions.are_needed() and not self._is_urgent():
+            # At earlier levels a shard takes every unconfirmed event for one that is unsent.
+            may_wait = self._context.front.cluster.view.level >= FROM_LEVEL
+            due_s = self.parcels[0].arrived_at + AUDIT_S - monotonic_s() if may_wait else 0
             with suppress(TimeoutError):
                 try:
-                    async with timeout(RESEND_S) as self._patience, questions.unhurried:
-                        await POLL.wait(UNHURRIED_POLL)
+                    async with timeout(max(0, due_s) + RESEND_S) as self._patience:
+                        await sleep(due_s)
+                        async with questions.unhurried:
+                            await POLL.wait(UNHURRIED_POLL)
                 finally:
                     self._patience = None
-        pdus = _pdus(self.parcels[:WINDOW_EVENTS])
-        if self._sent < len(pdus) and not questions.is_trusted:
-            names = pdus[0].event.room_id, questions.server, [pdu.number for pdu in pdus]
-            last = await self._context.call(within_one_pull, *names)
-            self._reach = range(pdus[0].number or 1, last + 1)
-            self.add([])
+
+    async def _check(self) -> int:
+        """Gives how many of the first parcels are now shown, or in a shard's care."""
+        questions = self._questions
+        batch = for_one_listing(_pdus(self.parcels[: min(self._sent, AUDIT_EVENTS)]))
+        await self._until_taken()
+        self._asking_since = monotonic_s()
+        shown = await self._wait_for(batch, may_slide=True)
+        if shown and shown == batch[:-1]:
+            return len(shown)  # The last stays outstanding, and the next listing will show it.
+        if shown is None and questions.is_mute:
+            await self._pass_blindly(batch)
+        elif unshown := await self._confirm(batch, shown):
+            names = questions.server, len(unshown), batch[0].event.room_id
+            logger.warning("%s does not show %d events that it took in %s", *names)
+            await self._step_aside(unshown)
+        return len(batch)
+
+    async def _pass_blindly(self, batch: list[Pdu]) -> None:
+        """Waiting for a server that refuses every question would teach nothing."""
+        if not await self._has_parted(batch):
+            level = self._context.front.cluster.view.level
+            note = note_blind_doubts if level >= FROM_LEVEL else note_doubts
+            names = batch[0].event.room_id, self._questions.server
+            await self._context.call(note, *names, [pdu.number for pdu in batch])
+            await sleep(BLIND_S * len(batch))
 
     async def _step_aside(self, unshown: list[Pdu]) -> None:
         """Later events will cite these, so from here on our answers to pulls keep the order."""
@@ -148,35 +182,40 @@ class Window:
 
     def _send(self, parcels: list[Parcel]) -> None:
         copies, self._taken = tracked(parcels)
+        self._sent_at = monotonic_s()
         self._enqueue(copies)
+
+    async def _until_taken(self) -> None:
+        if self._taken and not self._taken.is_set():
+            await self._taken.wait()
+            self._sent_at = monotonic_s()
 
     async def _confirm(self, batch: list[Pdu], shown: list[Pdu] | None) -> list[Pdu]:
         """Gives those that the server does not show, though they have been sent again."""
-        lacking, tries, blind_tries = batch, 0, 0
+        sent, later, tries, blind_tries = batch, list[Pdu](), 0, 0
         while True:
-            sent = lacking[:WINDOW_EVENTS]
             unsure = [pdu for pdu in sent if pdu not in (shown or ())]
-            if sent[-1] in unsure and await self._has_parted(lacking):
+            if sent[-1] in unsure and await self._has_parted(sent + later):
                 return []
             blind_tries = blind_tries + 1 if shown is None else 0
             dropped = await self._questions.lacking(unsure)
-            lacking, tries = dropped + lacking[WINDOW_EVENTS:], tries + 1 if dropped == sent else 0
+            lacking, tries = dropped + later, tries + 1 if dropped == sent else 0
             unshown = [pdu for pdu in batch if pdu in lacking]
             if not unshown or blind_tries == FEW_TRIES:
-                self._has_waited_in_vain = bool(unshown)
                 if unshown:
                     names = unshown[0].event.room_id, self._questions.server
                     await self._context.call(note_doubts, *names, [pdu.number for pdu in unshown])
                 return []
             if tries >= TRIES or (tries >= FEW_TRIES and not await self._may_be_stuck(unshown)):
-                self._has_waited_in_vain = True
                 return unshown
             if dropped and not blind_tries:
+                self._questions.wary_until = monotonic_s() + WARY_S
                 lacking += [pdu for pdu in await self._ancestors(dropped) if pdu not in lacking]
                 lacking.sort(key=lambda pdu: pdu.event.depth)
-            self._send(self._context.parcels(lacking[:WINDOW_EVENTS]))
-            await self._taken.wait()
-            shown = await self._wait_for(lacking[:WINDOW_EVENTS])
+            sent, later = lacking[:WARY_EVENTS], lacking[WARY_EVENTS:]
+            self._send(self._context.parcels(sent))
+            await self._until_taken()
+            shown = await self._wait_for(sent)
 
     async def _has_parted(self, unshown: list[Pdu]) -> bool:
         """Whether both servers know that none of its members can be shown these events.
@@ -198,7 +237,7 @@ class Window:
         newest = self.parcels[self._sent - 1].row
         if self._is_retry() or not isinstance(newest, Pdu):
             return False
-        if self._context.front.cluster.view.level >= FROM_LEVEL and await self._context.call(
+        if self._context.front.cluster.view.level >= paths.FROM_LEVEL and await self._context.call(
             is_cut_off, newest.event.room_id, unshown[0].number
         ):
             return False
@@ -209,19 +248,21 @@ class Window:
 
         Rooms in which more waits for the answer have the first claim on questions.
         """
-        questions, resend_at = self._questions, monotonic_s() + RESEND_S
+        questions, resend_at = self._questions, self._sent_at + RESEND_S
         polls = count(len(sent).bit_length())
         while await questions.are_needed():
+            if questions.is_mute:
+                return None
             await POLL.wait(poll := next(polls))
             if self._is_urgent() or not questions.turns.locked():
-                listed = await self._list(sent)
+                listed = await questions.listed(sent)
                 shown = [pdu for pdu in sent[:-1] if pdu in (listed or ())]
-                if may_slide and shown and listed == sent and len(self.parcels) > len(sent):
+                if may_slide and listed == sent:
                     return shown
                 is_shown = listed != [] and await questions.shows(sent[-1])
                 if is_shown or (is_shown is False and await self._is_withheld(sent[-1], poll)):
                     return shown + sent[-1:]
-                if monotonic_s() > resend_at:
+                if monotonic_s() > resend_at and not questions.is_trusted:
                     return None if is_shown is None else shown
             self.is_late = True
         return sent
@@ -229,21 +270,6 @@ class Window:
     async def _is_withheld(self, pdu: Pdu, poll: int) -> bool:
         is_worth_asking = (pdu.event.redacts or poll >= LATE_POLL) and not self._questions.is_silent
         return bool(is_worth_asking and await self._questions.withholds(pdu.event))
-
-    async def _list(self, sent: list[Pdu]) -> list[Pdu] | None:
-        """The same question finds waiting events that it has from others, and drops them."""
-        waiting = _pdus(self.parcels[self._sent : self._sent + PAGE_EVENTS])
-        near = [pdu for pdu in waiting if 0 < pdu.number - sent[0].number < MAX_LISTED]
-        cited = [n for n, pair in enumerate(pairwise(near)) if n and not _is_link(pair)]
-        ahead = near[: cited[-1] + 1] if cited else []
-        if (listed := await self._questions.listed(sent + ahead, sent[-1:] + ahead[-1:])) is None:
-            return None
-        fetched = [pdu for pdu in ahead[:-1] if pdu in listed]
-        places = slice(self._sent, self._sent + PAGE_EVENTS)
-        self.parcels[places] = [
-            p for p in self.parcels[places] if p.delivered or p.row not in fetched
-        ]
-        return [pdu for pdu in sent if pdu in listed]
 
     async def _ancestors(self, children: list[Pdu]) -> deque[Pdu]:
         """The oldest of those that the server lacks, as it may be unable to fetch them."""

@@ -24,10 +24,21 @@ from cairn.rooms.serving.reading import Viewer
 @operation("doubts.note")
 def note_doubts(shard: Shard, room_id: str, server: str, numbers: list[int]) -> None:
     """These have just been pushed."""
+    _note(shard, room_id, server, numbers, is_blind=False)
+
+
+@operation("doubts.note_blind")
+def note_blind_doubts(shard: Shard, room_id: str, server: str, numbers: list[int]) -> None:
+    """The same, for a server that refuses every question. No cut keeps copies for it."""
+    _note(shard, room_id, server, numbers, is_blind=True)
+
+
+def _note(shard: Shard, room_id: str, server: str, numbers: list[int], is_blind: bool) -> None:
     room, now_ms = open_room(shard, room_id), aged_ms(shard)
     for number in numbers:
         if room and number and entry_or_copy(room, number):
-            doubt = DOUBTS.get(shard, room_id, number, server) or Doubt(stamp_ms(shard))
+            doubt = DOUBTS.get(shard, room_id, number, server)
+            doubt = doubt or Doubt(stamp_ms(shard), is_blind=is_blind)
             doubt.due_ms = now_ms + max(now_ms - doubt.since_ms, FIRST_REST_MS)
             DOUBTS.put(shard, room_id, number, server, value=doubt)
     if room and room.is_joined:

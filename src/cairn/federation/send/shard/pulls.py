@@ -1,4 +1,4 @@
-"""Keeping our events in order at a Synapse once some have stepped aside.
+"""Keeping our events in order at a Synapse whose full queue has dropped some.
 
 Synapse takes an event with a missing parent only after a pull from its sender. The usual answer
 has the nearest ancestors, which would overtake older events of ours. So those are given first.
@@ -9,14 +9,19 @@ import heapq
 from collections.abc import Iterable, Iterator
 from itertools import chain, count, islice, takewhile
 
+from cairn.cluster.outbox import post
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.send.shard import bridges
-from cairn.federation.send.shard.catch_up import MAX_SCANNED
+from cairn.federation.send.shard.catch_up import MAX_SCANNED, PULLED_EVENTS
+from cairn.federation.send.shard.refusals import try_now
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Compacted, Entry, Found
 from cairn.rooms.outbox import debts, undelivered
 from cairn.rooms.outbox.debts import DEBTS, OFFERS, Offer
+from cairn.rooms.outbox.outbound_log import OutboundLog
+from cairn.rooms.outbox.outbound_rows import FROM_LEVEL
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import readable_up_to
@@ -60,7 +65,10 @@ def answer_pull(
         tips = [Viewer(room, server).show(each.entry) for each in found if isinstance(each, Found)]
         reading.events = (reading.events + tips)[-limit:]
         return reading
-    if len(reading.events) != limit or (offer := OFFERS.get(shard, room_id, server)) is None:
+    if len(reading.events) != limit:
+        return reading
+    offer = OFFERS.get(shard, room_id, server) or _unconfirmed(room, server, earliest, limit)
+    if offer is None:
         return reading
     line = _OwnEvents(room, server)
     with shard.in_background():
@@ -77,7 +85,23 @@ def answer_pull(
     reading.events = sorted(given.values(), key=lambda event: event.depth)
     if oldest and OFFERS.get(shard, room_id, server) == offer:
         OFFERS.put(shard, room_id, server, value=_counted(offer, after, oldest[-1].number))
+        if level_of(shard) >= FROM_LEVEL:
+            post(shard, try_now, server, room_id)  # Its stall has ended.
     return reading
+
+
+def _unconfirmed(room: Room, server: str, earliest: list[str], limit: int) -> Offer | None:
+    """Our events that are on their way. They are not counted, as they step aside if never taken.
+
+    A server that asks for more than Synapse does walks the gap itself. An extremity that we lack
+    may follow all of them, and they would then crowd out the parent for nothing.
+    """
+    shard, room_id = room.shard, room.room_id
+    if limit > PULLED_EVENTS or not all(map(room.events.find, earliest)):
+        return None
+    in_log = shard.local(OutboundLog).first_unconfirmed(room_id, server)
+    first = debts.replay_start(shard, room_id, server) or in_log
+    return Offer(first - 1) if first else None
 
 
 def _counted(earlier: Offer, after: int, through: int) -> Offer:

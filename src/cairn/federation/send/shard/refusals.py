@@ -68,6 +68,13 @@ def set_aside(shard: Shard, server: str, rooms: list[str], edus: list[DurableEdu
             REFUSED.put(shard, server, name, value=row)
 
 
+@operation("refusals.try_now", is_postable=True)
+def try_now(shard: Shard, server: str, room_id: str) -> None:
+    """The server is working on the room again, so its events need not wait for their next try."""
+    if (row := REFUSED.get(shard, server, room_id)) and not row.is_handed_back:
+        _follow_up(shard, server, room_id, row)
+
+
 @job(FIRST_REST_MS / 3000, queue=REFUSED.table)
 def try_again(shard: Shard) -> None:
     due: list[tuple[int, str, str]] = []
