@@ -44,6 +44,12 @@ _DECORATORS = (
     ),
     click.option("--straggle", default=0.0, help="Seconds that the busiest member stays away."),
     click.option(
+        "--synapses",
+        type=click.FloatRange(0, 1),
+        default=0.0,
+        help="The share of remote servers that pass for Synapses.",
+    ),
+    click.option(
         "--round-trip",
         type=click.FloatRange(min=0),
         default=0.0,
@@ -113,6 +119,7 @@ class Options:
     roaming: bool
     straggle: float
     round_trip: float
+    synapses: float
     speakers: int
     burst: float
     devices: int
@@ -146,6 +153,7 @@ class Options:
             roaming=self.roaming,
             straggle_seconds=self.straggle,
             round_trip_seconds=self.round_trip / 1000,
+            synapse_share=self.synapses,
             burst=self.burst,
             first_timed_stage=1 + bool(self.warmup),
             setup_concurrency=self.setup_concurrency,

@@ -172,6 +172,8 @@ class World:
 
     def _add_peer(self, server: RemoteServer) -> None:
         peer = Peer(server, self.doors, self._recorder)
+        if len(self.peers) % 2:
+            server.pass_for_unknown()  # So that the cluster must confirm what it delivers.
         self.peers.append(peer)
         server.on_pdu = lambda pdu: self._hear(peer, pdu)
         server.on_edu = lambda edu: self._hear_edu(edu)

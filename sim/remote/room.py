@@ -2,7 +2,7 @@
 
 import time
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from sim.matrix.events import CREATE, JOIN_RULES, MEMBER, POWER_LEVELS, Event, StateKey
 from sim.matrix.signing import Json, Signer
@@ -31,6 +31,10 @@ class Room:
         self.state: dict[StateKey, Event] = {}
         self.tips: dict[str, Event] = {}
         """Published events without a published child: the default parents of the next one."""
+        self.pushed: dict[str, Event] = {}
+        """Events that came in a transaction, and so are not a scripted server's own."""
+        self.hearers: list[Callable[[Room, Event], None]] = []
+        """Each is told of the scripted servers' own events."""
         self._state_before: dict[str, dict[StateKey, Event]] = {}
         self._cited: set[str] = set()
         self._keep = keep
@@ -100,6 +104,9 @@ class Room:
             self._cited.add(parent)
         if event.id not in self._cited:
             self.tips[event.id] = event
+        if self.hearers and event.id not in self.pushed and self.pushed.keys() & event.parents:
+            for hear in self.hearers:
+                hear(self, event)
 
     def enter(
         self, join: Event, state: Iterable[Event], auth_chain: Iterable[Event], *, partial: bool
@@ -180,6 +187,7 @@ class Room:
 
     def _forget(self, event: Event) -> None:
         self._cited.difference_update(event.parents)
+        self.pushed.pop(event.id, None)
         is_state = event.state_key is not None and self.state.get(event.state_key) is event
         if not is_state and event.id not in self.tips:
             self.events.pop(event.id, None)

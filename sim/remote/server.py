@@ -16,6 +16,7 @@ from sim.matrix.events import Event, countersign, is_authentic, is_intact, serve
 from sim.matrix.signing import Json, Signer, encode_base64, parse_authorization, request_is_signed
 from sim.remote import hosting
 from sim.remote.history import ROOM_READS, Read
+from sim.remote.holdings import Holdings
 from sim.remote.keyring import Keyring
 from sim.remote.room import Room, UnknownHistoryError
 from sim.wire.client import Response
@@ -66,8 +67,22 @@ class RemoteServer:
         self.edus: deque[Json] = deque(maxlen=_REMEMBERED_ITEMS)
         self.on_pdu: Callable[[Json], None] = self.pdus.append
         self.on_edu: Callable[[Json], None] = self.edus.append
+        self.software = "Conduit"
+        self.holdings: Holdings | None = None
+        """With these it answers as Synapse does, so the target asks it what it has stored."""
         self._commons = commons
         self._transactions: LRU[tuple[str, str], int] = LRU(_REMEMBERED_TRANSACTIONS)
+
+    def pass_for_synapse(self) -> None:
+        self.software, self.holdings = "Synapse", Holdings(self._commons.rooms, self._note_pulled)
+
+    def pass_for_unknown(self) -> None:
+        """It must be asked like a Synapse, but has no rate limit and fetches nothing."""
+        self.software, self.holdings = "Newcomer", Holdings(self._commons.rooms)
+
+    def _note_pulled(self, pdu: Json) -> None:
+        self._commons.requests["pulled_elsewhere"] += 1
+        self.on_pdu(pdu)
 
     def user(self, localpart: str) -> str:
         return f"@{localpart}:{self.name}"
@@ -88,13 +103,14 @@ class RemoteServer:
         segments = path.split("/")[4:] or [""]
         endpoint = segments[0]
         self._commons.requests[endpoint] += 1
+        if self.holdings and (reply := self.holdings.settle_tie(endpoint, query)):
+            return reply
         if endpoint in self.refused:
             return _NOT_FOUND
         if endpoint == "server":
             return _json(_published_keys(self.signer, self.old_keys))
         if endpoint == "version":
-            # A server of unknown make is asked what it has. These share rooms, so would claim all.
-            return _json({"server": {"name": "Conduit", "version": "simulated"}})
+            return _json({"server": {"name": self.software, "version": "simulated"}})
         if path == "/_matrix/key/v2/query":
             return _json(self._vouch(orjson.loads(request.body)["server_keys"]))
         thorough = next(self._commons.turn) % self._commons.verify_every == 0
@@ -105,8 +121,14 @@ class RemoteServer:
             return await self._receive(segments[1], body, thorough)
         if endpoint in ("make_join", "send_join"):
             return await self._admit(endpoint, unquote(segments[1]), unquote(segments[2]), body)
+        arguments = [*map(unquote, segments[1:]), ""]
+        if self.holdings and self.software == "Synapse" and await self.holdings.is_slowed():
+            self._commons.requests["slowed"] += 1
+        if self.holdings and (reply := self.holdings.answer(endpoint, arguments, query)):
+            self._commons.requests[f"{endpoint}_bytes"] += len(reply.body)
+            return reply
         try:
-            return self._read(endpoint, [*map(unquote, segments[1:]), ""], query, body)
+            return self._read(endpoint, arguments, query, body)
         except UnknownHistoryError:
             return _NOT_FOUND
 
@@ -149,17 +171,19 @@ class RemoteServer:
         if thorough:
             for pdu in pdus:
                 await self._verify(pdu)
+        reply = self.holdings.take(pdus) if self.holdings else _RECEIVED
         if self._is_repeat(transaction["origin"], transaction_id, transaction):
-            return _RECEIVED
+            return reply
         for pdu in pdus:
             if (room := self._commons.rooms.get(pdu.get("room_id"))) is not None:
                 event = Event.parse(pdu, room.version)
                 if event.id not in room.events:
+                    room.pushed[event.id] = event
                     room.publish(event)
             self.on_pdu(pdu)
         for edu in edus:
             self.on_edu(edu)
-        return _RECEIVED
+        return reply
 
     def _is_repeat(self, origin: str, transaction_id: str, transaction: Json) -> bool:
         """A real server would answer a known ID from memory, and so lose whatever was new in it."""

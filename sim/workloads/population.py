@@ -64,6 +64,8 @@ class Population:
         for number, name in enumerate(names):
             if census.cell_of_server(number) in self.cells:
                 self.servers[number] = await self.federation.add_server(name)
+                if random.Random(f"software {number}").random() < self._spec.synapse_share:
+                    self.servers[number].pass_for_synapse()
         members = [m for m in range(census.members) if census.cell_of_member(m) in self.cells]
         own_rooms = [plan for plan in rooms if plan.cell in self.cells]
         await self.step("accounts", members, self._register)

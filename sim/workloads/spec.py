@@ -26,6 +26,8 @@ class Spec:
     """For how long, from the start of each longer stage, the busiest member stops syncing."""
     round_trip_seconds: float = 0.0
     """To the median remote server."""
+    synapse_share: float = 0.0
+    """Of the scripted servers, which pass for Synapses."""
     burst: float = 1.0
     """The rate in a burst, over the mean rate."""
     first_timed_stage: int = 1
