@@ -161,7 +161,8 @@ def count_unread(
 
 
 def _size(news: News) -> int:
-    return sum(map(len, chain(news.timeline, news.state, news.members.values())))
+    events = sum(map(len, chain(news.timeline, news.state, news.members.values())))
+    return events + sum(len(r.user_id) + len(r.event_id) + len(r.thread_id) for r in news.receipts)
 
 
 def _add_room(
