@@ -56,7 +56,7 @@ Up to 0.7.0 a room deleted every remote receipt beyond its newest 1,000. So a de
 Now only those of non-members go, and a member's beyond 200 threads. The rest are bounded by the room's members, and count as its floor.
 A row in the same table marks how far the trimming has got, so each receipt is looked at once. Every receipt of a flood now reaches the table, at the cost in the second row above.
 
-A sync still brings at most 20,000 of a room's receipts, and a first sync 200. Bringing the rest needs a cursor in the token, which is not built.
+A sync brings a room's newest 20,000, and its token has a cursor for the rest, beside the one for state. A first sync still brings 200, as the rest of a large room's would be for events that the device does not have.
 
 ## With no space to wait
 

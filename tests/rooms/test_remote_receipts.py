@@ -10,11 +10,19 @@ from cairn.cluster.shard.operations import JOBS
 from cairn.federation.receive.front.receipts import receipts_in
 from cairn.rooms.ephemeral import receipts
 from cairn.rooms.registry import require_room, room_ids
-from cairn.rooms.views.news import Viewer
+from cairn.rooms.sync import catch_up
+from cairn.rooms.views.news import View, Viewer
+from cairn.rooms.views.sight import Sight
 from cairn.rooms.views.updates import Receipt
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
 
 USERS = [f"@guest{number}:other.test" for number in range(8)]
+
+
+@pytest.fixture(autouse=True)
+def only_tests_trim(monkeypatch):
+    others = [job for job in JOBS if job.step is not receipts.trim_receipts]
+    monkeypatch.setattr(controller, "JOBS", others)
 
 
 class Stopped(Exception):
@@ -24,8 +32,6 @@ class Stopped(Exception):
 @pytest.mark.parametrize("seed", range(3))
 def test_receipts_survive_failovers_before_and_during_trimming(on_shard, monkeypatch, seed):
     monkeypatch.setattr(receipts, "TRIM_AFTER", 4)
-    others = [job for job in JOBS if job.step is not receipts.trim_receipts]
-    monkeypatch.setattr(controller, "JOBS", others)
     chance, newest = random.Random(seed), {}
 
     def the_room(shard):
@@ -38,7 +44,7 @@ def test_receipts_survive_failovers_before_and_during_trimming(on_shard, monkeyp
         newest.update(heard)
 
     def check(shard):
-        found = receipts.receipts_for(the_room(shard), Viewer(ADA), 1)
+        found, _ = receipts.receipts_for(the_room(shard), Viewer(ADA), 1)
         assert {receipt.user_id: receipt.event_id for receipt in found} == newest
 
     def start(shard):
@@ -75,8 +81,6 @@ def test_receipts_survive_failovers_before_and_during_trimming(on_shard, monkeyp
 
 def test_trimming_ends_and_frees_its_rows_though_receipts_come_faster(on_shard, monkeypatch):
     monkeypatch.setattr(receipts, "TRIM_AFTER", 0)
-    others = [job for job in JOBS if job.step is not receipts.trim_receipts]
-    monkeypatch.setattr(controller, "JOBS", others)
 
     def scenario(shard):
         room, heard = new_room(shard), []
@@ -97,7 +101,7 @@ def test_trimming_ends_and_frees_its_rows_though_receipts_come_faster(on_shard, 
                 patch.setattr(shard, "pause", hear)
                 receipts.trim_receipts(shard)
             assert before.keys().isdisjoint(dict(receipts.FLOODS.under(shard)))
-            found = receipts.receipts_for(room, Viewer(ADA), 1)
+            found, _ = receipts.receipts_for(room, Viewer(ADA), 1)
             assert {r.user_id: r.event_id for r in found} == dict.fromkeys(USERS[:2], heard[-1])
 
     on_shard(scenario)
@@ -131,8 +135,44 @@ def test_a_room_keeps_every_members_receipt_and_bounds_the_rest(on_shard):
 
     def check(shard):
         receipts.trim_receipts(shard)
-        found = receipts.receipts_for(require_room(shard, next(room_ids(shard))), Viewer(ADA), 1)
+        found, _ = receipts.receipts_for(require_room(shard, next(room_ids(shard))), Viewer(ADA), 1)
         assert [each.user_id for each in found if not each.thread_id] == users
         assert [each.thread_id for each in found if each.thread_id] == threads[50:]
 
     on_shard(hear, check, check)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_syncs_go_on_until_they_have_brought_every_receipt(on_shard, monkeypatch, seed):
+    monkeypatch.setattr(receipts, "MAX_IN_REPLY", 2)
+    monkeypatch.setattr(receipts, "TRIM_AFTER", 4)
+    chance, newest, got = random.Random(seed), {}, {}
+
+    def scenario(shard):
+        def hear(users):
+            heard = [(user, f"${chance.random()}") for user in users]
+            batch = [Receipt(0, user, "m.read", "", event_id, 1) for user, event_id in heard]
+            receipts.receive_receipts(shard, {room.room_id: batch})
+            newest.update(heard)
+
+        room = new_room(shard)
+        receive(room, *map(Branch(room).member, USERS))
+        want = catch_up.Want(room.room_id, Sight(room, Viewer(ADA)).standing.position)
+        since = shard.position
+        hear(USERS[:3])
+        hear(USERS[3:])
+        for turn in range(20):
+            question = catch_up.Question(Viewer(ADA), [View(1)], [want], since)
+            answer = catch_up.catch_up(shard, 0, question)
+            since, want.unlisted = answer.position, None
+            for news in answer.joined:
+                assert len(news.receipts) <= 4
+                got.update((each.user_id, each.event_id) for each in news.receipts)
+                want.unlisted = news.unlisted
+            if turn < 4:
+                hear(chance.sample(USERS, chance.randrange(4)))
+            if chance.random() < 0.3:
+                receipts.trim_receipts(shard)
+        assert (got, want.unlisted) == (newest, None)
+
+    on_shard(scenario)

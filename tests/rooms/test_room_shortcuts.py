@@ -262,7 +262,7 @@ def test_a_flood_of_receipts_is_readable_at_once_and_saved_when_trimmed(on_shard
     expected = [each for each in heard if each not in (heard[1], heard[9])]
 
     def shown(shard):
-        found = receipts.receipts_for(the_room(shard), Viewer(ADA), 1)
+        found, _ = receipts.receipts_for(the_room(shard), Viewer(ADA), 1)
         newest = {receipt.user_id: receipt for receipt in found}.values()
         return [(r.user_id, r.event_id) for r in sorted(newest, key=lambda r: r.position)]
 

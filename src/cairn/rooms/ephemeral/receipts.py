@@ -2,7 +2,8 @@
 
 from collections import OrderedDict, deque
 from collections.abc import Callable
-from itertools import islice
+from heapq import merge
+from itertools import islice, takewhile
 from math import inf
 from operator import attrgetter
 
@@ -28,7 +29,7 @@ from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import is_allowed
 from cairn.rooms.store.frozen import is_frozen
-from cairn.rooms.views.news import Viewer
+from cairn.rooms.views.news import Unlisted, Viewer
 from cairn.rooms.views.notices import NOTICE_PREFIX, cut_notice_id, position_of_stand_in
 from cairn.rooms.views.updates import MAIN_THREAD, ROOM, Receipt
 from cairn.runtime.clock import now_ms
@@ -98,15 +99,19 @@ class _Growth:
         return self.floods[room_id]
 
 
-def receipts_for(room: Room, viewer: Viewer, since: int | None) -> list[Receipt]:
-    """The newest receipts after `since`, and all of the viewer's own.
+def receipts_for(
+    room: Room, viewer: Viewer, since: int | None, owed: Unlisted | None = None
+) -> tuple[list[Receipt], Unlisted | None]:
+    """The newest after `since`, all of the viewer's own, the next that are owed, and what is left.
 
     They may be later than the reader's new token, and then come again. One that was within it may
     have been replaced since, and the reader is owed one of the two.
     """
     limit = MAX_IN_SNAPSHOT if since is None else MAX_IN_REPLY
-    found = receipts_after(room, since or 0, limit)
+    found, left = receipts_after(room, since or 0, limit), None
     if len(found) == limit:
+        if since is not None:
+            left = Unlisted(receipts_after=since, receipts_through=found[0].position)
         own = own_receipts(room, viewer.user_id)
         found = [r for r in own if (since or 0) < r.position < found[0].position] + found
     if sum(each.user_id == viewer.user_id for each in found) >= MAX_PER_USER:
@@ -115,7 +120,12 @@ def receipts_for(room: Room, viewer: Viewer, since: int | None) -> list[Receipt]
             if each.position > (since or 0) and _subject(each) not in newer:
                 found.append(each)
             room.shard.pause()
-    return [receipt for receipt in found if viewer.sees_receipt(receipt)]
+    if owed and owed.receipts_through:
+        older = receipts_between(room, owed.receipts_after, through := owed.receipts_through)
+        found = older + found
+        if len(older) == MAX_IN_REPLY:
+            left = Unlisted(receipts_after=older[-1].position, receipts_through=through).plus(left)
+    return [receipt for receipt in found if viewer.sees_receipt(receipt)], left
 
 
 def receipts_after(room: Room, since: int, limit: int) -> list[Receipt]:
@@ -125,6 +135,15 @@ def receipts_after(room: Room, since: int, limit: int) -> list[Receipt]:
         found += [receipt for receipt in newest if receipt.position > since]
         found = sorted(found, key=_position)[-limit:]
     return found
+
+
+def receipts_between(room: Room, after: int, through: int) -> list[Receipt]:
+    """The oldest of them that still stand, as many as one reply takes."""
+    flood = room.shard.local(_Growth).floods.get(room.room_id)
+    unsorted = flood.newest if flood else {}
+    stored = (r for r in RECEIPTS.after(room, after) if (r.user_id, r.thread_id) not in unsorted)
+    merged = merge(stored, (r for r in unsorted.values() if r.position > after), key=_position)
+    return list(islice(takewhile(lambda each: each.position <= through, merged), MAX_IN_REPLY))
 
 
 def own_receipts(room: Room, user_id: str) -> list[Receipt]:

@@ -171,6 +171,8 @@ def _add_room(
     if (room := open_room(shard, want.room_id)) is None:
         return True
     sight = Sight(room, question.viewer)
+    if receipts := want.unlisted:  # A departure ends them, and the state's pages need not know.
+        want = replace(want, unlisted=receipts.without_receipts())
     if want.since is not None:
         question = replace(question, since=want.since)
     if want.is_outside:
@@ -183,7 +185,7 @@ def _add_room(
         return True
     if not sight.is_joined or sight.standing.position != want.moved_at:
         return False
-    if news := _joined(sight, question, want, answer.position, shard.local(Typists)):
+    if news := _joined(sight, question, want, answer.position, receipts):
         answer.joined.append(news)
     if (news or want.needs_count) and question.views[want.view] != QUIET:
         answer.unread[room.room_id] = Unread(answer.position)
@@ -199,7 +201,7 @@ def current_position(shard: Shard, index: int) -> tuple[int, int]:
 
 
 def _joined(
-    sight: Sight, question: Question, want: Want, through: int, typists: Typists
+    sight: Sight, question: Question, want: Want, through: int, owed_receipts: Unlisted | None
 ) -> News | None:
     room, viewer = sight.room, question.viewer
     if question.views[want.view] == QUIET:
@@ -243,12 +245,14 @@ def _joined(
             news.shown = start, start
     known_to = None if question.since is None else since or 0
     # One who gets the room whole may have had it before, and been told of typists.
-    if (typing := typists.since(room.room_id, known_to)) is not None:
+    if (typing := room.shard.local(Typists).since(room.room_id, known_to)) is not None:
         news.typing = [user_id for user_id in typing if user_id not in viewer.ignored]
-    news.receipts = receipts_for(room, viewer, since)
+    news.receipts, rest = receipts_for(room, viewer, since, owed_receipts)
+    if rest and question.views[want.view].ephemeral.allows_type("m.receipt"):
+        news.unlisted = rest.plus(news.unlisted)
     news.devices = _devices(sight, question, want, through)
     news.presence = presence_in(room.shard, room.room_id, known_to)
-    has_news = news.prev_batch or news.receipts or news.devices or news.presence
+    has_news = news.prev_batch or news.receipts or news.devices or news.presence or news.unlisted
     return news if has_news or news.redactions or news.typing is not None else None
 
 

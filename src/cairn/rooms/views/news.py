@@ -145,6 +145,9 @@ class Unlisted(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True,
     """So many changes of the version that follows `after` have been sent."""
     redactions_after: _Count = 0
     """A position, if the room was left with more redactions than one reply could take."""
+    receipts_after: _Count = 0
+    receipts_through: _Count = 0
+    """The receipts between these two positions."""
 
     def plus(self, other: "Unlisted | None") -> "Unlisted":
         if other is None:
@@ -153,7 +156,13 @@ class Unlisted(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True,
         after, done = min(spans, default=(0, 0))
         redacted = min(filter(None, (self.redactions_after, other.redactions_after)), default=0)
         with_members = self.with_members or other.with_members
-        return Unlisted(after, max(self.last, other.last), with_members, done, redacted)
+        read = [(e.receipts_after, e.receipts_through) for e in (self, other) if e.receipts_through]
+        receipts = (min(read)[0], max(end for _, end in read)) if read else ()
+        return Unlisted(after, max(self.last, other.last), with_members, done, redacted, *receipts)
+
+    def without_receipts(self) -> "Unlisted | None":
+        rest = msgspec.structs.replace(self, receipts_after=0, receipts_through=0)
+        return rest if rest.last or rest.redactions_after else None
 
     def without_state(self) -> "Unlisted | None":
         return Unlisted(redactions_after=self.redactions_after) if self.redactions_after else None
