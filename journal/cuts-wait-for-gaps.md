@@ -21,4 +21,4 @@
 
 **The cost.** One more call to each shard in a weighing that would cut, and at most a row for each room. A server with gaps that never close uses more of its budget. It needs level 7.
 
-**What is left.** A cut by hand or by `--keep` does not wait, and logs a warning. `cut-fixes-false-state` and `cut-drops-pardonable-event` stay open for those.
+**Since then,** cuts [keep the graph](cuts-keep-the-graph.md), so the second of those options was built after all. The wait stays, as only it gets a pardoned message read.

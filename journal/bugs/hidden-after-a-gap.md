@@ -29,11 +29,11 @@ An event that was tested at two moments had to be forbidden at one. It passed in
 **Tests.** `tests/rooms/test_precautions_end_with_the_gap.py`, and those seeds in `tests/federation/test_timelines_end_as_the_whole_graph.py`.
 
 **A second reader, a model, asked whether the last two guards are bugs.** An ancestor that no extremity leads to is concurrent with the ban, so the ban may come first in a causal order. The specification then soft-fails both events, as the guard does.
-A false state is corrected when its gap closes, unless a cut has fixed it, which is a [limit](../../docs/limits.md#2-state-never-changes) already. Both are by reading.
+A false state is corrected when its gap closes, unless the anchor horizon has passed it, which is a [limit](../../docs/limits.md#2-state-never-changes) already. Both are by reading.
 
 **A third reader, a model, looked for a gain to a banned user.** In 1,200 small random graphs, events came shuffled, by push or scrollback, with true or false states. Where no resolution could drop the ban or kick, nothing was gained.
 In ten graphs the new code showed a message that none of 25 causal orders showed. In all ten, another member's accepted event had dropped the ban from the current state, so the sender could have said the same again.
-In one more graph, in the old code too, a false state had dropped the ban, as the manual's limits allow. The parent closed two gaps, and between their corrections a soft-failed message was shown, though its true state has the ban. Sent a moment earlier than that parent, it would have been shown anyway.
+In one more graph, in the old code too, a false state had dropped the ban, as the manual's limits allow. The parent closed two gaps, and between their corrections a soft-failed message was shown, though its true state has the ban. Sent a moment earlier than that parent, it would have been shown anyway. That case is now a test, in `tests/rooms/test_late_pardons.py`, and [nothing is pardoned between such corrections](../cuts-keep-the-graph.md#no-bound-changes-the-outcome).
 
 **The passes were quadratic.** In a chain of invites and joins, each needs the one before, so each pass showed one event. A refused event now gets a walk of its own, until such a walk is in vain.
 One run each: 200 and 400 events took 3.2 and 12.4 s of CPU before, and 400 and 800 take 6.1 and 7.8 s now. Most of that is resolution, which starts afresh for each event until a conflict has 200 keys.

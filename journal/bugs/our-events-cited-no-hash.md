@@ -11,6 +11,6 @@ The withdrawal of an invite cites none. No room holds it, and an upgrade may kno
 
 **Cost.** 54 bytes and one hash for each cited event, in those two versions alone. Events that are already signed cannot be changed.
 
-**What stays** is `old-rooms-cite-no-hash`, for the dummy events of a bridge, whose parents can be compacted. A row with the hash of every compacted event would close it, at several times the cost of an anchor.
+**A bridge's dummy events** still cited compacted parents with no hash, until cuts [kept every message's](../cuts-keep-the-graph.md#what-it-costs).
 
 **Test.** `tests/rooms/test_our_events_cite_hashes.py` compares with Synapse's hashes, before and after a cut.

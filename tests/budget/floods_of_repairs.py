@@ -13,7 +13,7 @@ from cairn.protocol.events import redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms import pins
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
-from cairn.rooms.gaps import latecomers, long_corrections, pardons, restating
+from cairn.rooms.gaps import corrections, latecomers, long_corrections, pardons, restating
 from cairn.rooms.history import handed, trails
 from cairn.rooms.intake import ingest
 from cairn.rooms.intake.settling import settle
@@ -138,6 +138,13 @@ def corrections_in_slices(room):
         receive(room, late)
     with room.writing(), patch.object(long_corrections, "_show_some_refused", return_value=True):
         long_corrections.advance(room, settle)
+
+
+@grows(IN_ROOMS, 2105, 2106)
+def corrections_behind_a_cut(room):
+    number = say(room).number
+    corrections.DETOURS.put(room.shard, room.room_id, number, value=(1, number - 1))
+    corrections.SHOWN.put(room.shard, room.room_id, number, value=True)
 
 
 @grows(IN_ROOMS, 516, 517, version="2")

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from cairn.cluster.shard.level import LEVEL
 from cairn.rooms.compaction.causes import compact_one_room
 from cairn.rooms.compaction.surveying import Stored, message_ages
 from cairn.rooms.model import END, Verdict
@@ -90,14 +91,13 @@ def false_topic(room):
 
 
 @pytest.mark.parametrize("unused", [30 * MB, MB])
-async def test_a_false_state_is_corrected_if_there_was_room_to_wait(story, unused, caplog):
+async def test_the_cut_waits_if_there_is_room_and_a_false_state_is_corrected_anyway(story, unused):
     parent, true = await story.tell(false_topic)
+    child = await story.tell(lambda room: room.head.last)
     await story.tell(lambda room: story.talk(room, 12))
-    assert await story.govern_until_rest(2, unused)
+    assert (0 < await story.govern_until_rest(2, unused) < child) == (unused > MB)
     await story.tell(lambda room: receive(room, parent))
-    is_true = (await story.tell(state_ids))[TOPIC, ""] == true
-    assert is_true == (unused > MB)
-    assert is_true != ("leaves undecided" in caplog.text)
+    assert (await story.tell(state_ids))[TOPIC, ""] == true
 
 
 async def test_a_pardoned_message_is_shown_and_stays_for_the_least_age(story):
@@ -115,11 +115,13 @@ async def test_a_pardoned_message_is_shown_and_stays_for_the_least_age(story):
         assert await story.tell(shown) == is_kept
 
 
-async def test_an_ordered_cut_does_not_wait_and_says_so(story, caplog):
+@pytest.mark.parametrize("level", [7, 8])
+async def test_an_ordered_cut_does_not_wait_and_says_so_if_it_fixes_states(story, caplog, level):
+    await story.tell(lambda room: LEVEL.put(room.shard, value=level))
     await story.tell(false_topic)
     await story.local.call(compact_one_room, story.room_id, None, None, False)
     assert await story.tell(lambda room: room.head.cut == room.head.last)
-    assert "leaves undecided" in caplog.text
+    assert ("leaves undecided" in caplog.text) == (level == 7)
 
 
 def test_no_other_room_is_cut_in_its_place():

@@ -7,6 +7,9 @@ from cairn.protocol.building import build_event
 from cairn.protocol.parsing import parse_pdu
 from cairn.protocol.resolution import EventSource, resolve
 from cairn.protocol.versions import ROOM_VERSIONS, Resolution
+from cairn.rooms import upkeep
+from cairn.rooms.gaps.corrections import CORRECTIONS
+from cairn.rooms.gaps.soft_failures import RETESTS
 from cairn.rooms.model import END, START, Found
 from cairn.rooms.registry import create_room, room_for_import
 from cairn.runtime.errors import Unavailable
@@ -140,6 +143,13 @@ def receive(room, *events):
             room.shard.pause()
             outcomes.append(room.receive(event))
         return outcomes
+
+
+def finish_corrections(shard):
+    """Run the jobs that follow a gap's closing. Each can give the other more to do."""
+    while any(CORRECTIONS.under(shard)) or any(RETESTS.under(shard)):
+        upkeep.correct_false_states(shard)
+        upkeep.retest_soft_failures(shard)
 
 
 def full_resolution(room):

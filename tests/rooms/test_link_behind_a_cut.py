@@ -118,14 +118,13 @@ def test_what_a_stale_extremity_hid_is_shown_when_the_gap_closes(on_shard, way):
     on_shard(check)
 
 
-def test_but_not_if_a_cut_has_freed_it_first(on_shard):
+def test_also_if_a_cut_has_freed_it_first(on_shard):
     def check(shard):
         gap, (freed, kept) = hidden_by_a_stale_extremity(room := peopled(shard))
         compact_room(shard, room.room_id, 5)
         assert room.entry(room.events.require(freed.event_id)) is None
         fill(room, "pushed", *gap)
-        assert verdicts(room, freed) == {Verdict.SOFT_FAILED}
-        assert verdicts(room, kept) == {Verdict.ACCEPTED}
+        assert verdicts(room, freed, kept) == {Verdict.ACCEPTED}
 
     on_shard(check)
 

@@ -37,6 +37,7 @@ def steps_for(shard, pages, way, missed_by, crossed_by, is_merging):
         (EVE, EVE, False),
         (EVE, EVE, True),
         (EVE, TROLL, False),
+        (EVE, TROLL, True),
         (TROLL, EVE, False),
         (TROLL, TROLL, False),
     ],

@@ -99,7 +99,7 @@ def test_behind_a_cut_the_checkpoint_stands_and_the_parents_bans_count(on_shard)
         receive(room, last := branch.say(EVE))
         checkpoint = compact_room(shard, room.room_id, 0).checkpoint
         receive(room, parent)
-        assert set(room.extremities) == {parent.event_id, last.event_id}
+        assert room.extremities == [last.event_id]
         assert (room.membership(TROLL), room.checkpoint) == ("ban", checkpoint)
 
     on_shard(check)

@@ -42,6 +42,7 @@ _LEVEL_8 = {
     "table 00142 outbound cursors": "The last field is None before level 8, and 0.7.0 ignores it.",
     "call federation.acknowledge": "The same cursor.",
     "table 00640 events in doubt": "None is blind before level 8, and 0.7.0 ignores that field.",
+    "table 00165 states on a peer's word": "The last field is 0 before level 8; 0.7.0 skips it.",
 }
 
 WAITS_FOR_LEVEL = {7: _LEVEL_7, 8: _LEVEL_8}

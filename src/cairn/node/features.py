@@ -147,6 +147,7 @@ FEATURES = {
         "migrations.m152_voided_members",
         "migrations.m215_unread_absences",
         "migrations.m195_closed_statuses",
+        "migrations.m200_unwatched_state",
     ),
 }
 

@@ -1,8 +1,9 @@
 """The events that an open gap leaves undecided, and for which a cut for space waits.
 
-A cut makes a peer's word for a gap's state final, and so a soft failure that the gap has caused.
+A message that is pardoned behind a cut has no text left, so no member reads it.
 The governor waits only while the unused shares hold what it spares (`budget.sharing`), so a
-withheld parent stops no cut that is needed. An ordered cut does not wait, and says so.
+withheld parent stops no cut that is needed. An ordered cut does not wait. Before level 8 it also
+makes a peer's word for a gap's state final, and says so.
 """
 
 import logging
@@ -12,15 +13,17 @@ from msgspec import Struct
 
 from cairn.cluster.budget.agreed import cluster_of
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.compaction.settings import agreed_history
-from cairn.rooms.gaps.soft_failures import FAILED_AT
 from cairn.rooms.model import END, SOFT_FAILED, Cursor
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
+from cairn.rooms.store import skeletons
 from cairn.rooms.store.schema import NUMBER_BYTES
+from cairn.rooms.write.moments import FAILED_AT
 from cairn.rooms.write.provisional import Word, given_for
 
 logger = logging.getLogger(__name__)
@@ -55,7 +58,7 @@ def undecided_since(shard: Shard, index: int, room_ids: list[str]) -> dict[str, 
 
 def warn_if_passed(room: Room, cut: int) -> None:
     """Before a cut is made. Pauses."""
-    if 0 < _first_slot(room) <= cut:
+    if level_of(room.shard) < skeletons.FROM_LEVEL and 0 < _first_slot(room) <= cut:
         logger.warning(
             "A cut passes events of %s that an open gap leaves undecided. "
             "Their states and soft failures now stay as they are",

@@ -6,11 +6,30 @@ no state that we took, so nothing else would tell readers of it.
 
 from collections.abc import Sequence
 
-from cairn.rooms.model import REJECTED
+from cairn.rooms.gaps import latecomers
+from cairn.rooms.model import REJECTED, StateVersion
 from cairn.rooms.past.amended_states import RESTORED, Restored, note_restored
 from cairn.rooms.store.record import DISPLACED, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.unverified.late_auth import PASSED_OVER
+
+
+def is_all_it_lacks(room: StoredRoom, word: StateVersion, parent: Record) -> bool:
+    """Whether a parent's state is the word for it, plus events that were passed over. Pauses.
+
+    The word must allow each. They can then be added to it whatever was said of older history.
+    """
+    if next(PASSED_OVER.under(room.shard, room.room_id), None) is None:
+        return False
+    for number in sorted(new for _, new in room.state_difference(word, parent.after).values()):
+        if not number or PASSED_OVER.get(room.shard, room.room_id, room.event_id(number)) is None:
+            return False
+        if not latecomers.allows(room, event := room.event(number), word):
+            return False
+        word = room.history.derive(word, {event.key: number})
+        room.shard.pause()
+    return True
 
 
 def note_passed_over(room: StoredRoom, parent: Record, children: Sequence[int]) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from cairn.cluster.shard.level import level_of
 from cairn.protocol.events import Event
-from cairn.rooms.gaps import long_corrections, old_history
+from cairn.rooms.gaps import corrections, old_history
 from cairn.rooms.gaps.misplaced import ancestors_after
 from cairn.rooms.model import END, START, Cursor
 from cairn.rooms.store.indexing import INDEXERS
@@ -65,7 +65,7 @@ def pull_ancestors(
     for number in ancestors_after(room, event, ahead_of):
         if not is_earned:
             room.order.note_earned(number, room.order.earned_place(number))
-        long_corrections.note_move(room, ahead_of[:NUMBER_BYTES])
+        corrections.note_move(room, ahead_of[:NUMBER_BYTES])
         filler.pull(number, ahead_of)
         if (entry := room.entry(number)) is not None:
             with failures.guarded(room.shard, failures.write_of(event)):
