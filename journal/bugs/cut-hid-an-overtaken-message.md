@@ -10,7 +10,7 @@
 
 **What lost.** Keeping each server's oldest date would pass the script, and help no message from the middle. Showing whatever a sender's own server pushes would repeat old messages and undo their redactions.
 
-**What is left, and why.** A message behind more than that is still refused (`cut-hides-overtaken-message`). Take n messages on one parent, of which any subset has been here. To show exactly the others, a room must tell all 2^n subsets apart, which takes n bits for an n that the sender chooses. So a bounded disk must repeat some or hide some.
+**What was left, and why.** A message behind more than that was still refused. Take n messages on one parent, of which any subset has been here. To show exactly the others, a room must tell all 2^n subsets apart, which takes n bits for an n that the sender chooses. So a bounded disk must repeat some or hide some.
 
 A second reader found that a hash also matched across two neighbours, which is mended. A new message still meets a listed hash about once in 33,000. Making the list a share of the budget would gain little, as anchors expire only where the budget is already short.
 
@@ -18,4 +18,23 @@ I looked at that again, and built nothing. Hashes that are found by a message's 
 
 **Tests.** `tests/federation/test_overtaken_message_behind_a_cut.py`, which was the expected failure, and `test_an_overtaken_message_is_shown_if_it_was_never_here`.
 
-**A second reader,** a model, found that this proves the need for some bound, and not for this one. Blocks of hashes by room, server and date, within a share, would reach about six times as far as anchors. That is not built, so the bug stays open.
+**A second reader,** a model, found that this proves the need for some bound, and not for this one. Blocks of hashes by room, server and date, within a share, would reach about six times as far as anchors. That is not built.
+
+## From level 8: other servers hold the missing fact
+
+The proof bounds only our own disk. Each message that was here is an ancestor of a checkpoint, so a walk back from the checkpoints through other servers' history says whether a doubtful one was (`rooms/gaps/doubts.py`). That needs nothing of the cut, so it also clears messages that are dated before a cut by 0.4.0.
+
+A cut lists the two ways in which our history differs from that walk, at eight bytes each (`loose_ends.py`): shown messages behind no extremity, and parents that a child came without.
+
+| Option | Why it lost |
+|---|---|
+| Let the message wait in the inbox | Its descendants would wait too, for a walk that can take hours, and scrollback does not pass through the inbox. It gets its anchor at once instead, and its body when it is cleared |
+| Stop at any parent that the room still lacks | A late child can open a gap to a parent that was here and has expired. All its ancestors would then be new |
+| Count that parent's children | A soft-failed child is no ancestor, so the count is one short |
+| Stop at the message's depth | One false depth would hide a redaction above it. The date must agree |
+
+**Cost.** A cut of a federated room follows each dropped event's parents once more. A doubt costs a request for each hundred events between it and the horizon, and one walk at a time serves all of a room's doubts. Its body counts as history until then. A cleared message raises no push, and its sender has had an error.
+
+**What no server can do.** If no server gives that history, the proof above holds, and the message stays hidden. Releases before 0.8.0 listed no loose ends, so one that they compacted can be shown a second time, unless it was redacted.
+
+**Tests.** `tests/federation/test_doubted_messages.py`.

@@ -8,6 +8,7 @@ from cairn.rooms import erased, relations, unconfirmed
 from cairn.rooms.actions import cancelled_invites, heirs, listings
 from cairn.rooms.compaction import lapsing
 from cairn.rooms.ephemeral import companions, presence, receipts, typists
+from cairn.rooms.gaps import doubts
 from cairn.rooms.history import handed, leaves, listing, spans, trails
 from cairn.rooms.inbox import ordering
 from cairn.rooms.membership import roll_calls, withdrawals
@@ -100,6 +101,7 @@ _indexers.sweepers[:0] = [
     tallies.drop_blocks,
     mentions.drop_blocks,
     earlier_marks.drop_marks,
+    doubts.drop_compacted,
 ]
 _indexers.gap_hidden.indexers[:0] = [
     live.publish_start,

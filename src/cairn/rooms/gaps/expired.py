@@ -4,7 +4,7 @@ A late event's parents are fetched until a known one is reached, which past the 
 state event. Each message on the way is judged alone, by `last_heard`. One that may have been here
 gets an anchor and a state, for its descendants' sake, and counts as compacted from the start:
 showing it could repeat it out of order, and undo its redaction. So does one that is sent to us
-again, and its sender gets an error, since it may be one that we never had.
+again, and its sender gets an error, since it may be one that we never had. `doubts` then finds out.
 """
 
 from collections.abc import Iterable
@@ -20,7 +20,10 @@ from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.arrival import Arrival
 
 REPLAYED = "A message this old is taken only from its sender's server"
-NOT_SHOWN = "This message cannot be told from an old one that has expired, so it is not shown"
+NOT_SHOWN = (
+    "This message cannot be told from an old one that has expired, so it is not shown"
+    " unless other servers show that it was never here"
+)
 
 
 def note_fetched(room: StoredRoom, events: Iterable[Event]) -> None:

@@ -16,7 +16,7 @@ from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.gaps import authorship, lately_heard
+from cairn.rooms.gaps import authorship, lately_heard, loose_ends
 from cairn.rooms.gaps.lately_heard import LATELY, Lately
 from cairn.rooms.model import Checkpoint
 from cairn.rooms.store import checkpoints
@@ -116,6 +116,8 @@ def note_cut(room: StoredRoom, cut: int, weigh: Callable[[int, int], None]) -> N
             authorship.note(room, message.sender, event_id.decode())
     NEWEST_DATES.put(shard, room.room_id, value=newest_ms)
     found.pop(_EARLIER_CUTS, None)
+    if found.keys() - {shard.server_name} and level_of(shard) >= loose_ends.FROM_LEVEL:
+        loose_ends.note_cut(room, cut)
     for server, heard in found.items():
         HEARD.put(shard, room.room_id, server, value=heard)
         if server in hashes:

@@ -37,10 +37,13 @@ class Lately(Struct, array_like=True):
         last.newest_ms = max(last.newest_ms, dated_ms)
         last.hashes += fingerprint[:HASH_BYTES]
 
-    def lacks(self, fingerprint: bytes, dated_ms: int) -> bool:
+    def lists(self, fingerprint: bytes) -> bool:
         listed = b"".join(block.hashes for block in self.blocks)
         shorts = (listed[at : at + HASH_BYTES] for at in range(0, len(listed), HASH_BYTES))
-        return dated_ms > self.complete_after_ms and fingerprint[:HASH_BYTES] not in shorts
+        return fingerprint[:HASH_BYTES] in shorts
+
+    def lacks(self, fingerprint: bytes, dated_ms: int) -> bool:
+        return dated_ms > self.complete_after_ms and not self.lists(fingerprint)
 
 
 LATELY = Records(
@@ -58,6 +61,12 @@ def is_new(room: StoredRoom, event: Event) -> bool:
     redacted = LATELY.get(room.shard, room.room_id, REDACTED)
     facts = room.events.fingerprint(event.event_id), event.origin_server_ts
     return own is not None and own.lacks(*facts) and (redacted is None or redacted.lacks(*facts))
+
+
+def was_redacted(room: StoredRoom, event: Event) -> bool:
+    """Whether it is among the last to be redacted before they came."""
+    redacted = LATELY.get(room.shard, room.room_id, REDACTED)
+    return redacted is not None and redacted.lists(room.events.fingerprint(event.event_id))
 
 
 def note_redacted(room: StoredRoom, fingerprint: bytes, latest_ms: int) -> None:

@@ -15,6 +15,7 @@ from cairn.protocol.names import CREATE, JOIN_AUTHORISER, MEMBER
 from cairn.protocol.power import LenientLevels
 from cairn.rooms.model import Cursor, Entry, StateVersion
 from cairn.rooms.past.past_states import levels_before
+from cairn.rooms.store.doubted import DOUBTED
 from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import AUTH, DISPLACED, KIND, MARK, REDACTED, Record
 from cairn.rooms.store.schema import NUMBER_BYTES, ORIGINALS, REDACTED_BY, WAITING_REDACTIONS
@@ -56,6 +57,9 @@ def on_redaction_accepted(room: StoredRoom, redaction: Entry, target_id: str) ->
         _follow_renumbering(room, record, claim.number)
         return
     target = room.events.outline(record.number)
+    doubt = None if target else DOUBTED.get(room.shard, room.room_id, target_id)
+    if doubt and _applies(room, claim, _stored_target(room, record, doubt.event.sender)):
+        DOUBTED.delete(room.shard, room.room_id, target_id)
     if target is None or target.event.type == CREATE:
         return
     if _applies(room, claim, _stored_target(room, record, target.event.sender)):
@@ -93,10 +97,18 @@ def is_awaited(room: StoredRoom, event_id: str) -> bool:
 def take_waiting(room: StoredRoom, arrival: Arrival) -> int:
     """The number of an earlier redaction that applies to a new event, or 0."""
     key = room.prefix + arrival.fingerprint
-    if (data := WAITING_REDACTIONS.get(room.shard, key)) is None:
+    if WAITING_REDACTIONS.get(room.shard, key) is None:
         return 0
+    number = awaits(room, arrival)
     WAITING_REDACTIONS.delete(room.shard, key)
     room.head.waiting_redactions -= 1
+    return number
+
+
+def awaits(room: StoredRoom, arrival: Arrival) -> int:
+    """The same, and it goes on waiting."""
+    if (data := WAITING_REDACTIONS.get(room.shard, room.prefix + arrival.fingerprint)) is None:
+        return 0
     target = _Target(arrival.event.sender, arrival.before, arrival.cursor)
     claims = decode_claims(data) if arrival.event.type != CREATE else []
     return next((claim.number for claim in claims if _applies(room, claim, target)), 0)

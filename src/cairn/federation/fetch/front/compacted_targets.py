@@ -28,7 +28,7 @@ async def seek_targets(front: Front, task: Task) -> None:
         return
     ends = through_our_time(front, room_id, search.first_depth)
     walk = Walk(front, room_id, dict.fromkeys(search.starts, ANY_DEPTH), ends)
-    async for page in walk.pages(search.redactors):
+    async for page in walk.pages(search.redactors, is_patient=True):
         senders = {event.event_id: event.sender for event in page.events}
         is_left, _ = await call(try_targets, room_id, sought.numbers, senders)
         if not is_left:

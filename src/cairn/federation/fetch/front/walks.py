@@ -1,6 +1,7 @@
 """Walking back through history that other servers hold, and storing none of it."""
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Container, Mapping, Sequence
 from heapq import nlargest
 from typing import NamedTuple
 
@@ -14,9 +15,10 @@ from cairn.protocol.versions import ROOM_VERSIONS, EventIds
 
 ANY_DEPTH = 2**63
 """For where a walk begins, if no child is at hand."""
+REST_S = 5.0
 
-Ends = Callable[[list[Event]], Awaitable[set[str]]]
-"""Gives the IDs at which to stop, from among some events and their parents."""
+Ends = Callable[[list[Event]], Awaitable[Container[str | tuple[str, str]]]]
+"""Where to stop, among some events and their parents: at an ID, or between a child and a parent."""
 
 
 class Page(NamedTuple):
@@ -38,7 +40,20 @@ class Walk:
         self.failure: RemoteError | None = None
         """Set if a server that might have given more was not reached."""
 
-    async def pages(self, ask_first: Iterable[str] = ()) -> AsyncIterator[Page]:
+    async def pages(
+        self, ask_first: Sequence[str] = (), is_patient: bool = False
+    ) -> AsyncIterator[Page]:
+        """`is_patient` is for a walk that saves no progress: it outlasts passing failures."""
+        while True:
+            has_advanced, self.failure = False, None
+            async for page in self._round(ask_first):
+                has_advanced = True
+                yield page
+            if not (is_patient and has_advanced and self.wanted and self.failure):
+                return
+            await asyncio.sleep(REST_S)
+
+    async def _round(self, ask_first: Sequence[str]) -> AsyncIterator[Page]:
         """Each server is asked for what those before it did not give."""
         call, room_id = self._front.cluster.call, self._room_id
         survey, _ = await call(plan_backfill, room_id)
@@ -72,7 +87,9 @@ class Walk:
             event = reached[event_id] = given[event_id]
             if has_chosen_ids and event.depth >= child_depth:
                 continue  # Only a hash as its ID rules out a cycle.
-            for parent in set(event.prev_events) - ends:
+            for parent in event.prev_events:
+                if parent in ends or (event_id, parent) in ends:
+                    continue
                 wanted[parent] = max(event.depth, wanted.get(parent, 0))
                 if parent in given:
                     pending.append(parent)
