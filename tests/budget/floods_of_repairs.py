@@ -3,9 +3,10 @@
 Where the scene would need other servers, a flood calls the function that stores the rows.
 """
 
+from copy import copy
 from unittest.mock import patch
 
-from cairn.federation.fetch.shard import emptied, hidden_redactions, merges, old_edges
+from cairn.federation.fetch.shard import absences, emptied, hidden_redactions, merges, old_edges
 from cairn.federation.key_store import PublicKey
 from cairn.federation.send.shard import bridges, doubts, pulls
 from cairn.federation.verify.shard import room_keys
@@ -13,7 +14,14 @@ from cairn.protocol.events import redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms import pins
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
-from cairn.rooms.gaps import corrections, latecomers, long_corrections, pardons, restating
+from cairn.rooms.gaps import (
+    corrections,
+    latecomers,
+    lately_heard,
+    long_corrections,
+    pardons,
+    restating,
+)
 from cairn.rooms.history import handed, trails
 from cairn.rooms.intake import ingest
 from cairn.rooms.intake.settling import settle
@@ -196,6 +204,35 @@ def compacted_messages_fetched_again(room):
     compact_room(room.shard, room.room_id)
     expire_anchors(room.shard, room.room_id, now_ms() + 10_000)
     room.note_fetched([message])
+
+
+@grows(IN_ROOMS, 2160, 2161)
+def returns_after_old_history(room):
+    state, clock = dict((branch := Branch(room)).state), branch.clock
+    branch.say(BOB)
+    branch.depth, branch.clock = branch.depth + 10, clock + 10
+    join = across_a_gap(room, branch.member(stranger()), state).number
+    (old := Branch(room)).depth = old.clock = 1
+    old.parents, state = [room.head.create_id], dict(old.state)
+    first = old.say(BOB)
+    across_a_gap(room, old.say(BOB), state)
+    with room.writing():
+        absences.note_return(room, join)
+        room.backfill([first], join=room.entry(join))
+
+
+@grows(IN_ROOMS, 2163, 2164)
+def doubts_and_loose_ends(room):
+    receive(room, (branch := Branch(room)).member(user := stranger()))
+    held, state = [copy(branch).say(user, str(n)) for n in range(2)], dict(branch.state)
+    branch.say(user)
+    across_a_gap(room, branch.say(user), state)
+    receive(room, *(branch.say(user) for _ in range(4)))
+    compact_room(room.shard, room.room_id)
+    expire_anchors(room.shard, room.room_id, now_ms() + 10_000)
+    with patch.object(lately_heard, "is_new", return_value=False):
+        room.note_fetched(held)
+        receive(room, *held)
 
 
 @grows(IN_ROOMS, 1300)

@@ -21,6 +21,7 @@ from cairn.federation.fetch.shard import hidden_redactions
 from cairn.federation.key_store import PublicKey, store_keys
 from cairn.federation.send.shard import absences
 from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.actions import aliases, first_invites
 from cairn.rooms.actions.sending import send_message
@@ -171,6 +172,16 @@ def receipts_in_a_busy_room(room):
 @grows(PASSING, 1301, version="10")
 def redactions_without_a_target(room):
     hide_a_redaction(room)
+
+
+@grows(PASSING, 2162, version="10")
+def redactions_without_a_target_or_a_place(room):
+    blank = redact_event(
+        Branch(room).event(BOB, "m.room.redaction", {"reason": noise(9)}), room.version
+    )
+    with room.writing():
+        [outcome] = room.add_outliers([blank]).values()
+    hidden_redactions.note_unplaced(room, outcome.number, blank)
 
 
 @ended_by(lambda room: [empty_lists.follow_up(room.shard) for _ in range(3)])

@@ -20,7 +20,8 @@ BY_OPERATOR = """55 115 116 124 171 191 202 216 226 232 236 237 239 247 248 591 
 ONE_EACH = """1522 3 10 11 20 21 50 51 64 65 76 77 83 90 101 106 110 121 138 153 157
 2101 2103 2104
 167 169 170 184 194 195 207 1600 1642 1700
-208 210 211 214 215 224 227 230 341 550 551 555 680 1000 1050 1200 1320 1560 1563"""
+208 210 211 214 215 224 227 230 341 550 551 555 680 1000 1050 1200 1320 1560 1563
+2165"""
 """A small row or two for each room, account, device, blob or server that is counted elsewhere."""
 FLOODED_APART = "2 1520 2100"
 """In `test_floods_that_pass`, `test_cuts_that_would_grow` and `test_skeletons`."""
