@@ -17,6 +17,16 @@ For the same reason a limit stops at an open gap and at the anchor horizon, and 
 **A wrong guess.** `omit_defaults` does not shorten an `array_like` struct. The progress has its three new fields at level 6 too, where 0.6.0 ignores them.
 If 0.6.0 has rewritten the row, the bound comes from the task's number, and the room in hand is finished in the old order.
 
-**Cost.** A limit that is not used up scans the room twice. A soft-failed event takes no position, so one that comes after the order, and before the room's next shown event, is redacted too.
+**Cost.** A limit that is not used up scans the room twice. 
 
 **Tests.** The last four in `tests/moderation/test_bulk_redaction.py`. What was redacted wrongly cannot be brought back.
+
+## From level 8
+
+**A soft-failed event that came after the order was redacted too,** as it takes no position. While an order runs, its shard now notes the first such event of that user in each room. Giving it a position lost, as that would wake every reader of the room.
+
+**Compacted messages were skipped,** though other servers and devices kept them. Once all that is here is redacted, the job walks other servers' history back from the checkpoint to the user's first membership, and redacts what it finds. That costs a request for each hundred events, and its progress is committed with each redaction. A server that is down ends the search of that room, which the status then names, since a shutdown may be waiting for the job.
+
+**What no server can do.** A redaction must name its target's ID, which is a hash, and so cannot be shortened. A bounded disk cannot hold the IDs of an unbounded number of messages. So one that is gone from here and from every other server cannot be named.
+
+**Tests.** `tests/moderation/test_redacting_compacted_messages.py`, and `test_a_soft_failure_after_the_order_stays`.

@@ -11,7 +11,8 @@ from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.aliases import read_alias
 from cairn.rooms.actions.bulk_redaction import PROGRESS, Order, order_redactions
 from cairn.rooms.actions.shutdown import SHUT_DOWN, order_shutdown, read_shutdown
-from cairn.rooms.model import START
+from cairn.rooms.intake import later_refusals
+from cairn.rooms.model import SOFT_FAILED, START
 from cairn.rooms.registry import require_room
 from cairn.services.rooms import shutdown  # noqa: F401
 from cairn.services.rooms.bulk_redaction import redact_some
@@ -19,6 +20,8 @@ from cairn.services.rooms.creation import NewRoom, create_room
 from tests.accounts.test_joins_that_overlap_changes import ADA, BOB, Front
 from tests.actions.test_repeats_and_refusals import HALL
 from tests.rigs.local import LocalCluster
+from tests.rooms.room_rig import Branch, receive
+from tests.rooms.test_closing_gaps import TROLL, ban, peopled
 
 MESSAGES = 10
 
@@ -100,3 +103,25 @@ async def test_a_job_with_a_limit_goes_on_where_the_last_release_left_it(front):
     assert await front.call(redact_some, ADA, order, 3) == (3, False)
     await front.local.on_shard(0, forget_new_fields)
     assert (await run_to_end(front, order)).redacted == 8
+
+
+@pytest.mark.parametrize("limit", [None, 1])
+async def test_a_soft_failure_after_the_order_stays(front, limit):
+    def begin(shard):
+        branch = Branch(room := peopled(shard))
+        earlier, later = branch.say(TROLL), branch.say(TROLL)
+        ban(room)
+        return room, receive(room, earlier)[0], later
+
+    def redacted(shard):
+        assert not any(later_refusals.WATCHED.under(shard))
+        assert not any(later_refusals.FIRSTS.under(shard))
+        return [bool(room.entry(each.number).redacted_by) for each in (first, second)]
+
+    room, first, later = await front.local.on_shard(0, begin)
+    order = await order_for(front, TROLL, limit)
+    await front.local.on_shard(0, lambda shard: shard.await_effects())
+    [second] = await front.local.on_shard(0, lambda _: receive(room, later))
+    assert first.verdict is second.verdict is SOFT_FAILED
+    await run_to_end(front, order)
+    assert await front.local.on_shard(0, redacted) == [True, False]

@@ -19,11 +19,14 @@ from cairn.cluster.subscriptions.topics import key_on_shard
 from cairn.cluster.tasks.queue import TASKS, Task, add_task
 from cairn.cluster.tasks.statuses import Status, status_table
 from cairn.protocol.errors import MatrixError, forbidden
-from cairn.protocol.events import Event, redact_event
+from cairn.protocol.events import redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import MEMBER, REDACTION
+from cairn.rooms.actions import compacted_spam
+from cairn.rooms.actions.compacted_spam import SEARCHES
 from cairn.rooms.actions.sent_events import is_in_order, newest_sent, sent_before
 from cairn.rooms.actions.taking_over import most_powerful_member
+from cairn.rooms.intake import later_refusals
 from cairn.rooms.model import REJECTED, START, Cursor, Entry
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.undelivered import entry_or_copy
@@ -83,6 +86,7 @@ def begin_redactions(shard: Shard, index: int, order: Order) -> None:
     progress.ordered_at = shard.next_position()
     PROGRESS.put(shard, order.job_id, value=progress)
     if not progress.is_done:
+        later_refusals.watch(shard, order.user_id, order.job_id)
         subject = key_on_shard(index, shard.host.shard_count)
         add_task(shard, Task(REDACT_EVENTS, subject, msgspec.msgpack.encode(order)))
 
@@ -100,7 +104,8 @@ def needed_senders(room: Room) -> set[str]:
             order = msgspec.msgpack.decode(task.details, type=Order)
             progress = PROGRESS.get(shard, order.job_id)
             is_ahead = progress and not progress.is_done and progress.room_id <= room.room_id
-            if is_ahead and _concerns(room, order) and (sender := _choose_sender(room, order)):
+            is_due = is_ahead or SEARCHES.get(shard, order.job_id, room.room_id)
+            if is_due and _concerns(room, order) and (sender := _choose_sender(room, order)):
                 senders.add(sender)
         shard.pause()
     return senders
@@ -113,28 +118,28 @@ def _concerns(room: Room, order: Order) -> bool:
 def advance(
     shard: Shard, order: Order, most: int, has_waiting_events: Callable[[str], object]
 ) -> tuple[int, bool]:
-    """How many redactions it sent, and whether the shard is done."""
+    """How many redactions it sent, and whether only `compacted_spam` is left, if anything."""
     with shard.lock((REDACT_EVENTS, order.job_id)):
         if (progress := PROGRESS.get(shard, order.job_id)) is None:
             return 0, True
-        earlier = progress.redacted
+        earlier, is_through = progress.redacted, progress.is_done
         if not progress.ordered_at:
             progress.ordered_at = _position_of_task(shard, order)
             if order.limit and progress.before:  # 0.6.0 keeps no place in the timeline.
                 _enter_room(shard, order, progress, progress.room_id)
         for _ in range(PAGES_PER_CALL):
-            if progress.is_done or progress.redacted == earlier + most:
+            if is_through or progress.redacted == earlier + most:
                 break
             if progress.before and (room := open_room(shard, progress.room_id)):
                 step = _redact_newest if progress.place else _redact_page
                 step(room, order, progress, earlier + most)
             else:
-                _enter_next_room(shard, order, progress)
+                is_through = not _enter_next_room(shard, order, progress)
                 if progress.before and has_waiting_events(progress.room_id):
                     _name_room(progress, progress.rooms_with_gaps)
             _save(shard, order, progress)
             shard.pause()
-        return progress.redacted - earlier, progress.is_done
+        return progress.redacted - earlier, is_through
 
 
 def _position_of_task(shard: Shard, order: Order) -> int:
@@ -146,15 +151,22 @@ def _save(shard: Shard, order: Order, progress: Progress) -> None:
     PROGRESS.put(shard, order.job_id, value=replace(progress, changed_ms=stamp_ms(shard)))
 
 
-def _enter_next_room(shard: Shard, order: Order, progress: Progress) -> None:
+def _enter_next_room(shard: Shard, order: Order, progress: Progress) -> bool:
     if order.rooms is None:
         room_id = next(room_ids(shard, progress.room_id), None)
     else:
         room_id = min((each for each in order.rooms if each > progress.room_id), default=None)
     if room_id is None:
-        progress.is_done = True
+        _end_if_searched(shard, order, progress)
     else:
         _enter_room(shard, order, progress, room_id)
+    return room_id is not None
+
+
+def _end_if_searched(shard: Shard, order: Order, progress: Progress) -> None:
+    if compacted_spam.next_room(shard, order.job_id) is None:
+        later_refusals.forget(shard, order.user_id, order.job_id)
+        progress.is_done = True
 
 
 def _enter_room(shard: Shard, order: Order, progress: Progress, room_id: str) -> None:
@@ -167,9 +179,9 @@ def _enter_room(shard: Shard, order: Order, progress: Progress, room_id: str) ->
             _name_room(progress, progress.rooms_with_gaps)
 
 
-def _name_room(progress: Progress, rooms: list[str]) -> None:
-    if len(rooms) < MAX_LISTED and progress.room_id not in rooms:
-        rooms.append(progress.room_id)
+def _name_room(progress: Progress, rooms: list[str], room_id: str = "") -> None:
+    if len(rooms) < MAX_LISTED and (room_id := room_id or progress.room_id) not in rooms:
+        rooms.append(room_id)
 
 
 def _redact_newest(room: Room, order: Order, progress: Progress, stop_at: int) -> None:
@@ -182,6 +194,8 @@ def _redact_newest(room: Room, order: Order, progress: Progress, stop_at: int) -
     for number, place in found.numbers.items():
         if progress.redacted == stop_at or not progress.before:
             return
+        if is_compacted:
+            compacted_spam.begin(room, order.job_id, number)
         sender = _deal_with(room, order, progress, sender, number, place)
     progress.place = found.onward
     if found.is_blocked and progress.before:
@@ -201,8 +215,43 @@ def _redact_page(room: Room, order: Order, progress: Progress, stop_at: int) -> 
         if not progress.before:
             return
     progress.before = onward
-    if not onward and room.head.cut:
+    if (
+        not onward
+        and room.head.cut
+        and (order.limit or not compacted_spam.begin(room, order.job_id))
+    ):
         _name_room(progress, progress.compacted_rooms)
+
+
+def redact_found(shard: Shard, order: Order, room_id: str, most: int) -> tuple[int, bool]:
+    """Send some redactions for a search. Gives how many, and whether it has no more in hand."""
+    with shard.lock((REDACT_EVENTS, order.job_id)):
+        progress, search = (
+            PROGRESS.get(shard, order.job_id),
+            SEARCHES.get(shard, order.job_id, room_id),
+        )
+        if not (progress and search and search.found and (room := open_room(shard, room_id))):
+            return 0, True
+        earlier, sender = progress.redacted, _choose_sender(room, order)
+        for event_id in search.found[:most]:
+            shard.local(OutboundLog).require_room(room_id)
+            with room.writing():
+                _redact(room, order, progress, sender, event_id)
+                search = replace(search, found=search.found[1:])
+                SEARCHES.put(shard, order.job_id, room_id, value=search)
+                _save(shard, order, progress)
+            shard.pause()
+        return progress.redacted - earlier, not search.found
+
+
+def end_search(shard: Shard, order: Order, room_id: str, is_whole: bool) -> None:
+    with shard.lock((REDACT_EVENTS, order.job_id)):
+        SEARCHES.delete(shard, order.job_id, room_id)
+        if progress := PROGRESS.get(shard, order.job_id):
+            if not is_whole:
+                _name_room(progress, progress.compacted_rooms, room_id)
+            _end_if_searched(shard, order, progress)
+            _save(shard, order, progress)
 
 
 def _deal_with(
@@ -215,10 +264,13 @@ def _deal_with(
         if entry is None or entry.redacted_by:
             # It is still one of the newest, so an order that is repeated takes no older ones.
             progress.tried_in_room += 1
-        elif entry.position <= progress.ordered_at and _should_go(room, entry):
+        elif _came_before(room, order, progress, entry) and _should_go(room, entry):
             if sender and not _may_redact(room, sender, order.user_id):
                 sender = _choose_sender(room, order)
-            _redact(room, order, progress, sender, entry.event)
+            is_proof = is_plain_member_event(event := entry.event) != is_plain_member_event(
+                redact_event(event, room.version)
+            )
+            _redact(room, order, progress, sender, event.event_id, is_proof)
         progress.place = place
         if progress.tried_in_room == order.limit:
             progress.before = 0
@@ -227,6 +279,11 @@ def _deal_with(
         _save(room.shard, order, progress)
     room.shard.pause()
     return sender
+
+
+def _came_before(room: Room, order: Order, progress: Progress, entry: Entry) -> bool:
+    is_earlier = entry.position <= progress.ordered_at
+    return is_earlier and not later_refusals.came_later(room, order.job_id, entry)
 
 
 def _should_go(room: Room, entry: Entry) -> bool:
@@ -257,21 +314,28 @@ def _may_redact(room: Room, sender: str, author: str) -> bool:
     return may_send and (sender == author or levels.may(sender, "redact"))
 
 
-def _redact(room: Room, order: Order, progress: Progress, sender: str | None, event: Event) -> None:
+def _redact(
+    room: Room,
+    order: Order,
+    progress: Progress,
+    sender: str | None,
+    event_id: str,
+    is_proof: bool = False,
+) -> None:
     """A refusal is noted, unless it is a passing one. The task is then tried again."""
     reason = {"reason": order.reason} if order.reason else {}
     try:
         if sender is None:
             who = "You may not" if order.only_as_admin else "No member of this server may"
             raise forbidden(f"{who} redact it in {room.room_id}")
-        if is_plain_member_event(event) != is_plain_member_event(redact_event(event, room.version)):
+        if is_proof:
             raise forbidden(f"In {room.room_id} that would remove what authorises the membership")
-        room.send(sender, REDACTION, {"redacts": event.event_id, **reason})
+        room.send(sender, REDACTION, {"redacts": event_id, **reason})
         progress.redacted += 1
     except MatrixError as refusal:
         if refusal.status == HTTPStatus.TOO_MANY_REQUESTS:
             raise
         progress.failed += 1
         if len(progress.failures) < MAX_LISTED:
-            progress.failures[event.event_id] = refusal.message
+            progress.failures[event_id] = refusal.message
     progress.tried_in_room += 1

@@ -96,7 +96,9 @@ class Walk:
         return list(reached.values())
 
 
-def through_our_time(front: Front, room_id: str, first_depth: int) -> Ends:
+def through_our_time(
+    front: Front, room_id: str, first_depth: int
+) -> Callable[[list[Event]], Awaitable[set[str]]]:
     """Down to where our first member came, and further for as long as readers had paged back."""
 
     async def ends(events: list[Event]) -> set[str]:
