@@ -23,4 +23,29 @@
 
 **A wrong guess.** I expected the bridge alone to pass the twin stories. In two of four, a join of ours had lost its parents with the share, and blocked the room for its twelve tries. Such an event now steps aside after two.
 
-**What is left** is `full-share-resets-synapse`. There is no bridge if none of our members may send a dummy event, if the extremity is past the anchor horizon, which is at least 90 days by default, or if no step is short enough, as when a topic is dated before the one that it replaces.
+## The remaining cases
+
+0.7.0 made no bridge in five cases. The rule of 0.8.0 is that a returning server never gets less than from a Synapse in our place.
+
+| Case | Choice | What lost |
+|---|---|---|
+| An absence of up to ten events, with a full share | Skeletons of the newest 32 messages, so it needs no bridge. The sender's server is asked for the text | A skeleton of every message packs to 102–119 bytes, against 110–132 for a whole one |
+| No right to send dummy events | Another empty type, or else a repeated join, dated just after the one that it repeats | Dated now, it would win over that member's later name or departure |
+| An extremity past the horizon | It is fetched from that server and anchored like any expired message. The climb starts at the newest event of its state | Sparing anchors around the first missed event: in a room where we are silent, the extremity can be anywhere |
+| A second Synapse | Ten spans on top that change nothing | Nothing else bounds what it fetches from the first |
+| A third server's message after the bridge | We ask for the server's extremities, by a join's template, after each replay and for two hours after a bridge | Citing each such message in advance takes its ID, and so the whole path |
+| A back-dated state event | The spans go on without it. The server takes them, but we do not cite them | Citing them would have us sign the change. No bridge at all loses the bans too |
+
+**The cost.** A bridge has eleven spans or more, so Synapse takes it in two pulls or more. Made of joins, it adds as many state events for good. Each replay of a room ends in one more request, and a bridge in up to 64. Each pull makes one more call to the shard.
+
+**A trap in the trial.** It counted a skeleton as a path that is whole. But skeletons are listed only where they reach the asker's extremity, so an absence of 11 to 32 messages would have had neither a path nor a bridge.
+
+## What no server can do without the path
+
+A Synapse drops an extremity E only for a stored event that cites it. So before it speaks, it needs a chain of events from E to the present. That is the true path, or a chain of new events, each of which has the resolved state of its parents. A bounded disk cannot hold every path, as each event has 96 bytes of hash and signature that do not compress. That leaves:
+
+- **None of our members could send any event at E.** We can sign no event that cites it.
+- **A state event loses to the value that it replaced, which E has.** Any new event that descends from both resolves to the old value. Only the true path, or setting it again in someone's name, gives the new one.
+- **The server speaks while it holds an old extremity that a third server gave it.** We are no party to either step. To forestall it we would have to give it a child of every message that a third server might deliver, which is the path.
+
+Each takes an absence of over ten events, after which a stock Synapse in our place loses the ban with no cut at all: `test_a_stock_synapse_in_our_place_loses_the_ban`.

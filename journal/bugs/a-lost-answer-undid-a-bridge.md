@@ -16,4 +16,4 @@
 
 With a real Synapse the ban then stayed in 8 runs of 8, against 0 of 3 without the fix. It does not help where a plain message of ours is the child, which the expected failure now shows (3 runs of 3). Keeping those too would be keeping the path. And by my reading, the backlog's first messages are forks until its last have come. The cost is one more read of the state events that a cut passes while a server is away, and that those few messages can be fetched by ID for up to 30 days after a cut. It needs level 7.
 
-**Tests.** `tests/federation/test_state_after_a_thirds_message.py`, `tests/rooms/test_bridges.py`, and the expected failure `test_backlog_undoes_a_bridge.py`.
+**Tests.** `tests/federation/test_state_after_a_thirds_message.py`, `tests/rooms/test_bridges.py`, and `test_a_third_servers_backlog_does_not_undo_it`, which passes since [0.8.0](../bridges-over-a-cut.md#the-remaining-cases).

@@ -20,3 +20,5 @@ The chains wait for level 7, as they need two new calls.
 **Options that lost.** Serving a chain by the rule for hidden states: that takes a revoked email invite's key, and it was [far too slow](a-hidden-state-held-its-shard.md). Redacting by the visibility alone would keep pages shared, but a server keeps its copy, and could lose names that it may see.
 
 **Test.** `tests/federation/test_hidden_members_in_auth_chains.py`. A real Synapse and a second Cairn join by such a chain there.
+
+**A regression, fixed in 0.8.0.** A member event was judged only where it was sent, but it is also the state at later events. So a Synapse that joined had no name for the sender of a message that its member could read. It is now whole, in `/event` and `/backfill` too, if it is in the state at any event that the asker may see. That is tested where the room can open to the asker, at changes of visibility and of its users' memberships, and where the event was replaced. Serving chains whole again was simpler, and would have brought this leak back. The cost is one search of the asker's users for each page that hides a member.

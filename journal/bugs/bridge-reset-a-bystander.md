@@ -10,7 +10,7 @@
 
 **What lost.** I first made the lower spans events that the auth rules reject, which are extremities nowhere. Synapse then kept the extremity behind them, and every story with a Synapse failed.
 
-**What is left.** A Synapse that fetches the spans from the server that they were made for still takes them all.
+**What was left.** A Synapse that fetched the spans from the server that they were made for still took them all. Since 0.8.0 a bridge ends in ten spans that change nothing, which is all that it fetches.
 
 A bridge also tried only our first twenty members as senders. It now tries our most powerful too, as does any merge.
 

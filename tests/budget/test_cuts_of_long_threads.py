@@ -94,6 +94,8 @@ async def test_a_thread_that_goes_on_during_a_cut_is_not_walked_again(tmp_path, 
 
     def work(shard):
         def reply_meanwhile(room, *args):
+            assert root in walks
+            walks.clear()
             reply(room, [root])
             return needed(room, *args)
 
@@ -105,7 +107,7 @@ async def test_a_thread_that_goes_on_during_a_cut_is_not_walked_again(tmp_path, 
         )
         compact_room(shard, room.room_id, 1)
         assert relations.bundle_of(room, root).replies == 6
-        assert walks == [root]
+        assert walks == []
 
     walks, needed, children_of = [], pins.needed, relations.children_of
     await on_small_server(tmp_path, work)

@@ -13,7 +13,7 @@ from cairn.rooms.actions.sent_events import sent_before
 from cairn.rooms.compaction import cutting, worth
 from cairn.rooms.compaction.causes import compact_one_room
 from cairn.rooms.compaction.growth import floor_growth, set_frozen
-from cairn.rooms.compaction.operations import compact_room, compacting
+from cairn.rooms.compaction.operations import compact_room, compacting, expire_anchors
 from cairn.rooms.compaction.retention import compact_with_all
 from cairn.rooms.compaction.surveying import message_ages
 from cairn.rooms.model import Found
@@ -74,12 +74,13 @@ async def test_such_a_cut_waits_until_it_pays(tmp_path, monkeypatch, hold):
 
 
 @pytest.mark.parametrize(
-    ("is_away", "run", "is_cut"), [(False, 2, True), (True, 2, False), (True, 5, True)]
+    ("level", "is_away", "run", "is_cut"),
+    [(7, False, 2, True), (7, True, 2, False), (7, True, 5, True), (8, True, 2, True)],
 )
-async def test_what_an_absent_server_needs_for_our_redactions_counts_too(
-    tmp_path, monkeypatch, is_away, run, is_cut
+async def test_what_an_absent_server_needs_for_our_redactions_bars_a_cut_only_if_it_is_whole(
+    tmp_path, monkeypatch, level, is_away, run, is_cut
 ):
-    assert await cuts_among_redactions(tmp_path, monkeypatch, is_away, run) == is_cut
+    assert await cuts_among_redactions(tmp_path, monkeypatch, is_away, run, level=level) == is_cut
 
 
 async def test_but_not_for_those_whose_targets_came_after_it_left(tmp_path, monkeypatch):
@@ -108,6 +109,27 @@ async def test_of_those_a_room_keeps_the_newest_that_fit_the_share(tmp_path, mon
         assert "may miss" in caplog.text
 
     monkeypatch.setattr(OutboundLog, "oldest_event", lambda *_: None)
+    async with LocalCluster(tmp_path, shards=1, budget=30_000_000, level=7) as local:
+        await local.on_shard(0, work)
+
+
+async def test_from_level_8_each_keeps_two_generations_of_skeletons(tmp_path, monkeypatch):
+    def work(shard):
+        receive(room := new_room(shard), Branch(room).member("@bob:away.test"))
+        targets, owed = [say(room) for _ in range(60)], []
+        debts.owe(shard, 0, "away.test", {room.room_id: room.head.last + 1})
+        for target in targets:
+            [shard.pause() or say(room, noise(20_000)) for _ in range(2)]
+            send(room, ADA, "m.room.redaction", {"redacts": target.event.event_id})
+            owed.append(room.head.last)
+            if len(owed) % 20 == 0:
+                compact_room(shard, room.room_id)
+                expire_anchors(shard, room.room_id, 1 << 60)
+        assert list(dict(debts.essentials_for(shard, room.room_id, "away.test", 0))) == owed
+        assert all(room.events.outline(number - back) for number in owed for back in range(3))
+        assert len(pins.held(room)) == len(owed) + 2
+
+    monkeypatch.setattr(OutboundLog, "oldest_event", lambda *_: None)
     async with LocalCluster(tmp_path, shards=1, budget=30_000_000) as local:
         await local.on_shard(0, work)
 
@@ -128,7 +150,7 @@ async def test_a_dead_server_bars_no_cut_of_plain_talk(tmp_path, monkeypatch):
         assert await local.on_shard(0, work)
 
 
-async def cuts_among_redactions(tmp_path, monkeypatch, is_away, run, holds_targets=True):
+async def cuts_among_redactions(tmp_path, monkeypatch, is_away, run, holds_targets=True, level=8):
     """Each follows a `run` of large messages, of which an absent server needs two."""
 
     def work(shard):
@@ -149,7 +171,7 @@ async def cuts_among_redactions(tmp_path, monkeypatch, is_away, run, holds_targe
         return room.head.cut > 0
 
     monkeypatch.setattr(OutboundLog, "oldest_event", lambda *_: None)
-    async with LocalCluster(tmp_path, shards=1, budget=30_000_000) as local:
+    async with LocalCluster(tmp_path, shards=1, budget=30_000_000, level=level) as local:
         return await local.on_shard(0, work)
 
 

@@ -94,6 +94,40 @@ async def test_a_pinned_message_stays_with_its_edit_until_it_is_unpinned(cairn, 
     await compact(cairn, ada, room, pinned)
 
 
+async def test_a_poll_that_stays_keeps_every_vote_and_reaction(cairn, ada):
+    room = await ada.create_room()
+    pinned, root, gone = await ada.say(room, "pinned", "root", "gone")
+    await ada.set_state(room, "m.room.pinned_events", {"pinned": [pinned]})
+    thumb = {"m.relates_to": {"rel_type": "m.annotation", "event_id": pinned, "key": "+"}}
+    reaction = await ada.send(room, text("thumb") | thumb)
+    for vote in "first", "second", "third":
+        votes = [await relate(ada, room, "m.reference", each, vote) for each in (root, pinned)]
+        await ada.say(room, *"abcde")
+        await relate(ada, room, "m.thread", root, "reply")
+        await relate(ada, room, "m.reference", gone, vote)
+        await compact(cairn, ada, room, gone, keep=7)
+    (await redact(ada, room, votes[1])).ok()
+    assert await related(ada, room, pinned) == ["second", "first", "thumb"]
+    assert await related(ada, room, root) == ["reply", "third", "second", "first"]
+    again = f"/_matrix/client/v3/rooms/{quote(room)}/send/m.room.message/again"
+    assert (await ada.ask("PUT", again, text("thumb") | thumb)).status == 400
+    some = await ada.ask("GET", f"{V1}/{quote(room)}/relations/{quote(gone)}/m.reference")
+    assert some.status == 404 and COMPACTED in some.json()
+    await ada.set_state(room, "m.room.pinned_events", {"pinned": []})
+    await compact(cairn, ada, room, pinned, root, reaction, *votes)
+
+
+async def test_what_a_cut_holds_for_other_servers_is_not_shown_even_if_pinned(cairn, ada):
+    room = await ada.create_room()
+    said = await ada.say(room, *"abc")
+    for pinned in [], said:
+        if pinned:
+            await ada.set_state(room, "m.room.pinned_events", {"pinned": pinned})
+        cairn.run("compact", "--room", room, "--keep-newest", "0")
+        for event_id in said:
+            assert COMPACTED in (await ada.read(room, "event", event_id)).json()
+
+
 async def test_a_threads_root_stays_while_the_thread_lives(cairn, ada):
     room = await ada.create_room()
     root, ended = await ada.say(room, "root", "ended")

@@ -112,6 +112,36 @@ async def test_what_authorises_or_concerns_the_asker_stays_whole(tmp_path):
         assert await local.on_shard(0, served_whole) == whole.keys()
 
 
+@pytest.mark.parametrize("opening", ["join", "invite", "invite, revoked", "shared", "none"])
+async def test_a_name_is_whole_if_it_is_in_the_state_at_any_event_that_the_asker_may_see(
+    tmp_path, opening
+):
+    ben, bob = "@ben:c.test", "@bob:b.test"
+
+    def is_whole(shard):
+        line = Branch(room := private_room(shard))
+
+        def show(setting):
+            return line.event(ADA, VISIBILITY, {"history_visibility": setting}, "")
+
+        events = [show("invited"), named := line.member(ben, displayname="Ben")]
+        if opening == "join":
+            events.append(line.member(bob))
+        elif opening == "shared":
+            events += show("shared"), show("joined")
+        elif opening != "none":
+            events.append(line.member(bob, "invite", ADA))
+            events += [line.member(bob, "leave", ADA)] if "revoked" in opening else []
+        receive(room, *events, line.member(ben, displayname="Benjamin"), line.member(bob))
+        number = room.events.require(named.event_id)
+        [(_, cited)] = read_cited_bodies(shard, room.room_id, [number], "b.test")
+        [single] = reading.read_event(shard, 0, "b.test", named.event_id)[0].events
+        return {cited == named.json, single.json == named.json}
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        assert await local.on_shard(0, is_whole) == {opening != "none"}
+
+
 async def test_a_page_of_hidden_members_does_not_search_the_state_of_each(tmp_path, monkeypatch):
     """Dee has left, so only a search finds that her server saw the second half."""
     users, dee, searched = [f"@u{n}:c.test" for n in range(200)], "@dee:b.test", []
@@ -123,7 +153,7 @@ async def test_a_page_of_hidden_members_does_not_search_the_state_of_each(tmp_pa
         def named(users):
             return [line.event(u, MEMBER, {"membership": "join", "reason": u}, u) for u in users]
 
-        first = [*named(users[:100]), line.member(dee), *named(users[100:])]
+        first = [*named(users[:100]), *map(line.member, [*users[:100], dee]), *named(users[100:])]
         later = [line.member(dee, "leave"), *map(line.member, users)]
         numbers = [outcome.number for outcome in receive(room, *first, *later)][: len(first)]
         state_items = type(room).state_items
@@ -138,5 +168,5 @@ async def test_a_page_of_hidden_members_does_not_search_the_state_of_each(tmp_pa
         return [json.loads(body)["content"].get("reason") for _, body in bodies]
 
     async with LocalCluster(tmp_path, shards=1) as local:
-        assert await local.on_shard(0, names_served) == [None] * 101 + users[100:]
+        assert await local.on_shard(0, names_served) == [None] * 201 + users[100:]
     assert len(searched) <= 300 + len(users) + 2

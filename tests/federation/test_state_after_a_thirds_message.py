@@ -7,7 +7,7 @@ from cairn.cluster.shard.budget_classes import OUTBOUND
 from cairn.federation.send.shard.catch_up import missed_events
 from cairn.rooms import pins
 from cairn.rooms.compaction.causes import compact_one_room
-from cairn.rooms.outbox import debts, undelivered
+from cairn.rooms.outbox import debts, outlines, undelivered
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.serving import reading
 from cairn.rooms.store.schema import PINNED
@@ -22,6 +22,7 @@ SPAMMER = "@spammer:fourth.test"
 @pytest.fixture
 async def tell(tmp_path, monkeypatch):
     monkeypatch.setattr(OutboundLog, "add_pdu", lambda *_: True)
+    monkeypatch.setattr(outlines, "NEWEST", 0)  # As for any older message.
     async with LocalCluster(tmp_path, shards=1, budget=30_000_000) as local:
         yield lambda story: local.on_shard(0, story)
 

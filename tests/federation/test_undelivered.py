@@ -9,11 +9,12 @@ from cairn.cluster.budget.reservations import charge, held, most_for_one
 from cairn.cluster.shard.budget_classes import OUTBOUND
 from cairn.federation.send.shard import absences, catch_up
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
-from cairn.rooms.outbox import debts, undelivered
+from cairn.rooms.outbox import debts, outlines, undelivered
 from cairn.rooms.outbox.debts import owe
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.registry import require_room
 from cairn.rooms.serving import reading
+from cairn.rooms.store.schema import PINNED
 from tests.federation.pulling_peer import PEER, peer  # noqa: F401
 from tests.federation.test_own_outages import rig  # noqa: F401
 from tests.rigs.time_passing import expire_all, pass_time
@@ -207,6 +208,7 @@ async def test_in_a_crowded_share_copies_last_30_days(rig, monkeypatch, days, is
     def crowd(shard):
         charge(shard, OUTBOUND, "other.test", most_for_one(shard, OUTBOUND) // 16)
 
+    monkeypatch.setattr(outlines, "NEWEST", 0)  # As for any older message.
     room_id, entries = await missed(rig.local, ["hello"] * 20)
     await rig.local.on_shard(0, crowd)
     pass_time(monkeypatch, days * 86_400)
@@ -234,6 +236,7 @@ async def test_the_parents_of_a_copy_are_served_until_a_while_after_it_was_taken
     monkeypatch,
 ):
     """A stock server drops an event unless it gets each missing parent, and that one's parents."""
+    monkeypatch.setattr(outlines, "NEWEST", 0)  # As for any older message.
     entries = await uncut(rig.local, bodies := list("abcdefgh"), others=3)
     room_id, child = entries[0].event.room_id, entries[2].event
     await write_off(rig.local, entries[0])
@@ -252,3 +255,18 @@ async def test_the_parents_of_a_copy_are_served_until_a_while_after_it_was_taken
     await rig.local.on_shard(0, expire_all)
     assert await rig.local.on_shard(0, asks) == ([], 0)
     assert not await rig.local.on_shard(0, lambda shard: held(shard, OUTBOUND, room_id))
+
+
+async def test_tries_at_a_dead_server_leave_no_more_behind_a_cut(rig):  # noqa: F811
+    """What thirty rooms kept in this way, unpacked, once got a third of them frozen."""
+
+    def talk(shard):
+        receive(room := new_room(shard), Branch(room).member(f"@bob:{PEER}"))
+        owe(shard, 0, PEER, {room.room_id: room.head.last})
+        for _ in range(5):
+            [say(room, "x" * 20_000) for _ in range(4)]
+            assert catch_up.missed_events(shard, room.room_id, PEER, 0, 0).pdus
+            compact_room(shard, room.room_id)
+        return [len(body) for _, body in PINNED.under(shard, room.prefix)]
+
+    assert await rig.local.on_shard(0, talk) == [0] * 3

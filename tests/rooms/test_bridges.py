@@ -1,20 +1,26 @@
 """A server whose path a cut has broken is led to our extremities, and no state changes."""
 
 from contextlib import suppress
+from functools import partial
 
+import msgspec
 import pytest
 
 from cairn.cluster.shard.level import LEVEL
+from cairn.cluster.tasks.queue import Task
 from cairn.federation.receive.shard.receiving import receive_events
+from cairn.federation.send.shard import loose_ends
+from cairn.federation.send.shard.bridges import LOOK, Watch
 from cairn.federation.send.shard.pulls import answer_pull
 from cairn.protocol.errors import MatrixError, retry_later
-from cairn.protocol.names import MERGE_EVENT
+from cairn.protocol.names import MEMBER, MERGE_EVENT, SPAN_EVENT, SPAN_TYPES
 from cairn.rooms.compaction.growth import set_frozen
-from cairn.rooms.compaction.operations import compact_room, verify_room
+from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
 from cairn.rooms.model import Verdict
-from cairn.rooms.outbox import copies
+from cairn.rooms.outbox import copies, debts
+from cairn.rooms.outbox.outlines import NEWEST
 from cairn.rooms.write import after_restore
-from tests.rooms.room_rig import ADA, BEN, Branch, crash_at_pause, facts, receive
+from tests.rooms.room_rig import ADA, BEN, Branch, crash_at_pause, facts, receive, state_ids
 from tests.rooms.test_state_beside_open_gaps import ADMIN, LEVELS, MODERATOR, play
 
 
@@ -34,7 +40,7 @@ def go_on(scene, stages):
             line.event(ADMIN, LEVELS, {"users": {ADMIN: 100}}, ""),
         )
         said.append(message.event_id)
-    receive(scene.room, *(line.say(ADMIN) for _ in range(8)))
+    receive(scene.room, *(line.say(ADMIN) for _ in range(NEWEST + 8)))
     compact_room(scene.room.shard, scene.room.room_id)
     return said
 
@@ -44,7 +50,9 @@ def pull(scene, earliest, limit=10):
     room = scene.room
     given = answer_pull(room.shard, room.room_id, "b.test", earliest, scene.line.parents, limit, 0)
     assert len(given.events) <= limit
-    return [event for event in given.events if event.type == MERGE_EVENT]
+    return [
+        event for event in given.events if event.type in SPAN_TYPES and event.sender in (ADA, BEN)
+    ]
 
 
 def cited_by_ours(room):
@@ -135,6 +143,95 @@ async def test_a_member_who_has_left_since_sends_the_spans_of_their_time(tmp_pat
     await play(tmp_path, story)
 
 
+def contents(room, state=None):
+    return {key: room.event(number).content for key, number in room.state_items(state)}
+
+
+@pytest.mark.parametrize("has_renamed", [False, True])
+@pytest.mark.parametrize(
+    ("barred", "used"), [((MERGE_EVENT,), SPAN_EVENT), ((MERGE_EVENT, SPAN_EVENT), MEMBER)]
+)
+async def test_it_is_made_of_what_our_members_may_send(tmp_path, barred, used, has_renamed):
+    def story(scene):
+        room, levels = scene.room, {"users": {ADMIN: 100}, "events": dict.fromkeys(barred, 50)}
+        scene.set(LEVELS, levels | {"users": {ADMIN: 100, MODERATOR: 50}})
+        receive(room, *((first := Branch(room)).member(BEN), first.member(ADA, "leave")))
+        receive(room, first.say(ADMIN))
+        scene.begin()
+        line = scene.line
+        scene.missed.append(line.member("@spam:b.test", "ban", MODERATOR))
+        scene.missed += [line.member(BEN, displayname="Benjamin")] if has_renamed else []
+        scene.missed.append(line.event(ADMIN, LEVELS, levels, ""))
+        go_on(scene, 0)
+        before = contents(room)
+        assert {span.type for span in pull(scene, [scene.old])} == {used}
+        assert contents(room) == before and scene.old in cited_by_ours(room)
+        assert not verify_room(room.shard, room.room_id, every_digest=True).problems
+        assert list(copies.own_events(room, room.head.cut + 1, room.head.last)) == [room.head.last]
+
+    await play(tmp_path, story)
+
+
+async def test_a_back_dated_topic_costs_no_ban_and_we_sign_no_change(tmp_path, caplog):
+    def story(scene):
+        room, topic = scene.room, ("m.room.topic", "")
+        scene.set(topic[0], {"topic": "old"})
+        receive(room, Branch(room).say(ADMIN))
+        scene.begin()
+        scene.line.clock -= 60_000
+        scene.missed.append(scene.line.event(ADMIN, topic[0], {"topic": "new"}, ""))
+        scene.line.clock += 60_000
+        go_on(scene, 3)
+        top = room.lookup(pull(scene, [scene.old], 100)[-1].event_id).entry.state_after
+        with room.writing():
+            merged = state_ids(room, room.resolvers.resolve({top, room.current}))
+        assert {key for key, _ in merged.items() ^ scene.line.state.items()} == {topic}
+        assert scene.is_right() and room.extremities == scene.line.parents
+        assert "may reset" in caplog.text
+
+    await play(tmp_path, story)
+
+
+async def test_an_extremity_past_the_horizon_is_anchored_again_and_cited(tmp_path):
+    def story(scene):
+        room, shard = scene.room, scene.room.shard
+        old = room.lookup(scene.old).entry
+        debts.owe(shard, 0, "b.test", {room.room_id: old.number + 1})
+        go_on(scene, 3)
+        expire_anchors(shard, room.room_id, 1 << 60)
+        assert loose_ends.unknown_ends(shard, room.room_id, "b.test", [scene.old]) == [scene.old]
+        take = partial(loose_ends.take_expired_end, shard, room.room_id, "b.test")
+        assert take(old.event, old.state_before)
+        assert room.extremities == scene.line.parents and not room.head.gaps
+        assert pull(scene, [scene.old]) and is_sound(scene, [scene.old])
+        new = scene.line.say(ADMIN)
+        assert not take(new, room.current)
+        assert room.events.find(new.event_id) is None
+
+    await play(tmp_path, story)
+
+
+async def test_an_extremity_that_stays_loose_gets_one_bridge_with_no_pull(tmp_path, monkeypatch):
+    def story(scene):
+        room, ends = scene.room, [scene.old]
+        go_on(scene, 2)
+        ends, made = ends + scene.line.parents, []
+        tasks = [Task(LOOK, room.room_id, msgspec.msgpack.encode(Watch("b.test")))]
+        monkeypatch.setattr(loose_ends, "finish_task", lambda *_: True)
+        monkeypatch.setattr(loose_ends, "schedule_task", lambda _, task, __: tasks.append(task))
+        brief = Task(LOOK, room.room_id, msgspec.msgpack.encode(Watch("b.test", is_brief=True)))
+        loose_ends.end_look(room.shard, room.room_id, brief, scene.line.parents)
+        assert len(tasks) == 1
+        while tasks:
+            last = room.head.last
+            loose_ends.end_look(room.shard, room.room_id, tasks.pop(), ends)
+            made.append(room.head.last > last)
+        assert made == [False, True] + [False] * (loose_ends.LOOKS - 2)
+        assert is_sound(scene, [scene.old]) and pull(scene, ends)
+
+    await play(tmp_path, story)
+
+
 async def test_a_frozen_room_gets_one_too(tmp_path):
     def story(scene):
         go_on(scene, 2)
@@ -212,7 +309,7 @@ async def test_one_that_is_cut_short_has_no_effect(tmp_path):
 async def test_a_ban_straight_after_the_message_that_it_asks_about_is_not_skipped(tmp_path):
     def story(scene):
         room, line = scene.room, scene.line
-        receive(room, *scene.missed, *(line.say(ADMIN) for _ in range(8)))
+        receive(room, *scene.missed, *(line.say(ADMIN) for _ in range(NEWEST + 8)))
         compact_room(room.shard, room.room_id)
         receive(
             room,

@@ -9,8 +9,9 @@ from cairn.protocol.events import parent_hashes
 from cairn.rooms.compaction.growth import floor_growth, thaw
 from cairn.rooms.compaction.measuring import FloorSurvey
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
-from cairn.rooms.intake.local_events import send_empty
+from cairn.rooms.intake.local_events import send_span
 from cairn.rooms.model import Compacted
+from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.store.skeletons import SKELETONS
 from cairn.rooms.write import kept_hashes, links
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
@@ -71,7 +72,9 @@ def test_a_redaction_reaches_a_rejected_state_event(on_shard):
 
 
 @pytest.mark.parametrize("end", ["the gap closes", "the horizon passes"])
-def test_skeletons_count_as_growth_until_they_go(on_shard, end):
+def test_skeletons_count_as_growth_until_they_go(on_shard, monkeypatch, end):
+    monkeypatch.setattr(OutboundLog, "oldest_event", lambda *_: None)  # No server is away.
+
     def growth(room):
         FloorSurvey(room.shard).finish(Counter(), lambda size: size.sealed)
         return floor_growth(room)
@@ -114,7 +117,7 @@ def test_a_compacted_parent_is_cited_by_its_hash_where_ids_are_chosen(on_shard, 
         cut(room)
         assert isinstance(room.lookup(parent.event_id), Compacted)
         with room.writing():
-            dummy = send_empty(room, ADA, "org.matrix.dummy_event", tips, is_aside=False)
+            dummy = send_span(room, ADA, "org.matrix.dummy_event", tips, is_aside=False)
         cited = parent_hashes(room.entry(dummy.number).event)
         assert cited == {parent.event_id: kept_hashes.of_event(room, parent).own}
 

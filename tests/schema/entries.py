@@ -23,6 +23,7 @@ VALUES = {
     "backup parity": "backup.parity:_Sheet",
     "backup report": "backup.report:Report",
     "backup point": "backup.store:Point",
+    "bridge watch": "federation.send.shard.bridges:Watch",
     "charter": "cluster.deployment.home:Charter",
     "checkpoint": "rooms.store.checkpoints:Checkpoint",
     "ledger entry": "storage.ledger:Entry",

@@ -70,6 +70,7 @@ FEATURES = {
         "federation.fetch.front.compacted_targets",
         "federation.fetch.front.doubts",
         "federation.receive.front.gap_filler",
+        "federation.send.front.loose_ends",
         "federation.send.front.sender",
     ),
     "joins and invites between servers": (

@@ -16,6 +16,7 @@ from cairn.protocol.events import Event
 from cairn.protocol.identifiers import fits_identifier, is_event_id, server_of
 from cairn.rooms.hooks import Hook
 from cairn.rooms.model import END, START, Checkpoint, Compacted, Cursor, Entry, Found
+from cairn.rooms.pins import is_for_members
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import REDACTED
 from cairn.rooms.store.schema import CUT_REPLIES, NUMBER_BYTES, PREFIX_BYTES
@@ -23,6 +24,7 @@ from cairn.rooms.write.redactions import has_effect
 
 THREAD, REPLACE, REFERENCE, ANNOTATION = "m.thread", "m.replace", "m.reference", "m.annotation"
 MAX_REFERENCES = 50
+KEEPS_RESPONSES_FROM_LEVEL = 8
 _NUMBER_BYTES = 5
 
 
@@ -32,10 +34,12 @@ class Relation(msgspec.Struct, gc=False):
     key: object = None
 
 
-class Child(msgspec.Struct, array_like=True, gc=False):
+class Child(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     rel_type: str
     type: str
     sender: str
+    kept: int = 0
+    """Its number, if it outlasts a cut. The row then starts with one that is past that cut."""
 
 
 class Bundle(msgspec.Struct, array_like=True, gc=False):
@@ -130,6 +134,31 @@ def keep_replies(room: Room, root_id: str, cut: int) -> None:
     shard.pause()
 
 
+def responses_to(room: Room, event_id: str, cut: int) -> Iterator[tuple[Cursor, int, Child]]:
+    """Its votes, reactions and the like that this cut would pass, or that the last kept. Pauses."""
+    if level_of(room.shard) >= KEEPS_RESPONSES_FROM_LEVEL:
+        high = (cut + 1).to_bytes(NUMBER_BYTES)
+        for cursor, number, child in children_of(room, event_id, high=high, backwards=False):
+            if child.rel_type not in (THREAD, REPLACE) and is_for_members(room, number):
+                yield cursor, number, child
+            room.shard.pause()
+
+
+def keep_responses(room: Room, event_id: str, cut: int) -> list[int]:
+    """Let their rows outlast a cut, and give their numbers. Pauses."""
+    shard, numbers, stamp = room.shard, [], (cut + 1).to_bytes(_NUMBER_BYTES)
+    for cursor, number, child in responses_to(room, event_id, cut) if cut > room.head.cut else ():
+        is_own = child.rel_type == ANNOTATION and server_of(child.sender) == shard.server_name
+        entry, key = room.entry(number) if is_own else None, subject_key(room, event_id) + cursor
+        if number <= cut and CHILDREN.get(shard, key):  # It may have been redacted in a pause.
+            child.kept = number
+            CHILDREN.put(shard, key, stamp + msgspec.msgpack.encode(child))
+            if entry and (relation := relation_of(entry.event)):
+                REACTIONS.put(shard, _reaction_key(room, child.sender, child.type, relation), stamp)
+            numbers.append(number)
+    return numbers
+
+
 def children_of(
     room: Room, event_id: str, low: Cursor = START, high: Cursor = END, backwards: bool = True
 ) -> Iterator[tuple[Cursor, int, Child]]:
@@ -137,7 +166,8 @@ def children_of(
     for cursor, number, value in scan_rows(
         room, CHILDREN, subject_key(room, event_id), low, high, backwards
     ):
-        yield cursor, number, _decode_child(value)
+        child = _decode_child(value)
+        yield cursor, child.kept or number, child
 
 
 def threads_of(room: Room, before: Cursor, backwards: bool = True) -> Iterator[tuple[Cursor, str]]:

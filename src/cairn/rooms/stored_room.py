@@ -104,6 +104,9 @@ class StoredRoom:
             return self.unknown()
         if (entry := self.events.entry(record.number)) is not None:
             return Found(entry)
+        return self.compacted(event_id, record)
+
+    def compacted(self, event_id: str, record: Record) -> Compacted:
         checkpoint = checkpoints.covering(self, self._first_slot(record))
         return Compacted(event_id, checkpoint, record.verdict, *record.states, record.number)
 

@@ -11,12 +11,17 @@ from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import redact_event
+from cairn.rooms import pins
 from cairn.rooms.compaction.causes import SINGLED_OUT, compact_one_room
 from cairn.rooms.compaction.operations import Compaction, compact
 from cairn.rooms.compaction.settings import agreed_history
 from cairn.rooms.compaction.worth import NotWorthIt
 from cairn.rooms.outbox import undelivered
+from cairn.rooms.outbox.copies import firsts_lacked
+from cairn.rooms.outbox.debts import OWED_FOR_MS
 from cairn.rooms.registry import open_room, require_room
+from cairn.rooms.room import Room
 from cairn.runtime.clock import now_ms
 
 logger = logging.getLogger(__name__)
@@ -104,4 +109,26 @@ def apply_rules(shard: Shard) -> None:
                 with suppress(MatrixError):  # A room that refuses must not hold up the rest.
                     compact_one_room(shard, room_id, None, ago_ms(shard, age_ms), False)
             undelivered.drop_older(shard, room_id, rule.max_age_ms)
+            _empty_held(room, rule.max_age_ms)
+        shard.pause()
+
+
+def _empty_held(room: Room, age_ms: int) -> None:
+    """Other servers need only the redacted form of what a cut holds for them. Pauses.
+
+    While a server is away, they keep their text for as long as its copies do.
+    """
+    shard = room.shard
+    is_owed = bool(firsts_lacked(shard, room.room_id))
+    last_old = room.events.last_at_time(ago_ms(shard, age_ms) // 1000)
+    last_stale = room.events.last_at_time(ago_ms(shard, max(age_ms, OWED_FOR_MS)) // 1000)
+    for number in pins.held(room):
+        is_due = number <= (last_stale if is_owed else last_old)
+        entry = room.entry(number) if is_due and not pins.is_for_members(room, number) else None
+        if entry and entry.event.state_key is None and not entry.event.redacts:
+            emptied = redact_event(entry.event, room.version)
+            if emptied.content != entry.event.content:
+                with room.writing():
+                    if room.entry(number):  # A cut may have let it go meanwhile.
+                        room.events.replace_body(room.events.kept_record(number), emptied)
         shard.pause()

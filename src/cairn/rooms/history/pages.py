@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
+from cairn.rooms import pins
 from cairn.rooms.history.cursors import cursor_from, cursor_token
 from cairn.rooms.history.handed import Handed, note_handed
 from cairn.rooms.history.leaves import LEAF_SLOTS, Print, print_of, shared_page
@@ -27,6 +28,7 @@ from cairn.rooms.model import (
 )
 from cairn.rooms.past.past_states import PastState
 from cairn.rooms.registry import open_room
+from cairn.rooms.store.record import KEPT
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.views.filters import EventFilter
 from cairn.rooms.views.news import Viewer
@@ -184,6 +186,9 @@ def read_context(
 
 def find_visible(sight: Sight, event_id: str) -> Entry | Absent:
     found = sight.room.lookup(event_id)
+    if isinstance(found, Found) and not pins.is_for_members(sight.room, found.entry.number):
+        record = sight.room.events.kept_record(found.entry.number)
+        found = found if record.flags & KEPT else sight.room.compacted(event_id, record)
     if isinstance(found, Found):
         if sight.sees(found.entry):
             return found.entry

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from itertools import chain
+from operator import itemgetter
 
 import msgspec
 
@@ -12,8 +13,9 @@ from cairn.protocol.errors import MatrixError
 from cairn.rooms import relations as index
 from cairn.rooms.history.cursors import cursor_from, cursor_token
 from cairn.rooms.history.pages import MAX_PAGE_BYTES, Absent, find_visible
-from cairn.rooms.model import END, START, Checkpoint, Compacted, Cursor, Entry, Found
-from cairn.rooms.relations import ANNOTATION, REPLACE, THREAD, Bundle, children_of
+from cairn.rooms.model import END, START, Checkpoint, Compacted, Cursor, Entry, Found, Unknown
+from cairn.rooms.pins import is_for_members
+from cairn.rooms.relations import ANNOTATION, REFERENCE, REPLACE, THREAD, Bundle, children_of
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import REDACTED
 from cairn.rooms.views.gists import has_always_been_open
@@ -62,6 +64,9 @@ def read_relations(
         cut = room.checkpoint
     else:
         return None, parent
+    has_lost_votes = cut is not None and _has_lost_votes(sight, event_id, parent)
+    if has_lost_votes and query.rel_type == REFERENCE:
+        return None, sight.absent(Unknown(True, cut)) if isinstance(parent, Entry) else parent
     tokens = (query.stop, query.start) if query.backwards else (query.start, query.stop)
     low = cursor_from(room, tokens[0]) if tokens[0] else START
     high = cursor_from(room, tokens[1]) if tokens[1] else END
@@ -74,7 +79,9 @@ def read_relations(
         shard.pause()
         if query.rel_type not in (None, child.rel_type) or query.type not in (None, child.type):
             continue
-        entry = None if child.sender in viewer.ignored else room.entry(number)
+        is_left_out = child.sender in viewer.ignored
+        is_left_out |= has_lost_votes and child.rel_type == REFERENCE
+        entry = None if is_left_out else room.entry(number)
         if entry is not None and sight.sees(entry) and not sight.is_erased(entry):
             if len(listed.events) == query.limit or size > MAX_PAGE_BYTES:
                 listed.next = cursor_token(entry.after if query.backwards else cursor)
@@ -82,6 +89,18 @@ def read_relations(
             listed.events.append(shown := sight.render(entry))
             size += len(shown)
     return listed, None
+
+
+def _has_lost_votes(sight: Sight, event_id: str, parent: Entry | Absent) -> bool:
+    """Clients count a poll from its references, and would take some of them for all."""
+    if not isinstance(parent, Entry):
+        return True
+    room, bundle = sight.room, index.bundle_of(sight.room, event_id)
+    if parent.event.state_key is not None or bundle is None:
+        return False
+    kept = {number for _, number, _ in index.responses_to(room, event_id, room.head.cut)}
+    records = map(room.events.find, bundle.references)
+    return any(not r or (r.number <= room.head.cut and r.number not in kept) for r in records)
 
 
 @operation("rooms.read_threads")
@@ -174,19 +193,22 @@ def _thread(sight: Sight, root_id: str, sender: str | None, bundle: Bundle) -> J
 def _children(
     room: Room, event_id: str, low: Cursor, high: Cursor, backwards: bool
 ) -> Iterator[tuple[Cursor, int, index.Child]]:
-    """Behind the cut the index has gone, and only the latest edit is kept.
+    """Behind the cut there are only those that stay with the event: see `compaction.relied_on`.
 
     A redacted event has no edits, as they would give its text.
     """
     listed = children_of(room, event_id, max(low, room.cut), high, backwards)
     bundle, record = index.bundle_of(room, event_id), room.events.find(event_id)
-    if (bundle and bundle.is_redacted) or (record and record.flags & REDACTED):
-        return (row for row in listed if row[2].rel_type != REPLACE)
-    kept = []
+    is_spared = record and record.number <= room.head.cut and is_for_members(room, record.number)
+    responses = index.responses_to(room, event_id, room.head.cut) if is_spared else ()
+    kept = [row for row in responses if low <= row[0] < min(high, room.cut)]
     edit = room.entry(bundle.edit) if bundle and bundle.edit else None
+    if (bundle and bundle.is_redacted) or (record and record.flags & REDACTED):
+        listed, edit = (row for row in listed if row[2].rel_type != REPLACE), None
     if edit and edit.cursor and not edit.redacted_by and low <= edit.cursor < min(high, room.cut):
         child = index.Child(REPLACE, edit.event.type, edit.event.sender)
         kept.append((edit.cursor, edit.number, child))
+    kept.sort(key=itemgetter(0), reverse=backwards)
     return chain(listed, kept) if backwards else chain(kept, listed)
 
 

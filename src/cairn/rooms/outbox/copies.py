@@ -15,7 +15,7 @@ from cairn.cluster.sealed import SealedTable
 from cairn.cluster.shard.budget_classes import OUTBOUND
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention
-from cairn.protocol.names import MERGE_EVENT
+from cairn.protocol.names import SPAN_TYPES
 from cairn.rooms.model import ACCEPTED, Entry
 from cairn.rooms.outbox.debts import DEBTS, DOUBTS, RETURNS
 from cairn.rooms.outbox.outbound_log import OutboundLog
@@ -113,9 +113,11 @@ def senders(
             for key, body in sorted(rows.items()):
                 if body:
                     number, sent = int.from_bytes(key[-8:]), _decode_sent(body[2 + body[1] :])
-                    record = room.events.record(number) if sent.type == MERGE_EVENT else None
+                    server, ours = sent.sender.partition(":")[2], room.shard.server_name
+                    may_be_span = server == ours and sent.type in SPAN_TYPES
+                    record = room.events.record(number) if may_be_span else None
                     if record is None or record.verdict is ACCEPTED:
-                        yield number, sent.sender.partition(":")[2]
+                        yield number, server
             room.shard.pause()
 
     state = schema.AUTH_EVENTS, schema.OTHER_STATE

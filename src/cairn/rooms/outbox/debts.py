@@ -7,7 +7,7 @@ two kinds, and keeps them through cuts while any server may be owed them.
 """
 
 import enum
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from msgspec import Struct
 
@@ -16,6 +16,10 @@ from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, parts_of
+from cairn.rooms.hooks import Hook
+
+on_return: Hook[Callable[[Shard, str, str], None]] = Hook()
+"""Given a room, and a server that has been caught up in it."""
 
 OWED_FOR_MS = 30 * DAY_MS
 """After this, what is kept for a server that is away stays only while space is plentiful."""
@@ -134,6 +138,8 @@ def pay(shard: Shard, room_id: str, server: str, read: Versions, through: int) -
 def end_replay(shard: Shard, room_id: str, server: str, read: Versions) -> Left:
     if (current := versions_of(shard, room_id, server)).replay != read.replay:
         return Left.REPLAY
+    for observer in on_return.observers if replay_start(shard, room_id, server) else ():
+        observer(shard, room_id, server)
     REPLAYS.put(shard, room_id, server, value=0)
     if current != read:
         return Left.SET_ASIDE

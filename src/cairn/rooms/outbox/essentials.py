@@ -22,6 +22,7 @@ from cairn.rooms.outbox.debts import DEBTS, ESSENTIALS, OWED_FOR_MS, REPLAYS, Es
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.undelivered import MOST_OF_SHARE
 from cairn.rooms.registry import room_count
+from cairn.rooms.store import skeletons
 from cairn.rooms.store.record import KEPT
 from cairn.rooms.stored_room import StoredRoom
 
@@ -39,6 +40,13 @@ def to_keep(room: StoredRoom, cut: int) -> list[int]:
     owed = _owed(room)
     surplus = set(_surplus(room, owed, cut))
     return [number for number in owed if number not in surplus]
+
+
+def needs_whole_ancestors(room: StoredRoom, number: int) -> bool:
+    """A redaction's are kept as `outlines`, since there can be one for every few messages."""
+    room.shard.pause()
+    entry = room.entry(number) if level_of(room.shard) >= skeletons.FROM_LEVEL else None
+    return entry is None or not entry.event.redacts
 
 
 def list_state(room: StoredRoom, cut: int) -> None:
@@ -107,8 +115,12 @@ def _surplus(room: StoredRoom, owed: list[int], cut: int) -> list[int]:
     for rank, number in enumerate(optional):
         if rank == len(redactions):
             space = min(space, for_state)
+        is_whole = needs_whole_ancestors(room, number)
         for each in sorted(_with_ancestors(room, number) - counted):
-            json = entry.event.json if (entry := room.entry(each)) else b""
+            event = entry.event if (entry := room.events.outline(each)) else None
+            if event and each != number and not is_whole:
+                event = skeletons.skeleton_of(event, room.version)
+            json = event.json if event else b""
             space -= PIN_BYTES + len(packer.compress(json) + packer.flush(zlib.Z_SYNC_FLUSH))
             counted.add(each)
         if space < 0:

@@ -1,22 +1,17 @@
 """Our member joins a room and speaks, and another server joins beside that message. That server
-then asks what Synapse asks on our next one. In the control our member has paged back first.
+then asks what Synapse asks on our next one.
 """
 
 from sim.matrix.events import Event
-from tests.federation.conftest import new_user, peers  # noqa: F401
 from tests.federation.hosted import found_room, say, set_membership
-from tests.federation.scenes import bodies, text
-from tests.rigs.known_bugs import CONTROL, known_bug, verdict
+from tests.federation.scenes import text
 
 
-@known_bug("newcomer-refuses-our-messages")
-async def test_we_give_the_state_at_each_parent_that_a_list_lacks(cairn, peers, new_user):  # noqa: F811
+async def test_we_give_the_state_at_each_parent_that_a_list_lacks(cairn, peers, new_user):
     founder, newcomer = await peers.add_server(), await peers.add_server()
     alice, room, link = await new_user(cairn), found_room(peers, founder), peers.link(newcomer)
     say(room, founder, "admin", "old")
     await alice.join(room.id)
-    if CONTROL:
-        assert await bodies(alice, room.id) == ["old"]
     # It is made before our message, and reaches us after it.
     join = set_membership(room, newcomer, "carol")
     first = await alice.send(room.id, text("first"))
@@ -30,4 +25,4 @@ async def test_we_give_the_state_at_each_parent_that_a_list_lacks(cairn, peers, 
     assert first in ids
     lacking = {parent for event in listed for parent in event.parents} - ids
     got = [(await link.read("state_ids", room.id, event_id=each)).status for each in lacking]
-    verdict("only 200", got, set(got) <= {200})
+    assert set(got) == {200}
