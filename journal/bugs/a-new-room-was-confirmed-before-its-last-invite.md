@@ -19,3 +19,5 @@
 
 **Why `first-invite-follows-reply` stays.** An invite enters the room only when its server has signed it, which that server may put off for as long as it likes. Synapse's default rate alone takes 100 s for 40.
 So a reply either has no bound, or can precede an invite. With no bound the client gives up and makes a second room. `test_first_invites_to_a_slow_server.py` has a cutover among 40 invites that do get through.
+
+**Since 0.8.0** local invites are [part of the first state](../first-invites.md), which also has the proof for remote ones.

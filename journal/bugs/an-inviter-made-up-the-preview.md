@@ -14,3 +14,5 @@
 
 **Why the rest is still open.** An inviter's server can found a room with any name, and that true preview has the same bytes as a made-up one for a room that we cannot see. So no check makes a name trustworthy.
 Only a false *sender* could be kept out, by dropping third servers' unsigned events in older versions too. Honest servers send them unsigned, so their invites would lose the room's name, while a forger would put its own user there. That was reasoned, and not built.
+
+**Verdict.** The specification warns that stripped state is unsigned and may have been changed. Stock Synapse shows the same made-up names, in versions 11 and 12 (`tests/membership/test_limits_of_invites.py`). So this is now a limit.

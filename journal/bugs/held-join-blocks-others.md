@@ -23,3 +23,10 @@ A join that a leave has ended gets a 409, because clients repeat a request after
 **Not tried.** A server that answers, and then holds up the fetching of keys, keeps the lock until those requests time out.
 
 **Test.** `tests/federation/test_held_joins.py`. `test_a_decline_does_not_overtake_a_join` demanded the 429. It still checks that no leave is sent beside the join, and now also that the room's server ends with the member out.
+
+## A server that delays its keys
+
+A join now fetches the keys for its answer before it takes the lock, so after 10 s others can pass it through another server. An answer can still hide keys from that first look, so waits under the lock end after 60 s in all, with a 502.
+A deadline on the whole lock lost, as an honest room of any size must be joinable. The cost is one more pass over the answer's signatures, and a second fetch of the room if keys take over 10 s while another member names another server.
+
+The round that asks about waiting invites now asks different servers side by side, 256 invites at a time, so mute servers time out together.

@@ -22,7 +22,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.services.accounts.to_device import deliver_each
 from tests.rigs.local import LocalCluster
 from tests.rigs.migrations import migrate_again
-from tests.rigs.time_passing import expire_all, pass_time
+from tests.rigs.time_passing import crowd_shares, expire_all, pass_time
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import new_room
 
@@ -85,7 +85,8 @@ async def test_invites_past_a_users_allowance_show_only_their_sender(local, monk
     assert json.loads(rows["!c"].shown) == [stripped()]
 
 
-async def test_a_strangers_invite_is_declined_in_a_month_and_then_goes(local, advance):
+async def test_a_crowded_share_declines_a_strangers_invite_in_a_month(local, advance, monkeypatch):
+    crowd_shares(monkeypatch)
     payer = Payer(STRANGERS.name, "far.test")
     invite = Membership("invite", "$i", EVE, 0, preview_of([stripped()]), payer=payer)
     await local.call(admit_invite, ADA, "!a", invite)

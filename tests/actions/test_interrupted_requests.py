@@ -24,7 +24,7 @@ from cairn.runtime.errors import Unavailable
 from cairn.services.accounts import limits
 from cairn.services.accounts.registration import TokenRefused, spending_token
 from cairn.services.rooms import creation, first_invites
-from cairn.services.rooms.creation import InitialEvent, NewRoom, create_room
+from cairn.services.rooms.creation import InitialEvent, NewRoom, _local_invites, create_room
 from cairn.services.rooms.first_invites import invite_before_leaving
 from cairn.services.rooms.membership import change_membership
 from tests.accounts.test_joins_that_overlap_changes import ADA, Front
@@ -113,6 +113,24 @@ async def test_an_invite_that_is_put_off_is_never_given_up(front, no_head_start)
     for task in await front.call(unfinished_tasks, 0):
         await _RUNNERS[task.kind](Front(front.local), replace(task, failures=1_000_000))
     assert await memberships(front) == ["invite", "invite"]
+
+
+@pytest.mark.parametrize(("is_remote", "last"), [(False, "invite"), (True, None)])
+async def test_a_kick_of_the_creator_ends_only_an_invite_that_another_server_has_put_off(
+    front, no_head_start, monkeypatch, is_remote, last
+):
+    if not is_remote:
+        monkeypatch.setattr(creation, "_local_invites", _local_invites)
+    admin, guest = GUESTS
+    put_off_until(front, lambda invitee: invitee != guest)
+    room_id = await create_room(front, ADA, replace(WISH, room_version="11"))
+    front.cluster.call = front.call
+    levels = json.dumps({"users": {ADA: 50, admin: 100}}).encode()
+    await front.call(send_state, room_id, ADA, "m.room.power_levels", "", levels)
+    await change_membership(front, admin, room_id, admin, "join", {})
+    await change_membership(front, admin, room_id, ADA, "leave", {})
+    await run_scheduled(front)
+    assert await memberships(front) == ["join", last]
 
 
 async def test_a_leave_waits_for_invites_that_are_put_off(front, no_head_start):

@@ -1,9 +1,13 @@
 """A server that keeps a handshake waiting holds up no leave, and no join through another server."""
 
 import asyncio
+import json
+from functools import partial
+from unittest.mock import Mock
 
 import pytest
 
+from cairn.federation.verify.front import verifier
 from sim.remote import hosting
 from tests.federation.test_invites_that_go_stale import alice, host, reply, script, shown_as
 from tests.federation.test_overtaken_handshakes import post, resident
@@ -92,3 +96,47 @@ async def test_a_leave_cancels_a_join_that_has_no_template_yet(peers, alice, hos
     hold.released.set()
     assert (await join).status == 409  # A client would repeat it after a 429.
     assert not peers.commons.requests["send_join"] and not await is_joined(alice, host.room.id)
+
+
+async def test_a_join_that_waits_for_keys_bars_no_other_members(
+    cairn, peers, new_user, alice, host, hold
+):
+    """The answer has an event of a third server, whose keys nobody gives."""
+
+    async def delay_keys(server, usual, request):
+        if server is mute or "/key/v2/query" in request.path:
+            await hold(request)
+        answer = await usual(request)
+        if server is slow and "/send_join/" in request.path:
+            body = json.loads(answer.body)
+            return reply(200, body | {"auth_chain": [*body["auth_chain"], extra.pdu]})
+        return answer
+
+    slow, mute, zoe = await peers.add_server(), await peers.add_server(), await new_user(cairn)
+    room = host.room
+    extra = room.build(mute.signer, mute.user("mute"), "m.room.message", {})
+    for server in slow, mute, host.server:
+        listener = peers._listeners[server.name]
+        listener.handler = partial(delay_keys, server, listener.handler)
+    first = asyncio.create_task(join_through(slow, alice, room.id))
+    await eventually(lambda: hold.requests)
+    (await zoe.request("POST", f"/join/{room.id}?via={host.server.name}", {})).ok()
+    assert not first.done()
+    hold.released.set()
+    (await first).ok()
+    assert await zoe.state(room.id) == {key: event.id for key, event in room.state.items()}
+
+
+async def test_the_waits_for_keys_under_the_lock_have_one_deadline(monkeypatch):
+    async def find(*_):
+        clock.return_value += 25
+        await asyncio.sleep(0.01)
+
+    monkeypatch.setattr(verifier, "monotonic_s", clock := Mock(return_value=0.0))
+    checker = verifier.Verifier(Mock())
+    checker._needs, checker._find = lambda _: [("!room", "mute.test", ("key",))], find
+    checker.limit_waits(60)
+    for _ in range(3):
+        await checker.fetch_keys([Mock()])
+    with pytest.raises(verifier.KeysUnavailable):
+        await checker.fetch_keys([Mock()])

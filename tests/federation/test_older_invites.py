@@ -9,7 +9,7 @@ from cairn.cluster.budget.reservations import held
 from cairn.cluster.shard.budget_classes import STRANGERS
 from tests.federation.test_invites_that_go_stale import alice, host, shown_as
 from tests.rigs.local import LocalCluster
-from tests.rigs.time_passing import expire_all, pass_time
+from tests.rigs.time_passing import crowd_shares, expire_all, pass_time
 
 __all__ = ["alice", "host"]
 
@@ -38,6 +38,7 @@ async def test_whoever_pushes_it_out_pays_until_it_expires(tmp_path, monkeypatch
         assert held(shard, STRANGERS, "far.test") == 0
         assert (held(shard, STRANGERS, "loud.test") > 4000) == (level == 7)
         assert offer(shard, 0, "far.test") == (level == 6)
+        crowd_shares(monkeypatch)
         for days in 31, 62:  # The last invite's end pushes out one more.
             pass_time(monkeypatch, days * 86_400)
             expire_all(shard)

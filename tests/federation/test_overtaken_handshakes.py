@@ -191,3 +191,25 @@ async def test_an_answer_that_trickles_is_given_up(monkeypatch):
     monkeypatch.setattr(large_answers, "WHOLE_ANSWER_S", 0.1)
     with pytest.raises(Unreachable, match="too long"):
         await large_answers.fetch_state(None, "far.test", "PUT", "/", None)
+
+
+@pytest.mark.parametrize("refusal", [403, 500])
+async def test_a_second_servers_refusal_does_not_settle_a_decline(
+    peers, alice, host, resident, script, refusal
+):
+    """The first server may yet take the decline, which would undo a join by that invite."""
+
+    async def fail(request):
+        is_second = second.name in request.headers["authorization"]
+        return reply(refusal if is_second else 504, {"errcode": "M_FORBIDDEN"})
+
+    def join():
+        return alice.ask("POST", f"/_matrix/client/v3/join/{host.room.id}", {}, via=second.name)
+
+    second = await peers.add_server()
+    script(send_leave=fail)
+    (await post(alice, host.room.id, "leave")).ok()
+    assert (await join()).status == 502
+    assert resident.membership == "invite"
+    await host.offer(host.member(alice, "invite", reason="Again"))
+    (await join()).ok()

@@ -5,13 +5,15 @@ from cairn.cluster.shard.budget_classes import STRANGERS
 from cairn.federation.key_store import PublicKey, store_keys, stored_keys
 from cairn.federation.stranger_keys import keep_known_servers_keys
 from tests.rigs.local import LocalCluster
-from tests.rigs.time_passing import expire_all, pass_time
+from tests.rigs.time_passing import crowd_shares, expire_all, pass_time
 from tests.rooms.room_rig import Branch, new_room, receive
 
 KEYS = {"ed25519:a": PublicKey(bytes(32), 5)}
 
 
 async def test_a_strangers_keys_expire_and_a_former_members_do_not(tmp_path, monkeypatch):
+    crowd_shares(monkeypatch)
+
     def join_and_leave(shard):
         branch = Branch(room := new_room(shard))
         receive(room, *(branch.member("@eve:gone.test", each) for each in ("join", "leave")))

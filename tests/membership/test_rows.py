@@ -257,7 +257,7 @@ async def test_an_open_invite_is_finished_after_a_cut(local):
     await local.on_shard(0, check)
 
 
-async def test_a_new_owner_retries_every_row_until_it_expires(local, monkeypatch):
+async def test_a_new_owner_retries_every_row_and_drops_old_ones_when_crowded(local, monkeypatch):
     invitees, retried = {f"@{n}:far.test" for n in range(MAX_OPTIONAL + 10)}, set()
 
     def invite_all(shard):
@@ -275,7 +275,8 @@ async def test_a_new_owner_retries_every_row_until_it_expires(local, monkeypatch
     await local.on_shard(0, invite_all)
     await local.reopen(0)
     await eventually(lambda: local.on_shard(0, run_errands))
-    monkeypatch.setattr(rows, "LIFETIME_MS", -1)
+    monkeypatch.setattr(rows, "OLD_MS", -1)
+    monkeypatch.setattr(rows, "CROWDED_SHARE", 0)
     await eventually(lambda: local.on_shard(0, lambda shard: not any(rows.HANDSHAKES.under(shard))))
 
 

@@ -207,3 +207,18 @@ def test_a_knock_is_not_asked_about_while_it_is_on_its_way(home, far):
     zoe.do(room, "leave")
     agree(zoe, fay, room, "leave")
     agree(ada, fay, room, "knock")
+
+
+@pytest.mark.parametrize("pending", ["invite", "knock"])
+def test_a_cairn_in_the_room_passes_on_a_synapses_ban(servers, home, pending):
+    ada, witness, fay = members(home, servers["cairn"], synapse := servers["synapse"])
+    witness.join(room := fay.room(), synapse)
+    if pending == "knock":
+        set_rule(fay, room, "knock")
+        assert enter(ada, "knock", room, synapse) == 200
+        synapse.gate.rule = lambda request: 503 if "/make_leave/" in request.path else None
+    else:
+        fay.do(room, "invite", ada.id)
+    agree(ada, witness, room, pending)
+    fay.do(room, "ban", ada.id)
+    assert until(lambda: shown(ada, room) == "leave", 60)

@@ -2,6 +2,7 @@
 
 import time
 
+from cairn.cluster.budget import reservations
 from cairn.cluster.shard import ages, lifetimes
 from cairn.runtime import clock
 
@@ -14,6 +15,11 @@ def set_wall_clock(monkeypatch, ahead_s):
 def pass_time(monkeypatch, since_start_s):
     set_wall_clock(monkeypatch, since_start_s)
     monkeypatch.setattr(ages, "monotonic_s", lambda: time.monotonic() + since_start_s)
+
+
+def crowd_shares(monkeypatch):
+    """A share's lifetime acts only while it is crowded."""
+    monkeypatch.setattr(reservations, "UNCROWDED_SHARE", 0)
 
 
 def expire_all(shard):

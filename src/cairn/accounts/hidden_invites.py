@@ -9,7 +9,6 @@ import msgspec
 from msgspec.structs import replace
 
 from cairn.accounts.memberships import (
-    EXPIRED_KEPT_MS,
     MEMBERSHIPS,
     PENDING,
     Membership,
@@ -27,7 +26,7 @@ Unanswered = tuple[str, str, Membership]
 
 
 def _pending(held: Membership) -> Membership | None:
-    if held.hidden and now_ms() - held.recorded_ms < EXPIRED_KEPT_MS:
+    if held.hidden:
         return MEMBERSHIPS.decode(held.hidden)
     return held if held.membership in PENDING else None
 

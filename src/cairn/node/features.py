@@ -75,6 +75,7 @@ FEATURES = {
     ),
     "joins and invites between servers": (
         "api.federation.handshakes",
+        "services.membership.front.relayed_ends",
         "services.membership.shard.overdue_invites",
         "services.membership.front.retries",
         "services.membership.front.former_joins",

@@ -323,7 +323,9 @@ def review_loans(shard: Shard) -> None:
 def _expire_by_class(shard: Shard, key: bytes, size: bytes) -> None:
     name, owner = parts_of(key, str, str)
     for budget_class, deleters in DELETERS.items():
-        if budget_class.name == name and budget_class.lifetime_ms is not None:
+        if budget_class.name != name or budget_class.lifetime_ms is None:
+            continue
+        if is_crowded(shard, budget_class):
             for delete in deleters:
                 delete(shard, owner, ago_ms(shard, budget_class.lifetime_ms))
                 shard.pause()

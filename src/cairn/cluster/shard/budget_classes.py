@@ -63,7 +63,7 @@ class BudgetClass:
     guaranteed: float = 0.5
     """The part that is divided evenly among the shards. The rest is lent to those that need it."""
     lifetime_ms: int | None = None
-    """What is older than this is deleted."""
+    """What is older than this is deleted if the class is crowded."""
     is_in_vault: bool = False
     """Its bytes are blobs, which cost only their parity."""
 

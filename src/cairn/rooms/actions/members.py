@@ -12,7 +12,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.subjects import membership_of
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, decode_object, is_same_json
-from cairn.protocol.errors import MatrixError, forbidden
+from cairn.protocol.errors import MatrixError, forbidden, retry_later
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.membership import join_rule_of
 from cairn.rooms.actions import restricted
@@ -21,6 +21,7 @@ from cairn.rooms.actions.notices import refuse_if_unread_notice
 from cairn.rooms.actions.sending import room_of_member, set_state
 from cairn.rooms.intake.freezing import refuse_fetching
 from cairn.rooms.membership import rows
+from cairn.rooms.membership.expected_invites import is_on_its_way
 from cairn.rooms.membership.machine import ChangedHere, needs_handshake, open_leave
 from cairn.rooms.membership.precedence import outranks
 from cairn.rooms.registry import open_room
@@ -82,6 +83,9 @@ def change_own_membership(
         is_unknown = held_elsewhere in PENDING and held_here not in ("join", held_elsewhere)
         if is_unknown and fields["membership"] != "join":
             return Elsewhere(last_known=other_servers(room))
+        is_out = fields["membership"] == "leave" and held_here in (None, "leave")
+        if is_out and is_on_its_way(room, user_id):  # The leave would change nothing.
+            raise retry_later("An invite to that room is on its way", 1000)
         try:
             outcome = _change_here(
                 room, user_id, fields, joined_rooms, decline if is_crossing else None

@@ -26,6 +26,8 @@ from cairn.runtime.clock import now_ms
 
 MAX_ROOM_BYTES = 1 << 20
 """`hand_over` takes all of a room's in one step."""
+OVERDUE_MS = 30_000
+"""After this long, its sender may never send an invite to the room."""
 
 
 class Expected(msgspec.Struct, array_like=True):
@@ -73,6 +75,16 @@ def expect(room: Room, invite: Event, membership: Membership) -> bool:
 def is_judged(room: Room, invite: Event) -> bool:
     record = room.events.find(invite.event_id)
     return record is not None and bool(record.flags & PLACED)
+
+
+def is_on_its_way(room: Room, user_id: str) -> bool:
+    """Whether the user has an invite that its sender takes for delivered, and the room lacks."""
+    return any(
+        each.event.key[1] == user_id
+        and now_ms() - each.since_ms < OVERDUE_MS
+        and not is_judged(room, each.event)
+        for _, each in list(EXPECTED.under(room.shard, room.room_id))
+    )
 
 
 def hand_over(room: Room) -> None:

@@ -1,15 +1,20 @@
 """The ends of invites and knocks, which must reach a server that is not in their room."""
 
-from cairn.accounts.memberships import Doubt, end_early_knock, end_pending
+from cairn.accounts.memberships import PENDING, Doubt, end_early_knock, end_pending
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.import_phase import is_importing
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.tasks.queue import Task, schedule_task
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_user_id, server_of
 from cairn.rooms.membership.machine import Doubted, Ended
 from cairn.rooms.membership.rows import advance, open_knock
 from cairn.rooms.model import StateChange
 from cairn.rooms.room import Room
+
+RELAY_END = "relay the end of an invite or knock"
+RELAYS_FROM_LEVEL = 8
 
 
 def withdrawn_user(event: Event, server_name: str) -> str | None:
@@ -31,13 +36,26 @@ def pass_on_withdrawal(shard: Shard, event: Event) -> None:
 def note_ended_invites(room: Room, changes: list[StateChange]) -> None:
     ours = room.shard.server_name
     for change in changes:
-        if change.old_membership != "invite" or change.new_membership in ("invite", "join"):
+        if change.old_membership not in PENDING or change.new_membership in ("invite", "join"):
             continue
         server = server_of(change.key[1])
         if server == ours or server in room.joined_servers or is_importing(room.shard):
             continue
-        end = room.event(change.new) if change.new_membership == "leave" else None
-        withdraw_unless_believed(room, room.event(change.old), end)
+        pending, end = room.event(change.old), room.event(change.new) if change.new else None
+        if pending.membership == "invite":
+            withdraw_unless_believed(room, pending, end)
+        if end and _needs_relay(pending, end, ours) and level_of(room.shard) >= RELAYS_FROM_LEVEL:
+            schedule_task(room.shard, Task(RELAY_END, room.room_id, end.event_id.encode()))
+
+
+def _needs_relay(pending: Event, end: Event, ours: str) -> bool:
+    """A Synapse sends a server outside the room only an inviter's own kick."""
+    is_sent = server_of(end.sender) in (ours, server_of(end.key[1])) or (
+        end.membership == "leave" and end.sender == pending.sender
+    )
+    is_withdrawn = server_of(pending.sender) == ours
+    is_end = end.membership in ("leave", "ban") and pending.event_id in end.auth_events
+    return is_end and not (is_sent or is_withdrawn)
 
 
 def withdraw_unless_believed(room: Room, invite: Event, end: Event | None) -> None:

@@ -119,6 +119,14 @@ def commonest_signers(answer: StateAnswer) -> list[str]:
     return [server for server, _ in counts.most_common(COMMONEST_SIGNERS)]
 
 
+async def fetch_keys(
+    answer: StateAnswer, room_id: str, version: RoomVersion, verifier: Verifier
+) -> None:
+    """Ahead of `store_state`, which then seldom has to wait for another server."""
+    _, samples = await _by_depth(answer.state + answer.auth_chain)
+    await verifier.examine(samples, room_id, version)
+
+
 async def store_state(
     front: Front,
     answer: StateAnswer,

@@ -1,7 +1,8 @@
 """Checking the signatures of other servers' events, with whatever keys that takes."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
+from contextlib import asynccontextmanager
 from operator import attrgetter
 from typing import Any
 
@@ -15,6 +16,7 @@ from cairn.protocol.parsing import UnverifiedEvent, parse_pdu
 from cairn.protocol.redaction import redact
 from cairn.protocol.signing import signatures_by, verify_json
 from cairn.protocol.versions import RoomVersion
+from cairn.runtime.clock import monotonic_s
 
 SLICE_EVENTS = 32
 _VALID_AT = attrgetter("key_valid_at_ms")
@@ -47,6 +49,11 @@ class Verifier:
         self._not_found: dict[_Need, bool] = {}
         """Each with whether everyone who could know has answered."""
         self._disputed: set[_Need] = set()
+        self._waits_left_s: float | None = None
+
+    def limit_waits(self, total_s: float) -> None:
+        """Once it has waited this much longer for keys in all, it raises `KeysUnavailable`."""
+        self._waits_left_s = total_s
 
     @property
     def provenance(self) -> Provenance | None:
@@ -89,7 +96,9 @@ class Verifier:
             for need in self._needs(event):
                 if need not in self._not_found:
                     by_room.setdefault(event.room_id, {}).setdefault(need, []).append(event)
-        await asyncio.gather(*(self._find(*of_room) for of_room in by_room.items()))
+        if by_room:
+            async with self._waiting():
+                await asyncio.gather(*(self._find(*of_room) for of_room in by_room.items()))
 
     def verify(self, unverified: UnverifiedEvent, version: RoomVersion) -> Event:
         """With the keys at hand. Raises a 403 for a forgery, and otherwise `KeysUnavailable`."""
@@ -143,6 +152,20 @@ class Verifier:
                 await asyncio.sleep(0)
         return outcomes
 
+    @asynccontextmanager
+    async def _waiting(self) -> AsyncIterator[None]:
+        began_s, deadline = monotonic_s(), asyncio.timeout(self._waits_left_s)
+        try:
+            async with deadline:
+                yield
+        except TimeoutError:
+            if not deadline.expired():
+                raise
+            raise KeysUnavailable from None
+        finally:
+            if self._waits_left_s is not None:
+                self._waits_left_s -= monotonic_s() - began_s
+
     async def _find(self, room_id: str, wanted: dict[_Need, list[UnverifiedEvent]]) -> None:
         def unmet() -> list[_Need]:
             return [need for need in wanted if need in self._needs(latest[need])]
@@ -181,7 +204,8 @@ class Verifier:
                 if server != self._front.server_name and need not in self._disputed:
                     self._disputed.add(need)
                     samples.append((server, event))
-        await self._front.service(Witnesses).find(room_id, samples, self._provenance, None)
+        async with self._waiting():
+            await self._front.service(Witnesses).find(room_id, samples, self._provenance, None)
         return bool(samples)
 
     def _verify_with_room_keys(self, event: UnverifiedEvent) -> Event:

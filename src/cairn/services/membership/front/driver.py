@@ -312,17 +312,25 @@ class Driver:
             await self._observe(Heard(event.event_id, Outcome.TAKEN))
             return
         row = await self._observe(Heard(event.event_id, Outcome.REPEATING))
+        # The first server may yet take a leave, which would void whatever rests on what it ends.
+        ended = {signed.held_id, *row.strays} if event.membership == "leave" else set()
+        may_void = is_other and not ended.isdisjoint(cited)
+        # Unless a client waits, only the server that may have the event can end the doubt.
+        is_judge = not is_other or (self._number is not None and not may_void)
         try:
             if row.signed and row.has_signed(event.event_id):
-                await self._send(server, row.signed)
+                await self._send(server, row.signed, is_judge)
         except Refused as refusal:
+            if may_void:
+                reason = "It has yet to settle your leave. Try later, or have someone invite you"
+                raise Unreachable(signed.server, reason) from None
             # Synapse answers 500 to an event whose parents it lacks. They may be made up.
-            if is_other and refusal.remote_status == 500 and self._number is not None:
+            if is_other and is_judge and refusal.remote_status == 500:
                 await self._observe(Heard(event.event_id, Outcome.REFUSED))
-            elif outcome_of(refusal) is not Outcome.REFUSED or (is_other and not self._number):
+            elif outcome_of(refusal) is not Outcome.REFUSED or not is_judge:
                 raise
 
-    async def _send(self, server: str, signed: Signed) -> None:
+    async def _send(self, server: str, signed: Signed, is_judge: bool = True) -> None:
         """A repeated join's answer is out of date, so it counts only as a receipt."""
         event, front, answer = signed.event, self._front, {}
         template = "v1/send_knock/{}/{}" if event.membership == "knock" else "v2/send_leave/{}/{}"
@@ -334,8 +342,7 @@ class Driver:
                 pdu = requests.signed_pdu(front, event, signed.version)
                 answer = await requests.put(front, server, uri, pdu)
         except MatrixError as error:
-            # Unless a client waits, only the server that may have the event can end the doubt.
-            if (outcome := outcome_of(error)) and (server == signed.server or self._number):
+            if (outcome := outcome_of(error)) and is_judge:
                 await self._observe(Heard(event.event_id, outcome))
             raise
         version, shown = ROOM_VERSIONS[signed.version], answer.get("knock_room_state", [])

@@ -1,6 +1,5 @@
 """Inviting another server's user. The room gets the invite only once that server has signed it."""
 
-import secrets
 from functools import partial
 
 import msgspec
@@ -28,7 +27,7 @@ from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import REMOVALS
 from cairn.rooms.write.after_restore import refuse_if_held
-from cairn.services.membership.front.requests import outcome_of, put, with_signatures_of
+from cairn.services.membership.front.requests import outcome_of, put, send_alone, with_signatures_of
 from cairn.services.membership.shard import store
 from cairn.services.membership.shard.admission import (
     JOIN_PIN_S,
@@ -118,9 +117,7 @@ async def _send(front: Front, invitation: Invitation) -> bool:
             answer = await put(front, server, uri, body | {"invite_room_state": preview})
             event = with_signatures_of(server, event, answer.get("event"), version)
         else:  # A withdrawal is in no room, so it goes in a transaction of its own.
-            body = {"origin": front.server_name, "origin_server_ts": event.origin_server_ts}
-            uri = endpoint("v1/send/{}", "withdrawal-" + secrets.token_hex(16))
-            await put(front, server, uri, body | {"pdus": [decode_object(pdu)]})
+            await send_alone(front, server, event, pdu)
     except MatrixError as error:
         if outcome := outcome_of(error):
             await front.cluster.call(settle_invite, event.room_id, event, outcome)

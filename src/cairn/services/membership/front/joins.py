@@ -12,7 +12,7 @@ from cairn.federation.verify.front import large_answers
 from cairn.federation.verify.front.large_answers import StateAnswer
 from cairn.federation.verify.front.left_out import keep_unstored, keyless_beneath
 from cairn.federation.verify.front.reserving import NoSpace
-from cairn.federation.verify.front.verifier import Verifier
+from cairn.federation.verify.front.verifier import KeysUnavailable, Verifier
 from cairn.federation.verify.front.witnesses import Provenance
 from cairn.federation.verify.shard.unverified_report import note_refused_join
 from cairn.protocol.canonical import decode_json
@@ -38,6 +38,8 @@ from cairn.services.membership.shard import joining, store
 from cairn.services.membership.shard.admission import is_member
 
 GAP_PATIENCE_S = 30.0
+LOCKED_WAITS_S = 60.0
+"""For keys, in all, while the join has the room's lock. Those that came serve its next try."""
 
 
 class Unverifiable(RemoteError):
@@ -74,11 +76,13 @@ class Join:
         try:
             is_resident = await self._call(is_member, room_id, event.sender) is not None
             answer = await send_join(self._front, self._server, self._signed, is_resident)
+            # Other servers decide how long keys take, so the lock is not held for that.
+            join = await self._countersigned(answer)
+            verifier = None if is_resident else await self._fetch_keys(join, answer)
             has_lock = await self._call(store.take_answer, room_id, event.sender, event.event_id)
             if not has_lock:
                 return False
-            join = await self._countersigned(answer)
-            await (self._add(join) if is_resident else self._import(join, answer))
+            await (self._import(join, answer, verifier) if verifier else self._add(join))
         except MatrixError as error:
             if error.status == HTTPStatus.FORBIDDEN or isinstance(error, NeverFits):
                 needs_invite = False  # The refusal is final, so no retry is worth keeping it for.
@@ -111,7 +115,20 @@ class Join:
             raise Unreachable(self._server, reason) from None
         return join
 
-    async def _import(self, join: Event, answer: StateAnswer) -> None:
+    async def _fetch_keys(self, join: Event, answer: StateAnswer) -> Verifier:
+        front, server, room_id, version = self._front, self._server, self._room_id, self._version
+        if answer.members_omitted:
+            raise Unreachable(server, "It left the members out, though all were asked for")
+        others = [*self._servers[:2], *large_answers.commonest_signers(answer)]
+        verifier = Verifier(front, Provenance(server, join=join, others=others))
+        # A room's version is fixed by its first import, so a wrong one would bar every later join.
+        if not await large_answers.proves_version(answer, room_id, version, verifier):
+            await self._blame_keys(verifier.keyless_servers)
+            raise Unreachable(server, "Its state has no create event of the version that it named")
+        await large_answers.fetch_keys(answer, room_id, version, verifier)
+        return verifier
+
+    async def _import(self, join: Event, answer: StateAnswer, verifier: Verifier) -> None:
         front, server, room_id, version = self._front, self._server, self._room_id, self._version
         name = version.identifier
 
@@ -121,14 +138,7 @@ class Join:
                 joining.import_events, room_id, name, join.event_id, events, state
             )
 
-        if answer.members_omitted:
-            raise Unreachable(server, "It left the members out, though all were asked for")
-        others = [*self._servers[:2], *large_answers.commonest_signers(answer)]
-        verifier = Verifier(front, Provenance(server, join=join, others=others))
-        # A room's version is fixed by its first import, so a wrong one would bar every later join.
-        if not await large_answers.proves_version(answer, room_id, version, verifier):
-            await self._blame_keys(verifier.keyless_servers)
-            raise Unreachable(server, "Its state has no create event of the version that it named")
+        verifier.limit_waits(LOCKED_WAITS_S)
         await self._pay_for(answer)
         unstored = []
         try:
@@ -141,6 +151,8 @@ class Join:
             await self._call(store.store_join, room_id, join, ancestors)
         except NoSpace:
             raise
+        except KeysUnavailable:
+            raise Unreachable(server, "The keys that signed its state came too slowly") from None
         except MatrixError as error:
             if error.status == HTTPStatus.FORBIDDEN:
                 await self._blame_keys(await keyless_beneath(join, unstored, version, verifier))

@@ -1,5 +1,6 @@
 """The requests of a handshake, and what their answers prove."""
 
+import secrets
 from collections.abc import Sequence
 from typing import Any
 
@@ -11,7 +12,7 @@ from cairn.federation.errors import NotConnected, Refused, Unreachable
 from cairn.federation.outside import remote
 from cairn.federation.signer import Signer
 from cairn.protocol.building import finish_event
-from cairn.protocol.canonical import JsonObject
+from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event, load_event, sign_event
 from cairn.protocol.hashes import encode_pdu
@@ -75,6 +76,13 @@ async def cited_by(front: Front, server: str, room_id: str, user_id: str) -> Seq
 
 async def put(front: Front, server: str, uri: str, body: JsonObject | bytes) -> JsonObject:
     return await remote(front).call(server, "PUT", uri, JsonObject, body, limit=MAX_ANSWER_BYTES)
+
+
+async def send_alone(front: Front, server: str, event: Event, pdu: bytes) -> None:
+    """In a transaction of its own, for a server that is not in the event's room."""
+    body: JsonObject = {"origin": front.server_name, "origin_server_ts": event.origin_server_ts}
+    uri = endpoint("v1/send/{}", "withdrawal-" + secrets.token_hex(16))
+    await put(front, server, uri, body | {"pdus": [decode_object(pdu)]})
 
 
 def signed_pdu(front: Front, event: Event, version: str) -> bytes:

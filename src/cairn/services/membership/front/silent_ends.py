@@ -5,8 +5,9 @@ Synapse sends no word of a ban, or of another moderator's kick, to a server outs
 
 import asyncio
 import logging
+from collections import defaultdict
 
-from cairn.accounts.hidden_invites import list_unanswered, show_unanswered
+from cairn.accounts.hidden_invites import Unanswered, list_unanswered, show_unanswered
 from cairn.accounts.memberships import Membership
 from cairn.cluster.duties import Duties
 from cairn.cluster.front import Front, standing
@@ -26,6 +27,8 @@ ROUND_S = 1800.0
 FRESH_MS = 300_000
 """A newer invite is not asked about, as its sender stores it only after we have shown it."""
 MAX_SERVERS = 3
+BATCH = 256
+"""A round reads on until it has this many to ask about."""
 
 
 @operation("membership.last_known_servers")
@@ -44,18 +47,34 @@ class SilentEnds:
         front.service(Duties).add(self._watch)
 
     async def _watch(self, index: int) -> None:
-        start, failed = b"", set[str]()
+        while True:
+            await self._ask_round(index)
+            await asyncio.sleep(ROUND_S)
+
+    async def _ask_round(self, index: int) -> None:
+        """Servers are asked side by side, so that the mute ones time out together."""
+        start, failed, batch = b"", set[str](), list[Unanswered]()
         while True:
             page, start = await self._call(list_unanswered, index, start)
-            for user_id, room_id, pending in page:
-                try:
-                    if abs(now_ms() - pending.recorded_ms) > FRESH_MS:
-                        await self._check(user_id, room_id, pending, failed)
-                except Exception as error:  # One damaged room must not restart the round.
-                    logger.info("Could not ask about %s in %s: %r", user_id, room_id, error)
+            batch += [each for each in page if abs(now_ms() - each[2].recorded_ms) > FRESH_MS]
+            if len(batch) >= BATCH or not start:
+                lanes = defaultdict[str, list[Unanswered]](list)
+                for each in batch:
+                    lanes[self._first_server(each[2])].append(each)
+                await asyncio.gather(*(self._check_each(lane, failed) for lane in lanes.values()))
+                batch = []
             if not start:
-                failed.clear()
-                await asyncio.sleep(ROUND_S)
+                return
+
+    def _first_server(self, held: Membership) -> str:
+        return next(iter(held.servers_besides(self._front.server_name)), "")
+
+    async def _check_each(self, lane: list[Unanswered], failed: set[str]) -> None:
+        for user_id, room_id, pending in lane:
+            try:
+                await self._check(user_id, room_id, pending, failed)
+            except Exception as error:  # One damaged room must not restart the round.
+                logger.info("Could not ask about %s in %s: %r", user_id, room_id, error)
 
     async def _check(self, user_id: str, room_id: str, held: Membership, failed: set[str]) -> None:
         """`failed` collects the servers that are not asked again in this round."""

@@ -18,12 +18,17 @@ from cairn.federation.receive.shard.receiving import receive_events
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.versions import reads_alike, room_version
-from cairn.rooms.membership.expected_invites import EXPECTED, all_expected, forget, is_judged
+from cairn.rooms.membership.expected_invites import (
+    EXPECTED,
+    OVERDUE_MS,
+    all_expected,
+    forget,
+    is_judged,
+)
 from cairn.rooms.registry import require_room
 from cairn.runtime.clock import now_ms
 from cairn.services.membership.shard.admission import is_overtaken
 
-OVERDUE_MS = 30_000
 LIFETIME_MS = 7 * DAY_MS
 CONFIRM_INVITE = "confirm an invite"
 
