@@ -14,6 +14,6 @@
 
 **What stays.** A creator whom another member removes or demotes can no longer sign a valid invite, and holding that moderator back would let a spammer finish. A server that takes no invite for 30 s would otherwise keep the member in the room for a week. Both are in `first-invites-can-be-dropped`.
 
-**Tests.** `tests/actions/test_first_invites_precede_a_leave.py` and `test_interrupted_requests.py`.
+**Tests.** `tests/actions/test_first_invites_precede_the_reply.py` and `test_interrupted_requests.py`.
 
 **Since 0.8.0** the option that lost [has won](../first-invites.md), with the invites charged as a debt.
