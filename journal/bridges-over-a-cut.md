@@ -19,7 +19,7 @@
 - **A false answer to `/state_ids`** for a dummy event on the old extremity. Every server that has that extremity would work out another state.
 - **Sending that server nothing.** Its next event is then a true fork from the old state, which resets the room just the same.
 
-**The cost.** Steps that begin at an old extremity do not descend from our last event, so our events are then not one line (`own-event-left-beside-a-gap`). No event that does descend from it can cite that extremity without being the reset. Steps are empty and never shown, so we chose them over lost bans. Other servers must [not take the lower steps](bugs/bridge-reset-a-bystander.md).
+**The cost.** Steps that begin at an old extremity do not descend from our last event, so our events are then not one line. No event that does descend from it can cite that extremity without being the reset. Steps are empty and never shown, so we chose them over lost bans. Other servers must [not take the lower steps](bugs/bridge-reset-a-bystander.md).
 
 **A wrong guess.** I expected the bridge alone to pass the twin stories. In two of four, a join of ours had lost its parents with the share, and blocked the room for its twelve tries. Such an event now steps aside after two.
 

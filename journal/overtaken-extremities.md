@@ -7,11 +7,11 @@
 - No key is removed, and no changed value is in the old state's auth chain.
 - Each changed value cites the old state's values, or events that have passed this same test.
 - One that cites anything else must be deeper than the extremity, and the old state must allow it.
-- One that replaces a value without citing it must win a resolution against it, and [so must what follows it](bugs/a-true-fork-was-taken-for-overtaken.md). A type that cannot cite its own kind may instead be both deeper and later.
+- One that replaces a value without citing it must win a resolution against it, and [so must what follows it](bugs/a-true-fork-was-taken-for-overtaken.md). Otherwise a server that could set it [must confirm](prove-or-ask.md) that it followed.
 
-It stays in the head, and is decided afresh after each closing. The test's random rooms, in versions 1, 6, 10 and 12 with cuts and late events, are now right at every step.
+It stays in the head, and is decided afresh after each closing and each merge. The test's random rooms, in versions 1, 6, 10 and 12 with cuts and late events, are now right at every step.
 
-**What no server can tell.** A gap may hide an event that replaces a later-dated value, or a membership that it does not cite. The same events and the same word also come from a true fork that loses its resolution. So the extremity then counts, as before. Names, topics, avatars and pins are given an hour of skew, since a wrong one costs less than a lost ban. For the rest, `skewed-clock-lets-a-gap-reset` is open: the ordinary test withholds no such event, and an expected failure runs the whole workload. At first up to 5 of its 25 rooms went wrong, as their clocks are skewed and an eighth of their events cite wrongly.
+**What no server can tell.** A gap may hide an event that replaces a later-dated value, or a membership that it does not cite. The same events and the same word also come from a true fork that loses its resolution. So the extremity then counts, as before. Up to 0.7.0 it was set aside on several guesses. [Cairn now asks instead](prove-or-ask.md).
 
 **What lost.**
 

@@ -18,8 +18,8 @@ An audit of 0.6.0 listed 26 promises that had become weaker or had vanished. Eac
 | 12 | A cutover is refused sooner | Kept, as it bounds the pause. Open: `copy-slows-serving` |
 | 13 | Rows were packed before any cut | Not needed: cuts follow the live bytes, which leave out garbage |
 | 14 | The mark on late events went | Kept. The next sync is `limited` instead, which stock clients understand |
-| 15 | Waiting messages can take ten minutes to show | Kept, as showing them sooner breaks their order. They can now wait longer: `silent-moderator-holds-messages` |
-| 16 | A 513th fork is soft-failed | Open: `many-forks-lose-state` |
+| 15 | Waiting messages can take ten minutes to show | Kept, as showing them sooner breaks their order. They can now wait longer, [while a moderator is silent](bugs/banned-member-read-a-stranded-message.md#no-time-limit) |
+| 16 | A 513th fork is soft-failed | [Fixed](many-forks.md) |
 | 17 | A handshake that got a 502 may still take effect | Kept. The other server may have taken it, and taking it back made the two disagree. Open: `first-invites-can-be-dropped` |
 | 18 | Later replies under load, and a sync without counts | Kept. These are speed, and a count is left out rather than guessed |
 | 19 | Open bugs were called unavoidable | Most were fixed, narrowed to what a proof shows, or listed as bugs again. Copies for an absent server still go sooner than they must, once their share is crowded |

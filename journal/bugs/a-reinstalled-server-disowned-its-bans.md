@@ -18,3 +18,5 @@ A silent notary no longer settles any search for a key. The same mistake had ref
 **Why no rule is right in both cases.** Take a true room, and a second in which the joined server made the same event under a key of its own, while its supposed signer never had that key.
 In both, the signer denies the key and the event, no notary has the key, and no third server shows it.
 Every answer that we can get is the same. So a rule either drops the true ban, or lets one server forge a ban in the name of a moderator who denies it.
+
+**The verdict.** That proof needs every server to have been asked, and only five were. From level 8 all of the room's are. Stock Synapse drops the same ban, as the specification asks of an event whose signature cannot be checked (`tests/federation/test_forks_beside_synapse.py`). So this is a limit, and no longer listed as a bug.

@@ -14,3 +14,5 @@ An extremity is also decided afresh only when a gap closes. So a fork stays asid
 **Cost.** One resolution for each such key. If the extremity was an ancestor after all, and nothing else is at stake, that one membership goes back to the older value, and our next event signs that. It takes two changes of one membership that crossed, and a third inside the same gap.
 
 **Tests.** `test_a_true_fork_counts_if_it_beats_the_newest_membership` and the test after it, in `tests/rooms/test_state_beside_open_gaps.py`.
+
+**Since 0.8.0** the guesses and bounds above are gone: Cairn [proves, asks, or follows the specification](../prove-or-ask.md). What is left has [a proof](../prove-or-ask.md#what-no-server-can-do).

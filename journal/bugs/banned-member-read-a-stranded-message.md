@@ -40,3 +40,9 @@ The missing parent may be a message or the reader's ban, and all that we hold is
 | Under the join rule `private`, no server gives even a member the template of a join | That of a leave is asked for next |
 
 **What is left** of `unseen-ban-lets-member-read` is that full share, and a moderator whose server is not in the room by our state, or whom our ACL denies. Waiting for every server that was ever given power would hide these messages in most old rooms.
+
+## No time limit
+
+0.8.0 closes those. Every server that has a user with the power is asked, joined or not, and about every member of ours. A full share ends the 429 with an error for further events, and shows nothing. If `users_default` could remove a member, any server could have, so nobody can vouch.
+
+The price is the one named above: a room with a departed moderator shows no stranded message until its parent or a later state comes. No server can do better without the leak. In one room the missing parent is a message, in another it is the reader's ban, and with the moderator's server silent we get the same bytes in both. Stock Synapse does not show that message either (`tests/federation/test_forks_beside_synapse.py`).

@@ -37,3 +37,5 @@ One more (version 6, seed 351) is no fault of the model. The compacted twin leav
 With the strict model and these fixes, 4 of 480 further rooms fail (seeds 500 to 619). Three are `fork-is-taken-for-overtaken`. In the fourth (version 6, seed 505) a forced cut has freed a message whose pardon would have got a join pardoned, so the twins' states differ. That is an expected failure of `cut-drops-pardonable-event`.
 
 **Test.** `test_rooms_that_need_the_models_rarest_rules` in `tests/rooms/test_room_twin.py`.
+
+**Since 0.8.0** the model (`tests/rooms/twin_model.py`) works out by itself which extremities are overtaken, and which pardoned state events count. It used to take both from the room, and only check that they were allowed.

@@ -28,3 +28,5 @@ Of the expected failure's 100 rooms, 5 go wrong if nobody answers, and none with
 **Cost.** Each crossing makes one more call to the shard, and repeats a proof that has failed. A doubt fetches a state's IDs, and a server that hangs delays that crossing by 10 s.
 
 **Tests.** `tests/federation/test_back_dated_state_in_a_gap.py`.
+
+**Since 0.8.0** the guesses and bounds above are gone: Cairn [proves, asks, or follows the specification](../prove-or-ask.md). What is left has [a proof](../prove-or-ask.md#what-no-server-can-do).

@@ -4,6 +4,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from cairn.cluster.levels import NEWEST_LEVEL
 from cairn.federation.errors import Refused, Unreachable
 from cairn.federation.keyring import Keyring
 from cairn.federation.settings import FederationSettings
@@ -12,7 +13,7 @@ from cairn.federation.verify.front.inquiry import Inquiry
 from cairn.federation.verify.front.verifier import Verifier
 from cairn.federation.verify.front.witnesses import Provenance, Witnesses
 from cairn.federation.verify.shard.left_out_store import read_left_out, settle_left_out
-from cairn.federation.verify.shard.room_keys import Standing, take_room_keys
+from cairn.federation.verify.shard.room_keys import Standing, possible_holders, take_room_keys
 from cairn.protocol.events import Event
 from cairn.protocol.parsing import parse_pdu
 from cairn.protocol.signing import SigningKey, encode_base64, sign_json
@@ -174,7 +175,9 @@ async def drops_disowned(monkeypatch, listed, is_denied, is_held_elsewhere):
             return False
         if operation is read_left_out:
             return [] if arguments[0] else [row]
-        return Standing(["host.test", "owner.test", "third.test"], {}, "$create")
+        if operation is possible_holders:
+            return ["host.test", "owner.test", *(f"{n}.test" for n in range(50)), "third.test"]
+        return Standing(["host.test", "owner.test"], {}, "$create")
 
     async def holds(self, server, event):
         return server == "host.test" or (server == "third.test" and is_held_elsewhere)
@@ -193,7 +196,8 @@ async def drops_disowned(monkeypatch, listed, is_denied, is_held_elsewhere):
     monkeypatch.setattr(Inquiry, "_probe", AsyncMock(return_value=True))
     monkeypatch.setattr(Inquiry, "_holds", holds)
     keyring = keyring_of("kettleworth.coop", listed, None)
-    cluster = SimpleNamespace(call=call, shard_of=lambda _: 0)
+    view = SimpleNamespace(level=NEWEST_LEVEL)
+    cluster = SimpleNamespace(call=call, shard_of=lambda _: 0, view=view)
     front = SimpleNamespace(server_name="cairn.test", cluster=cluster, service=lambda _: keyring)
     await left_out.retry_left_out(front, room.id, ROOM_VERSIONS["11"])
     return event.id in dropped

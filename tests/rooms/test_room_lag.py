@@ -159,7 +159,9 @@ async def test_what_is_no_step_is_resolved_in_full(tmp_path, version, story):
     merge = add((CREATOR, "m.room.message", None, {}), also=[earlier])
     assert crowd.oracle.state_before[merge] != crowd.oracle.state_after[end]
     events = events_of(crowd.graph)
-    expected = twin.Expected(crowd.graph, events)
+    expected, pardoned = twin.Expected(crowd.graph, events), {twin.PLAIN: {}}
     async with LocalCluster(tmp_path) as local:
         for event in events.values():
-            await local.on_shard(0, partial(twin.deliver, crowd.graph, expected, event, False))
+            await local.on_shard(
+                0, partial(twin.deliver, crowd.graph, expected, pardoned, event, False)
+            )

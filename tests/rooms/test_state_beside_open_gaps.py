@@ -6,6 +6,8 @@ import pytest
 
 from cairn.cluster.shard.budget_classes import DAY_MS
 from cairn.cluster.shard.level import LEVEL, take_up_level
+from cairn.federation.fetch.shard.own_line import note_own_line, own_line
+from cairn.federation.fetch.shard.successions import doubted_successions, note_succession
 from cairn.rooms import upkeep
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
 from cairn.rooms.model import Verdict
@@ -14,12 +16,12 @@ from cairn.runtime.clock import now_ms
 from tests.oracle.graphs import Author
 from tests.rigs.local import LocalCluster
 from tests.rigs.migrations import migrate_again
-from tests.rooms.room_rig import ADA, Branch, facts, new_room, receive, room_of, say, state_ids
+from tests.rooms.room_rig import ADA, BEN, Branch, facts, new_room, receive, room_of, say, state_ids
 from tests.rooms.test_gaps_end_as_the_whole_graph import Story, contested_graph
 
 
 def passes_for_a_losing_fork(story, event):
-    """It replaces a value that it could cite and does not, or that is dated later.
+    """It replaces a value that it could cite and does not, or that would beat it.
 
     Inside a gap, nothing tells it from an event that never saw that value.
     """
@@ -28,8 +30,9 @@ def passes_for_a_losing_fork(story, event):
     if event.type == "m.room.member" or event.key == (LEVELS, ""):
         replaced = story.oracle.state_before[event.event_id].get(event.key)
         return replaced not in (None, *event.auth_events)
-    earlier = (e for e in story.events.values() if e.depth < event.depth and e.type == event.type)
-    return any(each.origin_server_ts >= event.origin_server_ts for each in earlier)
+    states = (story.oracle.state_after[n] for n, e in story.events.items() if e.depth < event.depth)
+    pairs = ([state, state | {event.key: event.event_id}] for state in states if event.key in state)
+    return any(story.oracle.resolve_states(p).get(event.key) != event.event_id for p in pairs)
 
 
 def first_wrong_step(story, has_latecomers, shard, spares=passes_for_a_losing_fork):
@@ -94,11 +97,17 @@ class Scene:
         self.old, self.line = self.room.extremities[-1], Branch(self.room)
         self.missed = [self.line.say(ADMIN, "missed")]
 
-    def cross(self, event=None, state=None):
+    def cross(self, event=None, state=None, is_answered=False):
+        """If `is_answered`, the peer says that it has gone on from our only extremity."""
         event = event or self.line.say(ADMIN)
         with self.room.writing():
             self.room.add_outliers([each for each in self.missed if each.state_key is not None])
             word = self.room.state_from_ids((state or self.line.state).values())
+            if is_answered:
+                answer = self.room.head.own_tip.event_id, "b.test", [event.event_id], [word]
+                note_own_line(*(ask := (self.room.shard, self.room.room_id)), *answer)
+                for doubt in doubted_successions(*ask, "b.test", [word]):
+                    note_succession(*ask, doubt, self.room.current)
             return self.room.receive(event, dict.fromkeys(event.prev_events, word))
 
     def fragile(self):
@@ -157,11 +166,41 @@ async def test_an_event_of_ours_that_is_newer_than_the_gap_stays_on_our_line(tmp
     await play(tmp_path, story)
 
 
-async def test_a_true_fork_counts_again_when_the_gap_closes(tmp_path):
+@pytest.mark.parametrize("why", ["no word", "it would be soft-failed", "a reply is refused"])
+async def test_our_line_goes_on_unless_it_is_known_to_lie_behind_the_gap(tmp_path, why):
+    """What follows our last event counts too, though it comes after the gap was crossed."""
+
+    def story(scene):
+        room, ask = scene.room, (scene.room.shard, scene.room.room_id)
+        receive(room, Branch(room).member(BEN))
+        scene.begin()
+        ours, replies = say(room, sender=BEN).event, Branch(room)
+        scene.line.clock = ours.origin_server_ts + 1000
+        scene.missed += [scene.line.member(BEN, "ban", ADMIN)] if "soft" in why else []
+        scene.missed += scene.fragile()
+        receive(room, *[replies.say(SPAMMER)] if "reply" in why else [])
+        with room.writing():
+            room.add_outliers([each for each in scene.missed if each.state_key is not None])
+            words = [room.state_from_ids(scene.line.state.values())]
+        if line := own_line(*ask, words):
+            theirs = ["$newest", ours.event_id] if why == "a reply is refused" else []
+            note_own_line(*ask, line.event_id, "b.test", theirs, words)
+        scene.cross()
+        receive(room, reply := replies.event(ADMIN, "x", {}, ""))
+        assert reply.event_id in say(room).event.prev_events
+
+    await play(tmp_path, story)
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+async def test_a_true_fork_counts_again_when_the_gap_closes(tmp_path, is_cut):
     def story(scene):
         receive(scene.room, fork := Branch(scene.room).say(MODERATOR, "elsewhere"))
         scene.cross()
         assert fork.event_id not in scene.room.extremities
+        if is_cut:
+            compact_room(scene.room.shard, scene.room.room_id)
+            expire_anchors(scene.room.shard, scene.room.room_id, now_ms() - DAY_MS)
         receive(scene.room, *scene.missed)
         assert fork.event_id in scene.room.extremities and not scene.room.head.overtaken
 
@@ -220,9 +259,11 @@ def ban_and_demotion(scene):
     return [ban, scene.line.event(ADMIN, LEVELS, {"users": {ADMIN: 100}}, "")]
 
 
-async def test_a_true_fork_counts_if_it_beats_the_newest_membership(tmp_path):
+@pytest.mark.parametrize("voids_a_ban", [False, True])
+async def test_a_true_fork_counts_if_it_beats_the_newest_membership(tmp_path, voids_a_ban):
     def story(scene):
         rename_beside_a_lifted_ban(scene, is_merged=False)
+        scene.missed += ban_and_demotion(scene) if voids_a_ban else []
         scene.cross()
         assert scene.room.membership(DAVE) == "join"
         receive(scene.room, *scene.missed)
@@ -231,11 +272,37 @@ async def test_a_true_fork_counts_if_it_beats_the_newest_membership(tmp_path):
     await play(tmp_path, story)
 
 
+async def test_a_later_and_deeper_value_that_would_lose_sets_no_fork_aside(tmp_path):
+    """Resolution applies the more powerful sender's join rule first, so the other's stands."""
+
+    def story(scene):
+        rule = Branch(scene.room).event(MODERATOR, RULES, {"join_rule": "invite"}, "")
+        receive(scene.room, rule)
+        scene.missed.append(scene.line.event(ADMIN, RULES, {"join_rule": "public"}, ""))
+        scene.cross()
+        assert state_ids(scene.room)[rule.key] == rule.event_id
+
+    await play(tmp_path, story)
+
+
+async def test_a_fork_counts_again_once_a_merge_drops_what_replaced_its_value(tmp_path):
+    def story(scene):
+        admins, demoting = Branch(scene.room), Branch(scene.room)
+        receive(scene.room, topic := admins.event(ADMIN, "m.room.topic", {}, ""))
+        scene.missed.append(scene.line.event(MODERATOR, "m.room.topic", {}, ""))
+        scene.cross()
+        assert state_ids(scene.room)[topic.key] != topic.event_id
+        receive(scene.room, demoting.event(ADMIN, LEVELS, {"users": {ADMIN: 100}}, ""))
+        assert state_ids(scene.room)[topic.key] == topic.event_id
+
+    await play(tmp_path, story)
+
+
 async def test_but_an_ancestor_that_looks_the_same_voids_no_other(tmp_path):
     def story(scene):
         rename_beside_a_lifted_ban(scene, is_merged=True)
         scene.missed += ban_and_demotion(scene)
-        scene.cross()
+        scene.cross(is_answered=True)
         assert scene.is_right()
 
     await play(tmp_path, story)
@@ -248,7 +315,7 @@ async def test_a_topic_from_a_fast_clock_voids_no_ban(tmp_path):
         scene.begin()
         scene.line.clock -= 60_000
         scene.missed += [scene.line.event(ADMIN, "m.room.topic", {}, ""), *scene.fragile()]
-        scene.cross()
+        scene.cross(is_answered=True)
         assert scene.is_right()
 
     await play(tmp_path, story)
@@ -270,7 +337,7 @@ async def test_nor_does_other_state_from_a_wrong_clock(tmp_path, kind, old_ms, n
         scene.begin()
         scene.line.clock += new_ms - old_ms
         scene.missed += [scene.line.event(ADMIN, kind, content, ""), *scene.fragile()]
-        scene.cross()
+        scene.cross(is_answered=True)
         assert scene.is_right()
 
     await play(tmp_path, story)

@@ -114,6 +114,7 @@ def expire_anchors(shard: Shard, room_id: str, before_ms: int, dry_run: bool = F
     with compacting(room):
         if not dry_run:
             with shard.in_background():
+                expiry.forget_overtaken(room, before_ms)
                 cutting.release_pins(room)
         passed = (horizon := expiry.choose_horizon(room, before_ms)) - room.head.horizon
         if passed and not dry_run:

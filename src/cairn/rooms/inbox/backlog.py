@@ -248,9 +248,6 @@ class Backlog:
         self._overdue = {hole for hole in self._overdue if self.holes.get(hole.event_id) is hole}
         return list(self._overdue)
 
-    def note_crowded(self, origin: str) -> None:
-        pass
-
     def unvouched(self) -> list[Hole]:
         return [hole for hole in self.holes.values() if not hole.is_vouched]
 

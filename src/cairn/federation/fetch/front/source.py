@@ -35,6 +35,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.protocol.parsing import UnverifiedEvent, parse_pdu
 from cairn.protocol.versions import ROOM_VERSIONS, EventIds
+from cairn.rooms.answers import COMPACTED_KEY
 from cairn.rooms.model import StateVersion
 
 T = TypeVar("T")
@@ -166,6 +167,19 @@ class Source:
             if cited := [event_id for event_id in event.auth_events if event_id in lacking]:
                 await self.store_auth_chain(event.event_id, cited)
                 lacking.difference_update(cited)
+
+    async def has_had(self, event_id: str, may_have_expired: bool) -> bool:
+        """With `may_have_expired`, it is enough that it can no longer tell."""
+        if await self._body(event_id) is not None:
+            return True
+        uri = endpoint("v1/state_ids/{}", self._room_id, query={"event_id": event_id})
+        try:
+            await remote(self._front).call(self.server, "GET", uri, Raw, limit=MAX_STATE_IDS_BYTES)
+        except Refused as refusal:
+            if refusal.remote_status != 404:
+                raise
+            return may_have_expired and COMPACTED_KEY in refusal.body
+        return True
 
     async def store_auth_chain(self, event_id: str, missing: Sequence[str]) -> None:
         """Store the auth events that an event lacks, and theirs."""

@@ -8,6 +8,7 @@ import msgspec
 from cairn.federation.fetch.shard import merges, moderators
 from cairn.federation.fetch.shard.gaps import Step, Survey, further_sources, survey_of
 from cairn.federation.fetch.shard.releasing import release_later
+from cairn.federation.fetch.shard.successions import UNANSWERED, Crossed
 from cairn.rooms.inbox.arrivals import arrival_in
 from cairn.rooms.inbox.backlog import FIRST_STRIDE, Backlog, Hole, Waiter
 from cairn.rooms.inbox.built_on import copy_of
@@ -77,15 +78,18 @@ class Errand(msgspec.Struct):
     doubted: list[str] = []
     """Merges at which `others` are asked for the state. See `merges`."""
     question: moderators.Question | None = None
+    unanswered: Crossed | None = None
 
 
 def plan_second_opinion(room: Room, tries: int) -> Errand | None:
     """Each try starts further down both lists."""
     doubted, servers = merges.doubted(room), merges.arbiters(room)
-    if not (doubted and servers):
-        return None
-    servers, doubted = _turn(servers, tries, OTHER_SOURCES), _turn(doubted, tries, DOUBTS_AT_ONCE)
-    return Errand(room.room_id, "", survey_of(room), others=servers, doubted=doubted)
+    errand = Errand(room.room_id, "", survey_of(room))
+    errand.unanswered = UNANSWERED.get(room.shard, room.room_id)
+    if doubted and servers:
+        errand.others = _turn(servers, tries, OTHER_SOURCES)
+        errand.doubted = _turn(doubted, tries, DOUBTS_AT_ONCE)
+    return errand if errand.doubted or errand.unanswered else None
 
 
 def plan_vouching(room: Room) -> Errand | None:

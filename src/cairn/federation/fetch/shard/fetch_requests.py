@@ -36,6 +36,7 @@ from cairn.federation.fetch.shard.merges import DOUBTED
 from cairn.federation.fetch.shard.old_edges import OLD_EDGES, rooms_with_old_edges
 from cairn.federation.fetch.shard.recheck_store import RECHECKS, rooms_to_recheck
 from cairn.federation.fetch.shard.releasing import sort_trays
+from cairn.federation.fetch.shard.successions import UNANSWERED
 from cairn.federation.verify.shard.left_out_store import TALLIES, rooms_with_left_out
 from cairn.net.rpc.connection import Connection, pack
 from cairn.protocol.errors import MatrixError
@@ -116,6 +117,8 @@ class Errands:
         self._doubting: dict[str, asyncio.Event] = {}
         for key, _ in DOUBTED.under(shard):
             self._inbox.ask_about_merges(parts_of(key, str, str)[0])
+        for key, _ in UNANSWERED.under(shard):
+            self._inbox.ask_about_merges(parts_of(key, str)[0])
         shard.tasks.repeat(self._look, 0)
 
     def attend(self, front: Connection) -> None:
@@ -319,7 +322,7 @@ class Errands:
 
     async def _ask_about_merges(self, room_id: str) -> None:
         has_news, failures = self._doubting[room_id], 0
-        while any(DOUBTED.under(self._shard, room_id)):
+        while any(DOUBTED.under(self._shard, room_id)) or UNANSWERED.get(self._shard, room_id):
             has_news.clear()
             errand = await self._plan(room_id, partial(plan_second_opinion, tries=failures))
             if errand is None or await self._send(errand) is not Answer.HELPED:

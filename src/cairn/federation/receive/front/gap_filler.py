@@ -22,7 +22,7 @@ from cairn.federation.fetch.front.forgotten_senders import recover_targets
 from cairn.federation.fetch.front.long_walk import Trail, walk
 from cairn.federation.fetch.front.rechecking import ask_about_old_edges, recheck
 from cairn.federation.fetch.front.source import KEY_PATIENCE_S, Source
-from cairn.federation.fetch.front.successions import settle_successions
+from cairn.federation.fetch.front.successions import ask_about_extremities
 from cairn.federation.fetch.front.true_copies import with_true_copies, with_whole_settings
 from cairn.federation.fetch.front.vouching import all_vouch
 from cairn.federation.fetch.shard.fetch_plans import ERRAND, Answer, Blocked, Bypass, Errand
@@ -31,6 +31,7 @@ from cairn.federation.fetch.shard.gaps import Stashed, Step, Survey, cross, stas
 from cairn.federation.fetch.shard.long_gaps import Page, take_page
 from cairn.federation.fetch.shard.merges import better_sources
 from cairn.federation.fetch.shard.releasing import is_passing
+from cairn.federation.fetch.shard.successions import Crossed, note_answered, note_unanswered
 from cairn.federation.receive.front.receiver import Receiver
 from cairn.federation.receive.shard.receiving import (
     settle_unverified,
@@ -133,8 +134,8 @@ class _Run:
             if errand.survey and errand.question:
                 sources = self._sources(errand.question.servers)
                 has_helped = await all_vouch(self._front, sources, self._room_id, errand.question)
-            elif errand.survey and errand.doubted:
-                has_helped = await self._revise_merges()
+            elif errand.survey and (errand.doubted or errand.unanswered):
+                has_helped = all([await self._revise_merges(), await self._ask_again()])
             elif errand.survey:
                 has_helped = await self._bypass(errand.survey)
             elif errand.origin == NO_ORIGIN:
@@ -422,6 +423,19 @@ class _Run:
                         del doubted[event_id]
         return not doubted
 
+    async def _ask_again(self) -> bool:
+        """Whether every question about our extremities has had its answer."""
+        if (crossed := self._errand.unanswered) is None:
+            return True
+        if is_settled := await self._ask(crossed.event_id, self._sources([crossed.source])[0], []):
+            await self._call(note_answered, self._room_id, crossed)
+        return is_settled
+
+    async def _ask(self, event_id: str, source: Source, states: list[StateVersion]) -> bool:
+        return await ask_about_extremities(
+            self._front, self._room_id, event_id, source, states, self._sources
+        )
+
     def _sources(self, servers: list[str]) -> list[Source]:
         survey = self._errand.survey
         return [Source(self._front, each, self._room_id, survey) for each in servers if survey]
@@ -435,10 +449,12 @@ class _Run:
         before_parents: States | None = None,
     ) -> bool:
         await source.keep_left_out()
-        words = list(states.values())
-        await settle_successions(self._front, self._room_id, source.server, words, self._sources)
+        is_settled = await self._ask(event_id, source, list(states.values()))
         crossing = event_id, states, source.lacking, is_bypass, source.server, before_parents
-        return await self._call(cross, self._room_id, *crossing)
+        has_crossed = await self._call(cross, self._room_id, *crossing)
+        if has_crossed and not is_settled:
+            await self._call(note_unanswered, self._room_id, Crossed(event_id, source.server))
+        return has_crossed
 
     def _awaits_keys(self, blocked: Blocked, source: Source) -> bool:
         waited_s = blocked.heard_s + clock.monotonic_s() - self._began_s

@@ -22,7 +22,7 @@ from cairn.federation.verify.shard.left_out_store import (
     read_left_out,
     settle_left_out,
 )
-from cairn.federation.verify.shard.room_keys import note_objectors, standing_in
+from cairn.federation.verify.shard.room_keys import note_objectors, possible_holders, standing_in
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER
 from cairn.protocol.parsing import UnverifiedEvent, parse_pdu
@@ -31,6 +31,8 @@ from cairn.rooms.unverified.precautions import restricts
 
 MAX_PUT_TO_SIGNERS = 10
 """Of one page's events, at each try."""
+HOLDERS_AT_ONCE = 20
+ASKS_ALL_FROM_LEVEL = 8
 
 
 async def keep_unstored(
@@ -110,14 +112,24 @@ async def retry_left_out(front: Front, room_id: str, version: RoomVersion) -> bo
                 disowned = await _disowned(unproven, verifier, inquiry, front.service(Keyring))
                 for owner in {server for server, _ in disowned}:
                     await call(note_objectors, room_id, owner, [owner])
-                others = set(standing.witnesses) - {provenance.source, front.server_name}
+                holders = standing.witnesses
+                if disowned and front.cluster.view.level >= ASKS_ALL_FROM_LEVEL:
+                    holders = await call(possible_holders, room_id)
                 for owner, event in disowned:
-                    shown = (inquiry.shows(other, event) for other in others - {owner})
-                    if not any(await asyncio.gather(*shown)):
+                    known = provenance.source, front.server_name, owner
+                    if not await _is_held(inquiry, [s for s in holders if s not in known], event):
                         hopeless.append(event.event_id)
         has_gained |= await call(settle_left_out, room_id, sound, hopeless)
         after = page[-1].event_id
     return has_gained
+
+
+async def _is_held(inquiry: Inquiry, servers: list[str], event: UnverifiedEvent) -> bool:
+    for start in range(0, len(servers), HOLDERS_AT_ONCE):
+        some = servers[start : start + HOLDERS_AT_ONCE]
+        if any(await asyncio.gather(*(inquiry.shows(server, event) for server in some))):
+            return True
+    return False
 
 
 async def _disowned(

@@ -97,6 +97,15 @@ def standing_in(shard: Shard, room_id: str) -> Standing:
     return Standing(_best_placed(room, ranks), ranks, room.head.create_id or "")
 
 
+@operation("federation.possible_holders")
+def possible_holders(shard: Shard, room_id: str) -> list[str]:
+    """Every server that may be asked whether it holds an event, the largest first."""
+    room = open_room(shard, room_id)
+    counts = dict(room.joined_servers) if room else {}
+    allowed = (server for server in counts if room and is_allowed(room, server))
+    return sorted(allowed, key=counts.__getitem__, reverse=True)
+
+
 @operation("federation.standing_join")
 def standing_join(shard: Shard, room_id: str) -> Event | None:
     """The event by which a member of ours is in the room now. The first to come is preferred."""
