@@ -21,11 +21,13 @@ async def course_of(directory, version, seed, strands, is_cut):
         records = map(room.events.find, story.events)
         course.append((set(room.extremities), [each and each.verdict for each in records]))
 
+    # A feature's job would judge stranded messages, at no fixed time.
+    kept = [job for job in controller.JOBS if job.step.__module__.startswith("cairn.cluster.")]
     with pytest.MonkeyPatch.context() as patch:
         gaps.note_lifted(patch)
         patch.setattr(gaps.Story, "push", noting)
         patch.setattr(gaps.Story, "scroll_back", lambda *_: None)
-        patch.setattr(controller, "JOBS", [])  # One judges stranded messages, at no fixed time.
+        patch.setattr(controller, "JOBS", kept)
         if strands:
             patch.setitem(graphs._ACTIONS, graphs.Author._say, 80)
         if not is_cut:
