@@ -26,6 +26,7 @@ from cairn.rooms.history import handed, trails
 from cairn.rooms.intake import ingest
 from cairn.rooms.intake.settling import settle
 from cairn.rooms.past import amended_states, edges
+from cairn.rooms.store import schema
 from cairn.rooms.unverified import precautions
 from cairn.rooms.views.filters import EventFilter
 from cairn.rooms.views.news import Viewer
@@ -78,12 +79,13 @@ def soft_failures_beside_a_gap(room):
     receive(room, early.say(user), early.member(user, displayname="x"))
 
 
-@grows(IN_ROOMS, 179, 180, 511)
+@grows(IN_ROOMS, 179, 180, 511, 2107)
 def unjudged_messages(room):
     event = Branch(room).say(BOB, also=[f"${noise(43)}" for _ in range(9)])
     with room.writing():
         unjudged.note_needs(room, event, say(room).number)
         unjudged.note_arrival(room, room.events.fingerprint(event.prev_events[-1]))
+        schema.JUDGED_LATE.put(room.shard, room.events.key(room.head.last), b"\1")
 
 
 @grows(IN_ROOMS, 156, 381, 382, 383)

@@ -74,6 +74,8 @@ KNOWN_SINCE = Table(517, "proven ages of late events", _HORIZON)
 """By event number, in room versions 1 and 2: an earlier number. See `gaps.cited_hashes`."""
 DISPUTED = Table(515, "events with disputed states", _HORIZON)
 """Their states are a peer's word that their parents contradict, so they stand for no ancestor."""
+JUDGED_LATE = Table(2107, "stranded messages judged beside a gap", _HORIZON)
+"""By event number, from level 8. See `latecomers.has_only_moved`."""
 FAR_CHILDREN = Table(35, "children far from their parents", _CUT)
 
 NODES = SealedTable(36, "auth graph", _STATE, group_bytes=PREFIX_BYTES)
