@@ -10,7 +10,11 @@
 
 **Cost.** Such a reply can be 8 MiB larger.
 
-**What lost.** Holding the rooms back: a sync with `timeout=0` must show every acknowledged write. **What remains.** A device with over 8 MiB waiting, some ten
-thousand keys, can still get a message first.
+**Past 8 MiB** a message could still come first (`message-overtakes-its-key`). Such a reply now has only the to-device messages, and leaves the rooms where the token had them.
+That had lost at first, since a sync with `timeout=0` must show every acknowledged write. But a reply that leaves out to-device messages already does not, and the next comes at once.
+A reply without a bound lost, as any sender could make it too large for a client. The rooms are read in vain once for each 8 MiB.
 
-**Test.** `tests/client/test_news_that_a_token_passed.py`.
+**Towards other servers** a message went ahead of its keys once their shard had been down for a minute. It now waits for as long as the shard is down, which deletes that timer.
+The cost is that of any shard which stays down: what waits fills the outbound logs in the end.
+
+**Test.** `tests/client/test_news_that_a_token_passed.py`, `tests/client/test_keys_come_before_rooms.py` and `tests/federation/test_keys_from_another_shard.py`.

@@ -13,7 +13,7 @@ The question is asked after the message was committed, so the answer covers ever
 
 **Cost.** A member's message leaves one call later, and up to 50 ms later on a busy server. Each sender asks each shard at most 20 times a second. Pushes have one more field.
 [One question now covers a worker](../sending-from-every-node.md), and waits longer on a busy server.
-While a member's shard is down, the rooms in which they have just spoken send nothing, and catch-ups wait. After a minute the rooms go on without the keys.
+While a member's shard is down, the rooms in which they have just spoken send nothing, and catch-ups wait. The rooms once went on without the keys after a minute. [They now wait](a-message-overtook-its-room-key.md).
 
 **Options that lost.** Asking only after a restart or a failover: a sender learns of a failover later than a client can. Holding the room's whole log: two shards could wait for each other.
 

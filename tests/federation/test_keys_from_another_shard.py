@@ -117,24 +117,24 @@ async def test_one_question_frees_a_workers_rooms_but_not_for_a_later_message(sh
     await eventually(lambda: shards.sent == [1, 2, 3])
 
 
-async def test_a_silent_shard_holds_only_its_own_members_and_not_for_good(shards, monkeypatch):
+async def test_a_silent_shard_holds_only_its_own_members_until_it_answers(shards, monkeypatch):
     monkeypatch.setattr(key_order, "RETRY_S", 0.01)
     for room_id, home in ("!a", 1), ("!b", 2):
         shards.speak(room_id, home)
-    (silent, _), (neighbour, answer) = await shards.question(), await shards.question()
+    (silent, late), (neighbour, answer) = await shards.question(), await shards.question()
     assert (silent, neighbour) == (1, 2)
     answer.set_result({2: 0})
     await eventually(lambda: shards.sent == [2])
-    monkeypatch.setattr(key_order, "PATIENCE_S", 0.0)
+    late.set_result({1: 0})
     await eventually(lambda: shards.sent == [2, 1])
 
 
-async def test_a_pause_of_the_front_does_not_count_as_the_shard_being_down(shards, monkeypatch):
+async def test_a_message_waits_however_long_the_shard_is_down(shards, monkeypatch):
     shards.speak("!a", 1)
     await shards.question()
-    later = key_order.monotonic_s() + 2 * key_order.PATIENCE_S
-    monkeypatch.setattr(key_order, "monotonic_s", lambda: later)
-    shards.order._start_round()
+    monkeypatch.setattr(key_order, "monotonic_s", count(key_order.monotonic_s()).__next__)
+    for _ in range(3600):
+        shards.order._start_round()
     await asyncio.sleep(0)
     assert shards.sent == []
 

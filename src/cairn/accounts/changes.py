@@ -5,7 +5,7 @@ import msgspec
 from cairn.accounts.account_data import Entry, entries_since
 from cairn.accounts.device_lists import own_changes_since
 from cairn.accounts.one_time_keys import stock_of
-from cairn.accounts.to_device import read_messages
+from cairn.accounts.to_device import MAX_DRAINED_BYTES, read_messages
 from cairn.cluster.shard.eras import era_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
@@ -24,6 +24,10 @@ class Changes(msgspec.Struct, array_like=True):
     devices_changed: list[str]
     """For `device_lists.changed`: this user, and those whom this user has just signed."""
     era: int
+
+    def is_full(self) -> bool:
+        """Whether more to-device messages may wait, though no limit was given."""
+        return sum(map(len, self.to_device)) > MAX_DRAINED_BYTES
 
 
 @operation("accounts.account_changes")

@@ -31,6 +31,8 @@ ISSUER = "f"
 """Kept among the streams, though it names the front that gave the token out."""
 COUNTED_BY = "c"
 """And this is a hash of the push rules and ignored users behind the device's unread counts."""
+UNBEGUN = "u"
+"""The replies so far had only to-device messages, so the rooms are still to come as at first."""
 LOST = "l"
 """It goes back to a token that knew no room: Synapse's, or one that a restore has reset."""
 

@@ -48,10 +48,11 @@ class AccountStream:
         latest = max(announced[EVERY_DEVICE], announced.get(self._watcher.device_id, 0))
         return latest > self._counted_at or latest > token.streams.get(ACCOUNT_STREAM, -1)
 
-    async def read(self, token: Token, reply: Reply) -> None:
+    async def read(self, token: Token, reply: Reply, *, drains: bool = False) -> bool:
+        """Returns whether the reply is full, so that room keys may have been left out."""
         watcher, since = self._watcher, token.streams.get(ACCOUNT_STREAM, 0)
         call, user_id = watcher.hub.front.cluster.call, watcher.reader.user_id
-        limit = None if reply.joined or reply.left else PAGE_MESSAGES
+        limit = None if drains or reply.joined or reply.left else PAGE_MESSAGES
         changes = await call(account_changes, user_id, watcher.device_id, since, limit)
         entries = changes.account_data if since else with_defaults(user_id, changes.account_data)
         if since and reply.new_rooms:
@@ -67,6 +68,7 @@ class AccountStream:
         reply.add_events("to_device", changes.to_device)
         reply.device_lists.changed.update(changes.devices_changed)
         self._add_account_data(reply, entries)
+        return limit is None and changes.is_full()
 
     def _add_account_data(self, reply: Reply, entries: list[Entry]) -> None:
         general = []

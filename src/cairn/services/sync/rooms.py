@@ -35,7 +35,7 @@ from cairn.services.sync.harvest import Fetched, Harvest, Scope
 from cairn.services.sync.recent import has_seen_all
 from cairn.services.sync.tail import Tail
 from cairn.services.sync.watcher import Watcher
-from cairn.services.sync_tokens import COUNTED_BY, LOST, MAX_NAMED_ROOMS, Token
+from cairn.services.sync_tokens import COUNTED_BY, LOST, MAX_NAMED_ROOMS, UNBEGUN, Token
 
 logger = logging.getLogger(__name__)
 
@@ -123,14 +123,17 @@ class RoomReader:
 
     def token_for_client(self) -> str:
         self._take_latest_tags()
+        if self.is_first:
+            self.token.streams[UNBEGUN] = 1
         return self.token.text()
 
     def resume(self, token: Token | None, full_state: bool) -> None:
         """Start again from a token that is not the last one given out."""
         self.stop()
-        self.token, self.is_first, self.full_state = token or Token(), token is None, full_state
-        if token and not token.memberships and COUNTED_BY not in token.streams:
-            token.streams[LOST] = 1
+        self.token, self.full_state = token or Token(), full_state
+        self.is_first = token is None or UNBEGUN in token.streams
+        if not (self.is_first or self.token.memberships or COUNTED_BY in self.token.streams):
+            self.token.streams[LOST] = 1
         self._doubt_tags()
         self._patient_until = monotonic_s() + RESUMING_GRACE_S
         watcher, reader = self._watcher, self._watcher.reader
@@ -348,6 +351,7 @@ class RoomReader:
         elif not self._miscounted:
             self.token.streams[COUNTED_BY] = self._mark
         self.is_first = False
+        self.token.streams.pop(UNBEGUN, None)
         self._patient_until = min(self._patient_until, monotonic_s() + GRACE_S)
         return harvest
 

@@ -150,6 +150,8 @@ class _Session(Session):
             else:
                 async with self._hub.whole_reads.take():
                     reply, is_known = await self._read(is_strict), True
+            if reply is None:
+                return await self._without_rooms(request)
             if (
                 is_strict
                 or reply.has_news()
@@ -166,6 +168,15 @@ class _Session(Session):
         self._rooms.full_state = False
         if self._limited and request.since:
             self._read_ahead.offer(self._watcher, request.since, self._limited)
+        self.next_batch = self._rooms.token_for_client()
+        return reply.finish(self.next_batch, self._account.key_counts)
+
+    async def _without_rooms(self, request: SyncRequest) -> bytes:
+        """The rooms stay where the device's token had them, until all their keys have gone."""
+        await self._start(request, is_known=False, is_strict=False)
+        await self._check_token()
+        await self._account.read(self._rooms.token, reply := Reply(self._style), drains=True)
+        await self._add_device_lists(reply)
         self.next_batch = self._rooms.token_for_client()
         return reply.finish(self.next_batch, self._account.key_counts)
 
@@ -211,13 +222,18 @@ class _Session(Session):
             token = afresh(self._rooms.token, reader.home, reader.lineage.current, shard_of)
             self._resume(token, self._rooms.full_state)
 
-    async def _read(self, is_strict: bool) -> Reply:
-        reader, reply = self._watcher.reader, Reply(self._style)
+    async def _check_token(self) -> None:
+        reader = self._watcher.reader
         if not reader.is_ready():
             await self._hub.prepare(reader)
         await self._rooms.recheck_tags()
         if self._rooms.token.eras.get(reader.home) != reader.lineage.current:
             await self._check_era()
+
+    async def _read(self, is_strict: bool) -> Reply | None:
+        """None if more to-device messages wait than can go with the rooms."""
+        reader, reply = self._watcher.reader, Reply(self._style)
+        await self._check_token()
         harvest = await harvest_around_echoes(self._rooms, self._watcher, is_strict)
         self._style.counts.doubt(harvest.recounted)
         reply.add_joined(harvest.joined, self._rooms.unread)
@@ -236,17 +252,20 @@ class _Session(Session):
         # After the rooms, so that a room key is never overtaken by the message that needs it.
         if harvest.joined and not self._hub.front.feeds.is_leased(reader.home):
             await self._hub.prepare(reader)
-        if self._account.is_stale(token, reply):
-            await self._account.read(token, reply)
+        if self._account.is_stale(token, reply) and await self._account.read(token, reply):
+            return None
         if reply.uncounted:
             known, cluster = self._rooms.unread, self._hub.front.cluster
             unknown = [room_id for room_id in reply.uncounted if room_id not in known]
             counted, _ = await count_rooms(cluster, self._rooms.viewer, unknown)
             reply.add_counts(known | counted)
-        lists = reply.device_lists
+        await self._add_device_lists(reply)
+        return reply
+
+    async def _add_device_lists(self, reply: Reply) -> None:
+        reader, lists = self._watcher.reader, reply.device_lists
         if lists.changed or lists.parted:
             joined = reader.joined_rooms() if lists.parted else set()
             settled = await lists.settle(self._hub.front, reader.user_id, joined)
             if any(settled.values()):
                 reply.add_field("device_lists", settled)
-        return reply

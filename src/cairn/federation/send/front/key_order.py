@@ -3,11 +3,11 @@
 The keys are in the log of the member's shard, and the message in the room's. Either log may be read
 first, above all after a restart. So the room waits until the member's shard has named its last EDU,
 in answer to a question asked after the message came, and that EDU has been read. One question
-covers all the shards of a worker. What waits is bounded by the logs, which keep it.
+covers all the shards of a worker. The wait lasts as long as that shard is down. What waits is
+bounded by the logs, which keep it.
 """
 
 import asyncio
-import logging
 from collections import deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -24,17 +24,11 @@ from cairn.runtime.errors import Unavailable
 from cairn.runtime.load import load
 from cairn.runtime.tasks import Tasks
 
-logger = logging.getLogger(__name__)
-
-PATIENCE_S = 60.0
-"""A shard that stays down must not silence, for good, every room in which its members spoke."""
 LONGEST_REST_S = 0.5
 """Between two rounds of questions on a busy front, so that many messages share one."""
 FULL_ROUND_MESSAGES = 12
 """A round that fewer share is followed by a shorter rest, and one for a lone message by none."""
 RETRY_S = 0.5
-LONGEST_ROUND_S = 2.0
-"""A longer gap between rounds is a stall of this front, and says nothing about a shard."""
 RELEASED_PER_TURN = 100
 
 HandOut = Callable[[Parcel, str, list[str]], None]
@@ -55,8 +49,6 @@ class _Log:
     answers: deque[tuple[int, int]] = field(default_factory=deque)
     """Rounds, each with a last EDU that is yet to be read."""
     asked_at: float = -inf
-    waited_s: float = 0.0
-    """While it was needed, since it last came nearer to freeing a message."""
     is_called: bool = False
     rooms: set[str] = field(default_factory=set)
     """Those whose first held parcel waits for this log."""
@@ -73,7 +65,7 @@ class KeyOrder:
         self._hand_out = hand_out
         self._rooms: dict[str, deque[_Held]] = {}
         self._logs = [_Log(index) for index in range(front.cluster.shard_count)]
-        self._next_round, self._round_began_at = 1, monotonic_s()
+        self._next_round = 1
         self._freed: deque[str] = deque()
         self._is_round_due, self._has_cleared = asyncio.Event(), asyncio.Event()
         self._is_releasing, self._new_needs = False, 0
@@ -97,8 +89,6 @@ class KeyOrder:
     def note_read(self, index: int, number: int) -> None:
         """A shard's EDUs up to this row have been handed out."""
         log = self._logs[index]
-        if log.answers and number > log.read:
-            log.waited_s = 0.0
         log.read = max(log.read, number)
         while log.answers and log.answers[0][1] <= log.read:
             self._clear(log, log.answers.popleft()[0])
@@ -137,8 +127,6 @@ class KeyOrder:
                 async with asyncio.timeout(RETRY_S if is_waiting else None):
                     await self._is_round_due.wait()
             self._is_round_due.clear()
-            if not is_waiting:
-                self._round_began_at = monotonic_s()
             is_waiting = self._start_round()
             sharers, self._new_needs = max(0, self._new_needs - 1), 0
             fullness = min(1.0, sharers / FULL_ROUND_MESSAGES)
@@ -147,15 +135,10 @@ class KeyOrder:
     def _start_round(self) -> bool:
         """Whether anything waits. While a shard does not answer, its neighbours are asked."""
         current, now = self._next_round, monotonic_s()
-        round_s = min(now - self._round_began_at, LONGEST_ROUND_S)
-        self._next_round, self._round_began_at = current + 1, now
+        self._next_round += 1
         plan, called = self._cluster.view.plan, set[str]()
         awaited = [log for log in self._logs if log.needed_round > log.cleared_round]
         for log in awaited:
-            log.waited_s += round_s
-            if log.waited_s > PATIENCE_S:
-                logger.warning("Shard %d is away, so messages go ahead of its keys", log.index)
-                self._clear(log, current)
             is_due = log.needed_round > log.asked_round or now >= log.asked_at + RETRY_S
             if is_due and not log.is_called:
                 log.asked_round, log.asked_at = current, now
@@ -184,7 +167,7 @@ class KeyOrder:
             self._is_round_due.set()
 
     def _clear(self, log: _Log, cleared_round: int) -> None:
-        log.cleared_round, log.waited_s = max(log.cleared_round, cleared_round), 0.0
+        log.cleared_round = max(log.cleared_round, cleared_round)
         self._has_cleared.set()
         if log.rooms:
             self._freed += log.rooms

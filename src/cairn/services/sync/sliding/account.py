@@ -23,6 +23,8 @@ class AccountExtensions:
         self.labels = Labels()
         self._watcher = watcher
         self._call = watcher.hub.front.cluster.call
+        self.is_full = False
+        """The last read was for a reply with rooms, and room keys may have been left out."""
         self._labelled_at = 0
         self._last: Changes | None = None
         self._last_asked: tuple[int, int, bool] | None = None
@@ -56,12 +58,13 @@ class AccountExtensions:
         has_rooms: bool,
     ) -> tuple[JsonObject, bool]:
         """The extensions, and whether they hold news."""
+        self.is_full = False
         if not (wanted.to_device.enabled or wanted.e2ee.enabled or wanted.account_data.enabled):
             return {}, False
         previous, is_first = self._last, ACCOUNT_STREAM not in token.streams
         changes = await self._changes(wanted, token, has_rooms)
         extensions: JsonObject = {}
-        has_news = bool(changes.to_device)
+        has_news, self.is_full = bool(changes.to_device), has_rooms and changes.is_full()
         if wanted.to_device.enabled:
             events = list(map(Raw, changes.to_device))
             heard = self._watcher.hub.front.cluster.tags[self._watcher.reader.home].recent

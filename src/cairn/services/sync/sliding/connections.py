@@ -86,6 +86,13 @@ class SlidingSyncs:
                 self._shelf.close(connection)
 
 
+def _finished(reply: JsonObject, request: SlidingRequest, pos: str) -> JsonObject:
+    reply["pos"] = pos
+    if request.body.txn_id is not None:
+        reply["txn_id"] = request.body.txn_id
+    return reply
+
+
 class _Connection(Session):
     def __init__(self, hub: Hub, key: Key, author: str) -> None:
         self.author = author
@@ -117,11 +124,13 @@ class _Connection(Session):
             await self._hub.front.feeds.flush([self._reader.home, *self._reader.memberships])
         if not is_known:
             await self._resume(request.pos)
-        counts = self._selection.counts if is_known else None
+        counts, is_first = self._selection.counts if is_known else None, self._rooms.is_first
         is_new = self._shape != (request.body.lists, request.body.room_subscriptions)
         while True:
             async with self._hub.whole_reads.take() if is_new else nullcontext():
                 reply, has_news = await self._read(request, is_strict)
+            if self._account.is_full:
+                return await self._without_rooms(request, reply["extensions"]["to_device"])
             is_new = False
             has_news |= counts is not None and counts != self._selection.counts
             if is_strict or has_news or self._hub.is_stopping or monotonic_s() >= deadline:
@@ -130,13 +139,18 @@ class _Connection(Session):
             await self._watcher.wait(self._reporter.report(request.presence, deadline))
             if self._is_superseded:
                 return {"pos": request.pos, "lists": {}, "rooms": {}, "extensions": {}}
-        if request.pos is None:
+        if is_first:
             self._rooms.began = dict(self._rooms.token.shards)
         await self._store()
-        reply["pos"] = self._pos = self._rooms.token_for_client()
-        if request.body.txn_id is not None:
-            reply["txn_id"] = request.body.txn_id
-        return reply
+        self._pos = self._rooms.token_for_client()
+        return _finished(reply, request, self._pos)
+
+    async def _without_rooms(self, request: SlidingRequest, to_device: JsonObject) -> JsonObject:
+        """The connection stays where it was until all its rooms' keys have gone."""
+        await self._resume(request.pos)
+        self._account = AccountExtensions(self._watcher)
+        reply = {"lists": {}, "rooms": {}, "extensions": {"to_device": to_device}}
+        return _finished(reply, request, request.pos or self._rooms.token_for_client())
 
     def weigh(self, body: Body) -> bool:
         """Returns whether the connection's size may have changed."""
@@ -224,12 +238,13 @@ class _Connection(Session):
             raise _unknown_pos()
         if await self._account.refresh_labels() or not self._follow_activity(body):
             await self._select_afresh(body, is_strict)
+        is_live = not self._rooms.is_first
         harvest = await self._rooms.harvest(is_strict=is_strict)
         # Again, so that a room key is never overtaken by the message that needs it.
         await self._hub.prepare(self._reader)
         lists = DeviceLists()
         ephemeral: JsonObject = {}
-        rooms, new_rooms = self._room_results(request, harvest, lists, ephemeral)
+        rooms, new_rooms = self._room_results(request, harvest, lists, ephemeral, is_live)
         extensions, has_news = await self._account.read(
             body.extensions, self._rooms.token, new_rooms, lists, has_rooms=bool(rooms)
         )
@@ -313,12 +328,17 @@ class _Connection(Session):
         }
 
     def _room_results(
-        self, request: SlidingRequest, harvest: Harvest, lists: DeviceLists, ephemeral: JsonObject
+        self,
+        request: SlidingRequest,
+        harvest: Harvest,
+        lists: DeviceLists,
+        ephemeral: JsonObject,
+        is_live: bool,
     ) -> tuple[dict[str, msgspec.Raw], list[str]]:
         """With the rooms that are sent as `initial`."""
         views, unsent, front = self._selection.views, self._rooms.unsent, self._hub.front
         told: dict[str, bytes] = {}
-        new_rooms, is_live = [], request.pos is not None
+        new_rooms = []
         self._counts.doubt(harvest.recounted)
         for excerpt in [*harvest.joined, *map(Excerpt, harvest.left)]:
             lists.add(news := excerpt.news)
