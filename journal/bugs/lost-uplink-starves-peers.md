@@ -12,6 +12,10 @@ A second tester, a model, showed that servers which took 8 s to answer moved the
 
 **Cost.** While the fault lasts, those servers wait 10 s in every 70. Three servers that die at once, with none other being asked, move lanes needlessly.
 
-**What remains.** A front notices only by sending to three servers. With fewer, or if it is not a sender, it keeps its duties. Joins and queries through that node fail until its route is back.
+**With fewer than three servers** a front noticed nothing, since one dead server looks the same (`node-without-uplink-keeps-duties`). From level 8, any failed request that no answer follows for 5 s makes the front ask another node to try that server (`federation/uplink.py`).
+If that works, and its own tries of that server and of the last one to answer do not, it stands aside. It repeats the proof every 5 s, and returns as soon as anyone answers it.
+Standing aside for every silent server lost: each dead peer of a quiet cluster would move the lanes round all fronts, and start its patience again each time.
+
+**What remains.** A member's request that reaches that node and needs another server gets a 502. Failing `/ready` lost, as a server that answers only one node could then steer all clients to it.
 
 **Test.** `tests/federation/test_a_front_that_is_shut_in.py`, seen to fail without the fix.

@@ -11,7 +11,7 @@ from typing import TypeVar
 
 import msgspec
 
-from cairn.federation.errors import NotConnected, Unreachable
+from cairn.federation.errors import NotConnected, Refused, Unreachable
 from cairn.federation.resolver import ServiceRecord, is_literal
 from cairn.federation.web import WebClient
 from cairn.protocol.identifiers import split_server_name
@@ -63,6 +63,7 @@ class Discovery:
         hosts: Mapping[str, str],
         srv: Callable[[str], Awaitable[list[ServiceRecord]]],
     ) -> None:
+        self.on_outcome: Callable[[str, bool], None] = lambda server, has_answered: None
         self._web = web
         self._hosts = hosts
         self._srv = srv
@@ -71,6 +72,15 @@ class Discovery:
 
     async def connect(self, server: str, attempt: Callable[[Route], Awaitable[T]]) -> T:
         """The result of `attempt` at the first of the server's routes that takes a connection."""
+        try:
+            result = await self._connect(server, attempt)
+        except (Refused, Unreachable) as error:
+            self.on_outcome(server, isinstance(error, Refused))
+            raise
+        self.on_outcome(server, True)
+        return result
+
+    async def _connect(self, server: str, attempt: Callable[[Route], Awaitable[T]]) -> T:
         *earlier, last = await self.routes(server)
         for route in earlier:
             with suppress(NotConnected):

@@ -20,6 +20,7 @@ from cairn.cluster.scratch import Scratch
 from cairn.cluster.settings import Settings
 from cairn.cluster.site import Site
 from cairn.federation.send.front.sender import Sender
+from cairn.federation.uplink import Uplink, try_server
 from cairn.federation.waking import Waker
 from cairn.monitoring.activity import POST_INTERVAL_S, post_activity
 from cairn.monitoring.traffic import find_backlog
@@ -97,6 +98,7 @@ async def serve(assignment: Assignment) -> None:
     certificate, key = map(Path, assignment.tls_files)
     digest = hashlib.sha256(certificate.read_bytes()).digest()
     overflow = Overflow(server, digest, access.dialer, lambda: front.service(Homes).others())
+    front.service(Uplink).other_nodes = lambda: front.service(Homes).on_other_nodes()
     draining = DrainingFront(front, access, server, overflow)
     host = Host(front, lambda: usher.stage is Stage.SERVING and draining.takes_guest())
     await _serve_other_fronts(host, access, assignment.index, overflow)
@@ -124,6 +126,7 @@ async def _serve_other_fronts(host: Host, access: Access, index: int, overflow: 
     if address := host_address(access.entry(), index):
         server = Server()
         server.provide(host, sync_here, page_here, abandon, dismiss_here)
+        server.provide(host.front.service(Uplink), try_server)
         overflow.serve(server)
         await access.credentials.listen(server, bind_address(access.charter, address))
 

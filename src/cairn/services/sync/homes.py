@@ -159,6 +159,13 @@ class Homes:
         """The addresses of the other live fronts. A connection to one ends when it is no more."""
         return list(self._addresses.values())
 
+    def on_other_nodes(self) -> list[str]:
+        """The addresses of the live fronts there."""
+        view, addresses = self._front.cluster.view, self._addresses
+        node = self._front.name.partition("/")[0]
+        marks = (mark_of(name) for name in view.fronts() if name.partition("/")[0] != node)
+        return [addresses[mark] for mark in marks if mark in addresses]
+
     async def _follow_view(self) -> None:
         """A front that has lost the cluster may still answer pings, but it has no news to give."""
         earlier = set(self._addresses.values())

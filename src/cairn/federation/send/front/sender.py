@@ -27,6 +27,7 @@ from cairn.federation.send.front.sightings import Sightings
 from cairn.federation.send.front.transmitter import Equipment, Transmitter, rest_after
 from cairn.federation.signer import Signer
 from cairn.federation.transactions import TransactionMaker
+from cairn.federation.uplink import Uplink
 from cairn.net.rpc.connection import Connection
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.outbox.lanes import LANES, lane_of, share_lanes
@@ -73,7 +74,9 @@ class Sender:
             self.faults,
             self.faults.is_in_touch,
         )
-        front.cluster.is_shut_in = self.faults.is_shut_in
+        uplink = front.service(Uplink)
+        uplink.on_reached_elsewhere = front.service(Sightings).note
+        front.cluster.is_shut_in = lambda: uplink.is_lost or self.faults.is_shut_in()
         front.cluster.on_view.append(self._on_view)
         front.cluster.dialer.handlers[OUTBOUND_PUSH] = self._on_push
         front.service(Sightings).on_absence = self._on_absence
