@@ -7,15 +7,15 @@ These were listed on reading or on one sighting. A developer, a model, wrote a t
 | Bug | Cause | Why it is not fixed |
 |---|---|---|
 | `removed-machine-gives-false-keys` | Any recognised machine may give a list with a higher version | A cluster that has not heard of the removal cannot tell that machine from the others. A list would have to be signed by a majority of the last, which is a new protocol |
-| `stranger-picks-whom-we-ask` | A request can fail before its signature is checked | Waking only known servers would silence, for ten minutes, a Synapse whose first invite met a 503. Checking the signature afterwards needs the body, which a request that hung up may not have sent, and a key, which an outage withholds |
+| `stranger-picks-whom-we-ask` | A request can fail before its signature is checked | [It comes from the protocol](what-synapse-does-no-better.md) |
 | `long-lazy-sync-hides-bans` | Past the bound, the changes are not listed | [Fixed](churn-hid-a-ban-from-a-lazy-sync.md) but for the largest rooms |
 | `deep-to-device-is-dropped` | It is checked like an event, whose limit is 127 | A client's parser may refuse the whole sync that carries it, for good. Moshi, a JSON library for Android, stops at 255 levels. So any stranger could stop a device if there were no limit, a higher one only moves the bug, and refusing the transaction stops all that its server sends |
 | `old-cut-hides-fetched-message` | Such a cut left no record of what it dropped | Showing the message could undo a redaction |
 | `handshake-settled-by-guess` | A second server's 500 ends the doubt about a decline | Without the guess, a dead inviter bars the join for 30 days |
 | `past-state-stays-wrong` | A rejected event is stored as a message, which no state can name | Across a gap, [any server chooses what is named](rejoin-lacks-misjudged-state.md) |
 | `client-keeps-lost-state` | The restored server does not know which keys to clear | A sync has no way to say "forget the rest" |
-| `late-key-update-lasts` | Synapse forgets a transaction after a day | Nothing tells us that the copy has landed |
-| `message-overtakes-its-key` | One reply carries at most 8 MiB of to-device messages | [Holding rooms back lost](a-message-overtook-its-room-key.md) |
+| `late-key-update-lasts` | Synapse forgets a transaction after a day | [Fixed for a paused node. A proxy's copy comes from the protocol](what-synapse-does-no-better.md) |
+| `message-overtakes-its-key` | One reply carries at most 8 MiB of to-device messages | [Since fixed](a-message-overtook-its-room-key.md) |
 | `bytes-outside-the-budget` | The meter skips `set-aside/` | Counting it would cut history for bytes that only the operator can free |
 | `redaction-takes-later-soft-failure` | A soft-failed event has the position of the last shown one | Giving it its own changes what every sync compares. Its time of arrival is kept only to the second, and can lie ahead, so judging by that could spare an earlier event |
 | `sliding-sync-repeats-events` | A page back from a limited reply has all that precedes it, and the reader stops at an event that has moved | Sliding sync gives no token to page back to, and a reader that discards its timeline needs those events |
@@ -23,12 +23,12 @@ These were listed on reading or on one sighting. A developer, a model, wrote a t
 | `upgrade-from-0-5-misjudges` | The migration applies today's rule for stranded messages. The test stands in for 0.5.0 by leaving that rule out | The message [cannot be told](../late-verdicts.md) from one that cites a made-up event |
 | `writes-wait-for-good` | Effects from one shard to another go in order, so one that cannot be parked stops all behind it | Dropping it would lose an acknowledged write |
 | `one-server-holds-up-joins` | A transaction is refused whole | Refusing one event with an error loses it, as senders do not repeat that |
-| `node-without-uplink-keeps-duties` | Only three silent servers count as our own fault | With fewer, [a dead peer looks the same](../our-own-outages.md) |
+| `node-without-uplink-keeps-duties` | Only three silent servers count as our own fault | [Since fixed](lost-uplink-starves-peers.md) |
 | `dead-objector-bars-key` | An objection outlasts its server | We receive the same bytes as from [a forger](objection-was-forgotten.md) |
 | `busy-peer-bars-cutover` | Slow, full transactions with old dates are the sign of a backlog | A true backlog [looks the same](a-busy-peer-barred-cutovers.md) |
 | `wide-transactions-fill-tiny-share` | Until an EDU is delivered whole, each recipient's ID is kept, and those alone fill the share | Dropping them would deliver messages twice. With 1,200 recipients both servers got through at their third try, and with 3,000 neither in twelve tries over two hours |
 | `readers-fall-behind-cuts` | A cut spares events by their age | No shard knows how far each device has read |
-| `synapse-gets-events-late` | The rest before a try is as long as the events have been refused | Nothing tells us that a stall is over, as a stalled Synapse goes on making requests. The entry had said that two minutes of stall could cost six hours. That takes a stall of six hours |
+| `synapse-gets-events-late` | The rest before a try is as long as the events have been refused | [Since fixed](../deliver-first.md) |
 | `late-backlog-holds-room` | After a cut, every waiting event is ordered again | A cut changes which descendant is earliest, and no index says for which waiters |
 | `fast-turnover-in-an-outage` | A dead disk counts for a day, beside the survivors' narrow stripes | [Cutting sooner lost](a-dead-nodes-log-kept-its-room.md). On scripted nodes, sends went on with half of the sealed history replaced, and stopped at three quarters |
 | `redactions-freeze-busy-room` | A redaction's rows last until the horizon, and count as floor: 160 bytes beside an anchor's 20 | No cut frees them, so counting them as messages would cut history for nothing. The test shows the charge, and not the freeze |

@@ -13,10 +13,6 @@ from tests.rigs.members import Member
 
 
 def test_a_late_update_revives_no_device(world):
-    assert outlasts_a_late_update(world)
-
-
-def outlasts_a_late_update(world, meanwhile=lambda synapse: None):
     home, away = world.cairn(), world.gated(world.synapse())
     world.start()
     alice, bob = Member(home, "alice").upload_keys(), Member(away, "bob")
@@ -55,8 +51,7 @@ def outlasts_a_late_update(world, meanwhile=lambda synapse: None):
         until(lambda: any(b'"deleted"' in each.body for each in away.gate.sends()), 60), "sign-out"
     )
     need(until(lambda: lists(alice)), "the sign-out at the peer")
-    meanwhile(away)
     released.set()
     need(until(lambda: hasattr(held[0], "status")), "the late update's answer")
     until(lambda: not lists(alice), 5)
-    return until(lambda: lists(alice), 10)
+    assert until(lambda: lists(alice), 10)

@@ -290,3 +290,11 @@ async def test_a_front_that_is_out_of_touch_sends_nothing(network):
     sending._equipment = replace(sending._equipment, is_in_touch=lambda: False)
     assert not await sending.deliver(NUMBERS, [], 0)
     assert peer.taken == []
+
+
+async def test_nor_does_one_that_was_paused_while_it_connected(network):
+    """An older connection would have been closed by the server during a long pause."""
+    sending = to(network, await network.serve("a.test", peer := Peer()))
+    sending._equipment = replace(sending._equipment, is_in_touch=lambda: not sending.is_connected)
+    assert not await sending.deliver(NUMBERS, [], 0)
+    assert peer.taken == []

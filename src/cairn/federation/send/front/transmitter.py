@@ -168,6 +168,8 @@ class Transmitter:
         return await self._write(connection, transaction)
 
     def _write(self, connection: Connection, transaction: Transaction) -> Awaitable[int]:
+        if not self._equipment.is_in_touch():  # It may have been paused while it connected.
+            raise Unreachable(self.server, "This front has lost touch with its cluster")
         uri, body = transaction.uri, transaction.body
         header = authorisation(self._equipment.key(), "PUT", uri, self.server, body)
         return connection.put(uri, header, body)
