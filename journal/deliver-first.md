@@ -25,7 +25,8 @@ Confirmation has to stay. Never asked, a real Synapse lost 90 of a burst of 200.
 
 The second cursor starts at level 8. Before that, questions are not put off.
 
-**A server that refuses every question** is remembered as mute for a minute, unless the refusal is in Synapse's words about that one room. Replays and live events then wait for nothing.
+**A server that refuses every question** is remembered as mute for a minute, unless the refusal is in Synapse's words about that one room. Empty lists count as refusals, if it gives no auth event either. So does a 5xx from other software whose `/version` works.
+Replays and live events then wait for nothing.
 If it names other software, its 200 is delivery: a fork of Synapse under another name answers questions, unless its proxy hides them all too.
 If it may be a Synapse, a room sends it 33 events a second, and keeps them in doubt. Nothing could end those doubts, so a cut drops them and keeps no copies.
 

@@ -179,6 +179,36 @@ async def test_a_server_that_serves_nothing_gets_all_and_keeps_no_copies(
     assert peer.pushed == len(BODIES)
 
 
+@pytest.mark.parametrize(
+    ("software", "reply"),
+    [("Newcomer", 403), ("Newcomer", 500), ("Newcomer", "empty"), ("Synapse", "empty")],
+)
+async def test_so_does_one_that_fails_or_gives_empty_lists(rig, peer, software, reply):
+    def serve_nothing(uri, body, answer=peer.answer):
+        if reply == "empty" and ("/backfill/" in uri or "/get_missing_events/" in uri):
+            return {"pdus": [], "events": []}
+        return answer(uri, body)
+
+    peer.software, peer.names_events, peer.hidden = software, True, set(QUESTIONS)
+    peer.answer, peer.hidden_status = serve_nothing, 404 if reply == "empty" else reply
+    await miss(rig.local, peer)
+    peer.start_sender()
+    assert await has_stored(rig, peer, BODIES) == BODIES
+
+
+async def test_a_fork_that_is_down_behind_its_proxy_is_not_taken_for_mute(rig, peer, short_silence):
+    async def go_down(transaction):
+        peer.hidden = {*QUESTIONS, "version"} if peer.asked else set()
+
+    peer.software, peer.names_events, peer.hidden_status = "Fork", True, 502
+    peer.when_sent, peer.ignored = go_down, ["a"]
+    await say_live(rig.local, peer, ["a"])
+    peer.start_sender()
+    await eventually(lambda: peer.pushed > 3)
+    peer.ignored = ()
+    await eventually(lambda: peer.bodies() == ["a"])
+
+
 async def test_one_that_answers_again_is_asked_again(rig, peer, monkeypatch, short_silence):
     monkeypatch.setattr(questions, "MUTE_S", 0.2)
     peer.software, peer.names_events, peer.hidden = "Fork", True, set(QUESTIONS)

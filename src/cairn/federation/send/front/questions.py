@@ -69,6 +69,10 @@ def for_one_listing(pdus: list[Pdu]) -> list[Pdu]:
     return near if _is_worth_listing(near) else pdus
 
 
+def _has_events(answer: JsonObject) -> bool:
+    return bool(answer.get("pdus") or answer.get("events"))
+
+
 def _is_about_the_room(answer: JsonObject) -> bool:
     return any(words in str(answer.get("error")) for words in (NOT_IN_ROOM, BANNED))
 
@@ -99,7 +103,7 @@ class Questions:
         self._software: str | None = None
         """Empty if the server will not say."""
         self._is_unlike_synapse = self._has_tried_shortcut = self._keeps_all = False
-        self._mute_until = 0.0
+        self._mute_until, self._has_listed = 0.0, False
 
     @property
     def is_mute(self) -> bool:
@@ -112,8 +116,9 @@ class Questions:
 
         A fork of Synapse may have any name, but it answers questions.
         """
-        if self._keeps_all or not self.is_mute:
-            return self._keeps_all
+        return self._keeps_all or (self.is_mute and self._is_other_software())
+
+    def _is_other_software(self) -> bool:
         return "synapse" not in self._software if self._software else self._is_unlike_synapse
 
     def note_answer(self, names_events: bool) -> None:
@@ -192,20 +197,33 @@ class Questions:
         for auth_id in event.auth_events:
             if await self.holds(auth_id):  # So no proxy blocks `/event`.
                 return False
-        walk = {"earliest_events": [], "latest_events": [event_id], "limit": 1}
-        for uri, body in (
-            (endpoint("v1/backfill/{}", room_id, query={"v": event_id, "limit": 1}), None),
-            (endpoint("v1/get_missing_events/{}", room_id), walk),
-        ):
-            status, found = await self._ask(uri, body)
-            if status == 200:
-                return bool(found.get("pdus") or found.get("events")) and HELD
-        if is_passing_status(first_status) or is_passing_status(status):
+        for question in self._backfill, self._missing_events:
+            status, found = await question(room_id, event_id)
+            if _has_events(found):
+                return HELD
+            for auth_id in event.auth_events if status == 200 else ():
+                if _has_events((await question(room_id, auth_id))[1]):  # So it would have given it.
+                    return False
+        if await self._may_pass(first_status) or await self._may_pass(status):
             self.is_silent = True
             return False
         if not ("event_id" in dated or _is_about_the_room(dated) or _is_about_the_room(found)):
             self._mute_until = monotonic_s() + MUTE_S
         return None
+
+    async def _backfill(self, room_id: str, event_id: str) -> tuple[int, JsonObject]:
+        query: Query = {"v": event_id, "limit": 1}
+        return await self._ask(endpoint("v1/backfill/{}", room_id, query=query))
+
+    async def _missing_events(self, room_id: str, event_id: str) -> tuple[int, JsonObject]:
+        walk = {"earliest_events": [], "latest_events": [event_id], "limit": 1}
+        return await self._ask(endpoint("v1/get_missing_events/{}", room_id), walk)
+
+    async def _may_pass(self, status: int) -> bool:
+        """Other software that is up may answer with a 5xx whatever it does not implement."""
+        if status >= 500 and self._software and self._is_other_software():
+            return (await self._ask(endpoint("v1/version")))[0] != 200
+        return is_passing_status(status)
 
     async def listed(self, pdus: list[Pdu]) -> list[Pdu] | None:
         """Those that `/backfill` gives, or None if it is refused or would save no question.
@@ -223,6 +241,9 @@ class Questions:
         except (Refused, Unreachable):
             return None
         given = set(listing.pdus)
+        self._has_listed |= bool(given)
+        if not self._has_listed:  # Its listings may always be empty.
+            return None
         return [pdu for pdu in pdus if _mark_of(pdu.event.json) in given]
 
     async def unlisted(self, pdus: list[Pdu]) -> list[Pdu]:

@@ -263,6 +263,7 @@ class Window:
                 if is_shown or (is_shown is False and await self._is_withheld(sent[-1], poll)):
                     return shown + sent[-1:]
                 if monotonic_s() > resend_at and not questions.is_trusted:
+                    self.is_late = True
                     return None if is_shown is None else shown
             self.is_late = True
         return sent
