@@ -65,3 +65,5 @@ A gap of 3,400 events was read through state changes, redactions, a cut, a kick 
 
 A test with the SDK shows its own message ahead of the thirty that it had missed, with a `limit` of ten and also with none, when the gap is sent whole. So the `limit` is not the trigger, as we had supposed from reading.
 With `pendingEventOrdering` set to `"detached"` the order is right. That is open as `own-message-misplaced-after-gap`. If no field of a sync moves an event that a client holds, as argued above, only the SDK can mend it.
+
+**Verdict.** It is the SDK's. Cairn's reply has every event in the order of arrival, and the SDK shows a wrong order with Synapse too. `tests/client/test_synapse_syncs_alike.py` runs both, and the option that mends it.

@@ -18,3 +18,5 @@ Two older tests asserted that a message in the gap gets no stand-in, which is th
 
 **What stays.** In the tester's 600 random histories 14 still fail. Each reads from outside the room, as a guest of a world-readable room or as an invitee: `outsider-misses-redaction`.
 Telling every newcomer of all redactions since the anchor horizon would close that, and put thousands of stand-ins into each join of a large public room.
+
+**Verdict on that remainder.** The specification owes a `limited` timeline none of the events before it, and the redaction is there for whoever pages back. Synapse gives the same reply. `tests/client/test_synapse_syncs_alike.py` runs the story against both.

@@ -232,7 +232,7 @@ def chains_of_invites(room):
     receive(room, join, branch.member(stranger(), "invite", user))
 
 
-@grows(IN_ROOMS, 71, 190, 610)
+@grows(IN_ROOMS, 71, 190, 610, 2181)
 def members_of_ours(room):
     user = f"@{RANDOM.randbytes(100).hex()}:cairn.test"
     with room.writing():

@@ -1,9 +1,15 @@
 """Which device sent an event, so that it can match the event with its local echo."""
 
+from bisect import bisect_left
 from operator import itemgetter
 
+from msgspec import msgpack
+
+from cairn.cluster.sealed import SealedTable
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
-from cairn.cluster.shard.budget_classes import WORKING
+from cairn.cluster.shard.budget_classes import FLOOR, WORKING
+from cairn.cluster.shard.level import level_of
+from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention
 from cairn.protocol.canonical import JsonObject
@@ -16,6 +22,9 @@ LIFETIME_MS = 600_000
 MAX_TRANSACTION_ID_BYTES = 512
 """Each is stored for ten minutes, and no allowance counts it."""
 MAX_DEVICES = 10
+FROM_LEVEL, LASTING_ID_BYTES = 8, 128
+"""From that level, an ID of up to this length lasts as long as a repeated send is recognised."""
+HOUR_MS, LASTING_HOURS = 3_600_000, 24
 
 Transaction = tuple[str, str]
 """A device ID and its transaction ID."""
@@ -32,6 +41,15 @@ SENT = Records(
     ),
 )
 """By shard position, which is the order of expiry: the time, the event's number, and who."""
+
+LASTING = SealedTable(
+    2181,
+    "local echoes of the last day",
+    Retention(Keep.EXPIRES, "At least a day, and at most two hours more.", (FLOOR,)),
+    is_expiring=True,
+)
+"""Like `SENT`, with the time in hours."""
+_decode_lasting = msgpack.Decoder(tuple[int, int, Transaction]).decode
 
 LAST_SENT = Records(
     610,
@@ -70,7 +88,12 @@ def claim_transaction(room: Room, entry: Entry) -> Transaction | None:
 
 
 def note_transaction(room: Room, entry: Entry, transaction: Transaction) -> None:
-    SENT.put(room.shard, entry.position, value=(stamp_ms(room.shard), entry.number, transaction))
+    shard, now_ms = room.shard, stamp_ms(room.shard)
+    if len(transaction[1].encode()) <= LASTING_ID_BYTES and level_of(shard) >= FROM_LEVEL:
+        row = msgpack.encode((now_ms // HOUR_MS, entry.number, transaction))
+        LASTING.put(shard, entry.position.to_bytes(8), row)
+    else:
+        SENT.put(shard, entry.position, value=(now_ms, entry.number, transaction))
     key = room.room_id, entry.event.sender
     known = LAST_SENT.get(room.shard, *key) or {}
     known[transaction[0]] = max(entry.position, known.get(transaction[0], 0))
@@ -85,7 +108,10 @@ def last_sent(room: Room, user_id: str, device_id: str) -> int:
 
 
 def transaction_of(room: Room, entry: Entry) -> Transaction | None:
-    row = SENT.get(room.shard, entry.position)
+    if server_of(entry.event.sender) != room.shard.server_name:
+        return None
+    lasting = LASTING.get(room.shard, entry.position.to_bytes(8))
+    row = _decode_lasting(lasting) if lasting else SENT.get(room.shard, entry.position)
     return row[2] if row and row[1] == entry.number else None
 
 
@@ -104,5 +130,18 @@ def transaction_id_of(room: Room, entry: Entry, device_id: str) -> str | None:
 
 
 def is_device_forgotten(room: Room, entry: Entry) -> bool:
-    """For an event of a local member's."""
-    return entry.event.origin_server_ts <= aged_ms(room.shard) - LIFETIME_MS
+    """Whether that may be so, for an event of a local member's."""
+    is_old = entry.event.origin_server_ts <= aged_ms(room.shard) - LIFETIME_MS
+    return is_old and transaction_of(room, entry) is None
+
+
+@job(HOUR_MS / 1000)
+def forget_echoes(shard: Shard) -> None:
+    def is_young(position: int) -> bool:
+        rows = LASTING.scan(shard, position.to_bytes(8), None, 1)
+        return not rows or _decode_lasting(rows[0][1])[0] >= oldest_hour
+
+    oldest_hour = aged_ms(shard) // HOUR_MS - LASTING_HOURS
+    if not is_young(0):
+        end = bisect_left(range(shard.position + 1), True, key=is_young)
+        LASTING.drop(shard, bytes(8), end.to_bytes(8))

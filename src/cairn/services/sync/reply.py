@@ -201,9 +201,12 @@ def _counts(unread: Unread | None, wanted: EventFilter) -> bytes:
         return b""
     if not wanted.unread_thread_notifications:
         return b',"unread_notifications":' + _COUNT % unread.totals()
-    threads = {name: Raw(_COUNT % (count[0], count[1])) for name, count in unread.counts.items()}
-    threads.pop(OLDER_THREADS, None)
-    main = b',"unread_notifications":' + bytes(threads.pop(MAIN_THREAD, _COUNT % (0, 0)))
+    listed = unread.counts.keys() - {MAIN_THREAD, OLDER_THREADS}
+    threads = {name: Raw(_COUNT % tuple(unread.counts[name][:2])) for name in listed}
+    # Clients add the threads to the main count, so that has those which are too old to be listed.
+    rest = [count for name, count in unread.counts.items() if name not in listed]
+    totals = sum(count[0] for count in rest), sum(count[1] for count in rest)
+    main = b',"unread_notifications":' + _COUNT % totals
     return main + b',"unread_thread_notifications":' + _encode(threads) if threads else main
 
 
