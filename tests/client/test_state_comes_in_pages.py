@@ -156,6 +156,27 @@ def test_a_room_that_was_left_is_finished_and_long_polls_bring_the_rest(home):
     assert Device(reader, {}).catch_up().ids(room) == at_leaving
 
 
+def test_more_unreadable_rooms_than_a_token_can_name_come_whole(home, outage):
+    owner, reader = newcomer(home), newcomer(home)
+    for room in (rooms := [owner.room() for _ in range(8)]):
+        reader.join(room)
+    said = {owner.say(room): room for room in rooms}
+    device = Device(reader, LAZY).catch_up()
+    for event_id, room in said.items():
+        toggle_ban(owner, room, 0)
+        redact(owner, room, event_id)
+    home.stop()  # So that no front has those in its memory.
+    outage.touch()
+    home.start()
+    for _ in range(3):
+        device.sync()
+    assert device.redacted.isdisjoint(said)
+    outage.unlink()
+    device.catch_up()
+    assert [device.ids(room) for room in rooms] == [owner.state_ids(room) for room in rooms]
+    assert device.redacted >= said.keys()
+
+
 def test_a_restore_takes_back_what_it_lost(world):
     owner = newcomer(home := world.blank().create())
     (reader := newcomer(home)).join(room := owner.room())
