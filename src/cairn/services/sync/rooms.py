@@ -47,6 +47,8 @@ RETRY = Backoff(0.002, 0.25)
 WORTH_SHARING = 10
 """Events that a reader can have from tails, for which it pays to extend the others of a shard."""
 TOO_BUSY, BUSY_RETRY_S = 429, 2.0
+REREAD_S = 10.0
+"""How often long-polls try a room again that could not be read, and has no news."""
 
 
 def _gap(room_id: str, fetched: Fetched) -> News:
@@ -81,7 +83,7 @@ class RoomReader:
         """The mark by which the device has, or is being sent, its counts."""
         self._late: set[int] = set()
         """Shards that were asked for an earlier harvest, and so perhaps an earlier request."""
-        self._patient_until = 0.0
+        self._patient_until = self._reread_at = 0.0
         self._is_strict = False
         self._heard = watcher.hub.front.cluster.tags
         """Of the histories from which the token has its positions."""
@@ -185,6 +187,10 @@ class RoomReader:
             self._recount_all()
         if due := self._unfinished.take_due():
             self._recount(due)
+        if self.token.owed and (is_strict or monotonic_s() >= self._reread_at):
+            self._reread_at = monotonic_s() + REREAD_S
+            shard_of = self._watcher.hub.front.cluster.shard_of
+            self._watcher.moved.update(map(shard_of, self.token.owed))
         if is_strict:
             self._doubt_unleased()
         self._is_strict, self._late = is_strict, set(self._asking)
