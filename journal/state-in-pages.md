@@ -51,3 +51,7 @@ A key that only the lost future had cannot be named: see [that bug](bugs/a-clien
 ## Tests
 
 `tests/client/test_state_comes_in_pages.py` lowers every bound, and takes six kinds of device through random churn, unreadable rooms, cuts and a restart. `tests/rooms/test_lost_token_in_a_large_room.py` checks where each kind of token starts.
+
+**Found on the way.** An unreadable room was tried again only at its next event, or in a new session. Now each sync with `timeout=0` tries it, and long-polls do every ten seconds at most.
+
+**At the real bounds,** on one node of a busy machine, one run each: a gap of 11,000 bans took four replies of up to 0.2 s. After a real restore, that room's members took three replies of up to 0.7 s. 120 MB of state took 3.7 s in all.
