@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.accounts.account_data import write_account_data
-from cairn.protocol.canonical import encode_plain
+from cairn.protocol.canonical import decode_json, encode_plain
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
 from cairn.rooms.views.filters import EventFilter
@@ -51,6 +51,6 @@ async def test_past_the_horizon_only_the_read_marker_does(tmp_path, monkeypatch)
     async with LocalCluster(tmp_path, shards=1) as local:
         front = SimpleNamespace(cluster=local, server_name="cairn.test")
         room_id, marked, other = await local.on_shard(0, story)
-        assert (await context(marked))["event"]["event_id"] == marked
+        assert decode_json(await context(marked))["event"]["event_id"] == marked
         with pytest.raises(MatrixError, match="No such event"):
             await context(other)

@@ -38,7 +38,8 @@ async def event(request: Request, who: Requester, room_id: str, event_id: str) -
 async def context(request: Request, who: Requester, room_id: str, event_id: str) -> Reply:
     limit, wanted = min(request.count("limit", DEFAULT_LIMIT), MAX_LIMIT), _filter(request)
     async with viewing(request.front, who.user_id, who.author, room_id) as viewer:
-        return await timeline.context(request.front, room_id, viewer, event_id, limit, wanted)
+        body = await timeline.context(request.front, room_id, viewer, event_id, limit, wanted)
+    return Response(body)
 
 
 @route("GET", "/_matrix/client/v1/rooms/{room_id}/timestamp_to_event", for_members())

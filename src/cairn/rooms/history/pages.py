@@ -7,6 +7,7 @@ from operator import itemgetter
 import msgspec
 from msgspec.structs import replace
 
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
@@ -14,6 +15,7 @@ from cairn.rooms import pins
 from cairn.rooms.history.cursors import cursor_from, cursor_token
 from cairn.rooms.history.handed import Handed, note_handed
 from cairn.rooms.history.leaves import LEAF_SLOTS, Print, print_of, shared_page
+from cairn.rooms.history.state_pages import Selection
 from cairn.rooms.history.trails import Trail, stretch_suffix
 from cairn.rooms.model import (
     START,
@@ -38,6 +40,8 @@ from cairn.rooms.views.sight import Sight, look_into, visibility_at
 MAX_SCANNED = 10_000
 MAX_PAGE_BYTES = 8 << 20
 MAX_CONTEXT_STATE = 10_000
+FROM_LEVEL = 8
+"""From it, a front streams a context's state that is too large for one answer."""
 MAX_PAGES_AHEAD, ENOUGH_BYTES_AHEAD = 8, 1 << 20
 
 Absent = Compacted | Unknown
@@ -74,6 +78,8 @@ class Context(msgspec.Struct, array_like=True):
     before: Chunk
     after: Chunk
     state: list[bytes]
+    streamed: Selection | None = None
+    """Replaces `state`. The front reads it, and applies the filter."""
 
 
 class Walk(msgspec.Struct, array_like=True):
@@ -181,7 +187,11 @@ def read_context(
     ):
         state = PastState.at_event(sight.room, last.state_after, last.number)
     senders = {entry.event.sender, *(each.sender for each in (*earlier, *later))}
-    return Context(sight.render(entry), before, after, _state(sight, state, wanted, senders)), None
+    listed, is_whole = _state(sight, state, wanted, senders)
+    if is_whole or level_of(shard) < FROM_LEVEL:
+        return Context(sight.render(entry), before, after, listed), None
+    selection = Selection(state=state, members=[*senders] if wanted.lazy_load_members else None)
+    return Context(sight.render(entry), before, after, [], selection), None
 
 
 def find_visible(sight: Sight, event_id: str) -> Entry | Absent:
@@ -315,25 +325,31 @@ def _members_of(sight: Sight, entries: list[Print]) -> list[bytes]:
         state = PastState.at_event(room, version, first.number)
         numbers[user] = state.number(room, (names.MEMBER, user))
     members = (render_member(room, user, number) for user, number in numbers.items() if number)
-    return _within_page(sight, members)
+    return _within_page(sight, members)[0]
 
 
-def _within_page(sight: Sight, state: Iterable[StateEvent]) -> list[bytes]:
-    """State beside a page only helps to show it, so what does not fit is left out."""
-    events, size = [], 0
+def _within_page(sight: Sight, state: Iterable[StateEvent]) -> tuple[list[bytes], bool]:
+    """With whether all of it fits."""
+    events: list[bytes] = []
+    size = 0
     for event in state:
         if (size := size + len(event.json)) > MAX_PAGE_BYTES:
-            break
+            return events, False
         events.append(with_room_id(event.json, sight.room.room_id))
         sight.room.shard.pause()
-    return events
+    return events, True
 
 
-def _state(sight: Sight, state: PastState, wanted: EventFilter, senders: set[str]) -> list[bytes]:
-    """In a huge room, members are loaded lazily whether or not that was asked for."""
+def _state(
+    sight: Sight, state: PastState, wanted: EventFilter, senders: set[str]
+) -> tuple[list[bytes], bool]:
+    """As much as one answer can hold, and whether that is all."""
     room = sight.room
     is_lazy = wanted.lazy_load_members or sum(room.head.member_counts.values()) > MAX_CONTEXT_STATE
     items = dict(islice(room.state_items(state.version, without_members=True), MAX_CONTEXT_STATE))
+    is_whole = len(items) < MAX_CONTEXT_STATE and is_lazy == wanted.lazy_load_members
+    if not is_whole and level_of(room.shard) >= FROM_LEVEL:
+        return [], False
     keys = [(names.MEMBER, sender) for sender in senders]
     needed = {key: number for key in keys if (number := state.number(room, key))}
     for key, number in () if is_lazy else room.state_items(state.version, type=names.MEMBER):
@@ -344,7 +360,8 @@ def _state(sight: Sight, state: PastState, wanted: EventFilter, senders: set[str
             items[key] = number
     # The senders come first, and the rest as they are stored.
     rest = sorted((item for item in items.items() if item[0] not in needed), key=itemgetter(1))
-    return _within_page(sight, _wanted_state(sight, [*needed.items(), *rest], wanted))
+    listed, fits = _within_page(sight, _wanted_state(sight, [*needed.items(), *rest], wanted))
+    return listed, is_whole and fits
 
 
 def _wanted_state(

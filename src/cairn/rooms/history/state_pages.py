@@ -41,6 +41,15 @@ class Selection(msgspec.Struct, array_like=True):
     """A pagination token."""
     as_profiles: bool = False
     """Members of a JSON object from user ID to profile, in place of events."""
+    state: PastState | None = None
+    """Replaces `at`. Only for a state that a shard has named, having checked the reader."""
+    members: list[str] | None = None
+    """If given, no other members are listed."""
+
+    def lists(self, key: StateKey) -> bool:
+        if key[0] != names.MEMBER:
+            return not self.only_members
+        return self.members is None or key[1] in self.members
 
     def allows(self, membership: str | None) -> bool:
         """With both conditions given, the specification asks for either to hold."""
@@ -72,7 +81,7 @@ def read_state(
     room = sight.room
     if selection.as_profiles and not sight.is_joined:
         raise not_in_room()
-    state, after = resume or (_state_at(sight, readable, selection.at), None)
+    state, after = resume or (selection.state or _state_at(sight, readable, selection.at), None)
     if state is None:
         return StatePage(cut=sight.checkpoint(room.checkpoint))
     page = StatePage()
@@ -86,8 +95,7 @@ def read_state(
         wrong = {old for old, _ in amendments.values()}
         page.numbers = [number for number in page.numbers if number not in wrong]
         for key, (_, new) in () if resume else amendments.items():
-            is_listed = key[0] == names.MEMBER or not selection.only_members
-            if is_listed and selection.allows(room.history.membership(key, new)):
+            if selection.lists(key) and selection.allows(room.history.membership(key, new)):
                 page.numbers.append(new)
     page.numbers.sort()
     if resume is None and len(page.numbers) <= PAGE_EVENTS:
@@ -142,8 +150,12 @@ def _listing(
         members = room.members("join", after=None if after is None else after[1])
         while joined := list(islice(members, PAGE_ROWS)):
             yield [number for _, number in joined], (names.MEMBER, joined[-1][0])
-    elif state > LAST_TRUNK_VERSION:
-        items, membership = room.state_items(state, type=kind, after=after), room.history.membership
+    elif state > LAST_TRUNK_VERSION or selection.members is not None:
+        is_lazy, membership = selection.members is not None, room.history.membership
+        if selection.members and after is None:
+            named = (room.state_number((names.MEMBER, user), state) for user in selection.members)
+            yield [number for number in named if number], None
+        items = room.state_items(state, type=kind, without_members=is_lazy, after=after)
         takes_all = selection.membership is selection.not_membership is None
         while some := list(islice(items, PAGE_ROWS)):
             numbers = [n for key, n in some if takes_all or selection.allows(membership(key, n))]

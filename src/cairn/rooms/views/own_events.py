@@ -6,7 +6,7 @@ from operator import itemgetter
 from msgspec import msgpack
 
 from cairn.cluster.sealed import SealedTable
-from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.ages import aged_ms, ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import FLOOR, WORKING
 from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import job
@@ -141,7 +141,7 @@ def forget_echoes(shard: Shard) -> None:
         rows = LASTING.scan(shard, position.to_bytes(8), None, 1)
         return not rows or _decode_lasting(rows[0][1])[0] >= oldest_hour
 
-    oldest_hour = aged_ms(shard) // HOUR_MS - LASTING_HOURS
+    oldest_hour = ago_ms(shard, LASTING_HOURS * HOUR_MS) // HOUR_MS
     if not is_young(0):
         end = bisect_left(range(shard.position + 1), True, key=is_young)
         LASTING.drop(shard, bytes(8), end.to_bytes(8))

@@ -23,6 +23,7 @@ from cairn.rooms.views.filters import EventFilter
 from cairn.rooms.views.news import Viewer
 from cairn.runtime.clock import now_ms
 from cairn.services.history import markers
+from cairn.services.history.state import Body, state_events
 from cairn.services.sync_tokens import PREFIX, parse_token
 
 logger = logging.getLogger(__name__)
@@ -81,23 +82,26 @@ async def event(front: Front, room_id: str, viewer: Viewer, event_id: str) -> by
 
 async def context(
     front: Front, room_id: str, viewer: Viewer, event_id: str, limit: int, wanted: EventFilter
-) -> JsonObject:
+) -> Body:
     found, absent = await front.cluster.call(read_context, room_id, viewer, event_id, limit, wanted)
     if found is None:
         absent = absent or Unknown()
         if cut := await _cut_that_took(front, room_id, viewer, event_id, absent):
             at_cut = await _context_at_cut(front, room_id, viewer, event_id, cut, limit, wanted)
-            return at_cut | markers.compacted_key(front, room_id, absent, event_id)
+            return json.encode(at_cut | markers.compacted_key(front, room_id, absent, event_id))
         raise markers.no_such_event(front, room_id, event_id, absent)
-    return {
+    fields = {
         "event": Raw(found.event),
         "events_before": _events(front, room_id, found.before, wanted, backwards=True),
         "events_after": _events(front, room_id, found.after, wanted, backwards=False),
         "start": found.before.end or found.before.reached,
         "end": found.after.end or found.after.reached,
-        "state": list(map(Raw, found.state)),
         **_marks(front, room_id, [found.before, found.after]),
     }
+    opening, user_id = json.encode(fields)[:-1] + b',"state":[', viewer.user_id
+    if found.streamed is None:
+        return b"%b%b]}" % (opening, b",".join(found.state))
+    return await state_events(front, room_id, user_id, found.streamed, opening, b"]}", wanted)
 
 
 async def _cut_that_took(
