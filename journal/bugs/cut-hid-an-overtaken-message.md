@@ -31,6 +31,7 @@ A cut lists the two ways in which our history differs from that walk, at eight b
 | Let the message wait in the inbox | Its descendants would wait too, for a walk that can take hours, and scrollback does not pass through the inbox. It gets its anchor at once instead, and its body when it is cleared |
 | Stop at any parent that the room still lacks | A late child can open a gap to a parent that was here and has expired. All its ancestors would then be new |
 | Count that parent's children | A soft-failed child is no ancestor, so the count is one short |
+| List a child and the parent that it came without, or ask only whether it waits | A gap can close, expire and open again, and a child can come again without its parent. Random graphs showed a message twice in 8 of 400 rooms. The list now has the child's event number too |
 | Stop at the message's depth | One false depth would hide a redaction above it. The date must agree |
 
 **Cost.** A cut of a federated room follows each dropped event's parents once more. A doubt costs a request for each hundred events between it and the horizon, and one walk at a time serves all of a room's doubts. Its body counts as history until then. A cleared message raises no push, and its sender has had an error.

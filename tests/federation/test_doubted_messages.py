@@ -112,6 +112,26 @@ async def test_a_gap_that_a_late_child_opened_does_not_bring_its_parent_back(pee
     assert await shown_after(peer, tell) == []
 
 
+async def test_nor_does_a_gap_that_was_closed_and_has_opened_again(peer):
+    def tell(shard):
+        room, branch = shared_room(shard)
+        parent, then = branch.say(BOB, "parent"), room.current
+        with room.writing():
+            room.receive(child := copy(branch).say(BOB, "child"), {parent.event_id: then})
+        peer.compact(room)
+        peer.hold(parent)
+        receive(room, parent)
+        for _ in range(2):
+            peer.expire(room)
+        with room.writing():
+            room.receive(branch.say(CAROL, "late"), {parent.event_id: then})
+        assert room.events.find(child.event_id) is None
+        receive_events(shard, 0, "far.test", [parent])
+        return room
+
+    assert await shown_after(peer, tell) == ["late"]
+
+
 async def test_nor_does_one_return_that_was_shown_behind_no_extremity(peer):
     """Such is the overtaken one itself, once it has been shown."""
 

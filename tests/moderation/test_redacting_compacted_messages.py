@@ -24,7 +24,7 @@ def test_synapse_and_devices_lose_them(world):
 
     job = begin(operator, spammer.id)
     need(until(lambda: len(redactions(owner, room)) > 10, 60), "some progress")
-    home.kill()
+    home.power_off()
     home.start()
     result = outcome(operator, job)
     assert (result["redacted"], result["failed"], result["compacted_rooms"]) == (119, 0, [])

@@ -4,7 +4,7 @@ To keep a table or a cache in step with rooms, write a function and add it here.
 `rooms.store.indexing`. Modules in higher layers add their own to `INDEXERS`, after these.
 """
 
-from cairn.rooms import erased, relations, unconfirmed
+from cairn.rooms import erased, late_joiners, relations, unconfirmed
 from cairn.rooms.actions import cancelled_invites, heirs, listings
 from cairn.rooms.compaction import lapsing
 from cairn.rooms.ephemeral import companions, presence, receipts, typists
@@ -44,6 +44,7 @@ _indexers.state_changed.indexers[:0] = [
     heirs.follow_upgrade,
     live.publish_resolution,
     publishing.track_servers,
+    late_joiners.follow_members,
     withdrawals.note_ended_invites,
     withdrawals.doubt_knocks,
     roll_calls.follow_members,

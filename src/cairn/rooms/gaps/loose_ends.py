@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from cairn.cluster.sealed import SealedTable
 from cairn.cluster.shard.tables import Keep, Retention
 from cairn.rooms.model import ACCEPTED
-from cairn.rooms.store.record import KIND, MESSAGE
+from cairn.rooms.store.record import KEPT, KIND, MESSAGE
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import links, moments
 
@@ -29,13 +29,19 @@ def has(room: StoredRoom, event_id: str) -> bool:
 
 
 def came_without(room: StoredRoom, child_id: str, parent_id: str) -> bool:
-    """Whether that parent is missing still. Another child may have had it before it expired."""
-    if not (waiting := room.order.waiting_children(room.events.fingerprint(parent_id))):
-        return False
-    record = room.events.find(child_id)
-    return has(room, f"{child_id}\0{parent_id}") or (
-        record is not None and record.number in waiting
-    )
+    """Whether that child has never had that parent here.
+
+    A gap does not show that, since a message can expire, and come again without its parent.
+    """
+    waiting = room.order.waiting_children(room.events.fingerprint(parent_id))
+    record = room.events.find(child_id) if waiting else None
+    if record and record.flags & KEPT:
+        return record.number in waiting
+    return any(has(room, _link(number, child_id, parent_id)) for number in waiting)
+
+
+def _link(number: int, child_id: str, parent_id: str) -> str:
+    return f"{number}\0{child_id}\0{parent_id}"
 
 
 def note_cut(room: StoredRoom, cut: int) -> None:
@@ -45,7 +51,8 @@ def note_cut(room: StoredRoom, cut: int) -> None:
         for parent_id in (each for gap in gaps for each in gap.missing):
             waiting = room.order.waiting_children(room.events.fingerprint(parent_id))
             for child in filter(None, map(room.entry, waiting)):
-                LOOSE_ENDS.put(room.shard, _key(room, f"{child.event.event_id}\0{parent_id}"), b"")
+                link = _link(child.number, child.event.event_id, parent_id)
+                LOOSE_ENDS.put(room.shard, _key(room, link), b"")
             room.shard.pause()
         start = gaps[-1].cursor + b"\0"
     for number in _unreached(room, cut):
