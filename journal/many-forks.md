@@ -16,3 +16,7 @@ Folding the states [was inexact](bugs/folded-extremities-change-state.md), and [
 Our events now also cite parked extremities behind a cut, from their skeletons. The repair of old folds has lost its bounds, and moves one extremity at a time.
 
 **Tests.** The twin test runs with one and with two forks outside the summary. `tests/rooms/test_room_extremities.py` has 600 forks that nobody may merge.
+
+## Parked extremities at a past moment
+
+A soft-failed event is tested again by the extremities of its moment, which listed at most 64. With more, the present ones stood in, so a sender's later leave hid the event. From level 8 each extremity that ceases to be parked leaves a row that says when, until a cut finds no open gap. Listing them all in each moment lost: that costs every refused event a row as long as the list.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from cairn.cluster.levels import NEWEST_LEVEL
 from cairn.cluster.shard.level import LEVEL, take_up_level
 from cairn.federation.fetch.shard.stranding import judge_stranded
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
@@ -145,7 +146,10 @@ def test_a_lifted_state_event_takes_effect_at_once(on_shard):
 
 
 @pytest.mark.parametrize("has_left", [False, True])
-def test_beside_parked_extremities_the_present_state_must_allow_it_too(on_shard, has_left):
+@pytest.mark.parametrize("level", [7, NEWEST_LEVEL])
+def test_parked_extremities_count_as_they_stood_when_it_was_refused(on_shard, level, has_left):
+    """Level 7 does not remember them, so there the present state must allow it too."""
+
     def check(shard):
         start = say(room := peopled(shard))
         crowd = [Branch(room, start).say(EVE, str(n)) for n in range(parking.MAX_TIPS + 1)]
@@ -153,10 +157,14 @@ def test_beside_parked_extremities_the_present_state_must_allow_it_too(on_shard,
         branch = Branch(room, start)
         merges = [branch.say(EVE, also=[each.event_id]) for each in crowd]
         gap, hidden = hidden_by_a_stale_extremity(room, branch)
+        LEVEL.put(shard, value=level)
         if has_left:
             receive(room, branch.member(NEW, "leave"), branch.say(TROLL))
         fill(room, "scrollback", *merges, *gap)
-        assert verdicts(room, *hidden) == {Verdict.SOFT_FAILED if has_left else Verdict.ACCEPTED}
+        is_barred = has_left and level == 7
+        assert verdicts(room, *hidden) == {Verdict.SOFT_FAILED if is_barred else Verdict.ACCEPTED}
+        compact_room(shard, room.room_id)
+        assert len(list(parking.UNPARKED.under(shard))) <= 1
 
     on_shard(check)
 
