@@ -22,8 +22,9 @@ For our own line the peer must hold that event, and must not list it among the p
 - The trial cited our last event only if the peer named it as an extremity. That left the silent peer to a proof. Citing unless the peer says yes keeps our events in one line, and is what Synapse does.
 - Reviewing at each merge was not enough, as the heir's own state still continued the extremity's after it had lost that merge. What replaced each value must now also stand in the state that the other extremities give.
 - A cut forgot every overtaken extremity behind it, so a true fork never counted again. It now stays until the anchor horizon is due to pass it.
+- Only the newest 64 were watched, and the rest forgotten. From level 8 those go to rows (`rooms/write/watching.py`). Keeping all in the head lost, as every event writes that.
 
-**The cost.** A crossing makes two small requests more, and reads the peer's events that are newer than the one crossed. A silent peer can now get a reset signed that 0.7.0 would have avoided by luck. Repeated questions and the question about our line need level 8.
+**The cost.** A gap that closes reviews every overtaken extremity, and so does a merge that drops what replaced one of their values. A crossing makes two small requests more, and reads the peer's events that are newer than the one crossed. A silent peer can now get a reset signed that 0.7.0 would have avoided by luck. Repeated questions and the question about our line need level 8.
 
 ## What no server can do
 

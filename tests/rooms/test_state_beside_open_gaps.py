@@ -11,7 +11,7 @@ from cairn.federation.fetch.shard.successions import doubted_successions, note_s
 from cairn.rooms import upkeep
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
 from cairn.rooms.model import Verdict
-from cairn.rooms.write import overtaking
+from cairn.rooms.write import overtaking, provisional
 from cairn.runtime.clock import now_ms
 from tests.oracle.graphs import Author
 from tests.rigs.local import LocalCluster
@@ -203,6 +203,27 @@ async def test_a_true_fork_counts_again_when_the_gap_closes(tmp_path, is_cut):
             expire_anchors(scene.room.shard, scene.room.room_id, now_ms() - DAY_MS)
         receive(scene.room, *scene.missed)
         assert fork.event_id in scene.room.extremities and not scene.room.head.overtaken
+
+    await play(tmp_path, story)
+
+
+async def test_however_many_forks_were_overtaken_all_count_again(tmp_path):
+    def story(scene):
+        room = scene.room
+        forks = [Branch(room).say(MODERATOR, str(number)) for number in range(100)]
+        scene.missed.append(scene.line.say(ADMIN))
+        scene.cross()
+        receive(room, *forks)
+        assert len(room.extremities) == 1
+        compact_room(room.shard, room.room_id)
+        receive(room, *scene.missed)
+        numbers = [room.events.require(each.event_id) for each in forks]
+        assert all(provisional.is_extremity(room, each) for each in numbers)
+        assert not room.head.overtaken
+        compact_room(room.shard, room.room_id)
+        upkeep.merge(room)
+        assert len(room.extremities) == 1 and not room.head.parked
+        assert verify_room(room.shard, room.room_id).problems == []
 
     await play(tmp_path, story)
 

@@ -78,7 +78,8 @@ class Expected:
             self._count(name, name, None)
         if children:
             self._pardon_state(name)
-        if children or (self.overtaken and self._has_merged(event, then)):
+        is_merge = bool(self.tips - {name}) if passed else self._has_dropped(event, then)
+        if children or (is_tip and is_merge):
             self._review()
             for each in self.overtaken:
                 self._check_overtaken(each)
@@ -115,12 +116,15 @@ class Expected:
             return False
         return self._is_overtaken(name, staying, has_counted)
 
-    def _has_merged(self, event, then):
-        """Whether the state has changed, other than by this event's own step."""
+    def _has_dropped(self, event, then):
+        """Whether it has dropped, by a merge, what had replaced an overtaken extremity's value."""
         now, before = self.oracle.resolve(self.tips), self.oracle.state_before[event.event_id]
         own = None if event.state_key is None else event.key
-        changed = (key for key in then.keys() | now.keys() if then.get(key) != now.get(key))
-        return any(key != own or then.get(key) != before.get(key) for key in changed)
+        dropped = [
+            k for k, v in then.items() if v != now.get(k) and (k != own or v != before.get(k))
+        ]
+        states = map(self.oracle.state_after.get, self.overtaken_at_arrival[event.event_id])
+        return any(state.get(key, then[key]) != then[key] for state in states for key in dropped)
 
     def _review(self):
         staying = set()
@@ -332,9 +336,9 @@ class Expected:
             return Verdict.REJECTED
         states = [oracle.state_after[tip] for tip in sorted(self.tips - passed)]
         now = oracle.resolve(self.tips)
-        if self.level > 6 and (
-            self._ignores_removal(name, now) or now == oracle.state_before[name]
-        ):
+        cites_now = self.has_parents_of(event) and set(event.auth_events) <= set(now.values())
+        is_plain = now == oracle.state_before[name] or (cites_now and oracle.allowed_by(name, now))
+        if self.level > 6 and (is_plain or self._ignores_removal(name, now)):
             states = [now]
         elif passed or not self.has_parents_of(event):
             states.append(oracle.state_before[name])

@@ -15,7 +15,7 @@ from cairn.rooms.gaps import latecomers
 from cairn.rooms.model import ACCEPTED, Cursor
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import links, overtaking
+from cairn.rooms.write import links, overtaking, watching
 
 UNORDERED = 10_000
 """Behind a cut no ancestor moves ahead of its descendants, so this many earlier slots are read."""
@@ -66,7 +66,7 @@ def find(
     leading, reached = defaultdict[int, int](int), dict[int, int]()
     is_strict = level_of(room.shard) >= overtaking.FROM_LEVEL
     covered, present, bypassed = _Marks(room, is_strict), _Marks(room, False), _Marks(room, True)
-    present.add((tip.number for tip in (*room.head.tips, *room.head.overtaken)), 1)
+    present.add((tip.number for tip in (*room.head.tips, *watching.every(room))), 1)
     for index, (number, tips) in enumerate(cases):
         leading[number] |= 1 << index
         reached[number] = 0

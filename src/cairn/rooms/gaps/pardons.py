@@ -16,7 +16,7 @@ from cairn.rooms.store.head import Tip
 from cairn.rooms.store.record import DISPLACED, KEPT, VERDICT, Record
 from cairn.rooms.store.schema import COVERED, NUMBER_BYTES, unpack_numbers
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import extremities, links, overtaking, provisional
+from cairn.rooms.write import extremities, links, overtaking, provisional, watching
 from cairn.rooms.write.provisional import GIVEN, UNFOLLOWED, Given, Word
 
 MAX_BEHIND = 256
@@ -120,7 +120,7 @@ def count(room: StoredRoom) -> None:
     is_overtaken = bool(staying) and overtaking.is_late(room, tip, staying, covered)
 
     def finish() -> None:
-        extremities.watch(room, [tip] if is_overtaken else [])
+        watching.watch(room, [tip] if is_overtaken else [])
         provisional.note_counting(room, covered, number)
         skip(room)
 
