@@ -35,17 +35,38 @@ The first reading had said that nothing tells us when a stall ends. But a Synaps
 
 Deleted: the chains, `within_one_pull` (but for its answer to fronts of 0.7.0), full windows after a wait in vain, and the listing's look-ahead.
 
+## Measured
+
+One run each, on four cores of a busy machine. `python -m sim run everyday --scale 0.005 --shards 4 --processes 1 --synapses 0.85`, for 20 s at each rate here. The figures for 0.7.0 are from the trial, on another day.
+
+| | 0.7.0 | Now |
+|---|---|---|
+| Questions for each delivery, at 50, 300 and 600 events/s | 0.79 at 50 | 0.13, 0.05, 0.04 |
+| p99 to a peer, at those rates | 286 ms, 3.5 s | 25 ms, 0.8 s, 1.3 s |
+| Highest rate that held (600 was the last tried) | 150 | 600 |
+
+The scripted Synapses store at any rate, and fetched half or more of our events from other servers at the higher rates. Listings took 1.7 to 2.4 kB for each delivery.
+
+Synapse 1.167.1 with its stock limits (`tests/federation/measure_questions.py`):
+
+| | 0.7.0 | Now |
+|---|---|---|
+| Questions for 120 messages, at 3/s over eight rooms | 120 | 47 |
+| A quiet room's second message is stored after | 29 ms | 28 ms |
+| A burst of 200 is stored after | 10.3 s | 6.7 s, with none lost |
+
 ## What it costs
 
 - An event that the server has already fetched elsewhere is pushed all the same. The look-ahead had passed over some.
 - Order through a full queue now always rests on the pull coming to us. If a third server's later event is the one that Synapse keeps, up to 48 of ours are stored late, where it was one chain.
 - If the pull names an extremity that we lack, it gets the usual answer. We cannot tell which of our events that one follows, and ten needless ones would crowd out the parent.
 - A mute Synapse that stores under 33 events a second can overflow in a long backlog, and is mended only by the repeats. It had got one event a second.
-- Rows stay in the outbound log for about 10 s.
+- Rows stay in the outbound log for about 10 s. So a room's `--keep` no longer waits for its log to be empty before it empties what a cut holds.
+- A server whose questions hang, or get a 429, is still waited for. So is a Synapse that answers them all with a 5xx.
 
 ## Options that lost
 
-- **Asking after 30 s,** as the trial did. It cost 0.06 questions a delivery, and 10 s costs about the same. A quiet room's dropped event would have been sent again after 40 s, and now is after 10, as before.
+- **Asking after 30 s,** as the trial did. At 50 events a second it cost 0.06 questions a delivery, and 10 s costs 0.13. Busy rooms ask by count either way. A quiet room's dropped event would have been sent again after 40 s, and now is after 10, as before.
 - **A debt for each unconfirmed room,** in place of the second cursor. It is a write for every room and Synapse, several times a minute.
 - **Trusting a mute server for good.** A proxy's bad minute would have ended confirmation until the sender changed.
 

@@ -13,3 +13,7 @@ It searched the other tests that kick or ban beside a real Synapse. Only `test_w
 That test now waits too. So does the "join and leave" case above, whose own leave could fall in the same moment. Neither had been seen to fail. No test now removes a user during that fetch.
 
 The kick during that fetch is kept in `tests/membership/test_late_transactions.py`, which checks what Synapse has stored.
+
+**A later attempt** (`synapse-clients-miss-events`). Proxies held both the kick and Synapse's request for the state, and released the kick from 30 ms before that request to 120 ms after it.
+In all 429 tries Synapse stored the kick, its user's sync had the leave, and a fresh sync no longer had the room. With a second Synapse in Cairn's place, that user's sync hung in 22 tries of 22.
+The other half of that entry [comes from the protocol](what-synapse-does-no-better.md#events-that-a-synapses-clients-never-sync).

@@ -140,7 +140,7 @@ async def test_after_a_drop_few_are_outstanding(rig, peer, short_silence):
 
 
 async def test_a_full_queue_keeps_the_order_of_all_that_is_unconfirmed(rig, peer, short_silence):
-    await talk(rig, peer, BODIES, other=THIRD)
+    await talk(rig, peer, BODIES)
     peer.most_queued = 0
     peer.start_sender()
     assert await has_stored(rig, peer, BODIES) == BODIES

@@ -9,6 +9,7 @@ from cairn.rooms.compaction import retention
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
 from cairn.rooms.history.relations import Query, read_relations
 from cairn.rooms.outbox import debts
+from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.views.news import Viewer
 from tests.rooms.room_rig import ADA, new_room, say
 
@@ -45,8 +46,10 @@ def test_a_pinned_poll_is_counted_whole_or_not_at_all(on_shard, first_level, cou
     on_shard(work)
 
 
-@pytest.mark.parametrize("is_anyone_away", [False, True])
-def test_a_rule_empties_what_is_held_for_servers(on_shard, monkeypatch, is_anyone_away):
+@pytest.mark.parametrize(
+    ("is_anyone_away", "is_in_log"), [(False, False), (True, False), (False, True)]
+)
+def test_a_rule_empties_what_is_held_for_servers(on_shard, monkeypatch, is_anyone_away, is_in_log):
     def work(shard):
         pinned = say(room := new_room(shard), "pinned")
         with room.writing():
@@ -55,6 +58,8 @@ def test_a_rule_empties_what_is_held_for_servers(on_shard, monkeypatch, is_anyon
         if is_anyone_away:
             debts.owe(shard, 0, "away.test", {room.room_id: room.head.last})
         compact_room(shard, room.room_id)
+        if is_in_log:  # As in a busy room at any time, since events are confirmed late.
+            monkeypatch.setattr(OutboundLog, "oldest_event", lambda *_: room.head.last + 1)
         retention.RULES.put(shard, room.room_id, value=retention.RoomRule(max_age_ms=1000))
         ago_ms = retention.ago_ms
         monkeypatch.setattr(retention, "ago_ms", lambda shard, ms: ago_ms(shard, ms) + 60_000)

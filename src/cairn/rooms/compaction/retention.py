@@ -18,8 +18,7 @@ from cairn.rooms.compaction.operations import Compaction, compact
 from cairn.rooms.compaction.settings import agreed_history
 from cairn.rooms.compaction.worth import NotWorthIt
 from cairn.rooms.outbox import undelivered
-from cairn.rooms.outbox.copies import firsts_lacked
-from cairn.rooms.outbox.debts import OWED_FOR_MS
+from cairn.rooms.outbox.debts import DEBTS, OWED_FOR_MS, RETURNS
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.room import Room
 from cairn.runtime.clock import now_ms
@@ -119,7 +118,7 @@ def _empty_held(room: Room, age_ms: int) -> None:
     While a server is away, they keep their text for as long as its copies do.
     """
     shard = room.shard
-    is_owed = bool(firsts_lacked(shard, room.room_id))
+    is_owed = any(DEBTS.under(shard, room.room_id)) or any(RETURNS.under(shard, room.room_id))
     last_old = room.events.last_at_time(ago_ms(shard, age_ms) // 1000)
     last_stale = room.events.last_at_time(ago_ms(shard, max(age_ms, OWED_FOR_MS)) // 1000)
     for number in pins.held(room):
