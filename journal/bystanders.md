@@ -57,3 +57,5 @@ of 201,930 entries were equal. It took 40 s and 0.28 GB, against 118 s and 1.47 
   users, 100,000 changes late, took 157 s, which includes undoing the joins since.
 - Two states that are both from long ago are still resolved by way of the current one. With a small fork after every hundred
   late events, 20,000 took 23 s.
+
+**Many changes of settings.** Each form was checked against every pair of power levels and join rules in the conflict. With a hundred of each, one resolution made 2 million checks while it held the room. A form that needs over 64 checks for each of its members now has them woken instead.

@@ -189,3 +189,29 @@ def test_a_fork_among_the_late_events_wakes_no_bystander(on_shard):
         assert len(kept.bystanders.members) >= len(USERS) - 1
 
     on_shard(work)
+
+
+def test_many_changes_of_settings_cost_no_check_for_each_pair_of_them(on_shard, monkeypatch):
+    def check(shard):
+        room = new_room(shard, "10")
+        old, line = Branch(room), Branch(room)
+        for number in range(40):
+            receive(
+                room,
+                line.event(ADA, LEVELS, {"users": {ADA: 100}, "ban": number}, ""),
+                line.event(ADA, RULES, {"join_rule": "public", "number": number}, ""),
+                line.member(f"@new{number}:b.test"),
+                line.member(f"@spam{number}:b.test", "ban", ADA),
+            )
+        receive(room, old.event(ADA, "x", {}, ""))
+        assert state_ids(room) == full_resolution(room)
+
+    def allows(*arguments, judge=Bystanders._allows):
+        checks.append(arguments)
+        return judge(*arguments)
+
+    checks = []
+    monkeypatch.setattr(resolver, "LONG_ABSENCE", 10)
+    monkeypatch.setattr(Bystanders, "_allows", allows)
+    on_shard(check)
+    assert len(checks) <= 80 * 64

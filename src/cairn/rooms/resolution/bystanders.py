@@ -18,6 +18,7 @@ import secrets
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import product
+from math import prod
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -32,6 +33,9 @@ from cairn.rooms.store.auth_graph import AuthGraph
 from cairn.rooms.store.event_store import EventStore
 from cairn.rooms.store.history import Difference, StateHistory
 from cairn.rooms.store.outline import outline
+
+CHECKS_PER_MEMBER = 64
+"""If a form needs more, it is cheaper to wake those who have it. The result is the same."""
 
 
 class _Bystander(Struct, gc=False):
@@ -174,6 +178,8 @@ class Bystanders:
     def _is_safe(self, place: int, choices: dict[StateKey, set[int]]) -> bool:
         if self._lineages.forms[place].before == UNREAD:
             return True
+        if prod(map(len, choices.values())) > CHECKS_PER_MEMBER * self._users[place]:
+            return False
         for numbers in product(*choices.values()):
             self._tick()
             if (place, numbers) not in self._allowed:
