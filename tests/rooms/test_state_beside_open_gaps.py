@@ -97,8 +97,9 @@ class Scene:
         self.old, self.line = self.room.extremities[-1], Branch(self.room)
         self.missed = [self.line.say(ADMIN, "missed")]
 
-    def cross(self, event=None, state=None, is_answered=False):
-        """If `is_answered`, the peer says that it has gone on from our only extremity."""
+    def cross(self, event=None, state=None, is_answered=False, then=None):
+        """If `is_answered`, the peer says that it has gone on from our only extremity, and
+        that each doubted value follows that of the current state, or of `then`."""
         event = event or self.line.say(ADMIN)
         with self.room.writing():
             self.room.add_outliers([each for each in self.missed if each.state_key is not None])
@@ -107,7 +108,7 @@ class Scene:
                 answer = self.room.head.own_tip.event_id, "b.test", [event.event_id], [word]
                 note_own_line(*(ask := (self.room.shard, self.room.room_id)), *answer)
                 for doubt in doubted_successions(*ask, "b.test", [word]):
-                    note_succession(*ask, doubt, self.room.current)
+                    note_succession(*ask, doubt, then or self.room.current)
             return self.room.receive(event, dict.fromkeys(event.prev_events, word))
 
     def fragile(self):
@@ -359,6 +360,22 @@ async def test_nor_does_other_state_from_a_wrong_clock(tmp_path, kind, old_ms, n
         scene.line.clock += new_ms - old_ms
         scene.missed += [scene.line.event(ADMIN, kind, content, ""), *scene.fragile()]
         scene.cross(is_answered=True)
+        assert scene.is_right()
+
+    await play(tmp_path, story)
+
+
+async def test_a_second_gap_does_not_bring_back_a_value_from_a_fast_clock(tmp_path):
+    def story(scene):
+        (fast := Branch(scene.room)).clock += DAY_MS
+        receive(scene.room, fast.event(ADMIN, "x", {}, ""))
+        first = scene.room.current
+        scene.begin()
+        scene.line.clock -= DAY_MS
+        scene.missed.append(scene.line.event(ADMIN, "x", {}, ""))
+        scene.cross(is_answered=True)
+        scene.missed = [scene.line.event(ADMIN, "x", {"number": 2}, ""), *scene.fragile()]
+        scene.cross(is_answered=True, then=first)
         assert scene.is_right()
 
     await play(tmp_path, story)

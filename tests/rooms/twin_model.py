@@ -78,7 +78,7 @@ class Expected:
             self._count(name, name, None)
         if children:
             self._pardon_state(name)
-        is_merge = bool(self.tips - {name}) if passed else self._has_dropped(event, then)
+        is_merge = (passed and self.tips - {name}) or self._has_dropped(event, then)
         if children or (is_tip and is_merge):
             self._review()
             for each in self.overtaken:
