@@ -20,6 +20,7 @@ from cairn.rooms.notifications.unread import unread_in
 from cairn.rooms.notifications.verdicts import Allowance
 from cairn.rooms.past.member_events import MAX_STEPS, member_events_from
 from cairn.rooms.registry import in_storage_order, open_room
+from cairn.rooms.sync import state_news
 from cairn.rooms.sync.missed_redactions import (
     MAX_AT_DEPARTURE,
     MAX_STAND_INS,
@@ -30,7 +31,7 @@ from cairn.rooms.sync.missed_redactions import (
 )
 from cairn.rooms.sync.state_news import StateNews
 from cairn.rooms.sync.stretch import Stretch
-from cairn.rooms.sync.unlisted import Former, Held, held_at, version_by
+from cairn.rooms.sync.unlisted import Former, Held, held_at, is_lost, version_by
 from cairn.rooms.views.failures import contained
 from cairn.rooms.views.gists import own_gists
 from cairn.rooms.views.news import COUNTS_ONLY, QUIET, News, Unlisted, Unread, View, Viewer
@@ -260,6 +261,8 @@ def _other_state(sight: Sight, question: Question, want: Want, away_at: int | No
     """None if the device has the state at its token, or nothing. It was out at `away_at`."""
     room, standing = sight.room, sight.standing
     if want.is_token_lost:
+        if sum(room.head.member_counts.values()) <= state_news.MAX_LAZY_MEMBER_CHANGES:
+            return Held(may_be_lost=is_lost(room, want.former))  # It gets all members anyway.
         held = held_at(room, want.former)
         version = min(held.version, version_by(room, question.since or room.position))
         if standing.left_position and version < version_by(room, standing.position):

@@ -61,6 +61,10 @@ def walk(
         done = 0
 
 
+def is_lost(room: Room, former: Former | None) -> bool:
+    return former is not None and not room.shard.local(Eras).has(former.era, former.position)
+
+
 def held_at(room: Room, former: Former | None) -> Held:
     """Pauses."""
     if former is None:
