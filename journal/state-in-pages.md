@@ -42,6 +42,7 @@ The first reply is what it was, so one who is far behind still gets bans and the
 - A lost token whose tag lies in the block of the rollback passes once in 2^20 tries, where it was 2^32. One that is also too old to check is believed up to its block once in 4,096, where it was always.
 - A device that sleeps past the tags gets its rooms whole and `limited`, though nothing was rolled back.
 - A client that is not lazy reads every member of a huge room, as it asked to.
+- A token is five characters longer. A shard's answer for one small room took 121, 115 and 145 µs of CPU against 122, 116 and 124 in 0.7.0, and for a first sync 300, 223 and 219 against 210, 206 and 227. Those are alternate runs on a busy machine.
 
 ## What stays
 

@@ -74,6 +74,8 @@ class StateNews:
         """
         old = None if full or since is None else self._room.state_at(since)
         in_timeline = {e.event.key: e for e in reversed(entries) if e.event.state_key is not None}
+        if old == self._state and not (in_timeline or self._farewell):
+            return False
         needed, changes = {self._own_key, *in_timeline}, {}
         if self._shows_state and old != self._state:
             changes = self._changes(old, since, other, needed)
@@ -251,7 +253,8 @@ class StateNews:
 
     def _named_keys(self) -> set[StateKey]:
         """With the member event of a user whose state of any type is wanted."""
-        keys = self._view.keys or ()
+        if not (keys := self._view.keys):
+            return set()
         named = {key for key in keys if ANY not in key}
         return named | {(MEMBER, user) for kind, user in keys if kind == ANY and user[:1] == "@"}
 
