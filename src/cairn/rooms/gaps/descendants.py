@@ -124,7 +124,8 @@ def parents_first(room: StoredRoom, walk: Walk, detours: Detours) -> Iterator[in
             walk.next += 1
         elif row := next(displaced, None):
             walk.next_displaced = (number := int.from_bytes(row[0][-8:])) + 1
-            if starts_detour(number):
+            is_inside = walk.first <= int.from_bytes(row[1][:NUMBER_BYTES]) <= walk.last
+            if is_inside and not walk.first <= number <= walk.last and starts_detour(number):
                 detours[number], walk.at = 0, number
         else:
             return
