@@ -11,7 +11,7 @@ import pytest
 
 from cairn.cluster.shard.shard import Shard
 from cairn.rooms.model import ACCEPTED
-from tests.rooms.room_rig import Branch, crash_at_pause, receive
+from tests.rooms.room_rig import Branch, crash_at_pause, finish_corrections, receive
 from tests.rooms.test_closing_gaps import EVE, TROLL, WAYS, across, ban, fill, peopled
 from tests.rooms.test_lifts_keep_users_silenced import state_of
 from tests.rooms.test_link_behind_a_cut import hidden_by_a_stale_extremity, verdicts
@@ -24,9 +24,11 @@ def steps_for(shard, pages, way, missed_by, crossed_by, is_merging):
     missed = [branch.say(missed_by, also=known if index else []) for index in range(pages)]
     across(room, branch.say(crossed_by), state)
     receive(room, *(branch.say(TROLL) for _ in range(5 * pages)))
-    with patch.object(Shard, "pause", autospec=True, side_effect=Shard.pause) as pause:
+    counting = patch.object(Shard, "pause", autospec=True, side_effect=Shard.pause)
+    with room.writing(), counting as pause:  # The lock keeps the job to its one run, below.
         for event in reversed(missed):
             fill(room, way, event, states=dict.fromkeys(room.missing_for([event]).parents, state))
+        finish_corrections(shard)
     return pause.call_count
 
 
