@@ -77,7 +77,7 @@ class Expected:
         elif has_heir:
             self._count(name, name, None)
         if children:
-            self._pardon_state(name)
+            self._pardon_state(name, children)
         is_merge = (passed and self.tips - {name}) or self._has_dropped(event, then)
         if children or (is_tip and is_merge):
             self._review()
@@ -209,12 +209,16 @@ class Expected:
             for state in words
         )
 
-    def _pardon_state(self, arrival):
+    def _pardon_state(self, arrival, children):
         """After a gap has closed. Those that nothing follows become extremities."""
         line = {arrival, *self._known_ancestors({arrival})}
+        order = list(self.verdicts)
         is_narrowed = line <= self.displaced and bool(self._crossings(line))
         for name in filter(self.followed.__contains__, self.events):
-            if name not in self.lifted and self._is_lifted(name, is_narrowed):
+            since = (order.index(self.counts_from.get(each, arrival)) for each in children)
+            is_linked = name in line or arrival in self._known_ancestors({name})
+            is_idle = is_narrowed or (max(since) < order.index(name) and not is_linked)
+            if name not in self.lifted and self._is_lifted(name, is_idle):
                 self.lifted.add(name)
         for name in self.verdicts:
             is_state = self.events[name].state_key is not None and self.level > 6
@@ -224,8 +228,11 @@ class Expected:
                 if name not in self.counts_from:
                     self._count(name, arrival, self._is_late(name, self._known_ancestors({name})))
 
-    def _is_lifted(self, name, is_narrowed):
-        """By the extremities of its arrival, less those that have proved to be stale."""
+    def _is_lifted(self, name, is_idle):
+        """By the extremities of its arrival, less those that have proved to be stale.
+
+        If the closing `is_idle` for it, only a stale one has it tested.
+        """
         oracle, tips, order = self.oracle, self.tips_at_arrival[name], list(self.verdicts)
         earlier = set(order[: order.index(name)])
         founded = self._ancestors_through(name, lambda e: self.has_parents_of(self.events[e]))
@@ -238,7 +245,7 @@ class Expected:
             return True
         is_late = (self.displaced | (self.verdicts.keys() - earlier)).__contains__
         late = set(filter(is_late, self._ancestors_through(name, is_late)))
-        if not (had_stale or (passes and not is_narrowed)) or self._crossings({name, *late}):
+        if not (had_stale or (passes and not is_idle)) or self._crossings({name, *late}):
             return False
         behind = self._known_ancestors({name})
         shown = {e for e in behind if self.verdicts[e] is Verdict.ACCEPTED or e in self.lifted}
