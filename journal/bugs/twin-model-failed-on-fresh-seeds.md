@@ -39,3 +39,5 @@ With the strict model and these fixes, 4 of 480 further rooms fail (seeds 500 to
 **Test.** `test_rooms_that_need_the_models_rarest_rules` in `tests/rooms/test_room_twin.py`.
 
 **Since 0.8.0** the model (`tests/rooms/twin_model.py`) works out by itself which extremities are overtaken, and which pardoned state events count. It used to take both from the room, and only check that they were allowed.
+
+On 500 further rooms (seeds 3000 to 3124 of versions 1, 6, 10 and 12, half of them with one fork outside the summary), it disagreed with the room twice, each time for a rule that it lacked. While it was written it found one bug: a soft failure was not tested again when an extremity that was its own ancestor proved stale (version 10, seed 56).

@@ -6,7 +6,15 @@ Where the scene would need other servers, a flood calls the function that stores
 from copy import copy
 from unittest.mock import patch
 
-from cairn.federation.fetch.shard import absences, emptied, hidden_redactions, merges, old_edges
+from cairn.federation.fetch.shard import (
+    absences,
+    emptied,
+    hidden_redactions,
+    merges,
+    old_edges,
+    own_line,
+    successions,
+)
 from cairn.federation.key_store import PublicKey
 from cairn.federation.send.shard import bridges, doubts, pulls
 from cairn.federation.verify.shard import room_keys
@@ -30,7 +38,7 @@ from cairn.rooms.store import schema
 from cairn.rooms.unverified import precautions
 from cairn.rooms.views.filters import EventFilter
 from cairn.rooms.views.news import Viewer
-from cairn.rooms.write import continuation, unjudged
+from cairn.rooms.write import continuation, parking, unjudged
 from cairn.runtime.clock import now_ms
 from tests.budget.floods import BOB, IN_ROOMS, RANDOM, grows, noise, stranger
 from tests.rooms.room_rig import ADA, Branch, receive, say
@@ -176,6 +184,25 @@ def back_dated_state_in_gaps(room):
     with room.writing():
         number = room.send(ADA, noise(50), {}, "").number
         continuation.note_replaced(room, number, number - 1)
+
+
+@grows(IN_ROOMS, 2140, 2141, 2143)
+def forks_beside_gaps(room):
+    start = Branch(room)
+    (line := copy(start)).say(BOB, noise(10))
+    across_a_gap(room, child := line.say(BOB), line.state)
+    receive(room, *(copy(start).say(BOB, noise(10)) for _ in range(3)))
+    own_line.note_own_line(room.shard, room.room_id, child.event_id, server(), [child.event_id], [])
+    crossed = successions.Crossed(child.event_id, server())
+    successions.UNANSWERED.put(room.shard, room.room_id, value=crossed)
+
+
+@grows(IN_ROOMS, 2142)
+def merges_of_parked_forks(room):
+    start = Branch(room)
+    forks = [copy(start).say(BOB, noise(10)) for _ in range(4)]
+    with patch.object(parking, "MAX_TIPS", 1), patch.object(parking, "KEPT_TIPS", 1):
+        receive(room, *forks, start.say(BOB, also=[each.event_id for each in forks]))
 
 
 @grows(IN_ROOMS, 380, 514)
