@@ -38,6 +38,8 @@
 
 **The cost.** A bridge has eleven spans or more, so Synapse takes it in two pulls or more. Made of joins, it adds as many state events for good. Each replay of a room ends in one more request, and a bridge in up to 64. Each pull makes one more call to the shard.
 
+**Bounds.** The bound of 256 spans is gone, as it chose a state. Spans count as the room's growth instead. Any joined server can ask for a bridge after each cut, so a frozen room keeps that bound, and repeats no join.
+
 **A trap in the trial.** It counted a skeleton as a path that is whole. But skeletons are listed only where they reach the asker's extremity, so an absence of 11 to 32 messages would have had neither a path nor a bridge.
 
 ## What no server can do without the path

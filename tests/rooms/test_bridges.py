@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from cairn.cluster.shard.level import LEVEL
-from cairn.cluster.tasks.queue import Task
+from cairn.cluster.tasks.queue import SCHEDULED, Task
 from cairn.federation.receive.shard.receiving import receive_events
 from cairn.federation.send.shard import loose_ends
 from cairn.federation.send.shard.bridges import LOOK, Watch
@@ -19,6 +19,7 @@ from cairn.rooms.compaction.operations import compact_room, expire_anchors, veri
 from cairn.rooms.model import Verdict
 from cairn.rooms.outbox import copies, debts
 from cairn.rooms.outbox.outlines import NEWEST
+from cairn.rooms.store.skeletons import SKELETONS
 from cairn.rooms.write import after_restore
 from tests.rooms.room_rig import ADA, BEN, Branch, crash_at_pause, facts, receive, state_ids
 from tests.rooms.test_state_beside_open_gaps import ADMIN, LEVELS, MODERATOR, play
@@ -228,6 +229,39 @@ async def test_an_extremity_that_stays_loose_gets_one_bridge_with_no_pull(tmp_pa
             made.append(room.head.last > last)
         assert made == [False, True] + [False] * (loose_ends.LOOKS - 2)
         assert is_sound(scene, [scene.old]) and pull(scene, ends)
+
+    await play(tmp_path, story)
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+async def test_only_a_freeze_bounds_its_length(tmp_path, monkeypatch, is_frozen):
+    monkeypatch.setattr("cairn.federation.send.shard.spans.MAX_SPANS_IF_FROZEN", 1)
+
+    def story(scene):
+        ends = [scene.old, *go_on(scene, 9)]
+        set_frozen(scene.room.shard, scene.room.room_id, is_frozen)
+        pull(scene, ends)
+        assert scene.is_right() and is_sound(scene, ends) != is_frozen
+
+    await play(tmp_path, story)
+
+
+@pytest.mark.parametrize("obstacle", ["level 7", "a freeze"])
+async def test_no_join_is_repeated_under(tmp_path, obstacle, caplog):
+    def story(scene):
+        room, levels = scene.room, {"users": {ADMIN: 100}, "events_default": 50}
+        scene.set(LEVELS, levels | {"users": {ADMIN: 100, MODERATOR: 50}})
+        receive(room, *((first := Branch(room)).member(BEN), first.member(ADA, "leave")))
+        scene.begin()
+        scene.missed.append(scene.line.member("@spam:b.test", "ban", MODERATOR))
+        scene.missed.append(scene.line.event(ADMIN, LEVELS, levels, ""))
+        if obstacle == "level 7":
+            LEVEL.put(room.shard, value=7)
+        go_on(scene, 0)
+        set_frozen(room.shard, room.room_id, obstacle == "a freeze")
+        assert not pull(scene, [scene.old]) and room.head.last == room.head.cut
+        assert "may reset" in caplog.text and not any(SCHEDULED.under(room.shard, LOOK))
+        assert any(SKELETONS.under(room.shard)) <= (obstacle != "level 7")
 
     await play(tmp_path, story)
 

@@ -22,6 +22,7 @@ from cairn.rooms.outbox.copies import copy_of
 from cairn.rooms.outbox.undelivered import entry_or_copy
 from cairn.rooms.past.amended_states import amended_after
 from cairn.rooms.room import Room
+from cairn.rooms.store.frozen import is_frozen
 from cairn.rooms.store.head import Tip
 from cairn.rooms.store.record import DISPLACED, KEPT, PLACED, VERDICT, Record
 from cairn.rooms.store.schema import AUTH_EVENTS, NUMBER_BYTES, OTHER_STATE
@@ -29,7 +30,8 @@ from cairn.rooms.upkeep import MAX_SENDERS_TRIED, possible_senders
 from cairn.rooms.write.arrival import state_before
 
 ANY_TYPE_FROM_LEVEL = 8
-MAX_SPANS = 256
+MAX_SPANS_IF_FROZEN = 256
+"""Elsewhere they count as the room's growth, like the state events that make them needed."""
 MAX_ENDS = MAX_CITED_PARENTS - 2
 """Of the server's extremities, in one span."""
 
@@ -144,7 +146,9 @@ class _Planner:
         to reach, would make it soft-fail the messages of those who have left since.
         """
         limits = self._ends[-1].number, goal, self._room.head.last
-        for _ in range(MAX_SPANS):
+        is_bounded = is_frozen(self._room.shard, self._room.room_id)
+        while not is_bounded or len(self._spans) < MAX_SPANS_IF_FROZEN:
+            self._room.shard.pause()
             if self._ends and self._ends[0].number <= self._reached:  # Several have one number.
                 self._reached = self._ends[0].number - 1
             if not (limit := next((each for each in limits if each > self._reached), 0)):
