@@ -52,10 +52,15 @@ def come_back(story):
 
 
 def expire_anchors(alice, old_events):
-    for room, event_id in old_events.items():
+    def has_expired(room, event_id):
+        """What the outbound log needs stays, until that has been trimmed."""
         asyncio.run(expire_now(alice.server, room))
         answer = alice.ask("GET", f"/rooms/{q(room)}/event/{q(event_id)}")
-        need("unknown_or_expired" in str(answer), "expiry")
+        return "unknown_or_expired" in str(answer)
+
+    await_write_off(alice.server)
+    for room, event_id in old_events.items():
+        need(until(partial(has_expired, room, event_id), 60), "expiry")
 
 
 def miss(story, count):
@@ -85,7 +90,6 @@ def test_every_absence_that_synapse_can_fetch_is_given_whole_even_past_the_horiz
         story.reaches(alice.say(story.room), bob, story.admin)
     bob.server.stop()
     missed = parallel(lambda pair: miss(pair[1], pair[0]), list(enumerate(stories, 1)), 4)
-    await_write_off(alice.server)
     expire_anchors(alice, oldest)
     come_back(stories[0])
     assert list(parallel(Story.resume, stories)) == [[True, True]] * len(stories)
@@ -104,7 +108,7 @@ def picture(member, room):
 
 @pytest.mark.parametrize("is_expired", [False, True])
 def test_a_longer_one_gets_a_bridge_whatever_our_members_may_send(world, is_expired):
-    alice, _, bob, *_ = members = cast(world)
+    alice, _, bob, *_ = members = cast(world, patience="1s" if is_expired else "1h")
     cases = list(enumerate([{}, NO_DUMMY, ONLY_MESSAGES, ONLY_MESSAGES]))
     stories = parallel(lambda case: story_under(members, *case), cases, 4)
     last_seen = {story.room: alice.say(story.room) for story in stories}
