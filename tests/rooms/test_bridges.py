@@ -212,6 +212,18 @@ async def test_an_extremity_past_the_horizon_is_anchored_again_and_cited(tmp_pat
     await play(tmp_path, story)
 
 
+async def test_so_is_one_of_which_only_a_copy_is_left(tmp_path):
+    def story(scene):
+        room, old = scene.room, scene.room.lookup(scene.old).entry
+        go_on(scene, 3)
+        copies.store(room.shard, copies.Copy(0, old))
+        expire_anchors(room.shard, room.room_id, 1 << 60)
+        assert room.events.find(scene.old) is None
+        assert pull(scene, [scene.old]) and is_sound(scene, [scene.old])
+
+    await play(tmp_path, story)
+
+
 async def test_an_extremity_that_stays_loose_gets_one_bridge_with_no_pull(tmp_path, monkeypatch):
     def story(scene):
         room, ends = scene.room, [scene.old]

@@ -23,7 +23,6 @@ from cairn.rooms.outbox.debts import DEBTS, RETURNS
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import is_allowed, shared_room
-from cairn.rooms.write.arrival import WHOLE
 from cairn.runtime.backoff import Backoff
 
 LOOKS = 64
@@ -48,14 +47,10 @@ def unknown_ends(shard: Shard, room_id: str, server: str, ends: list[str]) -> li
 def take_expired_end(
     shard: Shard, room_id: str, server: str, end: Event, state: StateVersion | None
 ) -> bool:
-    """It gets an anchor, and is neither shown nor an extremity.
-
-    With no state before it, this only says whether it is such a message.
-    """
+    """With no state before it, this only says whether it is an expired message."""
     with (room := shared_room(shard, room_id, server)).writing():
         if (is_expired := expired.is_hidden(room, end, server)) and state is not None:
-            expired.note_fetched(room, [end])
-            room.receive(end, {WHOLE: state})
+            spans.anchor_again(room, end, state)
         return is_expired
 
 

@@ -13,8 +13,10 @@ from cairn.cluster.shard.level import level_of
 from cairn.federation.send.shard.catch_up import PULLED_EVENTS
 from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import MEMBER, MERGE_EVENT, SPAN_TYPES, StateKey
+from cairn.rooms.gaps import expired
 from cairn.rooms.gaps.disputes import are_equal
 from cairn.rooms.intake import local_events
 from cairn.rooms.model import ACCEPTED, StateVersion
@@ -27,7 +29,7 @@ from cairn.rooms.store.head import Tip
 from cairn.rooms.store.record import DISPLACED, KEPT, PLACED, VERDICT, Record
 from cairn.rooms.store.schema import AUTH_EVENTS, NUMBER_BYTES, OTHER_STATE
 from cairn.rooms.upkeep import MAX_SENDERS_TRIED, possible_senders
-from cairn.rooms.write.arrival import state_before
+from cairn.rooms.write.arrival import WHOLE, state_before
 
 ANY_TYPE_FROM_LEVEL = 8
 MAX_SPANS_IF_FROZEN = 256
@@ -51,6 +53,10 @@ class Built(NamedTuple):
 
 def lead(room: Room, ends: list[Tip], goal: int) -> Built:
     """From a server's extremities towards ours. Needs `writing()`, and pauses."""
+    for end in ends:
+        copy = None if room.events.find(end.event_id) else copy_of(room, end.event_id)
+        if copy and copy.state_before is not None:
+            anchor_again(room, copy.event, copy.state_before)
     if (direct := _on_our_line(room, ends)) and (built := _build(room, direct)):
         return Built([], _join_our_line(room, built[-1]))
     harm, plan = harm_of(room, {end.state for end in ends}), _Planner(room, ends).plan(goal)
@@ -66,6 +72,13 @@ def lead(room: Room, ends: list[Tip], goal: int) -> Built:
         return Built([], False)
     _join_our_line(room, built[-1])
     return Built([tip.number for tip in built], not harm_of(room, {built[-1].state}))
+
+
+def anchor_again(room: Room, message: Event, before: StateVersion) -> None:
+    """If it has expired, so that a span can cite it. It is neither shown nor an extremity."""
+    if expired.is_hidden(room, message, origin=""):
+        expired.note_fetched(room, [message])
+        room.receive(message, {WHOLE: before})
 
 
 def harm_of(room: Room, states: set[StateVersion]) -> set[StateKey]:
