@@ -145,7 +145,7 @@ async def test_a_name_is_whole_if_it_is_in_the_state_at_any_event_that_the_asker
 async def test_a_page_of_hidden_members_does_not_search_the_state_of_each(tmp_path, monkeypatch):
     """Dee has left, so only a search finds that her server saw the second half."""
     users, dee, searched = [f"@u{n}:c.test" for n in range(200)], "@dee:b.test", []
-    monkeypatch.setattr(reading, "MAX_MEMBERS_SEARCHED", 300)
+    monkeypatch.setattr("cairn.rooms.serving.viewer.MAX_MEMBERS_SEARCHED", 300)
 
     def names_served(shard):
         line = Branch(room := private_room(shard))

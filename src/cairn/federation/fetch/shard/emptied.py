@@ -20,7 +20,7 @@ from cairn.rooms.model import ACCEPTED, Entry
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import is_allowed
-from cairn.rooms.serving.reading import Viewer
+from cairn.rooms.serving.viewer import Viewer
 from cairn.rooms.unverified import blank_copies
 
 FROM_LEVEL = 7

@@ -18,7 +18,7 @@ from cairn.rooms.outbox.debts import DOUBTS, OWED_FOR_MS, RETURNS, Doubt, doubts
 from cairn.rooms.outbox.outbound_rows import Pdu
 from cairn.rooms.outbox.undelivered import entry_or_copy
 from cairn.rooms.registry import open_room
-from cairn.rooms.serving.reading import Viewer
+from cairn.rooms.serving.viewer import Viewer
 
 
 @operation("doubts.note")

@@ -25,7 +25,8 @@ from cairn.rooms.outbox.outbound_rows import FROM_LEVEL
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import readable_up_to
-from cairn.rooms.serving.reading import Reading, Viewer, read_missing
+from cairn.rooms.serving.reading import Reading, read_missing
+from cairn.rooms.serving.viewer import Viewer
 from cairn.rooms.upkeep import follow_up
 
 MAX_OFFERS = 3
