@@ -119,11 +119,14 @@ async def test_a_poll_that_stays_keeps_every_vote_and_reaction(cairn, ada):
 
 async def test_what_a_cut_holds_for_other_servers_is_not_shown_even_if_pinned(cairn, ada):
     room = await ada.create_room()
-    said = await ada.say(room, *"abc")
+    [root] = await ada.say(room, "root")
+    await ada.set_state(room, "m.room.pinned_events", {"pinned": [root]})
+    said = [await relate(ada, room, "m.thread", root, "secret") for _ in range(3)]
     for pinned in [], said:
         if pinned:
-            await ada.set_state(room, "m.room.pinned_events", {"pinned": pinned})
+            await ada.set_state(room, "m.room.pinned_events", {"pinned": [root, *pinned]})
         cairn.run("compact", "--room", room, "--keep-newest", "0")
+        assert "secret" not in json.dumps((await ada.read(room, "event", root)).ok())
         for event_id in said:
             assert COMPACTED in (await ada.read(room, "event", event_id)).json()
 

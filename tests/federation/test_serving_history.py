@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from cairn.protocol.signing import decode_base64, verify_json
-from cairn.rooms.serving.reading import MAX_MEMBERS_SEARCHED
+from cairn.rooms.serving.viewer import MAX_MEMBERS_SEARCHED
 from sim.matrix.events import Event
 from sim.remote.federation import Federation
 from sim.remote.history import HISTORY_ENDPOINTS

@@ -223,6 +223,7 @@ def _shows_reference(sight: Sight, event_id: str) -> bool:
 def _latest_reply(sight: Sight, root_id: str) -> Entry | None:
     for _, number, child in children_of(sight.room, root_id):
         is_wanted = child.rel_type == THREAD and child.sender not in sight.viewer.ignored
+        is_wanted = is_wanted and is_for_members(sight.room, number)
         if is_wanted and (entry := sight.room.entry(number)) is not None and sight.sees(entry):
             return entry
         sight.room.shard.pause()
