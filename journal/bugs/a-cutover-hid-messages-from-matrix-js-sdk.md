@@ -51,7 +51,7 @@ Long-polls with no `limit` now bring such a gap in parts, oldest first. Each par
 
 The old rule took any message of the user's that was over ten minutes old for the device's own. With parts, a phone would have been sent days of history because its owner had spoken from a laptop.
 So each room now keeps where a user's devices last spoke. That costs one small read and write for each local send, and also ends the 1,000 events that such phones were sent. The read is not measured.
-0.5.0 kept no such row, so a device that spoke before the upgrade and has not synced since gets no parts.
+0.5.0 kept no such row, so [the upgrade](upgrade-from-0-5.md) takes each of a member's devices for the sender of what they had said.
 
 Two cases stay, and the first reader's remedy is not open to either.
 

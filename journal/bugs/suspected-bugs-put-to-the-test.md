@@ -20,7 +20,7 @@ These were listed on reading or on one sighting. A developer, a model, wrote a t
 | `redaction-takes-later-soft-failure` | A soft-failed event has the position of the last shown one | Giving it its own changes what every sync compares. Its time of arrival is kept only to the second, and can lie ahead, so judging by that could spare an earlier event |
 | `sliding-sync-repeats-events` | A page back from a limited reply has all that precedes it, and the reader stops at an event that has moved | Sliding sync gives no token to page back to, and a reader that discards its timeline needs those events |
 | `conformance-failures` | A late event takes a place at the end of the timeline | Under `state` alone, members would never see it happen |
-| `upgrade-from-0-5-misjudges` | The migration applies today's rule for stranded messages. The test stands in for 0.5.0 by leaving that rule out | The message [cannot be told](../late-verdicts.md) from one that cites a made-up event |
+| `upgrade-from-0-5-misjudges` | The migration applies today's rule for stranded messages. The test stands in for 0.5.0 by leaving that rule out | The message [cannot be told](../late-verdicts.md) from one that cites a made-up event. [Each clause's verdict](upgrade-from-0-5.md) |
 | `writes-wait-for-good` | Effects from one shard to another go in order, so one that cannot be parked stops all behind it | Dropping it would lose an acknowledged write |
 | `one-server-holds-up-joins` | A transaction is refused whole | Refusing one event with an error loses it, as senders do not repeat that |
 | `node-without-uplink-keeps-duties` | Only three silent servers count as our own fault | [Since fixed](lost-uplink-starves-peers.md) |

@@ -8,11 +8,12 @@ import orjson
 from cairn.protocol.client_format import client_event
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.ephemeral.receipts import add_receipt
-from cairn.rooms.notifications import verdicts
+from cairn.rooms.notifications import mentions, verdicts
 from cairn.rooms.sync.catch_up import count_unread
 from cairn.rooms.views.default_rules import default_rules
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.push_rules import HIGHLIGHT, Occasion, level_of, rules_of
+from tests.rigs.migrations import migrate_again
 from tests.rooms.room_rig import ADA, BEN, new_room
 
 ROOM, CY = "!a:cairn.test", "@cy:cairn.test"
@@ -124,5 +125,17 @@ def test_equal_rules_share_verdicts_and_a_quiet_room_needs_none(on_shard, monkey
         for changes in [KEYWORD], [MENTIONS_ONLY], [MUTED]:
             viewer = viewer_with(changes, "@di:cairn.test")
             assert not count_unread(shard, 0, viewer, [ROOM])[ROOM].unjudged
+
+    on_shard(check)
+
+
+def test_the_upgrade_finds_the_mentions_that_format_5_forgot(on_shard, monkeypatch):
+    def check(shard):
+        with monkeypatch.context() as old:
+            old.setattr(mentions, "note_earlier", lambda *_: None)
+            _, said = talk(shard)
+        migrate_again(246)(shard)
+        for viewer in viewer_with([]), viewer_with([MENTIONS_ONLY]):
+            assert counted(shard, viewer) == expected(viewer, said)
 
     on_shard(check)

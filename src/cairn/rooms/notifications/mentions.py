@@ -27,15 +27,23 @@ EARLIER = Table(361, "earlier mentions", Retention(Keep.COMPACTED, "Until a cut 
 def remember_mentions(room: Room, alert: Alert) -> None:
     """For an alert that `may_highlight`."""
     shard = room.shard
-    for user_id in {*alert.mentions, *([EVERYONE] if alert.level == HIGHLIGHT else [])}:
+    for user_id in mentioned_by(alert):
         if user_id == EVERYONE or room.membership(user_id) == "join":
             kept = MENTIONS.get(shard, room.room_id, user_id) or []
             kept.append(msgspec.structs.replace(alert, mentions=(user_id,)))
             if len(kept) > MAX_MENTIONS_KEPT and (number := kept.pop(0).number) > room.head.cut:
-                block, offset = divmod(number, BLOCK_EVENTS)
-                bits = _bits(room, block, user_id) | 1 << offset
-                EARLIER.put(shard, _key(room, block, user_id), bits.to_bytes(BLOCK_EVENTS // 8))
+                note_earlier(room, user_id, number)
             MENTIONS.put(shard, room.room_id, user_id, value=kept)
+
+
+def mentioned_by(alert: Alert) -> set[str]:
+    return {*alert.mentions, *([EVERYONE] if alert.level == HIGHLIGHT else [])}
+
+
+def note_earlier(room: Room, user_id: str, number: int) -> None:
+    block, offset = divmod(number, BLOCK_EVENTS)
+    bits = _bits(room, block, user_id) | 1 << offset
+    EARLIER.put(room.shard, _key(room, block, user_id), bits.to_bytes(BLOCK_EVENTS // 8))
 
 
 def last_mentions(room: Room, user_id: str) -> list[Alert]:

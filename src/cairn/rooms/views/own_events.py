@@ -58,6 +58,8 @@ LAST_SENT = Records(
     Retention(Keep.FLOOR, f"One row a local user and room, for their last {MAX_DEVICES} devices."),
 )
 """By room and user: a shard position for each device, the oldest first."""
+ANY_DEVICE = ""
+"""Stands there for all that the user sent before devices were recorded."""
 
 
 class _Sending:
@@ -104,7 +106,8 @@ def note_transaction(room: Room, entry: Entry, transaction: Transaction) -> None
 def last_sent(room: Room, user_id: str, device_id: str) -> int:
     """A position after which the device has sent nothing in this room."""
     known = LAST_SENT.get(room.shard, room.room_id, user_id) or {}
-    return known.get(device_id) or (min(known.values()) if len(known) == MAX_DEVICES else 0)
+    forgotten = min(known.values()) if len(known) == MAX_DEVICES else known.get(ANY_DEVICE, 0)
+    return known.get(device_id) or forgotten
 
 
 def transaction_of(room: Room, entry: Entry) -> Transaction | None:
@@ -121,6 +124,7 @@ def sent_from(room: Room, entry: Entry) -> Transaction | None:
     if found or server_of(sender) != room.shard.server_name:
         return found
     known = LAST_SENT.get(room.shard, room.room_id, sender) or {}
+    known.pop(ANY_DEVICE, None)
     return next(((device, "") for device, at in known.items() if at == entry.position), None)
 
 
