@@ -93,6 +93,11 @@ def test_it_refuses_all_but_the_public_paths(cairn, proxy_for):
         assert ask("/_synapse/admin/v2/users/" + q("@a/" + "../" * 5 + disguise)) == 404
 
 
+def test_it_passes_on_synapses_pages_for_members(proxy_for):
+    ask = proxy_for(free_port())
+    assert [ask(f"/_synapse/{part}/page") for part in ("client", "admin")] == [502, 404]
+
+
 def test_it_logs_no_query_while_the_node_is_down(proxy_for, tmp_path):
     def logged():
         return "".join(each.read_text() for each in tmp_path.glob("*.log"))

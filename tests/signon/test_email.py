@@ -7,6 +7,7 @@ from aiosmtpd.smtp import AuthResult
 
 from cairn.cluster.deployment.home import SetupError
 from cairn.node.settings_file import apply_overrides
+from sim.servers.authority import Authority
 from tests.accounts.members import PASSWORD, Device, fresh_name, operator, register
 from tests.accounts.test_accounts_on_a_cluster import urls
 from tests.backup.backup_rig import back_up, restored
@@ -183,6 +184,17 @@ def test_a_mail_server_that_is_down_or_lacks_tls_is_an_error_and_costs_nothing(s
         statuses = [anyone.refusal("POST", ADD, wish("a@example.org", n))[0] for n in range(1, 7)]
     assert statuses == [200] * 5 + [429]
     assert passwords == [b"sesame"] * len(mailbox.mails) == [b"sesame"] * 5
+
+
+def test_a_local_mail_server_with_an_untrusted_certificate_needs_tls_off(start_cairn, tmp_path):
+    tls = Authority(tmp_path / "untrusted").issue("mail.test").server_context()
+    with Mailbox(tls_context=tls) as mailbox:
+        server = start_cairn(shards=1, settings=settings(mailbox) | {"email.tls": "false"})
+        Device(server.client_url).ok("POST", ADD, wish("a@example.org"))
+    assert len(mailbox.mails) == 1
+    with pytest.raises(SetupError, match="nor a password"):
+        more = settings(mailbox) | {"email.tls": "false", "email.user": "a", "email.secret": "b"}
+        apply_overrides({}, map("=".join, more.items()))
 
 
 def test_resets_go_on_across_nodes_and_a_killed_one(start_cairn, mailbox):

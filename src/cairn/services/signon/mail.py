@@ -50,6 +50,8 @@ class Mailer:
     async def _submit(self, address: str, message: EmailMessage) -> None:
         settings, server = self._settings, self._settings.server()
         is_tls = server.scheme == "smtps"
+        # None uses STARTTLS where it is offered. A password is never sent without TLS.
+        start_tls = True if settings.user and not is_tls else None
         await aiosmtplib.send(
             message,
             recipients=[address],
@@ -59,7 +61,6 @@ class Mailer:
             password=settings.secret or None,
             local_hostname=self._host,
             use_tls=is_tls,
-            # None uses STARTTLS where it is offered. A password is never sent without TLS.
-            start_tls=True if settings.user and not is_tls else None,
+            start_tls=start_tls if settings.tls else False,
             tls_context=self._tls,
         )

@@ -31,6 +31,8 @@ class EmailSettings(Section, frozen=True):
     sender: str = ""
     user: str = ""
     secret: str = ""
+    tls: bool = True
+    """False passes over an offer of STARTTLS, as for a local server with no trusted certificate."""
 
     def __post_init__(self) -> None:
         if bool(self.smtp) != bool(self.sender):
@@ -45,6 +47,8 @@ class EmailSettings(Section, frozen=True):
         is_bare = is_server_name(server.netloc) and not (server.path.strip("/") or server.query)
         if server.scheme not in ("smtp", "smtps") or not is_bare or server.port == 0:
             raise ValueError("write email.smtp as smtp://HOST:587 or smtps://HOST:465")
+        if not self.tls and (self.user or server.scheme == "smtps"):
+            raise ValueError("email.tls = false goes with neither smtps:// nor a password")
         if "@" not in parseaddr(self.sender)[1] or not self.sender.isprintable():
             raise ValueError("write email.sender as Example <matrix@example.org>")
 
