@@ -123,7 +123,8 @@ def test_what_is_too_large_is_named_and_stops_nothing(world, way):
     ada.server = odd.server = cairn = cairn or begin(synapse, way)
     said = refusal(cairn, "cutover")
     assert f"{odd.id} (account data and filters: 3 in Synapse, 0 in the copy)" in said
-    assert "uncopied-data: 3 " in said and ada.id not in said
+    assert f"{odd.id} (push rules: 1 in Synapse, 0 in the copy)" in said
+    assert "uncopied-data: 4 " in said and ada.id not in said
     cairn.must("move", "cutover", "--accept", "uncopied-data")
     assert {path: ada.ok("GET", path) for path in kept} == kept
     assert list(odd.ok("GET", keys)["sessions"]) == ["small"]

@@ -4,6 +4,8 @@ import pytest
 
 from cairn.cluster.deployment.home import SetupError
 from cairn.importing.synapse.config import read_config
+from cairn.importing.synapse.settings import matching_settings
+from cairn.node.settings_file import load_settings
 
 KEY, OLDER_KEY = f"ed25519 a_new {'A' * 43}", f"ed25519 a_old {'B' * 42}A"
 SETTINGS = """\
@@ -47,6 +49,38 @@ def test_a_folder_of_further_files_replaces_whole_sections(file):
 
 
 @pytest.mark.parametrize(
+    "more",
+    [
+        'password_config: {enabled: "true", localdb_enabled: "yes"}',
+        "password_config: {enabled: 1}",
+        "modules: {}\npassword_providers: {}",
+        f'old_signing_keys: {{"ed25519:a": {{key: {"A" * 43}, expired_ts: "1"}}}}',
+        f'signing_key: "{KEY}\\n\\n{OLDER_KEY}"',
+        "database:\ndatabases: {main: {name: psycopg2}}",
+    ],
+)
+def test_forms_on_which_synapse_runs_are_read(file, more):
+    file.write_text(SETTINGS + more)
+    assert read_config([file]).allows_passwords
+
+
+@pytest.mark.parametrize(
+    ("email", "wanted"),
+    [
+        ("app_name: , smtp_port: ", {"sender": "Matrix <a@b.org>", "smtp": "smtp://localhost:25"}),
+        ("app_name: \N{SEEDLING}", {"sender": "\N{SEEDLING} <a@b.org>"}),
+        ("smtp_host: '::1', enable_tls: false", {"smtp": "smtp://[::1]:25", "tls": False}),
+    ],
+)
+def test_cairn_takes_the_settings_that_are_printed(file, email, wanted):
+    file.write_text(f"{SETTINGS}email: {{notif_from: '%(app)s <a@b.org>', {email}}}")
+    (ours := file.with_name("cairn.toml")).write_text(
+        "\n".join(matching_settings(read_config([file])))
+    )
+    assert load_settings(ours, ())["email"].items() >= wanted.items()
+
+
+@pytest.mark.parametrize(
     ("content", "words"),
     [
         (None, "No such file"),
@@ -55,7 +89,7 @@ def test_a_folder_of_further_files_replaces_whole_sections(file):
         (b"a:\n\t- b", "not valid YAML"),
         (SETTINGS.encode("latin-1"), "not valid YAML"),
         (b"server_name: example.org", "synapse_port_db"),
-        (b"server_name: example.org\ndatabases: {main: {}}", "several databases"),
+        (b"server_name: example.org\ndatabases: {main: {}, state: {}}", "several databases"),
         (SETTINGS.replace("psycopg2", "postgres").encode(), "database.name"),
         (SETTINGS.encode() + b"modules: 5", "modules"),
         (b"server_name: not a name", "is not a server name"),

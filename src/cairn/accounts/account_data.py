@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from cairn.accounts.ignoring import reveal_invites
+from cairn.accounts.imported_limits import limit_for
 from cairn.accounts.pool import Kind
 from cairn.accounts.quotas import USED, Quota
 from cairn.accounts.stream import announce
@@ -20,6 +21,8 @@ TAGS = "m.tag"
 SECRET_TYPES = ("m.secret_storage.", "m.cross_signing.", "m.megolm_backup.")
 """How the types of secret storage begin."""
 MAX_CONTENT_BYTES = 512 << 10
+MAX_IMPORTED_BYTES = 3 << 20
+"""For an entry that was larger than that when it moved in. It must fit in one step."""
 ROW_OVERHEAD_BYTES = 32
 
 Entry = tuple[str, str, bytes]
@@ -43,7 +46,10 @@ def read_account_data(shard: Shard, user_id: str, room_id: str, kind: str) -> by
 def write_account_data(shard: Shard, user_id: str, room_id: str, kind: str, content: bytes) -> None:
     refuse_if_deactivated(shard, user_id)
     if len(content) > MAX_CONTENT_BYTES:
-        raise too_large(f"Account data may be at most {MAX_CONTENT_BYTES} bytes")
+        held = len(read_account_data(shard, user_id, room_id, kind) or b"")
+        most = limit_for(shard, user_id, f"account data {room_id} {kind}", MAX_CONTENT_BYTES, held)
+        if len(content) > (most := min(most, MAX_IMPORTED_BYTES)):
+            raise too_large(f"Account data may be at most {most} bytes")
     store_account_data(shard, user_id, (room_id, kind, content))
 
 

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from cairn.accounts.imported_limits import limit_for
 from cairn.accounts.pool import BULK, Kind
 from cairn.accounts.purging import purge
 from cairn.accounts.quotas import Quota, limit_reached
@@ -58,9 +59,10 @@ QUOTA = Quota.in_pool(KIND, 512 << 20, share=0.04)
 @command("accounts.create_backup")
 def create_backup(shard: Shard, user_id: str, algorithm: str, auth_data: bytes) -> int:
     refuse_if_deactivated(shard, user_id)
-    if len(held := _backups_of(shard, user_id)) >= MAX_VERSIONS:
+    held = _backups_of(shard, user_id)
+    if len(held) >= (most := limit_for(shard, user_id, "backup versions", MAX_VERSIONS, len(held))):
         raise limit_reached(
-            f"This account has {MAX_VERSIONS} key backups, which is the most. "
+            f"This account has {most} key backups, which is the most. "
             f"Delete one first: the oldest is version {held[0].version}"
         )
     KIND.admit(shard, user_id, len(algorithm.encode()) + len(auth_data) + ROW_OVERHEAD_BYTES)

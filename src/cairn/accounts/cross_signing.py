@@ -45,13 +45,12 @@ def invalid_signature(message: str) -> MatrixError:
 
 
 def public_key_of(key: JsonObject) -> str:
-    """The one public key of a cross-signing key, which is also its name."""
+    """The one public key of a cross-signing key, which is also its name.
+
+    An imported key may hold it under any ID.
+    """
     keys = key.get("keys")
-    if isinstance(keys, dict) and len(keys) == 1:
-        [(key_id, public)] = keys.items()
-        if isinstance(public, str) and key_id == KEY_PREFIX + public:
-            return public
-    raise invalid_param("A cross-signing key must hold one Ed25519 key, named after itself")
+    return str(next(iter(keys.values()), "")) if isinstance(keys, dict) else ""
 
 
 def signing_keys_of(shard: Shard, user_id: str) -> dict[str, JsonObject]:
@@ -140,7 +139,9 @@ def _check_signing_key(
     usages = key.get("usage")
     if key.get("user_id") != user_id or not isinstance(usages, list) or usage not in usages:
         raise invalid_param(f"The {usage} key names another user or usage")
-    if DEVICES.get(shard, user_id, public_key_of(key)):
+    if key.get("keys") != {KEY_PREFIX + (name := public_key_of(key)): name}:
+        raise invalid_param("A cross-signing key must hold one Ed25519 key, named after itself")
+    if DEVICES.get(shard, user_id, name):
         raise forbidden(f"The {usage} key has the same name as a device")
     public = public_key_of(master)
     if usage != MASTER and not _is_signed(key, user_id, KEY_PREFIX + public, public):
@@ -158,8 +159,8 @@ def _device_signers(shard: Shard, user_id: str, signed: JsonObject) -> dict[str,
     signers = {}
     for key_id in signatures_by(signed, user_id):
         device = device_keys_of(shard, user_id, key_id.removeprefix(KEY_PREFIX))
-        if device and key_id in device["keys"]:
-            signers[key_id] = device["keys"][key_id]
+        if device and isinstance(keys := device.get("keys"), dict) and key_id in keys:
+            signers[key_id] = keys[key_id]
     return signers
 
 

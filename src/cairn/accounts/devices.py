@@ -16,6 +16,7 @@ from cairn.accounts.device_keys import (
     show_device_keys,
 )
 from cairn.accounts.device_lists import device_changed
+from cairn.accounts.imported_limits import limit_for
 from cairn.accounts.one_time_keys import forget_keys
 from cairn.accounts.pool import Kind
 from cairn.accounts.quotas import limit_reached
@@ -71,9 +72,10 @@ def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | Non
             raise forbidden("That device ID is the name of a cross-signing key")
         devices = list_devices(shard, user_id)
         old = devices.get(new.device_id)
-        if old is None and len(devices) >= MAX_DEVICES:
+        most = limit_for(shard, user_id, "devices", MAX_DEVICES, len(devices))
+        if old is None and len(devices) >= most:
             raise limit_reached(
-                f"This account has {MAX_DEVICES} devices, which is the most. Sign some out from "
+                f"This account has {most} devices, which is the most. Sign some out from "
                 "one of them, sign in with the ID of one, or ask an admin to remove some"
             )
         if old is None and devices:  # The first was let in with the account.

@@ -2,6 +2,7 @@
 
 from hashlib import sha256
 
+from cairn.accounts.imported_limits import limit_for
 from cairn.accounts.pool import Kind
 from cairn.accounts.quotas import limit_reached
 from cairn.accounts.users import refuse_if_deactivated
@@ -29,10 +30,11 @@ def store_filter(shard: Shard, user_id: str, definition: bytes) -> str:
     # In decimal, because some clients take the ID for a number.
     filter_id = str(int.from_bytes(sha256(definition).digest()[:6]))
     if FILTERS.get(shard, user_id, filter_id) is None:
-        stored = [each for _, (_, each) in FILTERS.under(shard, user_id)]
-        if sum(ROW_BYTES + len(each) for each in (*stored, definition)) > MAX_FILTER_BYTES:
+        held = sum(ROW_BYTES + len(each) for _, (_, each) in FILTERS.under(shard, user_id))
+        most = limit_for(shard, user_id, "filters", MAX_FILTER_BYTES, held)
+        if held + ROW_BYTES + len(definition) > most:
             raise limit_reached(
-                f"This account's filters are at their limit of {MAX_FILTER_BYTES} bytes. "
+                f"This account's filters are at their limit of {most} bytes. "
                 "Use one that it has, or give the filter itself in each request"
             )
         KIND.admit(shard, user_id, ROW_BYTES + len(definition))

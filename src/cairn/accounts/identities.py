@@ -10,6 +10,7 @@ import secrets
 
 import msgspec
 
+from cairn.accounts.imported_limits import limit_for
 from cairn.accounts.tickets import void_resets
 from cairn.accounts.users import (
     ACCOUNTS,
@@ -122,10 +123,11 @@ def await_claim(shard: Shard, name: str, kind: str) -> Link | None:
 @operation("accounts.add_link", is_postable=True)
 def add_link(shard: Shard, user_id: str, link: Link, is_limited: bool) -> None:
     account, identity = ACCOUNTS.get(shard, user_id), link.identity
+    held = len(list_links(shard, user_id)) if is_limited else 0
     is_refused = (
         account is None
         or (account.is_deactivated and identity.kind == EMAIL)
-        or (is_limited and len(list_links(shard, user_id)) >= MAX_IDENTITIES)
+        or held >= limit_for(shard, user_id, "identities", MAX_IDENTITIES, held)
     )
     if is_refused and not is_linked(shard, user_id, identity):
         post(shard, release_claim, identity.name, link)

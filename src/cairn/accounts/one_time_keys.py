@@ -5,6 +5,8 @@ from collections import Counter
 import msgspec
 from xxhash import xxh3_64_digest
 
+from cairn.accounts.imported_limits import limit_for
+from cairn.accounts.purging import purge
 from cairn.accounts.stream import announce
 from cairn.cluster.restores import unused_from
 from cairn.cluster.shard.budget_classes import FLOOR
@@ -12,8 +14,9 @@ from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import command
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
-from cairn.protocol.canonical import decode_object, encode_canonical
+from cairn.protocol.canonical import decode_object
 from cairn.protocol.errors import MatrixError, invalid_param, too_large
+from cairn.protocol.signing import signed_bytes
 
 DEVICES_IN_STEP = 50
 MAX_KEYS = 1000
@@ -79,20 +82,29 @@ def add_keys(shard: Shard, user_id: str, device_id: str, one_time: Keys, fallbac
     fresh = _unseen(shard, user_id, device_id, one_time) if one_time else {}
     if not fresh and not fallback:
         return stock
+    most_keys, most_algorithms = _limits(shard, user_id, device_id, stock)
     stock.counts = dict(Counter(stock.counts) + Counter(map(_algorithm_of, fresh)))
     for key_id, key in fallback.items():
         old = stock.fallbacks.get(_algorithm_of(key_id))
         if old is None or (old.key_id, _unsigned(old.key)) != (key_id, _unsigned(key)):
             stock.fallbacks[_algorithm_of(key_id)] = Fallback(key_id, key)
-    if sum(stock.counts.values()) > MAX_KEYS:
-        raise too_large(f"A device may hold at most {MAX_KEYS} one-time keys")
-    if len(stock.counts.keys() | stock.fallbacks.keys()) > MAX_ALGORITHMS:
-        raise too_large(f"A device may hold keys of at most {MAX_ALGORITHMS} algorithms")
+    if sum(stock.counts.values()) > most_keys:
+        raise too_large(f"A device may hold at most {most_keys} one-time keys")
+    if len(stock.counts.keys() | stock.fallbacks.keys()) > most_algorithms:
+        raise too_large(f"A device may hold keys of at most {most_algorithms} algorithms")
     position = announce(shard, user_id, device_id)
     for index, row in enumerate(fresh.items()):
         KEYS.put(shard, user_id, device_id, _algorithm_of(row[0]), position, index, value=row)
     STOCKS.put(shard, user_id, device_id, value=stock)
     return stock
+
+
+def _limits(shard: Shard, user_id: str, device_id: str, stock: Stock) -> tuple[int, int]:
+    keys, algorithms = sum(stock.counts.values()), len(stock.counts.keys() | stock.fallbacks.keys())
+    return (
+        limit_for(shard, user_id, f"one-time keys {device_id}", MAX_KEYS, keys),
+        limit_for(shard, user_id, f"algorithms {device_id}", MAX_ALGORITHMS, algorithms),
+    )
 
 
 @command("accounts.claim_keys", subject=None)
@@ -111,8 +123,9 @@ def claim_keys(shard: Shard, user_id: str, algorithms: dict[str, str]) -> dict[s
 
 
 def forget_keys(shard: Shard, user_id: str, device_id: str) -> None:
-    KEYS.delete_under(shard, user_id, device_id)
+    """It pauses, as an imported device may have any number."""
     STOCKS.delete(shard, user_id, device_id)
+    purge(shard, KEYS, user_id, device_id)
     CLAIMED.delete(shard, user_id, device_id)
 
 
@@ -168,7 +181,7 @@ def _unsigned(key: bytes) -> bytes:
     """A client may sign the same key differently when it repeats an upload."""
     if not key.startswith(b"{"):
         return key
-    return encode_canonical({k: v for k, v in decode_object(key).items() if k != "signatures"})
+    return signed_bytes(decode_object(key))
 
 
 def _digest(key_id: str, key: bytes) -> bytes:

@@ -2,10 +2,12 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from math import inf
 
+from cairn.accounts.imported_limits import limit_for
 from cairn.accounts.pool import Kind
 from cairn.cluster.shard.budget_classes import ROW_COST
-from cairn.cluster.shard.import_phase import is_importing
+from cairn.cluster.shard.import_phase import has_imported, is_importing
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
 from cairn.protocol.errors import MatrixError
@@ -56,12 +58,17 @@ class Quota:
     def check(self, shard: Shard, user_id: str, size: int) -> int:
         """What the user would have with `size` more bytes, unless that is refused."""
         used = self.used(shard, user_id) + size
-        if size > 0 and used > self.limit(shard) and not is_importing(shard):
-            raise self.refusal(shard)
+        is_over = size > 0 and used > self.limit(shard) and not is_importing(shard)
+        if is_over and used > self.limit_of(shard, user_id, used - size):
+            raise self.refusal(shard, user_id)
         return used
 
-    def refusal(self, shard: Shard) -> MatrixError:
-        message = f"This account is at its limit of {self.limit(shard)} bytes of {self.name}"
+    def limit_of(self, shard: Shard, user_id: str, held: int = 0) -> int:
+        return limit_for(shard, user_id, self.name, self.limit(shard), held)
+
+    def refusal(self, shard: Shard, user_id: str) -> MatrixError:
+        limit = self.limit_of(shard, user_id)
+        message = f"This account is at its limit of {limit} bytes of {self.name}"
         return MatrixError(403, "M_FORBIDDEN", message)
 
     def charge(self, shard: Shard, user_id: str, size: int) -> None:
@@ -96,12 +103,14 @@ class MeasuredQuota:
 
     def has_room(self, shard: Shard, user_id: str, size: int, overdraft: bool = False) -> bool:
         """`size` is the most that the write adds. An overdraft allows as much again."""
-        limit = self.quota.limit(shard)
-        most = limit * (2 if overdraft else 1) - size
+        times = 2 if overdraft else 1
+        most = self.quota.limit_of(shard, user_id) * times - size
         bounds, key = shard.local(_UpperBounds), (self.quota.name, user_id)
         with shard.lock(key):
             if (used := bounds.get(key)) is None or used > most:
-                used = self._measure(shard, user_id, 2 * limit)
+                enough = inf if has_imported(shard) else 2 * self.quota.limit(shard)
+                used = self._measure(shard, user_id, enough)
+                most = self.quota.limit_of(shard, user_id, used) * times - size
             if len(bounds) >= MAX_REMEMBERED:
                 bounds.clear()
             bounds[key] = used + size
@@ -109,10 +118,10 @@ class MeasuredQuota:
 
     def admit(self, shard: Shard, user_id: str, size: int, overdraft: bool = False) -> None:
         if size and not (is_importing(shard) or self.has_room(shard, user_id, size, overdraft)):
-            raise self.quota.refusal(shard)
+            raise self.quota.refusal(shard, user_id)
         self.kind.admit(shard, user_id, size, overdraft)
 
-    def _measure(self, shard: Shard, user_id: str, enough: int) -> int:
+    def _measure(self, shard: Shard, user_id: str, enough: float) -> int:
         used = 0
         for table in self.kind.tables:
             for key, value in table.under(shard, key_of(user_id), page_rows=4):

@@ -151,6 +151,9 @@ FEATURES = {
         "migrations.m215_unread_absences",
         "migrations.m195_closed_statuses",
         "migrations.m200_unwatched_state",
+        "migrations.m245_imported_keys",
+        "migrations.m246_older_mentions",
+        "migrations.m247_unknown_speakers",
     ),
 }
 

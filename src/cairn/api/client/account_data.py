@@ -33,7 +33,7 @@ async def put_account_data(
 ) -> Reply:
     if kind in SERVER_MANAGED:
         raise MatrixError(405, "M_BAD_JSON", f"{kind} has an API of its own")
-    content = await _object_in(request, account_data.MAX_CONTENT_BYTES)
+    content = await _object_in(request, account_data.MAX_IMPORTED_BYTES)
     await request.front.cluster.call(
         account_data.write_account_data, user_id, _scope(room_id), _name(kind), content
     )
@@ -49,10 +49,10 @@ async def get_tags(request: Request, user_id: str, room_id: str) -> Reply:
 @route("PUT", USER + "/rooms/{room_id}/tags/{tag}", for_owner())
 @route("DELETE", USER + "/rooms/{room_id}/tags/{tag}", for_owner())
 async def change_tag(request: Request, user_id: str, room_id: str, tag: str) -> Reply:
-    content = await _object_in(request, MAX_TAG_BYTES) if request.method == "PUT" else None
-    await request.front.cluster.call(
-        account_data.write_tag, user_id, _scope(room_id), _name(tag), content
-    )
+    content = None
+    if request.method == "PUT":  # An imported tag may have any name, and can still be removed.
+        tag, content = _name(tag), await _object_in(request, MAX_TAG_BYTES)
+    await request.front.cluster.call(account_data.write_tag, user_id, _scope(room_id), tag, content)
     return {}
 
 

@@ -1,7 +1,5 @@
 """Listing, naming and signing out a user's devices."""
 
-from typing import Annotated
-
 import msgspec
 
 from cairn.accounts.devices import read_device, remove_devices, rename_device
@@ -21,7 +19,7 @@ class Naming(msgspec.Struct):
 
 
 class Removal(Guarded):
-    devices: Annotated[list[str], msgspec.Meta(max_length=MAX_DEVICES)]
+    devices: list[str]
 
 
 @route("GET", "/_matrix/client/v3/devices", for_members())
@@ -55,5 +53,8 @@ async def post_delete_devices(request: Request, who: Requester) -> Reply:
     removal = await request.json(Removal)
     action = f"sign out {len(removal.devices)} of your devices: {', '.join(removal.devices)}"
     await confirm_member(request.front, who, removal.auth, action)
-    await request.front.cluster.call(remove_devices, who.user_id, removal.devices)
+    # An imported account may have more devices than one step of a shard should look up.
+    for start in range(0, len(removal.devices) or 1, MAX_DEVICES):
+        some = removal.devices[start : start + MAX_DEVICES]
+        await request.front.cluster.call(remove_devices, who.user_id, some)
     return {}

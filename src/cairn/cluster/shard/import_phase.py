@@ -12,11 +12,17 @@ IMPORTING = Records(590, "import under way", bool, Retention(Keep.FLOOR, "One ro
 
 class ImportPhase:
     def __init__(self, shard: Shard) -> None:
-        self.is_on = bool(IMPORTING.get(shard))
+        self.is_on = IMPORTING.get(shard)
+        """None if the shard never had one."""
 
 
 def is_importing(shard: Shard) -> bool:
-    return shard.local(ImportPhase).is_on
+    return bool(shard.local(ImportPhase).is_on)
+
+
+def has_imported(shard: Shard) -> bool:
+    """Whether an import has begun, or has ended."""
+    return shard.local(ImportPhase).is_on is not None
 
 
 def set_importing(shard: Shard, is_on: bool) -> None:

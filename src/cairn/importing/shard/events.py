@@ -199,8 +199,10 @@ def hide_event(room: Room, event_id: str) -> None:
     """Keep only its redacted form, with no redaction to show for it."""
     record = room.events.find(event_id)
     if record and (entry := room.entry(record.number)):
+        if (emptied := redact_event(entry.event, room.version)).json == entry.event.json:
+            return
         redactions.keep_original(room, record, entry.event)
-        room.events.replace_body(record, redact_event(entry.event, room.version))
+        room.events.replace_body(record, emptied)
         room.events.save(record)
         room.ground.forget()
         INDEXERS.redacted.run(room, entry, entry)

@@ -39,6 +39,7 @@ class Kind(enum.Enum):
     INBOX = "to-device messages"
     BACKUPS = "key backups and their keys"
     SETTINGS = "account data and filters"
+    RULES = "push rules"
     PUSHERS = "pushers"
     STATE = "room state"
     ALIAS = "alias"
@@ -107,6 +108,12 @@ def _settings(shard: Shard, user_id: str) -> Iterator[Item]:
     yield from ((None, filter_id, None) for (filter_id,) in _keys(shard, FILTERS, user_id, str))
 
 
+def _rules(shard: Shard, user_id: str) -> Iterator[Item]:
+    if stored := account_data.read_account_data(shard, user_id, account_data.GLOBAL, PUSH_RULES):
+        for rules in decode_object(stored)["global"].values():
+            yield from ((rule["rule_id"],) for rule in rules if not rule["rule_id"].startswith("."))
+
+
 def _state(shard: Shard, room_id: str) -> Iterator[Item]:
     if room := open_room(shard, room_id):
         yield from ((room.history.newest_name(key)[1],) for key, _ in room.state_items())
@@ -131,6 +138,7 @@ _LISTERS: dict[Kind, Lister] = {
     Kind.INBOX: lambda shard, user_id: _keys(shard, to_device.MESSAGES, user_id, str, int),
     Kind.BACKUPS: _backups,
     Kind.SETTINGS: _settings,
+    Kind.RULES: _rules,
     Kind.PUSHERS: lambda shard, user_id: [pusher.id for pusher in read_pushers(shard, user_id)],
     Kind.STATE: _state,
     Kind.ALIAS: _alias,

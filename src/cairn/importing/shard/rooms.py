@@ -44,6 +44,7 @@ from cairn.rooms.outbox.debts import DEBTS, REPLAYS, VERSIONS, owe
 from cairn.rooms.registry import open_room, room_for_import
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import Tip
+from cairn.rooms.store.imported_expiry import EXPIRED_BEFORE
 from cairn.rooms.store.imported_places import PERSISTER_NUMBERS, PERSISTERS
 from cairn.rooms.store.record import PLACED, REDACTED
 from cairn.rooms.views import own_events
@@ -252,6 +253,13 @@ def hide_events(shard: Shard, room_id: str, version: str, event_ids: list[str]) 
             hide_event(room, event_id)
             room.save_head()
             shard.pause()
+
+
+@operation("importing.expire_before")
+def expire_before(shard: Shard, room_id: str, before_ms: int) -> None:
+    """Messages of an earlier date are stored empty from now on."""
+    require_importing(shard)
+    EXPIRED_BEFORE.put(shard, room_id, value=before_ms)
 
 
 @operation("importing.copy_redactions")

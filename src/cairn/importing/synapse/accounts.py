@@ -33,8 +33,8 @@ from cairn.importing.synapse.events import SourceEvent, read_events
 from cairn.importing.synapse.identities import copy_links
 from cairn.importing.synapse.keys import KeyCopy
 from cairn.importing.synapse.push import PUSHER_PART, read_push_rules
-from cairn.importing.synapse.stored_json import clean_json, read_json, shorten_numbers
-from cairn.importing.synapse.tables import HELD_TABLES, IS_BARRED
+from cairn.importing.synapse.stored_json import clean_object, read_json, shorten_numbers
+from cairn.importing.synapse.tables import HELD_TABLES, IS_BARRED, TAGS_OBJECT
 from cairn.importing.writer import fits, in_fitting_batches
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.protocol.identifiers import localpart_of
@@ -62,8 +62,7 @@ SELECT * FROM (
     WHERE user_id = %(user)s AND account_data_type <> '{PUSH_RULES}'
     UNION ALL SELECT room_id, account_data_type, content FROM room_account_data
     WHERE user_id = %(user)s AND account_data_type <> '{TAGS}'
-    UNION ALL SELECT room_id, '{TAGS}',
-        json_build_object('tags', json_object_agg(tag, content::json))::text
+    UNION ALL SELECT room_id, '{TAGS}', {TAGS_OBJECT}
     FROM room_tags WHERE user_id = %(user)s GROUP BY 1
     UNION ALL SELECT room_id, '{TAGS}', '{{"tags":{{}}}}' FROM room_tags_revisions r
     WHERE user_id = %(user)s
@@ -213,7 +212,7 @@ async def _copy_settings(copier: Copier, user_id: str, room_ids: list[str] | Non
     database, writer = copier.database, copier.writer
     async for rows in database.pages(_ACCOUNT_DATA, user=user_id, only=room_ids):
         for entries in in_fitting_batches(
-            (room, kind, clean_json(text)) for room, kind, text in rows
+            (room, kind, content) for room, kind, text in rows if (content := clean_object(text))
         ):
             await writer.write(copy_account_data, user_id, entries)
     if room_ids is not None and GLOBAL not in room_ids:
@@ -223,7 +222,7 @@ async def _copy_settings(copier: Copier, user_id: str, room_ids: list[str] | Non
     query = "SELECT filter_id::text, filter_json FROM user_filters WHERE full_user_id = %(user)s"
     async for rows in database.pages(query, user=user_id):
         for filters in in_fitting_batches(
-            (filter_id, clean_json(text)) for filter_id, text in rows
+            (name, definition) for name, text in rows if (definition := clean_object(text))
         ):
             await writer.write(copy_filters, user_id, filters)
 

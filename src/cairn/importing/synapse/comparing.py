@@ -99,6 +99,8 @@ class Comparison:
 
     async def _compare(self, inventory: Inventory, subjects: list[str]) -> list[str]:
         """Gives the subjects that differ in a new way."""
+        if self._copier.writer.access.level < inventory.from_level:
+            return []
         theirs, ours = (
             await self._theirs(inventory, subjects),
             await self._ours(inventory, subjects),

@@ -18,6 +18,9 @@ from cairn.protocol.signing import SigningKey, decode_base64
 from cairn.runtime.clock import now_ms
 
 _OVERRIDE = "If it is elsewhere on this machine, set {} in a second --from-synapse file."
+_DURATION = re.compile(r"([0-9]+) *([smhdwy]?)")
+_UNITS_MS = {"": 1, "s": 1000, "m": 60_000, "h": 3_600_000}
+_UNITS_MS |= {unit: days * 86_400_000 for unit, days in (("d", 1), ("w", 7), ("y", 365))}
 
 
 class _DatabaseSection(Struct):
@@ -26,9 +29,14 @@ class _DatabaseSection(Struct):
 
 
 class _Passwords(Struct):
-    enabled: bool | str = True
-    localdb_enabled: bool = True
+    enabled: Any = True
+    localdb_enabled: Any = True
     pepper: str | None = None
+
+    @property
+    def are_allowed(self) -> bool:
+        """To Synapse any value but an empty one is a yes here, even "false" in quotes."""
+        return bool(self.enabled and self.localdb_enabled) and self.enabled != "only_for_reauth"
 
 
 class _OldKey(Struct):
@@ -46,7 +54,7 @@ class _Notices(Struct):
 
 class _Namespace(Struct):
     regex: str
-    exclusive: bool = False
+    exclusive: Any = False
 
 
 class _Bridge(Struct):
@@ -57,6 +65,7 @@ class _Bridge(Struct):
 class _File(Struct):
     server_name: str
     database: _DatabaseSection | None = None
+    databases: dict[str, _DatabaseSection] = {}
     signing_key: str | None = None
     signing_key_path: str | None = None
     old_signing_keys: dict[str, _OldKey] | None = None
@@ -109,6 +118,20 @@ class SynapseConfig:
         return bool(self.setting("account_validity", "enabled"))
 
     @property
+    def has_retention(self) -> bool:
+        return bool(self.setting("retention", "enabled"))
+
+    @property
+    def default_lifetime_ms(self) -> int | None:
+        """Of messages in rooms that set none."""
+        value = self.setting("retention", "default_policy", "max_lifetime")
+        if value is None:
+            return None
+        if (match := _DURATION.fullmatch(str(value))) is None:
+            raise SetupError(f"Synapse's default max_lifetime, {value!r}, is not a duration.")
+        return int(match[1]) * _UNITS_MS[match[2]]
+
+    @property
     def registration_checks(self) -> int:
         """How many tests a newcomer must pass besides any token. Cairn makes none of them."""
         approval = self.setting("experimental_features", "msc3866") or {}
@@ -142,7 +165,8 @@ def read_config(paths: list[Path]) -> SynapseConfig:
     _refuse_forgotten_folder(files)
     settings = {name: value for file in files for name, value in _load(file).items()}
     try:
-        parsed = msgspec.convert(settings, _File)
+        # Synapse takes an empty value of any type for none, and a number in quotes.
+        parsed = msgspec.convert({k: v for k, v in settings.items() if v}, _File, strict=False)
     except msgspec.ValidationError as error:
         raise SetupError(
             f"{paths[0]} is not Synapse's configuration ({error}). "
@@ -151,7 +175,7 @@ def read_config(paths: list[Path]) -> SynapseConfig:
     if not is_server_name(parsed.server_name):
         raise SetupError(f"Synapse's server_name, {parsed.server_name!r}, is not a server name.")
     folder, passwords = files[0].resolve().parent, parsed.password_config or _Passwords()
-    connection = _connection(parsed, settings)
+    connection = _connection(parsed)
     key, *others = _signing_keys(parsed, folder)
     old_keys = {each.key_id: (each.public_key, now_ms()) for each in others}
     for key_id, old in (parsed.old_signing_keys or {}).items():
@@ -165,7 +189,7 @@ def read_config(paths: list[Path]) -> SynapseConfig:
         key=key,
         old_keys=old_keys,
         pepper=passwords.pepper or "",
-        allows_passwords=passwords.enabled is True and passwords.localdb_enabled,
+        allows_passwords=passwords.are_allowed,
         media_folders=[folder / store for store in stores if isinstance(store, str)],
         reserved_users=[f"@{localpart}:{parsed.server_name}" for localpart in localparts],
         reserved_patterns=patterns,
@@ -219,18 +243,19 @@ def _load(file: Path) -> dict[str, Any]:
     return settings or {}
 
 
-def _connection(parsed: _File, settings: dict[str, Any]) -> dict[str, Any]:
-    if settings.get("databases"):
+def _connection(parsed: _File) -> dict[str, Any]:
+    database = next(iter(parsed.databases.values()), parsed.database)
+    if len(parsed.databases) > 1:
         raise SetupError("Synapse's data is split over several databases. Merge them first.")
-    if parsed.database is None or parsed.database.name == "sqlite3":
+    if database is None or database.name == "sqlite3":
         raise SetupError(
             "This Synapse uses SQLite. Move it to PostgreSQL first, with its own synapse_port_db."
         )
-    if not parsed.database.name.startswith("psycopg"):
-        raise SetupError(f"Synapse's database.name is {parsed.database.name!r}, not psycopg2.")
+    if not database.name.startswith("psycopg"):
+        raise SetupError(f"Synapse's database.name is {database.name!r}, not psycopg2.")
     return {
         "dbname" if name == "database" else name: value
-        for name, value in parsed.database.args.items()
+        for name, value in database.args.items()
         if not name.startswith("cp_")
     }
 
@@ -238,7 +263,8 @@ def _connection(parsed: _File, settings: dict[str, Any]) -> dict[str, Any]:
 def _signing_keys(parsed: _File, folder: Path) -> list[SigningKey]:
     path = folder / (parsed.signing_key_path or f"{parsed.server_name}.signing.key")
     try:
-        lines = (parsed.signing_key or path.read_text("utf-8-sig")).strip().split("\n")
+        text = parsed.signing_key or path.read_text("utf-8-sig")
+        lines = [line for line in text.split("\n") if line.strip()] or [""]
         return [SigningKey.from_text(parsed.server_name, line) for line in lines]
     except OSError as error:
         raise SetupError(

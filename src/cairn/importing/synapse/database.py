@@ -22,6 +22,14 @@ _TIMEOUTS = {
     "tcp_user_timeout": 2000 * SILENCE_S,
 }
 
+_SESSION = """SET default_transaction_read_only = on; SET client_encoding = 'UTF8'; SET jit = off;
+SET cursor_tuple_fraction = 1; SELECT set_config(name, '0', false) FROM pg_settings
+WHERE name IN ('statement_timeout', 'transaction_timeout')"""
+_POOLED = (
+    "That connection to Synapse's database goes through a pooler, such as PgBouncer, and a move "
+    "needs a session of its own. Give PostgreSQL's own address: --database postgresql://..."
+)
+
 SqlRow = tuple[Any, ...]
 
 
@@ -107,19 +115,21 @@ class Database:
 @asynccontextmanager
 async def connect_database(config: SynapseConfig, url: str | None) -> AsyncIterator[Database]:
     """By `url` if there is one, and otherwise as Synapse does."""
-    given = {} if url else config.connection
+    given = {} if url else dict(config.connection)
+    address = url or given.pop("dsn", None) or ""
     options = {**_TIMEOUTS, **given, "application_name": APPLICATION}
     try:
         # A prepared plan would be chosen without knowing the size of the room or the range.
         connection = await psycopg.AsyncConnection.connect(
-            url or "", autocommit=True, prepare_threshold=None, **options
+            address, autocommit=True, prepare_threshold=None, **options
         )
         async with connection:
-            await connection.execute(
-                "SET default_transaction_read_only = on; SET client_encoding = 'UTF8';"
-                "SET jit = off; SET statement_timeout = 0; SET cursor_tuple_fraction = 1"
-            )
-            yield Database(connection, url)
+            database = Database(connection, url)
+            # A pooler announces a process ID of its own. It would lend our session to Synapse.
+            if await database.value("SELECT pg_backend_pid()") != connection.info.backend_pid:
+                raise SetupError(_POOLED)
+            await database.rows(_SESSION)
+            yield database
     except psycopg.Error as error:
         raise SetupError(
             f"Synapse's database failed: {str(error).strip()}\n"

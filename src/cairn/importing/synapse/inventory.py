@@ -13,8 +13,11 @@ from cairn.importing.synapse import accounts, media, push, rooms
 from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.keys import UNFIT_KEYS
 from cairn.importing.synapse.states import PARTIAL_JOINS
-from cairn.importing.synapse.tables import IS_BARRED
+from cairn.importing.synapse.tables import IS_BARRED, TAGS_OBJECT
 from cairn.rooms.views.default_rules import PUSH_RULES
+
+RULES_LEVEL = 8
+"""Shards of an earlier release cannot list push rules."""
 
 
 class Inventory(NamedTuple):
@@ -24,6 +27,7 @@ class Inventory(NamedTuple):
     followed: tuple[str, ...]
     """The parts of `following` whose changes are compared again."""
     ends_in_json: bool = False
+    from_level: int = 0
 
 
 class Family(NamedTuple):
@@ -72,14 +76,17 @@ _SETTINGS = f"""SELECT user_id, text '', account_data_type, content FROM account
 WHERE account_data_type <> '{PUSH_RULES}'
 UNION ALL SELECT user_id, room_id, account_data_type, content FROM room_account_data
 WHERE account_data_type <> '{TAGS}'
-UNION ALL SELECT user_id, room_id, '{TAGS}', json_build_object('tags', coalesce((
-    SELECT json_object_agg(tag, content::json) FROM room_tags
-    WHERE (user_id, room_id) = (r.user_id, r.room_id)), '{{}}'))::text
+UNION ALL SELECT user_id, room_id, '{TAGS}', (
+    SELECT {TAGS_OBJECT} FROM room_tags WHERE (user_id, room_id) = (r.user_id, r.room_id))
 FROM (SELECT user_id, room_id FROM room_tags
     UNION SELECT user_id, room_id FROM room_tags_revisions) r
 UNION ALL SELECT user_name, '', '{PUSH_RULES}', NULL
 FROM (SELECT user_name FROM push_rules UNION SELECT user_name FROM push_rules_enable) r
 UNION ALL SELECT full_user_id, NULL, filter_id::text, NULL FROM user_filters"""
+
+_RULES = """SELECT user_name, own FROM push_rules,
+regexp_replace(rule_id, '^([^/]*/){0,2}', '') own
+WHERE priority_class BETWEEN 1 AND 5 AND NOT starts_with(own, '.')"""
 
 _PUSHERS = f"SELECT user_name, app_id, pushkey FROM {push.USABLE_PUSHERS} WHERE NOT is_barred"
 
@@ -103,6 +110,7 @@ FAMILIES = (
             Inventory(Kind.INBOX, _of_open_accounts(_INBOX), (UNFIT_KEYS,)),
             Inventory(Kind.BACKUPS, _of_open_accounts(_BACKUPS), (UNFIT_KEYS,)),
             Inventory(Kind.SETTINGS, _of_open_accounts(_SETTINGS), ("settings",), True),
+            Inventory(Kind.RULES, _of_open_accounts(_RULES), ("settings",), from_level=RULES_LEVEL),
             Inventory(Kind.PUSHERS, _PUSHERS, ("pushers",)),
         ],
     ),

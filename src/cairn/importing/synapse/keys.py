@@ -2,9 +2,10 @@
 
 import secrets
 from collections.abc import Iterable, Iterator
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from cairn.accounts.backups import Backup, RoomKey
+from cairn.accounts.cross_signing import public_key_of
 from cairn.accounts.one_time_keys import Fallback
 from cairn.accounts.sessions import Device, Renewal
 from cairn.importing.shard.accounts import (
@@ -19,17 +20,21 @@ from cairn.importing.shard.accounts import (
 )
 from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.database import SqlRow, among
-from cairn.importing.synapse.stored_json import clean_json, read_json
+from cairn.importing.synapse.stored_json import clean_object, read_json
 from cairn.importing.writer import fits, in_batches
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
+from cairn.protocol.errors import MatrixError
 from cairn.protocol.signing import signed_bytes, with_signature
 from cairn.runtime.clock import now_ms
 from cairn.services.accounts.tokens import hash_token
+from cairn.services.keys.uploads import DeviceKeys, SigningKey, stored_form
 
 T = TypeVar("T")
 
 UNFIT_KEYS = "unfit keys"
 """In `Copier.changed`. Members have too many keys to compare after each change in a cutover."""
+
+_ONE_TIME = str | JsonObject
 
 _DEVICES = f"""
 SELECT device_id, display_name, coalesce(last_seen, 0), coalesce(ip, ''), key_json,
@@ -89,8 +94,8 @@ class KeyCopy:
         for target, key_id, signature in signatures:
             self._signatures.setdefault(target, {})[key_id] = signature
         rows = await self._database.rows(_NEWEST_KEYS, user=self._user_id)
-        keys = {usage: read_json(text) for usage, text in rows}
-        signed = {usage: self._signed(key, _public_half(key)) for usage, key in keys.items()}
+        keys = {u: decode_object(key) for u, text in rows if (key := self._key(text, SigningKey))}
+        signed = {usage: self._signed(key, public_key_of(key)) for usage, key in keys.items()}
         return {usage: key for usage, key in signed.items() if self._fits(key, beside=2)}
 
     async def copy_devices(self, is_barred: bool, only: list[str] | None) -> None:
@@ -109,7 +114,8 @@ class KeyCopy:
         positions = [position for _, position in gone]
         async for rows in self._database.pages(query, user=self._user_id, positions=positions):
             gone -= {(name, at) for name, at, _ in rows}
-            for messages in self._batches((name, at, clean_json(text)) for name, at, text in rows):
+            events = ((name, at, clean_object(text)) for name, at, text in rows)
+            for messages in self._batches(each for each in events if self._keeps(each[2])):
                 await self._writer.write(copy_inbox, self._user_id, messages)
         for delivered in in_batches(gone):
             await self._writer.call(drop_messages, self._user_id, delivered)
@@ -128,20 +134,32 @@ class KeyCopy:
             user=user_id,
         )
         for version, algorithm, auth, etag, is_deleted in versions:
-            backup = Backup(version, algorithm, clean_json(auth), etag=etag)
-            if not self._fits(backup):
+            backup = Backup(version, algorithm, clean_object(auth), etag=etag)
+            if not (self._keeps(backup.auth_data) and self._fits(backup)):
                 backup, is_deleted = Backup(version, "", b""), True
             await write(copy_backup, user_id, backup, is_deleted)
         query = _ROOM_KEYS + (_OWN_ROOM_KEYS if only is None else _CHANGED_ROOM_KEYS)
         if versions:
             async for rows in self._database.pages(query, user=user_id, only=only):
-                for keys in self._batches((row[0], _room_key(row[1:])) for row in rows):
+                for keys in self._batches((row[0], self._room_key(row[1:])) for row in rows):
                     await write(copy_room_keys, user_id, keys)
 
     def _fits(self, item: object, beside: int = 0) -> bool:
-        if not (does_fit := fits(item, beside)):
+        return self._keeps(fits(item, beside))
+
+    def _keeps(self, is_fit: object) -> bool:
+        """What is left out is compared, so that it is named as a loss."""
+        if not is_fit:
             self._changed[UNFIT_KEYS].add(self._user_id)
-        return does_fit
+        return bool(is_fit)
+
+    def _key(self, text: str, shape: Any) -> bytes:
+        """As an upload would store it. Empty if an upload would be refused."""
+        try:
+            return stored_form(read_json(text), shape)
+        except MatrixError:
+            self._keeps(False)
+            return b""
 
     def _batches(self, items: Iterable[T]) -> Iterator[list[T]]:
         return in_batches(filter(self._fits, items))
@@ -149,17 +167,19 @@ class KeyCopy:
     def _device(self, row: SqlRow, is_barred: bool) -> DeviceCopy:
         device_id, name, seen_ms, address, keys, one_time, fallbacks, tokens = row
         token_hash, renewal = _session(tokens, is_barred)
-        signed = self._signed(read_json(keys), device_id) if keys else None
-        spare = [Fallback(key_id, clean_json(text), is_used) for key_id, text, is_used in fallbacks]
+        identity = keys and self._key(keys, DeviceKeys)
+        signed = self._signed(decode_object(identity), device_id) if identity else None
+        once = [(key_id, key) for key_id, text in one_time if (key := self._key(text, _ONE_TIME))]
+        spare = [
+            Fallback(key_id, key, is_used)
+            for key_id, text, is_used in fallbacks
+            if (key := self._key(text, _ONE_TIME))
+        ]
         return DeviceCopy(
             device_id,
             Device(token_hash, name, seen_ms, address, renewal),
             signed if self._fits(signed, beside=2) else None,
-            [
-                key
-                for key_id, text in one_time
-                if self._fits(key := (key_id, clean_json(text)), beside=2)
-            ],
+            [each for each in once if self._fits(each, beside=2)],
             spare if self._fits(spare, beside=2) else [],
         )
 
@@ -171,10 +191,23 @@ class KeyCopy:
     def _trusted_key(self, row: SqlRow) -> tuple[str, bytes] | None:
         """None if the other user has replaced the key that was signed."""
         other, signed_name, key_id, signature, text = row
-        master = decode_object(signed_bytes(read_json(text)))
-        if _public_half(master) != signed_name:
+        master = decode_object(signed_bytes(decode_object(clean_object(text) or b"{}")))
+        if public_key_of(master) != signed_name:
             return None
         return other, encode_canonical(with_signature(master, self._user_id, key_id, signature))
+
+    def _room_key(self, row: SqlRow) -> RoomKey:
+        room_id, session_id, first, forwarded, is_verified, text = row
+        if text is None or not self._keeps((data := read_json(text)) is not None):
+            return RoomKey(room_id, session_id, (False, 0, 0), b"")
+        key = {
+            "first_message_index": first,
+            "forwarded_count": forwarded,
+            "is_verified": is_verified,
+            "session_data": data,
+        }
+        rank = not is_verified, first, forwarded
+        return RoomKey(room_id, session_id, rank, encode_canonical(key))
 
 
 def _session(tokens: list[SqlRow], is_barred: bool) -> tuple[bytes, Renewal | None]:
@@ -187,20 +220,3 @@ def _session(tokens: list[SqlRow], is_barred: bool) -> tuple[bytes, Renewal | No
         return hashes[0], None
     refresh_hash, earlier_hash = (hash_token(each) if each else b"" for each in (refresh, earlier))
     return hashes[0], Renewal(refresh_hash, expires_ms or 0, earlier_hash, hashes[1:])
-
-
-def _public_half(key: JsonObject) -> str:
-    return str(next(iter(key["keys"].values())))
-
-
-def _room_key(row: SqlRow) -> RoomKey:
-    room_id, session_id, first, forwarded, is_verified, text = row
-    if text is None:
-        return RoomKey(room_id, session_id, (False, 0, 0), b"")
-    key = {
-        "first_message_index": first,
-        "forwarded_count": forwarded,
-        "is_verified": is_verified,
-        "session_data": read_json(text),
-    }
-    return RoomKey(room_id, session_id, (not is_verified, first, forwarded), encode_canonical(key))

@@ -12,6 +12,7 @@ from cairn.importing.synapse.identities import openid_providers
 from cairn.importing.synapse.push import USABLE_PUSHERS
 from cairn.importing.synapse.tables import IS_BARRED, IS_USABLE_ADDRESS, KNOWN_TABLES
 from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.rooms.actions.reports import MAX_REPORTS
 from cairn.runtime.clock import now_ms
 
 
@@ -65,11 +66,19 @@ _IN_DATABASE = {
     ),
     "pushers": (
         f"pushers WHERE id NOT IN (SELECT id FROM {USABLE_PUSHERS})",
-        "pushers that send email, are turned off or have no device. They are dropped",
+        "pushers that send email, are turned off, are damaged or have no device. They are dropped",
     ),
     "dehydrated-devices": ("dehydrated_devices", "dehydrated devices, which cannot be restored"),
     "delayed-events": ("delayed_events", "delayed events, which are never sent"),
-    "expiring-events": ("event_expiry", "self-destructing messages, which stay"),
+    "expiring-events": (
+        "event_expiry",
+        "self-destructing messages. Those that are not due by the cutover stay",
+    ),
+    "reports": (
+        f"""(SELECT FROM event_reports UNION ALL SELECT FROM room_reports
+        UNION ALL SELECT FROM user_reports OFFSET {MAX_REPORTS}) older""",
+        f"abuse reports before the newest {MAX_REPORTS:,}, which are dropped",
+    ),
     "sticky-events": (
         "sticky_events WHERE expires_at > %(now)s",
         "sticky events, which become ordinary ones",
@@ -125,8 +134,8 @@ _IN_SETTINGS: dict[str, tuple[Callable[[SynapseConfig], int], str]] = {
         "list of servers to which federation is limited. Cairn federates with every server",
     ),
     "retention": (
-        lambda config: int(bool(config.setting("retention", "enabled"))),
-        "retention policy. Messages that Synapse hides but has not purged show again",
+        lambda config: int(config.has_retention),
+        "retention policy. Messages that have expired by the cutover are emptied. No more expire",
     ),
     "passwords": (
         lambda config: int(not config.allows_passwords),
@@ -165,7 +174,7 @@ def missing_files(count: int, media_ids: list[str]) -> list[Loss]:
 
 
 def uncopied_data(differences: list[str], digest: str) -> list[Loss]:
-    text = "differences that a second copy did not mend, as when an entry is too large for Cairn"
+    text = "differences that a second copy did not mend, as when an entry is too large or damaged"
     text += _naming(differences)
     return [Loss(UNCOPIED_DATA, len(differences), text, digest)] if differences else []
 

@@ -9,20 +9,18 @@ from cairn.importing.writer import fits, several_at_once
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.rooms.sync.catch_up import current_position
 from cairn.rooms.views.default_rules import MASTER, default_rules
-from cairn.services.push.pushers import MAX_PUSHERS, Pusher, claim_pushkey
+from cairn.services.push.pushers import Pusher, claim_pushkey
 
 _KINDS = {1: "underride", 2: "sender", 3: "room", 4: "content", 5: "override"}
 """By priority class. A row of another class changes the actions of a predefined rule."""
 
 USABLE_PUSHERS = f"""(
-SELECT * FROM (
-    SELECT p.*, row_number() OVER (PARTITION BY user_name ORDER BY p.id DESC) age,
-        {IS_BARRED} is_barred FROM pushers p
+    SELECT p.*, {IS_BARRED} is_barred FROM pushers p
     JOIN devices d ON (d.user_id, d.device_id) = (user_name, p.device_id) AND hidden IS NOT TRUE
     JOIN users ON name = user_name AND deactivated = 0 AND is_guest = 0
-    WHERE kind = 'http' AND enabled IS NOT FALSE
+    WHERE kind = 'http' AND enabled IS NOT FALSE AND starts_with(data, '{{')
     AND name NOT IN (SELECT user_id FROM users_pending_deactivation)
-) aged WHERE age <= {MAX_PUSHERS}) usable"""
+) usable"""
 
 
 async def read_push_rules(database: Database, user_id: str) -> bytes | None:
@@ -38,23 +36,27 @@ async def read_push_rules(database: Database, user_id: str) -> bytes | None:
         return None
     rules = default_rules(user_id)
     by_path = {f"global/{kind}/{each['rule_id']}": each for kind in rules for each in rules[kind]}
-    for path, priority_class, conditions, actions in rows:
+    for path, priority_class, *texts in rows:
+        conditions, actions = map(read_json, texts)
+        if conditions is None or not isinstance(actions, list):
+            continue
         if path not in by_path and (kind := _KINDS.get(priority_class)):
-            by_path[path] = rule = _own_rule(kind, path, read_json(conditions))
+            by_path[path] = rule = _own_rule(kind, path, conditions)
             is_after_master = bool(rules[kind]) and rules[kind][0]["rule_id"] == MASTER
             rules[kind].insert(is_after_master, rule)
         if path in by_path:
-            by_path[path]["actions"] = read_json(actions)
+            by_path[path]["actions"] = actions
     for path, is_enabled in switches:
         if path in by_path:
             by_path[path]["enabled"] = bool(is_enabled)
     return encode_canonical({"global": rules})
 
 
-def _own_rule(kind: str, path: str, conditions: list[JsonObject]) -> JsonObject:
+def _own_rule(kind: str, path: str, conditions: object) -> JsonObject:
     rule: JsonObject = {"rule_id": path.split("/", 2)[-1], "default": False, "enabled": True}
     if kind == "content":
-        rule["pattern"] = conditions[0].get("pattern", "") if conditions else ""
+        first = conditions[0] if conditions and isinstance(conditions, list) else None
+        rule["pattern"] = first.get("pattern", "") if isinstance(first, dict) else ""
     elif kind in ("override", "underride"):
         rule["conditions"] = conditions
     return rule
@@ -72,9 +74,10 @@ async def _copy_pushers(copier: Copier, user_id: str) -> None:
     )
     pushers = []
     for app_id, pushkey, device_id, created_s, text, fields in rows:
-        data = read_json(text or "{}")
+        if not isinstance(url := (data := read_json(text) or {}).get("url"), str):
+            continue
         shown = encode_canonical(fields | {"data": data})
-        pusher = Pusher(app_id, pushkey, device_id, created_s, data.get("url", ""), shown)
+        pusher = Pusher(app_id, pushkey, device_id, created_s, url, shown)
         if not fits(pusher, beside=len(rows) - 1):
             continue
         pushers.append(pusher)

@@ -77,7 +77,7 @@ async def _finish_room(first_stream: int, copier: Copier, room_id: str) -> None:
         return
     feed = RoomFeed(copier, room_id, versions[room_id])
     await feed.send_with_history([], {}, 0, deepest, first_stream)
-    if not await _feed_of(copier, room_id):
+    if not await feed_of(copier, room_id):
         return
     if room_id not in await database.column(PARTIAL_JOINS):
         await _match_current_state(copier, feed)
@@ -87,7 +87,7 @@ async def _finish_room(first_stream: int, copier: Copier, room_id: str) -> None:
     await copy_transactions_of(copier, room_id, None)
 
 
-async def _feed_of(copier: Copier, room_id: str) -> RoomFeed | None:
+async def feed_of(copier: Copier, room_id: str) -> RoomFeed | None:
     """None if the room has no history here, as when it has only an invite."""
     if not (await copier.writer.cluster.call(room_cursor, room_id)).group:
         return None
@@ -96,7 +96,7 @@ async def _feed_of(copier: Copier, room_id: str) -> RoomFeed | None:
 
 async def copy_late_events(copier: Copier, room_id: str, event_ids: list[str]) -> None:
     """History that Synapse has fetched, and outliers that it has placed. Children go first."""
-    if not (feed := await _feed_of(copier, room_id)):
+    if not (feed := await feed_of(copier, room_id)):
         return
     condition = "e.event_id = ANY(%(ids)s) AND NOT e.outlier ORDER BY e.topological_ordering DESC"
     events = await read_events(copier.database, copier.config.server_name, condition, ids=event_ids)
@@ -106,7 +106,7 @@ async def copy_late_events(copier: Copier, room_id: str, event_ids: list[str]) -
 
 async def copy_state_keys(copier: Copier, room_id: str, keys: list[str]) -> None:
     """Each key is a JSON array. The create event's changes when the server joins or leaves."""
-    if not (feed := await _feed_of(copier, room_id)):
+    if not (feed := await feed_of(copier, room_id)):
         return
     rows = await copier.database.rows(
         """SELECT key->>0, key->>1, (SELECT event_id FROM current_state_events
@@ -125,12 +125,12 @@ async def copy_state_keys(copier: Copier, room_id: str, keys: list[str]) -> None
 
 
 async def copy_current_state(copier: Copier, room_id: str) -> None:
-    if feed := await _feed_of(copier, room_id):
+    if feed := await feed_of(copier, room_id):
         await _match_current_state(copier, feed)
 
 
 async def copy_extremities(copier: Copier, room_id: str) -> None:
-    if feed := await _feed_of(copier, room_id):
+    if feed := await feed_of(copier, room_id):
         tips = await copier.database.rows(
             """SELECT event_id, topological_ordering, instance_name FROM event_forward_extremities f
             JOIN events USING (event_id) WHERE f.room_id = %(room)s ORDER BY stream_ordering""",
@@ -160,7 +160,7 @@ async def _copy_redactions(copier: Copier, condition: str, value: object) -> Non
     by_room = defaultdict[str, dict[str, str]](dict)
 
     async def copy_room(_: Copier, room_id: str) -> None:
-        if feed := await _feed_of(copier, room_id):
+        if feed := await feed_of(copier, room_id):
             while lacking := await copier.writer.call(
                 copy_redactions, *feed.room, by_room[room_id]
             ):
@@ -178,14 +178,14 @@ async def hide_senders(copier: Copier, room_id: str, user_ids: list[str]) -> Non
     JOIN events e ON (e.room_id, sender) = (b.room_id, user_id) AND type <> '{CREATE}'
     AND coalesce(stream_ordering < redact_end_ordering, true)
     WHERE b.room_id = %(room)s AND {among("user_id")}"""
-    if feed := await _feed_of(copier, room_id):
+    if feed := await feed_of(copier, room_id):
         async for rows in copier.database.pages(query, room=room_id, only=user_ids):
             await copier.writer.write(hide_events, *feed.room, [row[0] for row in rows])
 
 
 async def hide_censored(copier: Copier, room_id: str, event_ids: list[str]) -> None:
     """Synapse empties expired events and an erased user's memberships, with no redaction."""
-    if not (feed := await _feed_of(copier, room_id)):
+    if not (feed := await feed_of(copier, room_id)):
         return
     name, version = copier.config.server_name, ROOM_VERSIONS[feed.room[1]]
     found = await read_events(copier.database, name, "e.event_id = ANY(%(ids)s)", ids=event_ids)
@@ -223,7 +223,7 @@ async def _match_current_state(copier: Copier, feed: RoomFeed) -> None:
 
 
 async def copy_receipts_of(copier: Copier, room_id: str, user_ids: list[str] | None) -> None:
-    if not (feed := await _feed_of(copier, room_id)):
+    if not (feed := await feed_of(copier, room_id)):
         return
     values = {"room": room_id, "most": MAX_KEPT, "server": copier.config.server_name}
     async for rows in copier.database.pages(_RECEIPTS, only=user_ids, **values):

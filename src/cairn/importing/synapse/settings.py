@@ -1,7 +1,8 @@
 """Which of Synapse's settings have a match in `cairn.toml`, and which stay behind."""
 
-import json
 from typing import Any
+
+import tomli_w
 
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.identities import openid_providers
@@ -15,9 +16,10 @@ _SAME = {
     "presence.enabled": ("presence", "enabled"),
     "rooms.default_version": ("default_room_version",),
 }
+_SWITCHES = ("devices.share_names", "directory.public", "media.previews", "presence.enabled")
 _USED_BY_THE_COPY = """
-database media_storage_providers media_store_path old_signing_keys password_config server_name
-signing_key signing_key_path
+database databases media_storage_providers media_store_path old_signing_keys password_config
+server_name signing_key signing_key_path
 """
 _OF_THE_PROCESS = """
 caches form_secret listeners log_config macaroon_secret_key pid_file report_stats
@@ -31,24 +33,36 @@ def matching_settings(config: SynapseConfig) -> list[str]:
         values["rooms.default_version"] = str(version)
     if largest := values["media.max_size"]:
         values["media.max_size"] = f"{largest}B" if str(largest).isdigit() else f"{largest}iB"
-    if isinstance(values["presence.enabled"], str):
-        values["presence.enabled"] = False  # "untracked"
+    if values["presence.enabled"] == "untracked":
+        values["presence.enabled"] = False
+    values |= {name: bool(values[name]) for name in _SWITCHES if values[name] is not None}
     if sender := config.setting("email", "notif_from"):
         values |= _mail_settings(config.setting("email"), sender)
     if provider := next(iter(openid_providers(config).values()), None):
         values |= {f"oidc.{key}": provider.get(key) for key in ("issuer", "client_id")}
-        values["oidc.name"] = provider.get("idp_name")
+        values["oidc.name"] = provider.get("idp_name") or None
         if provider.get("attribute_requirements") or not provider.get("enable_registration", True):
             values["oidc.create_accounts"] = False
-    return [f"{name} = {json.dumps(value)}" for name, value in values.items() if value is not None]
+    if values.get("email.smtp") or values.get("oidc.issuer"):  # These need it, for their links.
+        values["client.base_url"] = values["client.base_url"] or f"https://{config.server_name}/"
+    return [_line(name, value) for name, value in values.items() if value is not None]
 
 
-def _mail_settings(email: dict[str, Any], sender: str) -> dict[str, str]:
+def _line(name: str, value: object) -> str:
+    return name + tomli_w.dumps({"x": value}).strip().removeprefix("x")
+
+
+def _mail_settings(email: dict[str, Any], sender: str) -> dict[str, object]:
     """Without the credentials, so `email` is also among those left behind."""
     scheme, port = ("smtps", 465) if email.get("force_tls") else ("smtp", 25)
-    server = f"{email.get('smtp_host', 'localhost')}:{email.get('smtp_port', port)}"
-    sender = sender.replace("%(app)s", email.get("app_name", "Matrix"))
-    return {"email.smtp": f"{scheme}://{server}", "email.sender": sender}
+    host = str(email.get("smtp_host") or "localhost").strip("[]")
+    server = f"{f'[{host}]' if ':' in host else host}:{email.get('smtp_port') or port}"
+    sender = sender.replace("%(app)s", str(email.get("app_name") or "Matrix")).replace("%%", "%")
+    return {
+        "email.smtp": f"{scheme}://{server}",
+        "email.sender": sender,
+        "email.tls": None if email.get("enable_tls", True) else False,
+    }
 
 
 def settings_left_behind(config: SynapseConfig) -> list[str]:

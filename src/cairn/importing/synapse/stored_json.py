@@ -6,11 +6,21 @@ from typing import Any
 
 
 def clean_json(text: str | bytes) -> bytes:
-    """Each such half becomes a question mark."""
-    compact = json.dumps(
-        json.loads(text), ensure_ascii=False, separators=(",", ":"), sort_keys=True
-    )
+    """Each such half becomes a question mark. Empty if it is no JSON, as old rows may not be."""
+    try:
+        value = json.loads(text)
+        compact = json.dumps(
+            value, ensure_ascii=False, allow_nan=False, separators=(",", ":"), sort_keys=True
+        )
+    except (ValueError, RecursionError):
+        return b""
     return compact.encode(errors="replace")
+
+
+def clean_object(text: str | bytes) -> bytes:
+    """Empty if it is no object. The copy leaves such a row out, and the comparison names it."""
+    cleaned = clean_json(text)
+    return cleaned if cleaned.startswith(b"{") else b""
 
 
 def shorten_numbers(text: str) -> str:
@@ -24,4 +34,5 @@ def shorten_numbers(text: str) -> str:
 
 
 def read_json(text: str | bytes) -> Any:
-    return json.loads(clean_json(text))
+    """None if it is no JSON."""
+    return json.loads(clean_json(text) or "null")

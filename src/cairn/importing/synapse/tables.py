@@ -27,6 +27,9 @@ IS_BARRED = """(shadow_banned OR NOT approved OR name IN (
     WHERE %(expires)s AND expiration_ts_ms < extract(epoch FROM now()) * 1000)) IS TRUE"""
 """Of a row of `users`: it is under a sanction that Cairn lacks."""
 
+TAGS_OBJECT = """concat('{"tags":{', string_agg(to_json(tag)::text || ':' || content, ','), '}}')"""
+"""Of a group of rows of `room_tags`. A cast to JSON would end the copy at a damaged one."""
+
 HELD_TABLES = {
     "account_validity": "user_id = %(user)s",
     "dehydrated_devices": "user_id = %(user)s",

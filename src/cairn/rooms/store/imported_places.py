@@ -4,6 +4,7 @@ import struct
 from bisect import bisect_left, bisect_right
 
 from cairn.cluster.sealed import SealedTable
+from cairn.cluster.shard.import_phase import has_imported
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.rooms.store.schema import PREFIX_BYTES
@@ -87,6 +88,16 @@ def slots_at(shard: Shard, prefix: bytes, depth: int, stream: int) -> tuple[int,
 def next_imported_slot(shard: Shard, prefix: bytes, slot: int) -> int | None:
     rows = IMPORTED_PLACES.scan(shard, prefix + (slot + 1).to_bytes(8), prefix_end(prefix), 1)
     return int.from_bytes(rows[0][0][PREFIX_BYTES:]) if rows else None
+
+
+def was_imported(
+    shard: Shard, room_id: str, prefix: bytes, number: int, cursor: bytes | None
+) -> bool:
+    """Of an event that no cut has passed."""
+    if not has_imported(shard):
+        return False
+    is_early = next_imported_slot(shard, prefix, number - 1) is not None
+    return is_early or any(late == cursor for _, late in LATE_PLACES.under(shard, room_id))
 
 
 def drop_places(shard: Shard, prefix: bytes, cut: int) -> None:

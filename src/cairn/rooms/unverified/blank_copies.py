@@ -9,7 +9,9 @@ from cairn.protocol.hashes import content_hash
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.signing import decode_base64
 from cairn.protocol.versions import RoomVersion
-from cairn.rooms.model import EMPTY_STATE
+from cairn.rooms.model import EMPTY_STATE, Entry
+from cairn.rooms.store.imported_expiry import had_expired
+from cairn.rooms.store.imported_places import was_imported
 from cairn.rooms.store.record import KEPT, REDACTED, Record
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import failures
@@ -45,7 +47,7 @@ def keep_the_better(room: StoredRoom, arrival: Arrival) -> None:
     held = room.entry(record.number)
     if held is None or held.event.json == event.json:
         return
-    if not is_blank(held.event, room.version):
+    if not is_blank(held.event, room.version) or stays_empty(room, held):
         arrival.event = held.event
     elif (record.flags & KEPT or record.has_place) and not is_blank(event, room.version):
         if record.flags & KEPT and _may_be_redacted(room, record, event):
@@ -53,6 +55,12 @@ def keep_the_better(room: StoredRoom, arrival: Arrival) -> None:
         if not failures.is_hopeless(write := failures.write_of(event)):
             with failures.guarded(room.shard, write):
                 room.shard.atomically(_replace, room, record, event)
+
+
+def stays_empty(room: StoredRoom, held: Entry) -> bool:
+    """Synapse empties events with no redaction: when they expire, at a ban and at an erasure."""
+    place = room.room_id, room.prefix, held.number, held.cursor
+    return had_expired(room.shard, held.event) or was_imported(room.shard, *place)
 
 
 def _may_be_redacted(room: StoredRoom, record: Record, event: Event) -> bool:

@@ -3,11 +3,13 @@
 They are frozen and hashable, so that readers with equal filters can share rendered replies.
 """
 
+import json
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta
 
+from cairn.protocol.canonical import MAX_INTEGER, JsonObject
 from cairn.protocol.errors import bad_json
 from cairn.runtime.cache import cached
 from cairn.runtime.memory import MIB, MemoryClass
@@ -16,10 +18,10 @@ T = TypeVar("T")
 
 MAX_FILTER_BYTES = 64 << 10
 MAX_LIMIT = 1000
-MAX_WILDCARDS = 400
+MAX_TYPES, MAX_TYPE_LENGTH, MAX_WILDCARDS = 200, 255, 400
 FILTERS = MemoryClass("parsed filters", 8 * MIB)
 
-Patterns = Annotated[tuple[Annotated[str, Meta(max_length=255)], ...], Meta(max_length=200)]
+Patterns = tuple[str, ...]
 Users = frozenset[Annotated[str, Meta(pattern=r"^@.*:")]]
 Rooms = frozenset[Annotated[str, Meta(pattern=r"^!")]]
 
@@ -37,11 +39,12 @@ class EventFilter(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=Tr
     include_redundant_members: bool = False
     unread_thread_notifications: bool = False
 
-    def __post_init__(self) -> None:
-        if any(
-            "".join(each).count("*") > MAX_WILDCARDS for each in (self.types or (), self.not_types)
-        ):
-            raise ValueError(f"A list of types may have at most {MAX_WILDCARDS} wildcards")
+    def check_size(self) -> None:
+        for types in (self.types or (), self.not_types):
+            if len(types) > MAX_TYPES or any(len(each) > MAX_TYPE_LENGTH for each in types):
+                raise bad_json(f"A list may have {MAX_TYPES} types of {MAX_TYPE_LENGTH} characters")
+            if "".join(types).count("*") > MAX_WILDCARDS:
+                raise bad_json(f"A list of types may have at most {MAX_WILDCARDS} wildcards")
 
     @property
     def allows_all(self) -> bool:
@@ -96,12 +99,34 @@ class Filter(msgspec.Struct, frozen=True, omit_defaults=True):
 
 @cached(FILTERS)
 def parse_filter(text: str) -> Filter:
-    return _parse(text, msgspec.json.Decoder(Filter))
+    found = _parse(text, msgspec.json.Decoder(Filter))
+    room = found.room
+    for part in (room.timeline, room.state, room.ephemeral, room.account_data):
+        part.check_size()
+    found.presence.check_size()
+    found.account_data.check_size()
+    return found
+
+
+@cached(FILTERS)
+def parse_stored_filter(text: str) -> Filter:
+    """One that came from Synapse may be of any size, and have any number as a limit."""
+
+    def with_whole_limit(part: JsonObject) -> JsonObject:
+        if isinstance(limit := part.get("limit"), int | float):
+            part["limit"] = int(max(0, min(limit, MAX_INTEGER)))
+        return part
+
+    try:
+        return msgspec.convert(json.loads(text, object_hook=with_whole_limit), Filter)
+    except (ValueError, RecursionError) as error:
+        raise bad_json(f"Invalid filter: {error}") from None
 
 
 @cached(FILTERS)
 def parse_event_filter(text: str) -> EventFilter:
-    return _parse(text, msgspec.json.Decoder(EventFilter))
+    (found := _parse(text, msgspec.json.Decoder(EventFilter))).check_size()
+    return found
 
 
 def _parse(text: str, decoder: "msgspec.json.Decoder[T]") -> T:

@@ -155,7 +155,7 @@ def _are_conditions(value: object) -> bool:
 
 def tweaks_of(actions: Actions) -> JsonObject:
     tweaks = [action for action in actions if isinstance(action, dict)]
-    tweaks = [tweak for tweak in tweaks if isinstance(tweak["set_tweak"], str)]
+    tweaks = [tweak for tweak in tweaks if isinstance(tweak.get("set_tweak"), str)]
     return {tweak["set_tweak"]: tweak.get("value", True) for tweak in tweaks}
 
 

@@ -11,7 +11,7 @@ from cairn.protocol.auth import (
     check_against_selection,
     check_against_state,
 )
-from cairn.protocol.events import Event, StateLookup
+from cairn.protocol.events import Event, StateLookup, redact_event
 from cairn.protocol.hashes import reference_bytes
 from cairn.protocol.names import CREATE, MEMBER, StateKey
 from cairn.protocol.versions import EventIds
@@ -19,6 +19,7 @@ from cairn.rooms.model import ACCEPTED, REJECTED, Cursor, StateVersion, Verdict
 from cairn.rooms.past.amended_states import amended_after
 from cairn.rooms.resolution.lag import Lag, has_step
 from cairn.rooms.store.ground import GROUND_KEYS
+from cairn.rooms.store.imported_expiry import had_expired
 from cairn.rooms.store.outline import is_plain, outline
 from cairn.rooms.store.record import AUTH, KEPT, KIND, PLACED, Record
 from cairn.rooms.store.schema import ANCHORS, PREFIX_BYTES
@@ -78,6 +79,8 @@ def identify(room: StoredRoom, event: Event) -> Arrival | None:
     record = (anchor and room.events.anchored(anchor)) or None
     if record and room.version.event_ids is EventIds.CHOSEN and _is_another(room, record, event):
         return None
+    if had_expired(room.shard, event):
+        event = redact_event(event, room.version)
     return Arrival(event, fingerprint, record)
 
 

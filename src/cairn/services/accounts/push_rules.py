@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 
 from cairn.accounts.account_data import GLOBAL, read_account_data, write_account_data
+from cairn.accounts.imported_limits import limit_for
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject, decode_object, encode_checked
@@ -88,6 +89,9 @@ def put_rule(
     """A new rule goes first among the user's own of its kind. A changed one keeps its place."""
     rules, rule = _load(shard, user_id), decode_object(encoded)
     listed, searched_before = rules[kind], _searched(rules)
+    most = limit_for(shard, user_id, "push rules", MAX_RULES, sum(map(len, rules.values())))
+    keywords = limit_for(shard, user_id, "keywords", MAX_KEYWORDS, len(rules["content"]))
+    characters = limit_for(shard, user_id, "patterns", MAX_SEARCH_CHARACTERS, searched_before)
     own = {other["rule_id"]: index for index, other in enumerate(listed) if not other["default"]}
     place = int(bool(listed) and listed[0]["rule_id"] == MASTER)
     if (neighbour := before or after) is not None:
@@ -98,11 +102,11 @@ def put_rule(
         rule["enabled"] = listed.pop(old)["enabled"]
         place = old if neighbour is None else place - (old < place)
     listed.insert(place, rule)
-    if sum(map(len, rules.values())) > MAX_RULES or len(rules["content"]) > MAX_KEYWORDS:
-        raise too_large(f"An account may have {MAX_RULES} rules, {MAX_KEYWORDS} for content")
-    if _searched(rules) > max(MAX_SEARCH_CHARACTERS, searched_before):
+    if sum(map(len, rules.values())) > most or len(rules["content"]) > keywords:
+        raise too_large(f"An account may have {most} rules, {keywords} for content")
+    if _searched(rules) > max(characters, searched_before):
         raise too_large(
-            f"An account's keywords and patterns with wildcards may have {MAX_SEARCH_CHARACTERS} "
+            f"An account's keywords and patterns with wildcards may have {characters} "
             "characters in all. Delete or shorten some"
         )
     _save(shard, user_id, rules)

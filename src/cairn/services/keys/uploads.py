@@ -29,7 +29,7 @@ MAX_SIGNED_KEYS = 1000
 Signatures = dict[str, dict[str, str]]
 
 
-class _DeviceKeys(msgspec.Struct):
+class DeviceKeys(msgspec.Struct):
     user_id: str
     device_id: str
     algorithms: list[str]
@@ -37,7 +37,7 @@ class _DeviceKeys(msgspec.Struct):
     signatures: Signatures
 
 
-class _SigningKey(msgspec.Struct):
+class SigningKey(msgspec.Struct):
     user_id: str
     usage: list[str]
     keys: dict[str, str]
@@ -58,7 +58,7 @@ class Upload(msgspec.Struct):
 async def upload(front: Front, who: Requester, keys: Upload) -> dict[str, int]:
     identity = None
     if (device := keys.device_keys) is not None:
-        identity = _encoded(device, _DeviceKeys, MAX_KEY_BYTES)
+        identity = _encoded(device, DeviceKeys, MAX_KEY_BYTES)
         if (device["user_id"], device["device_id"]) != (who.user_id, who.device_id):
             raise bad_json("The keys name another user or device")
     once, fallback = _one_time(keys.one_time_keys or {}), _one_time(keys.fallback_keys or {})
@@ -71,7 +71,7 @@ async def upload_signing_keys(
     front: Front, user_id: str, keys: dict[str, JsonObject], proven: bool
 ) -> bool:
     """False if the user must first prove who they are."""
-    encoded = {usage: _encoded(key, _SigningKey, MAX_KEY_BYTES) for usage, key in keys.items()}
+    encoded = {usage: _encoded(key, SigningKey, MAX_KEY_BYTES) for usage, key in keys.items()}
     return await front.cluster.call(set_signing_keys, user_id, encoded, proven)
 
 
@@ -122,6 +122,12 @@ def _one_time(keys: dict[str, str | JsonObject]) -> dict[str, bytes]:
 
 
 def _encoded(key: str | JsonObject, shape: Any, limit: int) -> bytes:
+    if len(encoded := stored_form(key, shape)) > limit:
+        raise too_large(f"A key of this kind may be at most {limit} bytes")
+    return encoded
+
+
+def stored_form(key: object, shape: Any) -> bytes:
     """The key with every field that its signatures cover, whether or not `shape` names it."""
     try:
         msgspec.convert(key, shape)
@@ -129,7 +135,4 @@ def _encoded(key: str | JsonObject, shape: Any, limit: int) -> bytes:
         raise bad_json(f"Invalid key: {error}") from None
     if isinstance(key, dict):
         key = {name: value for name, value in key.items() if name != "unsigned"}
-    encoded = encode_checked(key, strict=False)
-    if len(encoded) > limit:
-        raise too_large(f"A key of this kind may be at most {limit} bytes")
-    return encoded
+    return encode_checked(key, strict=False)

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import msgspec
 
 from cairn.accounts.devices import ON_SIGN_OUT
+from cairn.accounts.imported_limits import limit_for
 from cairn.accounts.pool import Kind
 from cairn.accounts.sessions import is_signed_in, require_device
 from cairn.accounts.users import require_account
@@ -86,8 +87,8 @@ def _admit(shard: Shard, user_id: str, pusher: Pusher, count: int, growth: int) 
     """A refusal gives back the push key that was claimed for it."""
     try:
         require_device(shard, user_id, pusher.device_id)
-        if count >= MAX_PUSHERS:
-            raise too_large(f"An account may have at most {MAX_PUSHERS} pushers")
+        if count >= (most := limit_for(shard, user_id, "pushers", MAX_PUSHERS, count)):
+            raise too_large(f"An account may have at most {most} pushers")
         KIND.admit(shard, user_id, growth)
     except Unavailable:
         raise  # The call is repeated.

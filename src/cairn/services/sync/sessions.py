@@ -7,7 +7,7 @@ from xxhash import xxh32_intdigest
 from cairn.accounts.filters import read_filter
 from cairn.cluster.front import Front
 from cairn.protocol.errors import invalid_param
-from cairn.rooms.views.filters import Filter, parse_filter
+from cairn.rooms.views.filters import Filter, parse_filter, parse_stored_filter
 from cairn.rooms.views.news import QUIET, View
 from cairn.runtime.cache import Cache, cached, deep_size
 from cairn.runtime.clock import monotonic_s
@@ -98,7 +98,7 @@ class Syncs:
             if (stored := await self._front.cluster.call(read_filter, *key)) is None:
                 raise invalid_param("No such filter")
             known = self._filters[key] = stored.decode()
-        return parse_filter(known)
+        return parse_stored_filter(known)
 
 
 def mark_of(front: str) -> int:

@@ -55,7 +55,8 @@ def has_no_content(event: Event) -> bool:
 def _is_emptied(room: Room, entry: Entry) -> bool:
     event = entry.event
     is_shown = event.state_key is None and entry.verdict is ACCEPTED and not entry.redacted_by
-    return is_shown and has_no_content(event) and blank_copies.is_blank(event, room.version)
+    is_blank = is_shown and has_no_content(event) and blank_copies.is_blank(event, room.version)
+    return is_blank and not blank_copies.stays_empty(room, entry)
 
 
 @operation("federation.list_emptied")
