@@ -316,6 +316,20 @@ async def test_our_only_member_who_may_is_found_among_many(tmp_path):
     await play(tmp_path, story)
 
 
+@pytest.mark.parametrize("delay_ms", [1, 2])
+async def test_a_repeated_join_passes_for_a_span_only_if_it_is_dated_like_one(tmp_path, delay_ms):
+    def story(scene):
+        old = Branch(room := scene.room)
+        receive(room, *scene.missed, *scene.fragile())
+        old.clock = room.state_event((MEMBER, ADMIN)).origin_server_ts + delay_ms - 1
+        join, child = old.member(ADMIN), old.say(ADMIN)
+        for event in child, join:
+            receive_events(room.shard, 0, "b.test", [event])
+        assert (facts(room, join.event_id)[0] is Verdict.SOFT_FAILED) == (delay_ms == 1)
+
+    await play(tmp_path, story)
+
+
 async def test_another_servers_spans_change_no_state_even_for_a_moment(tmp_path):
     def story(scene):
         old = Branch(room := scene.room)
