@@ -41,3 +41,4 @@ With the strict model and these fixes, 4 of 480 further rooms fail (seeds 500 to
 **Since 0.8.0** the model (`tests/rooms/twin_model.py`) works out by itself which extremities are overtaken, and which pardoned state events count. It used to take both from the room, and only check that they were allowed.
 
 On 500 further rooms (seeds 3000 to 3124 of versions 1, 6, 10 and 12, half of them with one fork outside the summary), it disagreed with the room twice, each time for a rule that it lacked. While it was written it found one bug: a soft failure was not tested again when an extremity that was its own ancestor proved stale (version 10, seed 56).
+With those rules added, it agreed in all of 200 more (seeds 5000 to 5049).
