@@ -43,15 +43,31 @@ While any state is known to be false, nothing is pardoned. One parent could clos
 
 ## Wrong guesses
 
-The sweep found each of these within its first 400 rooms.
+`python -m tests.rooms.gap_sweep` found the first five. `test_cuts_change_no_verdict.py`, which tells a cut room and an uncut one the same lies, found the last.
 
 - A join's state is never revised, so it seemed that a join needs no `earliest`. But its late parents go into its slot, and are revised.
 - A walk comes twice to an event that lies after the cut but has a descendant behind it. Resolution gave the same state another version, which passed for a change and began a watch that nothing could end. States are now compared by content.
 - Whether a later join had replaced a pardoned event went by event numbers, which an early outlier has too low.
+- The end of a correction in slices lost track of an event that it had renumbered, and left a stale extremity.
+- So it did if a fetched parent became a fork after its own page had given it other descendants.
+- A walk for pardons passed through events that had only moved, which behind a cut they do not. It now stops at those in both cases, and a stranded message gets a row to tell it from them.
+
+After these fixes, none of 1,002 further rooms was wrong (seeds 4000 to 5001). Half were corrected in slices of three events, some with crashes, stranded messages or parked extremities.
 
 ## What it costs
 
 A cut of a room with a gap reads each record, and the body of each message that merges a fork: about 14 µs an event with one merge in ten. Most rooms that we joined have a gap for good. Links and skeletons count as growth of the room. Refused events are bounded by their own quota.
+
+`python -m tests.rooms.correction_benchmark --events 2000000` ran once, on one core of a busy machine, beside a member who spoke every 50 ms:
+
+| | Took | A write's wait for the room: p99 | Longest |
+|---|---|---|---|
+| The cut | 819 s | 0 ms | 5 ms |
+| The correction | 139 s | 18 ms | 251 ms |
+
+Most of that cut went on keeping paths for the room's two absent servers. The 251 ms missed the aim of 100. The likely cause was the last stage, which showed 200 refused events at a time, each from a block of its own. It now takes 20.
+
+One step can still hold the room for as long as a run of events is: the last of a chain of pardoned events is compared with all of it, and so is a late parent with its late ancestors.
 
 In room versions 1 and 2 only a hash binds a parent, and a bridge may cite any compacted message. So there every cut keeps each message's hash until the horizon: at least 32 bytes, beside about 20 for its anchor.
 
