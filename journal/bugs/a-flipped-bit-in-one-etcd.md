@@ -23,8 +23,11 @@ and a member that is out of order with two rejoins. A process that heard the lea
 - Taking the audit's witnesses from the roster alone. A removal from two nodes to one then hung, as the only witness had just left it.
 - etcd's own checks raise the alarm that stops all writes.
 
-**Limits.** The outcome of a guard is still one member's word, until its next audit. Its guards hold confirmed values, so damage makes them fail, and the reread that follows is confirmed.
-A record that is damaged on the leader within its minute in etcd can reach a joiner. A single node's embedded log has no second copy to ask.
+**Guards.** Their outcome was at first one member's word, as damage seemed only to make them fail. With one bit flipped under three real members, one said that a write was made which the others had refused (`tests/storage/test_guards_are_confirmed.py`).
+A guarded commit now writes a random mark into a fixed row, and into one more for each change that is made. A second member must show the same marks at that revision, or the outcome is unknown. That costs one more read of the log. Heartbeats are left out, as fencing stands behind them.
+Comparing the written rows instead lost: a member that has skipped a write miscounts, so the witness would confirm an earlier state, and a refused change writes nothing to compare.
+
+**Limits.** A record that is damaged on the leader within its minute in etcd can reach a joiner. A single node's embedded log has no second copy to ask.
 If the only two members differ over damage done at rest, [the last audit decides](only-two-copies-differ.md), or else the operator.
 
 **Tests.** `tests/node/test_node_damaged_database.py` flips a bit under real members, and `tests/storage/test_corroboration.py` has the rule.

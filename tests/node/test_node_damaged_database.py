@@ -90,7 +90,8 @@ def keep_raising(path, counter, is_done):
         while not is_done():
             with mmap.mmap(file.fileno(), 0) as content:
                 at = 0
-                while (at := content.find(counter, at + 1)) >= 0:
+                # Python 3.11 can read a byte past the end of a search, and crash at a map's end.
+                while (at := content.find(counter, at + 1, len(content) - 1)) >= 0:
                     content[at + len(counter) + 4] = 1
 
 

@@ -76,6 +76,17 @@ async def corroborate(
     return Poll([], heard)
 
 
+async def find_witness(
+    ask: Ask[T], witnesses: Sequence[str], revision: int, agrees: Callable[[T], bool]
+) -> str | None:
+    """The first member to bear out what another has said of that revision."""
+    async with aclosing(_Witnesses(ask, witnesses, revision)) as asked:
+        while reading := await asked.next(LEAST_PATIENCE_S):
+            if agrees(reading.rows):
+                return reading.member
+    return None
+
+
 class _Witnesses(Generic[T]):
     """Asks one member at once, and one more whenever those that were asked fail or are slow."""
 

@@ -5,16 +5,18 @@ times out. So while a call is slow we watch the member, and give up on the call 
 member falls silent or a new leader is elected. Commits are never retried here.
 A process that is not using the log asks etcd nothing.
 
-A read is answered only once a second member has confirmed it. See `corroboration`.
+A read, or the outcome of a guard, counts only once a second member has confirmed it.
+See `corroboration`.
 """
 
 import asyncio
 import contextlib
 import logging
+import os
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
-from typing import Any
+from typing import Any, NoReturn
 
 import grpc
 from aetcd import rpc
@@ -25,13 +27,15 @@ from cairn.runtime.randomness import chance
 from cairn.runtime.tasks import aligned_rest_s
 from cairn.storage.engine import Row
 from cairn.storage.log import Change, Span
-from cairn.storage.logs.corroboration import NOW, Reading, corroborate
+from cairn.storage.logs.corroboration import NOW, Reading, corroborate, find_witness
 from cairn.storage.logs.etcd_channel import EtcdChannel, EtcdTls
 from cairn.storage.logs.etcd_requests import (
     commit_request,
+    mark_outcomes,
     read_request,
     require_open,
     rows_of,
+    shows_outcomes,
     voters_in,
 )
 from cairn.storage.logs.grouping import SameTurnRead
@@ -149,8 +153,45 @@ class EtcdLog:
     async def commit(self, changes: Sequence[Change]) -> list[bool]:
         measure_commit(changes)
         await self._prepare()
-        reply = await self._transact(commit_request(changes))
-        return [each.response_txn.succeeded for each in reply.responses]
+        request, first, mark = commit_request(changes), self._current, os.urandom(8)
+        is_doubted = self._has_witnesses() and any(map(self._needs_confirming, changes))
+        marks = mark_outcomes(request, mark) if is_doubted else None
+        reply = await self._transact(request)
+        outcomes = [each.response_txn.succeeded for each in reply.responses[: len(changes)]]
+        if marks is None:
+            return outcomes
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(ANSWER_TIMEOUT_S):
+                witness = await find_witness(
+                    partial(self._ask, [marks], first),
+                    self._witnesses_of(first),
+                    reply.header.revision,
+                    lambda found: shows_outcomes(found[0], mark, outcomes),
+                )
+            if witness:
+                self._witness = witness
+                return outcomes
+        self._avoid_until[first] = monotonic_s() + AVOID_S
+        return await self._refuse_unconfirmed("the outcome of a write")
+
+    def _needs_confirming(self, change: Change) -> bool:
+        prefix = self._fleeting
+        is_fleeting = prefix and change.put and all(k.startswith(prefix) for k, _ in change.put)
+        return bool(change.expect) and not is_fleeting
+
+    def _has_witnesses(self) -> bool:
+        """Two nodes survive no bad disk, and the second may not have started."""
+        return len(self._endpoints()) > 2 and len(self._voters) != 1
+
+    def _witnesses_of(self, first: str) -> list[str]:
+        others = {*self._endpoints(), *self._voters} - {first, ""}
+        return sorted(others, key=lambda each: (each < self._witness, each))
+
+    async def _refuse_unconfirmed(self, what: str) -> NoReturn:
+        self._lacks_witness = True
+        self._check_is_due.set()
+        await asyncio.sleep(REFUSAL_PAUSE_S)
+        raise Unavailable(f"No second member of etcd has confirmed {what}")
 
     async def read(self, spans: Sequence[Span]) -> list[list[Row]]:
         return await self._reads.read(spans)
@@ -168,8 +209,7 @@ class EtcdLog:
 
     async def _read_together(self, spans: list[Span]) -> _Rows:
         await self._prepare()
-        # Two nodes survive no bad disk, and the second may not have started.
-        if len(self._endpoints()) <= 2 or len(self._voters) == 1:
+        if not self._has_witnesses():
             return (await self._read_current(spans)).rows
         try:
             async with asyncio.timeout(ANSWER_TIMEOUT_S + WATCH_INTERVAL_S):
@@ -178,15 +218,11 @@ class EtcdLog:
                         return rows
         except TimeoutError:
             pass
-        self._lacks_witness = True
-        self._check_is_due.set()
-        await asyncio.sleep(REFUSAL_PAUSE_S)
-        raise Unavailable("No second member of etcd has confirmed a read")
+        return await self._refuse_unconfirmed("a read")
 
     async def _read_twice(self, spans: list[Span]) -> _Rows | None:
         first = self._current
-        others = sorted({*self._endpoints(), *self._voters} - {first, ""})
-        others.sort(key=lambda each: (each < self._witness, each))
+        others = self._witnesses_of(first)
         poll = await corroborate(partial(self._ask, spans, first), first, others, self._is_same)
         if not poll.agreeing:
             return None

@@ -11,6 +11,7 @@ from cairn.storage.log import Change, Span
 
 OPEN_KEY = b"\xff\xffopen"
 """A new generation of the log gets this row once it has all the others. Every call requires it."""
+_OUTCOME_KEY = b"\xff\xffoutcome"
 _LEAST_KEY = b"\0"
 """etcd has no empty key, and reads this one as "no bound" when it ends a range."""
 
@@ -33,6 +34,26 @@ def commit_request(changes: Sequence[Change]) -> Any:
             put = inner.success.add().request_put
             put.key, put.value = key, value
     return request
+
+
+def mark_outcomes(request: Any, mark: bytes) -> Span:
+    """Make a commit leave this mark in one row, and in one more for each change that is made.
+
+    Any member can then say what became of it. Each commit writes over the same rows.
+    """
+    for index, inner in enumerate([*(each.request_txn for each in request.success), request]):
+        put = inner.success.add().request_put
+        put.key, put.value = _outcome_key(index), mark
+    return Span(_OUTCOME_KEY, _outcome_key(index + 1))
+
+
+def shows_outcomes(rows: list[Row], mark: bytes, outcomes: Sequence[bool]) -> bool:
+    expected = [_outcome_key(index) for index, is_made in enumerate([*outcomes, True]) if is_made]
+    return [key for key, value in rows if value == mark] == expected
+
+
+def _outcome_key(index: int) -> bytes:
+    return _OUTCOME_KEY + index.to_bytes(2)
 
 
 def read_request(spans: Sequence[Span], is_local: bool = False, revision: int = 0) -> Any:
