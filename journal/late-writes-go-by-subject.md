@@ -28,8 +28,7 @@ A command that replaces a value writes a short row, even if it is refused. Part 
 **What stays open.**
 
 - A request whose hang-up has not reached any front looks new. No server can tell it from one that was sent just now.
-- Across a failover, a later step can undo a newer write if the old owner's clock was behind by more than the client waited.
 - A later step with no named value is always made. These are steps that must follow, such as settling a token. A new step is unguarded until its value is named.
 
 **Two ways to close the clocks' window,** neither built. The new owner could count only time that one machine saw pass. It would then miss the failover's length, and end given-up requests whose value was written in as many seconds before them.
-Or it could allow for how far behind each worker's heartbeats were. That leaves out an owner that it never heard from. A third way [was built](bugs/a-slow-clock-let-a-late-step-through.md), and leaves only clocks that change.
+Or it could allow for how far behind each worker's heartbeats were. That leaves out an owner that it never heard from. A third way [was built](bugs/a-slow-clock-let-a-late-step-through.md), and left only clocks that change. At level 8, steady clocks close that too.

@@ -1,10 +1,12 @@
 """A write whose client has left undoes no newer one, at any step of anyone's request."""
 
+import asyncio
 import inspect
 from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from cairn.accounts import backups
 from cairn.accounts.account_data import read_account_data, write_account_data
@@ -15,10 +17,12 @@ from cairn.accounts.users import Account, read_account
 from cairn.api.gate import Gate
 from cairn.api.router import Router
 from cairn.cluster.directory import View, WorkerInfo
+from cairn.cluster.levels import NEWEST_LEVEL
 from cairn.cluster.ownership import agreed_time
 from cairn.cluster.ownership.agreed_time import AgreedTime
 from cairn.cluster.shard import receipts
 from cairn.cluster.shard.operations import OPERATIONS
+from cairn.cluster.steady_clocks import SteadyClocks
 from cairn.move.usher import Stage
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions.aliases import Alias, read_alias, swap_alias
@@ -61,8 +65,9 @@ PAIRS = {
 
 
 @pytest.fixture
-async def local(tmp_path):
-    async with LocalCluster(tmp_path, shards=1) as made:
+async def local(tmp_path, request):
+    level = getattr(request, "param", NEWEST_LEVEL)
+    async with LocalCluster(tmp_path, shards=1, level=level) as made:
         await made.call(create_account, BEN, Account(0), "Ben", None)
         await made.on_shard(0, lambda shard: new_room(shard, "11"))
         yield made
@@ -140,6 +145,7 @@ async def test_a_new_owner_knows_whether_a_later_step_was_overtaken(local, is_ov
 
 
 @pytest.mark.parametrize("is_overtaken", [False, True])
+@pytest.mark.parametrize("local", [7], indirect=True)
 async def test_so_it_does_if_the_old_owners_clock_was_behind(local, monkeypatch, is_overtaken):
     """Its write came either during the request, or a minute before it."""
     has_left, follow = False, AgreedTime.follow
@@ -164,6 +170,42 @@ async def test_so_it_does_if_the_old_owners_clock_was_behind(local, monkeypatch,
         has_left = True
         await local.call(set_published, ROOM, True)
     assert await local.call(is_published, ROOM) != is_overtaken
+
+
+@pytest.mark.parametrize("owner", ["here", "elsewhere", "never heard"])
+@pytest.mark.parametrize(("is_overtaken", "set_by_ms"), [(False, -3_600_000), (True, 3_600_000)])
+async def test_no_time_of_day_decides_it(local, monkeypatch, is_overtaken, owner, set_by_ms):
+    """Every clock is set between the old owner's write and the late step."""
+    has_left, name, follow = False, 7, SteadyClocks.follow
+    monkeypatch.setattr(SteadyClocks, "follow", lambda *_: None)
+
+    def read_another_clock(_):
+        return name, int(1000 * clock.elapsed_s()) + 10 * set_by_ms + 10**9
+
+    def hear_it(shard):
+        beat = WorkerInfo(*"bb", "", "", "i", 0, 1, False, [], {}, [])
+        told = replace(beat, steady_clock=read_another_clock(None))
+        follow(shard.host.steady_clocks, View({"b": told}))
+
+    async def write():
+        with monkeypatch.context() as patch:
+            patch.setattr(AgreedTime, "latest_ms", lambda _: (clock.now_ms() - set_by_ms,) * 2)
+            if owner != "here":
+                patch.setattr(SteadyClocks, "read", read_another_clock)
+            await local.call(set_published, ROOM, False)
+
+    await write()
+    await asyncio.sleep(1)  # A write that is no older than the doubt about its age counts as new.
+    with abandoned_if(lambda: has_left), suppress(MatrixError):
+        await local.call(ledger.add, "a", 1)
+        if is_overtaken:
+            await write()
+        await local.reopen(0)
+        if owner == "elsewhere":
+            await local.on_shard(0, hear_it)
+        has_left = True
+        await local.call(set_published, ROOM, True)
+    assert await local.call(is_published, ROOM) != (is_overtaken or owner == "never heard")
 
 
 def test_every_subject_names_parameters_of_its_operation():

@@ -28,6 +28,7 @@ from cairn.cluster.outbox import OutboxSender
 from cairn.cluster.settings import Settings
 from cairn.cluster.shard.overlay import Overlay
 from cairn.cluster.shard.shard import Call, Shard
+from cairn.cluster.steady_clocks import SteadyClocks
 from cairn.cluster.subscriptions.topics import Audience
 from cairn.federation.receive.shard.receiving import receive_events
 from cairn.node.assignment import GC_THRESHOLDS
@@ -71,6 +72,7 @@ class Owner:
         self.shard = Shard(self, 0, 1, Overlay(self.engine, b"\0"))
         self.shard.local(OutboxSender).resume(self)
         self.rows = self.record_bytes = 0
+        self.steady_clocks = SteadyClocks("")
 
     def agreed_ms(self):
         return time.time_ns() // 10**6

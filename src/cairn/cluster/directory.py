@@ -120,6 +120,8 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     """Its node's ledger then answers nobody."""
     zone: str = ""
     newest_level: int = FIRST_LEVEL
+    steady_clock: tuple[int, int] | None = None
+    """See `cluster.steady_clocks`."""
 
 
 class Seat(msgspec.Struct, array_like=True, frozen=True):

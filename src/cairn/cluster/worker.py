@@ -49,6 +49,7 @@ from cairn.cluster.shard.position_tags import (
 from cairn.cluster.shard.receipts import run_once
 from cairn.cluster.shard.shard import Call, Shard
 from cairn.cluster.shard.timetable import TICK_S, Timetable
+from cairn.cluster.steady_clocks import SteadyClocks
 from cairn.cluster.subscriptions.hints import SENDERS, HintSender
 from cairn.cluster.subscriptions.serving import subscription_handlers
 from cairn.net.rpc.connection import Connection, Handler, pack
@@ -154,6 +155,7 @@ class Worker:
         self._roll_call = RollCall(self._start_early_calls)
         self._meter = LoadMeter()
         self._time = AgreedTime(identity.node)
+        self.steady_clocks = SteadyClocks(identity.node)
         self.zone = ""
         self.reaches_majority = False
         """Its supervisor's word, which its heartbeat passes on."""
@@ -296,6 +298,7 @@ class Worker:
         view = await self._heartbeat.beat(self._describe, can_wait)
         self.cluster.adopt(view)
         self._time.follow(view)
+        self.steady_clocks.follow(view)
         for callback in self.on_view:
             callback()
         self._proxy.follow(view)
@@ -329,6 +332,7 @@ class Worker:
             load=self._meter.report,
             is_settling=self._is_settling(),
             wall_ms=now_ms(),
+            steady_clock=self.steady_clocks.read(),
             reaches_majority=self.reaches_majority,
             zone=self.zone,
             is_link_slow=self._is_link_slow,

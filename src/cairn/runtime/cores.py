@@ -21,10 +21,10 @@ def usable_cores() -> int:
 
 def cores_mark() -> int:
     """Equal in processes that may use the same cores of the same machine."""
-    return zlib.crc32(f"{_machine()} {sorted(os.sched_getaffinity(0))}".encode())
+    return zlib.crc32(f"{machine_boot()} {sorted(os.sched_getaffinity(0))}".encode())
 
 
-def _machine() -> str:
+def machine_boot() -> str:
     """Cloned machines may share either part."""
     with suppress(OSError):
         return os.uname().nodename + Path("/proc/sys/kernel/random/boot_id").read_text()

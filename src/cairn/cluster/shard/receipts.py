@@ -1,17 +1,22 @@
 """Stored replies, which make a retried command happen once."""
 
+import struct
 from typing import Any
 
 from msgspec import Raw
 
 from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.late_calls import in_order
+from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import RANDOM_ID_BYTES, Operation, job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.net.rpc.connection import pack
 from cairn.runtime.clock import monotonic_s
 
+STEADY_FROM_LEVEL = 8
+_READING = struct.Struct(">QQ")
+"""When a value was written, by its owner's steady clock. Before that level, by the time of day."""
 GENERATION_S = 120.0
 """Twice the longest that a caller retries. A reply is kept for one to two generations."""
 
@@ -30,13 +35,22 @@ class _Generations:
 
     def note_write(self, digest: bytes) -> None:
         """Kept like a reply. A digest is shorter than a call's ID."""
-        _, most_ms = self._shard.host.latest_ms()
-        REPLIES.put(self._shard, self.current + digest, most_ms.to_bytes(8))
+        host = self._shard.host
+        if level_of(self._shard) >= STEADY_FROM_LEVEL:
+            date = _READING.pack(*host.steady_clocks.read())
+        else:
+            date = host.latest_ms()[1].to_bytes(8)
+        REPLIES.put(self._shard, self.current + digest, date)
 
     def is_written_within(self, digest: bytes, seconds: float) -> bool:
-        dates = (REPLIES.get(self._shard, each + digest) or b"" for each in (b"\0", b"\1"))
-        least_ms, _ = self._shard.host.latest_ms()
-        return seconds > GENERATION_S or int.from_bytes(max(dates)) >= least_ms - 1000 * seconds - 1
+        """It is, unless it is known to be older."""
+        dates = (REPLIES.get(self._shard, each + digest) for each in (b"\0", b"\1"))
+        return seconds > GENERATION_S or any(self._least_age_s(d) <= seconds for d in dates if d)
+
+    def _least_age_s(self, date: bytes) -> float:
+        if len(date) == _READING.size:
+            return self._shard.host.steady_clocks.least_age_s(_READING.unpack(date))
+        return (self._shard.host.latest_ms()[0] - int.from_bytes(date) - 1) / 1000
 
 
 def run_once(

@@ -22,6 +22,7 @@ from msgspec import Struct, field
 
 from cairn.cluster.settings import Settings
 from cairn.cluster.shard.overlay import Overlay, Writes
+from cairn.cluster.steady_clocks import SteadyClocks
 from cairn.net.rpc.connection import Connection
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.abandonment import Abandoned
@@ -72,6 +73,8 @@ class Host(Protocol):
     def agreed_ms(self) -> int: ...
 
     def latest_ms(self) -> tuple[int, int]: ...
+    @property
+    def steady_clocks(self) -> SteadyClocks: ...
 
     def has_lease(self) -> bool: ...
 
