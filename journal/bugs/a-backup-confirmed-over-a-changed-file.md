@@ -20,3 +20,12 @@ At a start it first reads the blobs that have changed since the newest point was
 **What stays** is `backup-confirms-over-unread-damage`: damage of which the kernel knows nothing. Another machine's write to a network mount is found by a `stat` of every file, with 20 s between passes. Only reading shows a bad sector. Either may come just after any look, so no backup can rule it out. [Parity](../parity-in-backups.md) now makes a bad sector harmless.
 
 **Test.** `tests/backup/test_files_changed_in_place.py`. The expected failure that it replaces passed with the fix. The new one writes through a mapped page.
+
+## How soon it is found
+
+The files were read once a day, however few they were, and from the kernel's cache if it had them, which hides a bad sector. The backup now drops a blob from the cache first, and rests a hundred times as long as the last pass took: at least 20 s, and at most a day.
+Reading without a rest lost, by arithmetic: at 150 MB/s it is 4,700 TB a year, where a hundredth is 47. It would only shorten the window to one pass.
+
+**What no server can avoid.** Each file has a last read before a reply. Take two runs that are alike up to that read, in one of which the disk then spoils the file past its parity. The server hears the same in both, so it confirms in both or in neither.
+
+**Test.** `test_larger_damage_is_found_by_reading_and_replaced` in `tests/backup/test_bad_sectors.py`.

@@ -17,6 +17,7 @@ from tests.backup.backup_rig import Follower, back_up, restored
 from tests.backup.test_backups_stay_true import points_at
 from tests.move.moving_rig import download, in_thread, upload
 from tests.move.rollback_rig import member_of
+from tests.rigs.waiting import eventually
 from tests.rigs.web import call
 
 
@@ -52,6 +53,24 @@ async def confirms_over_damage(start_cairn, tmp_path, damaged_bytes):
 
 async def test_what_is_confirmed_over_a_bad_sector_can_be_restored(start_cairn, tmp_path):
     assert not await confirms_over_damage(start_cairn, tmp_path, SECTOR_BYTES)
+
+
+async def test_larger_damage_is_found_by_reading_and_replaced(start_cairn, tmp_path):
+    """The page stays mapped and dirty, and the file's time is as it was, so nothing tells of it."""
+    server, backups = await in_thread(start_cairn, shards=1), tmp_path / "backups"
+    await upload(server, await member_of(server), os.urandom(200_000))
+    follower = await Follower(server, backups).says()
+    blob = max(backups.glob("blobs/*/*/[!.]*"), key=lambda path: path.stat().st_size)
+    sound, status = blob.read_bytes(), blob.stat()
+    with blob.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
+        mapped[:100_000] = bytes(100_000)
+        os.utime(blob, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+        async def is_replaced():
+            return blob.read_bytes() == sound
+
+        await eventually(is_replaced, 180)
+    follower.kill()
 
 
 async def test_every_file_may_have_one(start_cairn, tmp_path, monkeypatch):

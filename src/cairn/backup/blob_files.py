@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from cairn.backup.checked_files import CheckedFiles
-from cairn.backup.files import Damaged, shown
+from cairn.backup.files import Damaged, forget_cached, shown
 from cairn.storage.vault import BlobMissing, Vault
 
 
@@ -44,6 +44,7 @@ class BlobFiles(Vault):
         return len(set(names) - await self.names(folder))
 
     async def audit(self, name: str) -> int:
+        await asyncio.to_thread(forget_cached, self._path / name)
         await self.read_audited(name)
         return 0
 

@@ -2,6 +2,7 @@
 
 import errno
 import os
+from contextlib import suppress
 from hashlib import blake2b
 from itertools import takewhile
 from pathlib import Path
@@ -83,6 +84,12 @@ def read_file(path: Path) -> bytes:
         if error.errno in _ERRORS_OF_A_FILE:
             raise Damaged(f"{shown(path)} is damaged: {error.strerror}.") from error
         raise OSError(error.errno, error.strerror, shown(path)) from None
+
+
+def forget_cached(path: Path) -> None:
+    """So that the next read meets any bad sector. That read reports what is wrong with the file."""
+    with suppress(OSError), path.open("rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def unpacked(path: Path, stored: bytes, cipher: Aead | None) -> bytes:

@@ -28,7 +28,9 @@ from cairn.runtime.tasks import Tasks
 SHORTEST_REST_S, LONGEST_REST_S = 0.05, 0.5
 """Between instants, with and without a request that waits for the next."""
 REPORT_INTERVAL_S = 0.9
-RECHECK_INTERVAL_S, SCRUB_INTERVAL_S = 20.0, 24 * 3600.0
+RECHECK_INTERVAL_S, LONGEST_SCRUB_REST_S = 20.0, 24 * 3600.0
+SCRUB_SHARE = 0.01
+"""Of the time, for reading every file. A hard disk is then well within its rated workload."""
 UP_TO_DATE = "The backup is up to date, and follows the server."
 DIVERGED = "The server has gone back to an earlier state. Its last backup is kept apart."
 
@@ -97,7 +99,7 @@ class _Follower:
     async def run(self) -> NoReturn:
         self._tasks.repeat(self._replicator.pin_snapshots, PIN_INTERVAL_S)
         self._tasks.repeat(self._replicator.recheck, RECHECK_INTERVAL_S)
-        self._tasks.repeat(self._replicator.scrub, SCRUB_INTERVAL_S)
+        self._tasks.repeat(self._scrub, RECHECK_INTERVAL_S)
         try:
             while True:
                 try:
@@ -113,6 +115,12 @@ class _Follower:
         finally:
             self._tasks.cancel()
             await self._replicator.stop()
+
+    async def _scrub(self) -> None:
+        """Only reading shows damage that gives no sign, so a small backup is read often."""
+        began = monotonic_s()
+        await self._replicator.scrub()
+        await asyncio.sleep(min((monotonic_s() - began) / SCRUB_SHARE, LONGEST_SCRUB_REST_S))
 
     async def _save_an_instant(self) -> None:
         for address in {each.address for each in self._cluster.view.workers.values()}:
