@@ -32,4 +32,7 @@ On a running server, the forger offered its key only after the join. With the wi
 By reading, two more cases store no objection. Neither gives a forger more than holding back its key does.
 
 - An offer that is refused before the vote, as the owner is awaited or no leader backs it, is put to no witness. So the limit now says "before it is asked", where it said "before any key is offered".
-- Only 16 objectors are kept for an owner, and accomplices could take those places first.
+- Only 16 objectors were kept for an owner, and accomplices could take those places first.
+
+**Every objector is kept now.** A seventeenth had come to count as the owner's own objection, which barred a true key even when all had withdrawn. A row grows by one name for each of the room's servers that objects.
+That a dead objector bars a true key is no fault: an honest witness that was behind and then died sends the same bytes as one that met a forgery and then died. `test_the_objection_of_a_server_that_has_died_stands` shows it.

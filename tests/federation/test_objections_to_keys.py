@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from cairn.federation.verify.shard.room_keys import MAX_OBJECTORS, note_objectors, objectors_to
+from cairn.federation.verify.shard.room_keys import note_objectors, objectors_to
 from sim.remote.federation import Federation
 from sim.target import Target
 from tests.federation.dead_servers import MEMBER, OldRoom
@@ -85,14 +85,28 @@ async def test_a_witness_can_change_its_mind(cairn, peers, new_user):
     await old.has_the_state(alice)
 
 
-async def test_an_objection_that_finds_no_place_counts_as_the_owners(tmp_path):
+async def test_every_objection_is_kept_and_none_counts_as_the_owners(tmp_path):
     """Accomplices can object first, and back the forgery once the honest server has gone."""
-    where, accomplices = ("!a:a.test", "owner.test"), [f"{n}.test" for n in range(MAX_OBJECTORS)]
+    where, accomplices = ("!a:a.test", "owner.test"), [f"{n}.test" for n in range(16)]
     async with LocalCluster(tmp_path, shards=1) as local:
         for _ in range(2):
             await local.call(note_objectors, *where, accomplices)
             assert await local.call(objectors_to, *where) == accomplices
         for honest in ("one.test", "two.test"):
             await local.call(note_objectors, *where, [honest])
-            objectors = await local.call(objectors_to, *where)
-            assert "owner.test" in objectors and len(objectors) == MAX_OBJECTORS
+        assert await local.call(objectors_to, *where) == [*accomplices, "one.test", "two.test"]
+
+
+async def test_the_objection_of_a_server_that_has_died_stands(impatient, authority, new_user):
+    """The key is true and the witness was only behind, but a forgery would look just the same."""
+    with Federation(authority.issue(), Target.of(impatient)) as peers:
+        alice, old = await new_user(impatient), await OldRoom.hosted(peers)
+        carol = (witness := await peers.add_server()).user("carol")
+        old.room.add(witness.signer, carol, MEMBER, {"membership": "join"}, carol)
+        topic = old.add(old.mod, "m.room.topic", {"topic": "true"}, "")
+        witness.lacks |= {topic.id, old.room.state[MEMBER, old.mod].id}
+        old.host.known_keys.append(old.gone.signer)
+        (await old.join(alice)).ok()
+        await asyncio.to_thread(impatient.stop)
+        peers.kill(witness)
+        assert not await shows_topic_after_a_search(impatient, old, alice)

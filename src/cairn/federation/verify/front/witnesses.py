@@ -55,6 +55,7 @@ QUERY_TIMEOUT_S = 30.0
 GRACE_S = 1.0
 """How long the other witnesses are awaited, once each event has a key."""
 MAX_ANSWER_BYTES = 4 << 20
+MAX_ASKED_AT_ONCE = 24
 MAX_LEADERS_ASKED = 32
 BETWEEN_SEARCHES = Backoff(1.0, 20.0)
 
@@ -223,7 +224,10 @@ class Witnesses:
             others = sorted({*voters, *objectors} - backers - {owner})
             if len(backers) > len(others):
                 return True
-            verdicts = await asyncio.gather(*(inquiry.backs(s, event, owner) for s in others))
+            verdicts: list[bool | None] = []
+            for at in range(0, len(others), MAX_ASKED_AT_ONCE):
+                asked = others[at : at + MAX_ASKED_AT_ONCE]
+                verdicts += await asyncio.gather(*(inquiry.backs(s, event, owner) for s in asked))
             heard = list(zip(others, verdicts, strict=True))
             votes = await asyncio.gather(*(vote_of(s, said, s in objectors) for s, said in heard))
             if len(backers) + sum(votes) > 0:

@@ -19,8 +19,6 @@ from cairn.rooms.room import Room
 from cairn.rooms.servers import is_allowed, shared_room
 
 MAX_WITNESSES = 5
-MAX_OBJECTORS = 16
-"""More than can ever vote for one key."""
 
 ROOM_KEYS = Records(
     60,
@@ -78,13 +76,9 @@ def objectors_to(shard: Shard, room_id: str, owner: str) -> list[str]:
 
 @operation("federation.note_objectors")
 def note_objectors(shard: Shard, room_id: str, owner: str, servers: list[str]) -> None:
-    """An objection that finds no place counts as the owner's, which only the owner takes back."""
+    """All are kept, as accomplices could otherwise take the honest servers' places."""
     known = objectors_to(shard, room_id, owner)
-    objectors = dict.fromkeys([*known, *servers])
-    if len(objectors) > MAX_OBJECTORS:
-        objectors[owner] = None
-    merged = sorted(objectors, key=owner.__ne__)[:MAX_OBJECTORS]
-    if merged != known:
+    if (merged := list(dict.fromkeys([*known, *servers]))) != known:
         OBJECTORS.put(shard, room_id, owner, value=merged)
 
 
