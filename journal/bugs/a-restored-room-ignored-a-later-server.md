@@ -26,3 +26,5 @@ That cannot be fixed. Take two pasts with the same backup. In one, a server that
 So it acts alike in both: it either takes a send that misses that server, or takes none in any room for ever.
 
 **Test.** `tests/backup/test_servers_that_joined_since_the_backup.py`, which failed without the fix.
+
+`tests/backup/test_a_server_that_no_backup_names.py` shows what stays: a restored Synapse does not send there either, and Cairn does once that server speaks.

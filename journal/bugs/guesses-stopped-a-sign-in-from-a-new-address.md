@@ -22,3 +22,5 @@ So a server that bounds the guesses at an account must refuse the member too, on
 **A count for each device that has signed in before** was considered later, and not built. It needs a secret that the device keeps and sends with `/login`, and stock clients send none.
 matrix-js-sdk makes its requests with `credentials: "omit"`, so no cookie comes back. A device that has been signed out has no token. After a soft logout it sends its `device_id`, but anyone can read that from `/keys/query`, so the stranger would spend that count too.
 A device that is still signed in already makes its address a known one.
+
+**Beside Synapse.** It refuses the right password after a few guesses from one address. `test_guesses_are_counted_once.py` shows that, and that endless addresses gain no guess here.

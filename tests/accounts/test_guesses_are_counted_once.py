@@ -13,7 +13,9 @@ from cairn.runtime.abandonment import abandoned_if
 from cairn.runtime.tasks import Tasks
 from cairn.services.accounts import limits
 from cairn.services.accounts.passwords import check_password, hash_password
+from tests.rigs.basics import until
 from tests.rigs.local import LocalCluster
+from tests.rigs.members import PASSWORD, Member, sign_in
 
 ADA = "@ada:cairn.test"
 
@@ -85,6 +87,22 @@ async def test_a_stranger_who_keeps_trying_leaves_others_their_first_tries(
 ):
     assert all(
         await member_gets_through(tmp_path, monkeypatch, rate, map(form.format, itertools.count()))
+    )
+
+
+@pytest.mark.parametrize("rate", [limits.WRONG_PASSWORD, limits.MAIL_TO], ids=["guesses", "mails"])
+async def test_endless_addresses_gain_no_guess_and_so_delay_the_member(tmp_path, monkeypatch, rate):
+    addresses = (f"198.51.100.{number}" for number in itertools.count())
+    assert not any(await member_gets_through(tmp_path, monkeypatch, rate, addresses))
+
+
+def test_synapse_refuses_the_right_password_after_a_few_guesses(start_synapse):
+    """With its default limit on failed tries, and none by address."""
+    unlimited = {"per_second": 1000, "burst_count": 1000}
+    member = Member(server := start_synapse(config={"rc_login": {"address": unlimited}}))
+    assert until(lambda: sign_in(server, member.name, "a guess")[0] == 429, 60, 0)
+    assert until(
+        lambda: [sign_in(server, member.name, each)[0] for each in ("a guess", PASSWORD)][1] == 429
     )
 
 
