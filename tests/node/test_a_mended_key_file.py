@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from cairn.cli.commands.key import command
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.key_file import digest_key
 from cairn.node.directories import NodeDirectory
@@ -42,6 +43,21 @@ def test_the_mended_file_is_taken_and_then_binds(tmp_path):
     assert start_with(home, KEY) == KEY
     with pytest.raises(SetupError, match="not this server's key"):
         start_with(home, OTHER)
+
+
+def test_a_cluster_takes_it_at_the_operators_word_and_only_once(tmp_path):
+    def adopt():
+        command.main(["adopt", f"--dir={home.path}"], standalone_mode=False)
+
+    home = with_two_keys(tmp_path, has_etcd=True)
+    with pytest.raises(SetupError, match="run cairn key adopt"):
+        start_with(home, KEY)
+    adopt()
+    assert start_with(home, KEY) == KEY
+    home.key_file.write_bytes(OTHER)
+    with pytest.raises(SetupError, match="has signed with another key"):
+        adopt()
+    assert start_with(home, KEY) == KEY
 
 
 def test_a_server_with_rooms_takes_no_other_key_and_is_left_as_it_was(tmp_path):

@@ -41,6 +41,17 @@ def rotate(directory: Path, as_json: bool) -> None:
     _report(with_access(directory, rotate_key), as_json)
 
 
+@command.command()
+@options.directory_option
+def adopt(directory: Path) -> None:
+    """Take the present signing.key, where 0.5.0 recorded one that held several keys.
+
+    Run it on each machine, and only if the server could never sign.
+    """
+    (home := Home.around(directory)).adopt_key()
+    click.echo(f"{home.key_file} is now this server's key.")
+
+
 @command.command("replace-secrets")
 @options.directory_option
 def replace_secrets(directory: Path) -> None:

@@ -246,11 +246,22 @@ class Home:
         """The signing key's line. `FileNotFoundError` means a standby, or one that has moved."""
         line = self.parse_key()
         if self.has_other_key():
+            is_mended = "If it held several keys, and you have removed some, run cairn key adopt."
             raise SetupError(
                 f"{self.key_file} is damaged, or is not this server's key. "
                 "Copy it from another node, or from a backup."
+                + (f" {is_mended}" if self.read_charter().format < FIRST_LEVEL else "")
             )
         return line
+
+    def adopt_key(self) -> None:
+        """Only format 5 recorded a file that it could not read, and so could not sign with."""
+        if self.has_other_key() and self.read_charter().format >= FIRST_LEVEL:
+            raise SetupError(
+                "This server has signed with another key. Copy that from another node, or from a "
+                "backup. To change the key, use cairn key rotate."
+            )
+        self.note_key(self.parse_key())
 
     def parse_key(self) -> bytes:
         try:
