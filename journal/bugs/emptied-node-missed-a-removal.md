@@ -1,6 +1,6 @@
 # An emptied node that missed a removal does not come back by itself
 
-**Found by** a tester of the reserve keys, a model. **Still open.**
+**Found by** a tester of the reserve keys, a model. **No server can avoid it.**
 
 **Why no fix is known.** Without `nodes/NAME`, the node has only files that the manual lets an operator copy to any new machine. So the removed machine may have the same bytes, and [whatever one can say, so can the other](../shutting-out-removed-machines.md#what-no-cluster-can-do).
 
@@ -12,3 +12,6 @@
 | Lock that copy with `/etc/machine-id` | It is not secret, clones share it, and containers lack it |
 
 **Fixed:** a node with its disk failed too after three removals, as each key's chain of certificates reached back only two. It now reaches back sixteen (`tests/node/test_missing_many_removals.py`).
+
+At level 8 that bound is gone, as [endorsements](../endorsed-lists-of-keys.md) prove the list. A node that was evicted before it had a reserve key is like an emptied one.
+`tests/operations/test_shutting_out_waits_for_nobody.py` shows that an emptied node stops, says why, and comes back with the new files.

@@ -45,7 +45,7 @@ class SecretHolder:
     def context(self, *, by_keys, is_server):
         return None if by_keys else secret_context(self.secret, is_server=is_server)
 
-    def own_keys(self):
+    def shown_keys(self):
         return KeyList("", 0, b"", False)
 
 

@@ -1,5 +1,7 @@
 """A machine that is removed during a move knows the signing key, which must not stay in use."""
 
+from cairn.cluster.deployment.home import Home
+from cairn.move.partner import OLD_CLUSTER, read_known
 from tests.move.moving_rig import in_thread, move, start_pair
 from tests.operations.test_removed_machines import said_by
 from tests.operations.test_shutting_out_without_a_node import add_front
@@ -46,3 +48,14 @@ def test_so_it_does_if_the_old_one_never_finishes_shutting_the_machine_out(world
         return code == 0 and key.split() != known.split()
 
     assert until(is_rotated, 120)
+
+
+def test_the_new_cluster_takes_the_list_that_the_old_ones_nodes_endorse(world):
+    old, new = Machines(world, "a").up(), world.blank().up("--standby", wait=False)
+    add_front(old, "x", via="a")
+    assert until(lambda: (new.data / "cluster.json").exists(), 60)
+    said_by(old, "a", "move", "start", "--to", new.data)
+    assert read_known(Home(new.data), OLD_CLUSTER).keys.endorsements
+    said_by(old, "a", "node", "remove", "x")
+    assert until(lambda: read_known(Home(new.data), OLD_CLUSTER).keys.has_removed, 60)
+    said_by(old, "a", "move", "cutover", "--force")

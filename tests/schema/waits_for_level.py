@@ -37,6 +37,10 @@ _LEVEL_7 = {
 _LEVEL_8 = {
     # Each line is an entry's name in schema/current.txt, and the reason.
     "call importing.take_inventory": "Push rules are not asked for before level 8.",
+    "call move.exchange_keys": "No list is endorsed before level 8, and 0.7.0 skips that field.",
+    "call move.introduce": "The same list.",
+    "call cluster.current_view": "0.7.0 skips the last field of a heartbeat.",
+    "value log move partner": "The same list.",
     "value relation child": "kept is 0 before level 8, and is then omitted.",
     "call rooms.catch_up": "0.7.0 skips the last fields, and then sends no more than it used to.",
     "call rooms.tracked_changes": "Its news has a last field more, which it never sets.",

@@ -79,7 +79,7 @@ class _PartnerDialer(Dialer):
         partner, known = self._partner, self._partner.known
         connection = await dialer.open(address)
         try:
-            ours = partner.own_keys() if self._is_paired else None
+            ours = partner.shown_keys() if self._is_paired else None
             body = exchange_keys.encode_arguments((ours,), {})
             keys = exchange_keys.decode_result(await connection.call(exchange_keys.name, body))
             if partner.known != known and partner.known and partner.known.keys.has_removed:

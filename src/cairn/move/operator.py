@@ -14,6 +14,7 @@ from cairn.cluster.budget.agreed import declarations
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.certificates import replacement_mark
+from cairn.cluster.deployment.endorsements import fetch_endorsements
 from cairn.cluster.deployment.profiles import node_profile
 from cairn.cluster.deployment.reports import ask_every_node
 from cairn.cluster.directory import Tenure
@@ -360,7 +361,8 @@ class Operator:
             if new.known is None:
                 await new.pair(await peer.call(exchange_keys, None))
             await self.access.catch_up()
-            await peer.call(introduce, new.own_keys())
+            await fetch_endorsements(self.access)
+            await peer.call(introduce, new.shown_keys())
 
     async def _peer(self) -> Peer:
         invitation = await pairing.stored_invitation(self._log)

@@ -3,6 +3,7 @@
 The pairing secret introduces the clusters, and they exchange the lists of keys that open their own
 internal ports. Only public halves travel. A machine's new key is signed by its last, so after a
 removal the other cluster still recognises the machines that stay, and takes the new list from them.
+It recognises the removed machine too, so that list must be endorsed (`deployment.endorsements`).
 A removal from either cluster also voids the pairing secret, which the removed machine had.
 """
 
@@ -21,6 +22,12 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.certificates import Credentials, lineage
+from cairn.cluster.deployment.endorsements import (
+    Endorsement,
+    digest_keys,
+    newest_proven,
+    read_endorsements,
+)
 from cairn.cluster.deployment.home import Home, SetupError, write_whole
 from cairn.net.rpc.peers import remote
 from cairn.runtime.clock import now_ms
@@ -32,11 +39,17 @@ OLD_CLUSTER = "old"
 _PEM = serialization.Encoding.PEM
 
 
-class KeyList(msgspec.Struct, frozen=True):
+class KeyList(msgspec.Struct, frozen=True, omit_defaults=True):
     cluster_id: str
     roster_version: int
     certificates: bytes
     has_removed: bool
+    endorsements: list[Endorsement] = []
+    """Of the other cluster's, only the last is kept."""
+
+    def claimed(self) -> bytes:
+        """As an endorsement names this list."""
+        return _digest(self.certificates) if self.has_removed else b""
 
 
 class Known(msgspec.Struct, frozen=True):
@@ -45,8 +58,18 @@ class Known(msgspec.Struct, frozen=True):
     """Rises with each `cairn move start`, as a roster's version falls if disks are put back."""
 
 
-def _rank(known: Known | None) -> tuple[int, int]:
-    return (known.pairing, known.keys.roster_version) if known else (-1, 0)
+def _rank(known: Known | None) -> tuple[int, int, list[tuple[int, int]]]:
+    if known is None:
+        return -1, 0, []
+    return known.pairing, known.keys.roster_version, _orders(known.keys)
+
+
+def _orders(keys: KeyList) -> list[tuple[int, int]]:
+    return [each.order for each in keys.endorsements[-1:]]
+
+
+def _as_kept(keys: KeyList) -> KeyList:
+    return msgspec.structs.replace(keys, endorsements=keys.endorsements[-1:])
 
 
 def read_known(home: Home, name: str) -> Known | None:
@@ -79,6 +102,11 @@ class Partner:
         roster = charter.roster
         return KeyList(charter.cluster_id, roster.version, trusted, roster.trust is not None)
 
+    def shown_keys(self) -> KeyList:
+        """With their proof, for the other cluster."""
+        proof = read_endorsements(self._access.home)
+        return msgspec.structs.replace(self.own_keys(), endorsements=proof)
+
     def context(self, *, by_keys: bool, is_server: bool) -> ssl.SSLContext | None:
         """None if the clusters cannot recognise each other in that way."""
         if not by_keys:
@@ -97,17 +125,30 @@ class Partner:
         return known is not None and _digest(known.keys.certificates) == _digest(keys.certificates)
 
     async def learn(self, keys: KeyList) -> None:
-        """Take up a list from a machine that has been recognised, if the list is newer."""
-        if self.known is None:
-            await self._keep(Known(keys))
-        elif keys.cluster_id == self.known.keys.cluster_id and not self.trusts(keys):
-            await self._keep(Known(keys, self.known.pairing))
+        """Take up a list from a machine that has been recognised, if it is newer and proven."""
+        if (known := self.known) is None:
+            await self._keep(Known(_as_kept(keys)))
+            return
+        if keys.cluster_id != (old := known.keys).cluster_id:
+            return
+        proof, version = keys.endorsements[-1:], keys.roster_version
+        if old.endorsements:
+            proven = newest_proven(old.endorsements[-1], keys.endorsements, keys.claimed())
+            if proven is None or not (keys.has_removed or self.trusts(keys)):
+                return
+            proof, version = [proven], max(proven.order[0], old.roster_version)
+        if self.trusts(keys):
+            new = msgspec.structs.replace(old, endorsements=proof)
+        else:
+            new = msgspec.structs.replace(keys, roster_version=version, endorsements=proof)
+        if new != old:
+            await self._keep(Known(new, known.pairing))
 
     async def pair(self, keys: KeyList) -> None:
         """Take up a list in place of any other, for the whole cluster."""
         await self.sync()
-        if not self.trusts(keys):
-            await self._keep(Known(keys, max(now_ms(), _rank(self.known)[0] + 1)))
+        if not self.trusts(keys) or _orders(keys) < _rank(self.known)[2]:
+            await self._keep(Known(_as_kept(keys), max(now_ms(), _rank(self.known)[0] + 1)))
             await self.sync()
 
     async def sync(self) -> None:
@@ -154,7 +195,7 @@ async def exchange_keys(partner: Partner, keys: KeyList | None) -> KeyList:
         await partner.learn(keys)
         if keys.has_removed and not partner.trusts(keys):
             raise Unavailable("The caller's cluster is known here by other keys")
-    return partner.own_keys()
+    return partner.shown_keys()
 
 
 @remote("move.introduce")
@@ -176,8 +217,4 @@ def secret_context(secret: bytes, *, is_server: bool) -> ssl.SSLContext:
 
 
 def _digest(certificates: bytes) -> bytes:
-    """Of the keys alone, as each process makes its own certificate for the cluster's authority."""
-    form = serialization.PublicFormat.SubjectPublicKeyInfo
-    listed = x509.load_pem_x509_certificates(certificates)
-    keys = sorted(each.public_key().public_bytes(_PEM, form) for each in listed)
-    return blake2b(b"".join(keys), digest_size=32).digest()
+    return digest_keys(x509.load_pem_x509_certificates(certificates))

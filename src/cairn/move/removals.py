@@ -5,6 +5,7 @@ import contextlib
 from functools import partial
 
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.endorsements import fetch_endorsements
 from cairn.move import pairing
 from cairn.move.channel import Peer
 from cairn.move.partner import FOLLOW_INTERVAL_S, Partner
@@ -20,18 +21,22 @@ async def announce_removal(access: Access) -> list[str]:
     await access.catch_up()
     untold = []
     if (terms := await pairing.stored_terms(access.log)) and terms.addresses:
-        untold = await _tell(terms.addresses, pairing.old_partner(access))
+        untold = await _tell(access, terms.addresses, pairing.old_partner(access))
     if (await read_standing(access.log)).departure:
         invitation = await pairing.stored_invitation(access.log)
         # The cluster of an earlier move is erased by now, so its silence is no news.
-        untold = await _tell(invitation.addresses, pairing.new_partner(access, invitation))
+        untold = await _tell(access, invitation.addresses, pairing.new_partner(access, invitation))
     return untold
 
 
-async def _tell(addresses: list[str], partner: Partner) -> list[str]:
+async def _tell(access: Access, addresses: list[str], partner: Partner) -> list[str]:
+    async def connect(address: str) -> None:
+        await fetch_endorsements(access)  # The newest may be just about to be stored.
+        await peer.dialer.connect(address)
+
     async def is_told(address: str) -> bool:
         with contextlib.suppress(Unavailable):
-            await persist(partial(peer.dialer.connect, address), FOLLOW_INTERVAL_S, PATIENCE_S)
+            await persist(partial(connect, address), FOLLOW_INTERVAL_S, PATIENCE_S)
             await asyncio.sleep(2 * FOLLOW_INTERVAL_S)  # For the node's other processes.
             return True
         return False

@@ -9,8 +9,9 @@ stores a `Revocation` in the roster, and the first of its nodes that is running 
 4. Every node is given a new admin secret.
 5. The signing key is rotated.
 
-A node that is down has its reserve key listed (`deployment.reserve_keys`). If it has none and is
-not evicted, or had already drawn a key, the steps wait for it, and `cairn status` says so.
+A node that is down has its reserve key listed (`deployment.reserve_keys`). Any other is awaited for
+a few minutes at most (`deployment.overdue_nodes`). If it had already drawn a key, all draw again:
+were it only paused, its etcd would wake as a member that still lets the removed machine in.
 """
 
 import asyncio
@@ -18,6 +19,7 @@ import contextlib
 import logging
 import statistics
 from collections.abc import Sequence
+from functools import partial
 from typing import Any, ParamSpec, TypeVar
 
 from msgspec.structs import replace
@@ -26,18 +28,23 @@ from cairn.cluster.deployment.access import Access, roster_version
 from cairn.cluster.deployment.certificates import (
     derive_secret,
     draw_key,
+    has_key,
     is_in_force,
     new_trust,
 )
 from cairn.cluster.deployment.home import Charter, Home, SetupError, write_whole
 from cairn.cluster.deployment.live_credentials import REREAD_AFTER_S
+from cairn.cluster.deployment.overdue_nodes import read_overdue, store_overdue
 from cairn.cluster.deployment.reports import REPORT_TIMEOUT_S, ask_every_node
 from cairn.cluster.deployment.reserve_keys import (
+    ARRIVAL_MS,
     PROVISIONAL,
     come_back,
     forget_reserves,
     has_reserve,
+    keeps_reserves,
     usable_reserves,
+    use_provisional_secret,
 )
 from cairn.cluster.deployment.roster_edits import swap_roster
 from cairn.cluster.roster import NodeEntry, Revocation, Roster, Trust
@@ -45,12 +52,15 @@ from cairn.move.cutover import Phase
 from cairn.move.state import Standing, read_standing
 from cairn.net.rpc.peers import Remote, remote
 from cairn.node.directories import NodeDirectory
+from cairn.node.etcd.recovery import quorum
 from cairn.node.etcd.standing import learn_roster
+from cairn.node.identity import has_joined_here
 from cairn.node.log_parts import LogPart
 from cairn.node.rotation import rotate_to_unseen_key
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.retrying import persist
 
 logger = logging.getLogger(__name__)
 
@@ -59,6 +69,8 @@ R = TypeVar("R")
 
 STEP_INTERVAL_S = 0.25
 ABSENT_AFTER_S = 10.0
+ENDORSING_PATIENCE_S = 60.0
+"""For a new list to be endorsed. The log may be paused meanwhile."""
 
 
 class Revoker:
@@ -66,6 +78,7 @@ class Revoker:
         self.access = access
         self.log_part = log_part
         self._silent_since: dict[str, float] = {}
+        self._awaited_since: dict[str, float] = {}
 
     async def step(self) -> None:
         roster = self.access.charter.roster
@@ -73,17 +86,16 @@ class Revoker:
             await self._make_up_for_absence()
         if revocation is None:
             self._silent_since.clear()
+            self._awaited_since.clear()
             return
         present = await self._find_present(roster)
         if not present or present[0].name != self.access.node:
+            self._awaited_since.clear()
             return
         if revocation.is_shut_out:
             await self._rotate(roster)
-        elif roster.leaving():
-            return
         elif not is_in_force(self.access.home, revocation.trust):
-            again = replace(revocation, trust=new_trust(self.access.home))
-            await swap_roster(self.access, roster, replace(roster, revocation=again))
+            await self._draw_again(roster, revocation, [])
         else:
             await self._shut_out(roster, revocation, present)
 
@@ -112,12 +124,12 @@ class Revoker:
     ) -> None:
         absent = [node.name for node in roster.startable() if node not in present]
         reserves = await usable_reserves(self.access, roster) if absent else {}
-        if not reserves.keys() >= set(absent):
+        if not await self._may_go_on(roster, revocation, absent, set(absent) - reserves.keys()):
             return
         # Also before step 2, as a new key is vouched for by only so many earlier ones.
         if await self._renew_one_member(roster, present):
             return
-        if roster.trust and roster.trust.name == revocation.trust.name:
+        if _is_listed(roster, revocation):
             await forget_reserves(self.access.log, set(revocation.nodes) - reserves.keys())
             secret = derive_secret(self.access.home, revocation.trust)
             await self._ask(present, take_admin_secret, roster.version, secret)
@@ -129,6 +141,35 @@ class Revoker:
             listed = {*revocation.trust.certificates, *drawn, *reserved}
             new = replace(roster, trust=replace(revocation.trust, certificates=sorted(listed)))
         await swap_roster(self.access, roster, new)
+
+    async def _may_go_on(
+        self, roster: Roster, revocation: Revocation, absent: list[str], keyless: set[str]
+    ) -> bool:
+        """Whether all who are leaving, or absent with no key to list, have had their time."""
+        log, now = self.access.log, monotonic_s()
+        leaving = {node.name for node in roster.storage() if node.is_leaving}
+        since = {name: self._awaited_since.get(name, now) for name in keyless | leaving}
+        self._awaited_since = since
+        late = {name for name in since if now >= since[name] + ARRIVAL_MS / 1000}
+        old = await read_overdue(log, revocation)
+        if not _is_listed(roster, revocation):
+            late.update(old.copied)
+        running = [node for node in roster.storage() if node.name not in absent]
+        if not keeps_reserves(self.access) or len(running) < quorum(len(roster.storage())):
+            late.clear()  # A member that left the log to join again could not start it.
+        silent, left = keyless & {*old.silent, *late}, leaving & {*old.leaving, *late}
+        if _is_listed(roster, revocation) and not silent <= set(old.silent):
+            await self._draw_again(roster, revocation, revocation.trust.certificates)
+            return False
+        if (new := replace(old, silent=sorted(silent), leaving=sorted(left))) != old:
+            await store_overdue(log, new)
+            if dropped := ", ".join(sorted(silent - set(old.silent))):
+                logger.warning("The removed machines are being shut out without %s", dropped)
+        return (silent, left) == (keyless, leaving)
+
+    async def _draw_again(self, roster: Roster, revocation: Revocation, kept: list[bytes]) -> None:
+        again = replace(revocation, trust=replace(new_trust(self.access.home), certificates=kept))
+        await swap_roster(self.access, roster, replace(roster, revocation=again))
 
     async def _renew_one_member(self, roster: Roster, present: list[NodeEntry]) -> bool:
         """False if no member trusts old keys. Every member must vote before one is taken out."""
@@ -161,6 +202,10 @@ class Revoker:
         return await asyncio.gather(*[call(at, function, *args, **kwargs) for at in addresses])
 
 
+def _is_listed(roster: Roster, revocation: Revocation) -> bool:
+    return roster.trust is not None and roster.trust.name == revocation.trust.name
+
+
 def revoking(home: Home, roster: Roster, names: Sequence[str]) -> Roster:
     """Begin to shut these nodes' machines out, in place of any revocation that is under way.
 
@@ -173,6 +218,44 @@ def revoking(home: Home, roster: Roster, names: Sequence[str]) -> Roster:
         trust = replace(trust, certificates=[draw_key(home, roster, trust)])
     earlier = roster.revocation.nodes if roster.revocation else []
     return replace(roster, revocation=Revocation(sorted({*earlier, *names}), trust))
+
+
+async def draw_for_copy(access: Access, name: str) -> None:
+    """Draw this machine's next key at once, so that a copy that is made for that node stays good.
+
+    Never on a machine that is being shut out, as the node would have that key listed.
+    """
+    home, roster = access.home, access.charter.roster
+    if (revocation := roster.revocation) is None or _is_listed(roster, revocation):
+        return
+    staying = [NodeDirectory(home, n.name) for n in roster.nodes if n.name not in revocation.nodes]
+    if any(directory.run.is_awake() for directory in staying):
+        drawing = partial(_draw_key, home, roster, revocation.trust)
+        await persist(drawing, STEP_INTERVAL_S, REPORT_TIMEOUT_S)
+    elif not has_key(home, revocation.trust.name):
+        return
+    if (node := roster.find(name)) and not node.is_storage:
+        old = await read_overdue(access.log, revocation)
+        await store_overdue(access.log, replace(old, copied=sorted({*old.copied, name})))
+
+
+async def _draw_key(home: Home, roster: Roster, coming: Trust) -> bytes:
+    try:
+        return await asyncio.to_thread(draw_key, home, roster, coming)
+    except BlockingIOError as error:
+        raise Unavailable("Another process is writing to the directory") from error
+
+
+def distrust_copied_admin_secret(home: Home, name: str) -> None:
+    """A new node's copy may be from the middle of a revocation, with the secret that it ends."""
+    charter = home.read_charter()
+    revocation, node = charter.roster.revocation, charter.roster.find(name)
+    if charter.is_local or node is None or revocation is None or revocation.is_shut_out:
+        return
+    if not (
+        has_joined_here(NodeDirectory(home, name), node) or _has_secret(home, revocation.trust)
+    ):
+        use_provisional_secret(home)
 
 
 def may_have_unrevoked_removal(home: Home, roster: Roster) -> bool:
@@ -199,12 +282,7 @@ async def offer_key(revoker: Revoker, version: int) -> bytes:
     roster = await revoker.roster_at(version)
     if roster.revocation is None:
         raise Unavailable("No key is wanted")
-    try:
-        drawn = await asyncio.to_thread(
-            draw_key, revoker.access.home, roster, roster.revocation.trust
-        )
-    except BlockingIOError as error:
-        raise Unavailable("Another process is writing to the directory") from error
+    drawn = await _draw_key(revoker.access.home, roster, roster.revocation.trust)
     await revoker.access.refresh()
     revoker.log_part.renew_certificate()
     return drawn
@@ -244,7 +322,7 @@ async def come_back_for_stopped_node(home: Home) -> None:
     for node in home.read_charter().roster.startable():
         if has_reserve(home, node.name) and not NodeDirectory(home, node.name).run.is_awake():
             with contextlib.suppress(Unavailable, OSError):
-                await come_back(home, node.name)
+                await persist(partial(come_back, home, node.name), 1.0, ENDORSING_PATIENCE_S)
 
 
 async def follow_revocation(access: Access) -> None:
@@ -263,15 +341,21 @@ async def fetch_admin_secret(access: Access) -> None:
     roster = access.charter.roster
     if roster.trust is None or (roster.revocation and not roster.revocation.is_shut_out):
         return
-    with contextlib.suppress(FileNotFoundError):
-        if access.home.admin_trust_file.read_bytes() == roster.trust.name.encode():
-            return
+    if _has_secret(access.home, roster.trust):
+        return
     answers = (await ask_every_node(access, read_admin_secret)).values()
     found = [each for each in answers if each is not None and not each.startswith(PROVISIONAL)]
     if not found:
         raise Unavailable("no node has given the admin secret")
     if any(found):
         _keep_admin_secret(access.home, roster.trust, statistics.mode(filter(None, found)))
+
+
+def _has_secret(home: Home, trust: Trust) -> bool:
+    """Whether it has been given the admin secret that goes with this list of keys."""
+    with contextlib.suppress(FileNotFoundError):
+        return home.admin_trust_file.read_bytes() == trust.name.encode()
+    return False
 
 
 def _keep_admin_secret(home: Home, trust: Trust, secret: str) -> None:

@@ -22,6 +22,7 @@ from cairn.cluster.levels import FIRST_LEVEL
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory
 from cairn.node.launcher import Loan, borrow
+from cairn.node.revocation import distrust_copied_admin_secret
 from cairn.node.supervisor import FITNESS_INTERVAL_S, Supervisor
 from cairn.runtime.tasks import Tasks
 from cairn.storage.errors import UnknownFormat
@@ -61,6 +62,7 @@ def _run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> N
     check_authority(home, cluster_id)
     uvloop.run(_check_release(home))
     directory.check_belonging(cluster_id)
+    distrust_copied_admin_secret(home, name)
     _take_mended_key(home, directory)
     home.stamp()
 

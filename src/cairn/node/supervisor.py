@@ -19,7 +19,7 @@ from cairn.cluster.deployment.home import Charter, Home, SetupError
 from cairn.cluster.deployment.profiles import Configuration, node_profile
 from cairn.cluster.deployment.release_check import directory_level
 from cairn.cluster.deployment.reports import NodeReport, node_report
-from cairn.cluster.deployment.strangers import other_trust_of
+from cairn.cluster.deployment.strangers import find_estranged, other_trust_of
 from cairn.cluster.directory import (
     BUDGET_KEY,
     DIVIDED_KEY,
@@ -38,6 +38,7 @@ from cairn.node import revocation
 from cairn.node.directories import NodeDirectory
 from cairn.node.disk import DiskMeter
 from cairn.node.drain import drainer
+from cairn.node.elector import Elector
 from cairn.node.identity import (
     Run,
     has_joined_here,
@@ -132,7 +133,7 @@ class Supervisor:
         await require_no_twin(self._access, self._entry, self._run)
         self._server.provide(self._run, run_id_of)
         self._server.provide(home := self._access.home, roster_version, holds_key, directory_level)
-        self._server.provide(home, reserve_keys.read_roster)
+        self._server.provide(home, reserve_keys.read_roster, reserve_keys.show_endorsements)
         self._server.provide(self, node_report)
         self._server.provide(self._access, seen_alive)
         self._server.provide(Board(), add_activity, read_activity)
@@ -158,6 +159,8 @@ class Supervisor:
         if not self._access.charter.is_local:
             self._tasks.repeat(self._check_access, FITNESS_INTERVAL_S)
             self._tasks.repeat(self._keep_reserve, FOLLOW_INTERVAL_S)
+            elector = Elector(self._access, self._directory, self._entry)
+            self._tasks.repeat(elector.step, FOLLOW_INTERVAL_S)
         self._tasks.repeat(self._follow_log, FOLLOW_INTERVAL_S)
         if self._loan is None or self._loan.terms.has_workers:
             self._workers.start()
@@ -299,9 +302,16 @@ class Supervisor:
         """A machine that is shut out cannot read the roster that says so."""
         has_heard_log, self._has_heard_log = self._has_heard_log, False
         other = chance.choice(self._access.charter.roster.nodes)
-        if has_heard_log or not (trust := await other_trust_of(self._access, other)):
+        if has_heard_log:
             return
-        home, name, deadline = self._access.home, self._entry.name, monotonic_s() + COMING_BACK_S
+        home, name = self._access.home, self._entry.name
+        if not (trust := await other_trust_of(self._access, other)):
+            # After many removals, only their endorsements show that they are this cluster's.
+            is_estranged = await find_estranged(self._access, [other.name])
+            if is_estranged and await reserve_keys.come_back(home, name):
+                self._start_again()
+            return
+        deadline = monotonic_s() + COMING_BACK_S
         while not await reserve_keys.come_back(home, name):
             if has_key(home, trust):
                 return

@@ -219,7 +219,7 @@ def replace(
     if is_revoking and wait:
         see_off(directory)
     elif is_revoking:
-        click.echo(f"The old machine is shut out by the time its replacement runs. {NEW_SECRETS}")
+        click.echo(f"The old machine is shut out within minutes. {NEW_SECRETS}")
 
 
 @command.command()
@@ -277,6 +277,9 @@ def _welcome(directory: Path, name: str, export: Path | None, wait: bool | None)
         with suppress(Unavailable):  # A removal then waits for the node, and says so.
             reserve = with_access(directory, lambda access: reserve_for_export(access, name))
         changes.export_home(home, export, name, reserve)
+    elif not home.read_charter().is_local:
+        with suppress(Unavailable):  # A removal then waits for the node, and says so.
+            with_access(directory, lambda access: revocation.draw_for_copy(access, name))
     is_launched = RunDirectory(home.path).holder() is not None
     if not is_launched:
         click.echo(f"Copy {export or f'{home.path}, without nodes/,'} privately to the machine.")

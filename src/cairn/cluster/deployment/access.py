@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from cairn.cluster.commit.log_service import RemoteLog
 from cairn.cluster.deployment.allowances import allowances
+from cairn.cluster.deployment.certificates import keep_listed_key
 from cairn.cluster.deployment.fragments import connect_vault
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.live_credentials import LiveCredentials
@@ -49,6 +50,8 @@ class Access:
         self.charter = self.home.read_charter()
         if self._logged and self._logged.version > self.charter.roster.version:
             self.charter = replace(self.charter, roster=self._logged)
+        if not self.node:
+            keep_listed_key(self.home, self.charter.roster)
         self.credentials.follow(self.charter.roster)
 
     async def catch_up(self) -> None:

@@ -36,7 +36,7 @@ _REPLACES = b"This authority replaces an earlier one.\n"
 _FIRST_DAY, _LAST_DAY = datetime(2000, 1, 1, tzinfo=UTC), datetime(2200, 1, 1, tzinfo=UTC)
 _PEM, _DER = serialization.Encoding.PEM, serialization.Encoding.DER
 _LONGEST_CHAIN = 16
-"""A node that has missed so many removals still recognises the others."""
+"""A node that has missed more removals recognises the others only by their endorsements."""
 _BEFORE_ANY_REMOVAL = Roster(0, [])
 
 
@@ -135,6 +135,15 @@ def next_key(home: Home, roster: Roster) -> bytes:
 
 def install_key(home: Home, trust: Trust, pem: bytes) -> None:
     write_whole(_key_file(home, trust.name), pem)
+
+
+def keep_listed_key(home: Home, roster: Roster) -> None:
+    """A list that was drawn again has the key which a command drew for the one before it."""
+    if (trust := roster.trust) and not has_key(home, trust.name):
+        for path in home.secrets.glob("machine-*.pem"):
+            with contextlib.suppress(OSError, ValueError):
+                if lists_key(trust, pem := path.read_bytes()):
+                    install_key(home, trust, pem)
 
 
 def public_half(pem: bytes) -> bytes:

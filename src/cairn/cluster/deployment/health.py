@@ -10,6 +10,7 @@ from msgspec import structs
 from cairn.cluster.admission_queue import OVERLOADED_AFTER_S
 from cairn.cluster.commit.ensembles import read_ensembles
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.overdue_nodes import Overdue, read_overdue
 from cairn.cluster.deployment.repair import Demand, find_lost_blobs, gather_verdicts, make_demand
 from cairn.cluster.deployment.reports import (
     Absences,
@@ -63,6 +64,7 @@ class Health:
     """Like `estranged`, for nodes that run a release before 0.6.0."""
     reserved: Collection[str] | None = ()
     """Nodes that a revocation can go on without. None if the log has paused, as it may for one."""
+    overdue: Overdue = field(default_factory=lambda: Overdue(""))
 
     def disk_of(self, node: str) -> dict[str, int]:
         """By part. A node that is down counts as it last reported, unless it is written off."""
@@ -209,12 +211,13 @@ class Health:
         return found
 
     def revocation_awaits(self) -> list[str]:
-        """The nodes without which removed machines cannot be shut out."""
+        """The nodes for which the shutting out of removed machines still waits."""
         roster = self.roster
         if self.reserved is None:
             return []
         away = {*self.down(), *(node.name for node in roster.evicted)}.difference(self.reserved)
-        return sorted(away.union(node.name for node in roster.nodes if node.is_leaving))
+        leaving = {node.name for node in roster.nodes if node.is_leaving}
+        return sorted(away.difference(self.overdue.silent) | leaving - set(self.overdue.leaving))
 
     def describe_revocation(self) -> list[str]:
         if (revocation := self.roster.revocation) is None:
@@ -227,7 +230,10 @@ class Health:
                 "first, the new cluster rotates it. On 0.6.0, run cairn key rotate there."
             ]
         if awaited := ", ".join(self.revocation_awaits()):
-            return [f"{machine} keeps its access until these are running, or removed: {awaited}."]
+            return [
+                f"{machine} keeps its access until these are running, or removed: {awaited}. "
+                "After five minutes it is shut out without them, if most storage nodes are running."
+            ]
         return []
 
     def _is_renewing_keys(self) -> bool:
@@ -320,6 +326,7 @@ async def examine(access: Access) -> Health:
     roster, reports = access.charter.roster, await gather_reports(access)
     has_voter = any(report and report.is_voting for report in reports.values())
     view = ledgers = None
+    overdue = Overdue("")
     disks: Disks = {}
     absences, stores = Absences(), [reports[node.name] for node in roster.storage()]
     reserved: Collection[str] | None = () if stores.count(None) > spares(len(stores)) else None
@@ -329,6 +336,8 @@ async def examine(access: Access) -> Health:
             if view:
                 await access.catch_up()
                 reserved = await usable_reserves(access, roster)
+                if roster.revocation:
+                    overdue = await read_overdue(access.log, roster.revocation)
             view = view and await after_handovers(access.log, view)
             found = await read_ensembles(access.log)
             ledgers = {index: set(ensemble.members) for index, ensemble in found.items()}
@@ -347,6 +356,7 @@ async def examine(access: Access) -> Health:
         recorded_disks=disks,
         absences=absences,
         reserved=reserved,
+        overdue=overdue,
     )
     if view is None:
         return health

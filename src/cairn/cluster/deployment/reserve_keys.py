@@ -9,7 +9,9 @@ A node that has never run gets its first with its export, and replaces that once
 
 import asyncio
 import contextlib
+import dataclasses
 import secrets
+import ssl
 from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
@@ -18,6 +20,13 @@ import msgspec
 
 from cairn.cluster.deployment import certificates
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.certificates import Credentials
+from cairn.cluster.deployment.endorsements import (
+    Endorsement,
+    digest_trust,
+    newest_proven,
+    read_endorsements,
+)
 from cairn.cluster.deployment.home import Home, write_whole
 from cairn.cluster.deployment.reports import REPORT_TIMEOUT_S
 from cairn.cluster.directory import decode, encode
@@ -33,7 +42,7 @@ PROVISIONAL = "provisional-"
 """Begins the admin secret of a machine that has yet to fetch the others'."""
 EXPORTED = "reserve-of-{}.pem"
 ARRIVAL_MS = 300_000
-"""A new storage node is awaited for so long, as going on without it may pause the log."""
+"""The longest that a revocation awaits a node. Going on without it may pause the log."""
 
 
 class Reserve(msgspec.Struct, frozen=True):
@@ -49,6 +58,10 @@ class Reserve(msgspec.Struct, frozen=True):
     def is_safe_from(self, node: str, revoked: list[str]) -> bool:
         holders = [node] if self.exported_by is None else self.exported_by
         return set(holders).isdisjoint(revoked)
+
+
+class _NotEndorsed(Unavailable):
+    pass
 
 
 def _row_key(node: str) -> bytes:
@@ -78,9 +91,12 @@ async def reserve_for_export(access: Access, name: str) -> bytes:
     return pem if is_stored else b""
 
 
+def keeps_reserves(access: Access) -> bool:
+    return access.level >= LEVEL and not access.charter.is_local
+
+
 def _can_draw(access: Access, trusted: str) -> bool:
-    is_needed = access.level >= LEVEL and not access.charter.is_local
-    return is_needed and certificates.has_key(access.home, trusted)
+    return keeps_reserves(access) and certificates.has_key(access.home, trusted)
 
 
 async def register_reserve(access: Access, node: NodeEntry) -> None:
@@ -118,8 +134,7 @@ async def usable_reserves(access: Access, roster: Roster) -> dict[str, bytes]:
     nodes = roster.startable()
     rows = await read_keys(access.log, *(_row_key(node.name) for node in nodes))
     listed = roster.trust if roster.trust and roster.trust.name == revocation.trust.name else None
-    has_reserves = access.level >= LEVEL and not access.charter.is_local
-    found = {n.name: b"" for n in nodes if has_reserves and roster.find_evicted(n.name)}
+    found = {n.name: b"" for n in nodes if keeps_reserves(access) and roster.find_evicted(n.name)}
     for node, row in zip(nodes, rows, strict=True):
         if row and (reserve := decode(row, type=Reserve)).generation == node.generation:
             if not reserve.is_safe_from(node.name, revocation.nodes):
@@ -144,7 +159,7 @@ def take_up_reserve(home: Home, node: str, roster: Roster) -> bool:
         if certificates.lists_key(trust, pem):
             is_new = not certificates.lists_machine(home, trust)
             if is_new:
-                home.replace_admin_secret(PROVISIONAL + secrets.token_urlsafe(32))
+                use_provisional_secret(home)
                 certificates.install_key(home, trust, pem)
             own = (charter := home.read_charter()).roster
             if is_behind := own.version < roster.version and own.trust != trust:
@@ -153,30 +168,68 @@ def take_up_reserve(home: Home, node: str, roster: Roster) -> bool:
     return False
 
 
-async def come_back(home: Home, node: str) -> bool:
-    """Ask the others for their roster, with each reserve key, and take up one that it lists."""
-    roster = home.read_charter().roster
-    heard: list[Roster] = []
+def use_provisional_secret(home: Home) -> None:
+    home.replace_admin_secret(PROVISIONAL + secrets.token_urlsafe(32))
 
-    async def ask(dialer: Dialer, other: NodeEntry) -> None:
-        with contextlib.suppress(Unavailable, MatrixError, TimeoutError):
-            async with asyncio.timeout(REPORT_TIMEOUT_S):
-                heard.append(await dialer.call(other.address(), read_roster))
+
+async def come_back(home: Home, node: str) -> bool:
+    """Ask the others for their roster, with each reserve key, and take up one that it lists.
+
+    `Unavailable` means "try again", as a new list is endorsed a moment after it takes effect.
+    """
+    roster, known = home.read_charter().roster, read_endorsements(home)
+    heard: list[Roster] = []
+    unproven: list[_NotEndorsed] = []
+
+    async def ask(credentials: Credentials, other: NodeEntry) -> None:
+        with contextlib.suppress(Unavailable, MatrixError, TimeoutError, ValueError):
+            async with asyncio.timeout(2 * REPORT_TIMEOUT_S):
+                try:
+                    heard.append(await _read_proven_roster(credentials, other, known))
+                except _NotEndorsed as doubt:
+                    unproven.append(doubt)
 
     for pem in filter(None, map(_read, _files(home, node))):
         credentials = certificates.issue(home, roster=roster, machine_key=pem)
-        tls = credentials.context(is_server=False, checks_host=True)
-        with contextlib.closing(Dialer(tls)) as dialer:
-            await asyncio.gather(*[ask(dialer, each) for each in roster.nodes if each.name != node])
+        await asyncio.gather(*[ask(credentials, n) for n in roster.nodes if n.name != node])
+    if unproven and not heard:
+        raise unproven[0]
     if not heard:
         return False
-    # To this node, the removed machine still looks like one of them.
+    # Before level 8 nothing is endorsed, and the removed machine looks like one of them.
     votes = Counter(encode(each.trust) for each in heard)
     best = max(heard, key=lambda each: (votes[encode(each.trust)], each.version))
     try:
         return await asyncio.to_thread(take_up_reserve, home, node, best)
     except BlockingIOError as error:
         raise Unavailable("Another process is writing to the directory") from error
+
+
+async def _read_roster_at(credentials: Credentials, node: NodeEntry) -> Roster:
+    tls = credentials.context(is_server=False, checks_host=True)
+    with contextlib.closing(Dialer(tls)) as dialer:
+        return await dialer.call(node.address(), read_roster)
+
+
+async def _read_proven_roster(
+    credentials: Credentials, node: NodeEntry, known: list[Endorsement]
+) -> Roster:
+    """The list comes from whoever answers, and proves itself. The node must then be on it."""
+    if not known:
+        return await _read_roster_at(credentials, node)
+    tls = credentials.context(is_server=False)
+    tls.verify_mode = ssl.CERT_NONE
+    with contextlib.closing(Dialer(tls)) as dialer:
+        trust = (await dialer.call(node.address(), read_roster)).trust
+        shown = await dialer.call(node.address(), show_endorsements)
+    if trust is None:
+        raise Unavailable("No machine has been shut out")
+    if newest_proven(known[-1], shown, digest_trust(trust)):
+        listed = "".join(map(ssl.DER_cert_to_PEM_cert, trust.certificates)).encode()
+        roster = await _read_roster_at(dataclasses.replace(credentials, authority=listed), node)
+        if roster.trust == trust:
+            return roster
+    raise _NotEndorsed(f"{node.name} has no endorsed list of keys")
 
 
 def has_reserve(home: Home, node: str) -> bool:
@@ -186,6 +239,11 @@ def has_reserve(home: Home, node: str) -> bool:
 @remote("cluster.read_roster")
 async def read_roster(home: Home) -> Roster:
     return home.read_charter().roster
+
+
+@remote("cluster.show_endorsements")
+async def show_endorsements(home: Home) -> list[Endorsement]:
+    return read_endorsements(home)
 
 
 def _read(path: Path) -> bytes:
