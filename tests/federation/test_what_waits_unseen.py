@@ -3,7 +3,7 @@
 import pytest
 
 from cairn.cluster.budget.reservations import charge, own_part
-from cairn.cluster.shard.budget_classes import INBOX
+from cairn.cluster.shard.budget_classes import INBOX, STRANGERS
 from cairn.federation.receive.shard.receiving import hold_unverified, receive_events
 from cairn.rooms.inbox import inbox
 from tests.federation.test_stranded_messages import (  # noqa: F401
@@ -47,8 +47,8 @@ async def test_where_space_is_short_it_is_kept_for_30_days_and_its_loss_is_logge
             assert not receive_events(shard, 0, origin, [event])
         else:
             assert not hold_unverified(shard, room.room_id, origin, event.event_id, event.json)
-        if origin in room.joined_servers:
-            charge(shard, INBOX, "b.test", own_part(shard, INBOX))
+        share = INBOX if origin in room.joined_servers else STRANGERS
+        charge(shard, share, "b.test", own_part(shard, share))
 
     async with LocalCluster(tmp_path, shards=1) as local:
         await local.on_shard(0, acknowledge)
