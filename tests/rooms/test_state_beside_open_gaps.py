@@ -193,6 +193,27 @@ async def test_our_line_goes_on_unless_it_is_known_to_lie_behind_the_gap(tmp_pat
     await play(tmp_path, story)
 
 
+async def test_so_it_does_if_we_speak_between_the_answer_and_the_crossing(tmp_path):
+    """The peer's clock is a minute fast."""
+
+    def story(scene):
+        room, asked = scene.room, say(scene.room).event
+        scene.begin()
+        scene.line.clock = asked.origin_server_ts + 60_000
+        scene.missed += scene.fragile()
+        crossing = scene.line.say(ADMIN)
+        with room.writing():
+            room.add_outliers([each for each in scene.missed if each.state_key is not None])
+            words = [room.state_from_ids(scene.line.state.values())]
+        answer = asked.event_id, "b.test", [crossing.event_id], words
+        note_own_line(room.shard, room.room_id, *answer)
+        ours = say(room).event
+        scene.cross(crossing)
+        assert ours.event_id in say(room).event.prev_events
+
+    await play(tmp_path, story)
+
+
 @pytest.mark.parametrize("is_cut", [False, True])
 async def test_a_true_fork_counts_again_when_the_gap_closes(tmp_path, is_cut):
     def story(scene):
