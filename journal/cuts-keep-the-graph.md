@@ -65,7 +65,7 @@ A cut of a room with a gap reads each record, and the body of each message that 
 | The cut | 819 s | 0 ms | 5 ms |
 | The correction | 139 s | 18 ms | 251 ms |
 
-Most of that cut went on keeping paths for the room's two absent servers. The 251 ms missed the aim of 100. The likely cause was the last stage, which showed 200 refused events at a time, each from a block of its own. It now takes 20.
+In a run of 40,000 events, nine tenths of the cut went on `pins.needed`, and a twentieth on links. The 251 ms missed the aim of 100. The likely cause was the last stage, which showed 200 refused events at a time, each from a block of its own. It now takes 20, and has not been measured again at this size.
 
 One step can still hold the room for as long as a run of events is: the last of a chain of pardoned events is compared with all of it, and so is a late parent with its late ancestors.
 

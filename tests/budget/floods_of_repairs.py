@@ -38,7 +38,7 @@ from cairn.rooms.store import schema
 from cairn.rooms.unverified import precautions
 from cairn.rooms.views.filters import EventFilter
 from cairn.rooms.views.news import Viewer
-from cairn.rooms.write import continuation, parking, unjudged
+from cairn.rooms.write import continuation, links, parking, unjudged
 from cairn.runtime.clock import now_ms
 from tests.budget.floods import BOB, IN_ROOMS, RANDOM, grows, noise, stranger
 from tests.rooms.room_rig import ADA, Branch, receive, say
@@ -140,6 +140,7 @@ def false_states_behind_a_cut(room):
     across_a_gap(room, branch.say(BOB), state)
     say(room)
     compact_room(room.shard, room.room_id)
+    links.UNLINKED.delete(room.shard, room.room_id)  # As if 0.7.0 had made the cut.
     receive(room, join)
 
 
