@@ -36,6 +36,14 @@ A cut lists the two ways in which our history differs from that walk, at eight b
 
 **Cost.** A cut of a federated room follows each dropped event's parents once more. A doubt costs a request for each hundred events between it and the horizon, and one walk at a time serves all of a room's doubts. Its body counts as history until then. A cleared message raises no push, and its sender has had an error.
 
-**What no server can do.** If no server gives that history, the proof above holds, and the message stays hidden. Releases before 0.8.0 listed no loose ends, so one that they compacted can be shown a second time, unless it was redacted.
+**What no server can do.** If no server gives that history, the proof above holds, and the message stays hidden.
+
+## Cuts before level 8
+
+They listed no loose ends. At first the walk cleared such a message too, and it was shown a second time, which 0.7.0 never did. A tester, a model, reproduced that with the fetched parent of a soft-failed event.
+
+No server can both show the new ones and hide those. Take two rooms that each showed one of two messages behind no extremity, with the same depth and date. Once the anchors and hashes have gone, both have the same disk, and other servers have the same history. Repeating brings back text that a `--keep` removed, so Cairn hides both, as 0.7.0 did. Each server's reach is noted as it was before the room's first cut at level 8, and only a message beyond that is asked about.
+
+Cuts by 0.4.0 or earlier kept no reach. Hiding all that is dated before them lost every missed message of that time, and those releases neither overtook, stranded nor pardoned. So such a message is still asked about, and the rare loose end among them can be shown again.
 
 **Tests.** `tests/federation/test_doubted_messages.py`.

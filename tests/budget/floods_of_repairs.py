@@ -227,7 +227,7 @@ def emptied_messages(room):
     emptied.note(room, [room.events.require(message.event_id)])
 
 
-@grows(IN_ROOMS, 58, 1304)
+@grows(IN_ROOMS, 58, 1304, 2420)
 def compacted_messages_fetched_again(room):
     join = (branch := Branch(room)).member(user := stranger())
     receive(room, join, message := branch.say(user), *(branch.say(user) for _ in range(4)))

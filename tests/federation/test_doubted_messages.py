@@ -5,10 +5,12 @@ from copy import copy
 
 import pytest
 
+from cairn.cluster.shard.level import LEVEL, take_up_level
 from cairn.federation.fetch.front import doubts, walks
 from cairn.federation.receive.shard.receiving import receive_events
 from cairn.rooms.compaction.operations import verify_room
 from cairn.rooms.gaps import last_heard
+from cairn.rooms.model import ACCEPTED
 from cairn.rooms.store.doubted import ASKED, DOUBTED
 from cairn.runtime.errors import Unavailable
 from tests.federation.hosted import found_room, say
@@ -152,6 +154,34 @@ async def test_nor_does_one_return_that_was_shown_behind_no_extremity(peer):
     held, rooms = [], []
     assert await shown_after(peer, tell) == ["held"]
     assert await shown_after(peer, repeat) == []
+
+
+@pytest.mark.parametrize("is_cut_again", [False, True])
+async def test_nor_does_one_that_was_cut_before_loose_ends_were_listed(peer, is_cut_again):
+    def tell(shard):
+        LEVEL.put(shard, value=7)
+        room, branch = shared_room(shard)
+        loose, then = branch.say(BOB, "loose"), room.current
+        with room.writing():
+            room.send(ADA, "m.room.member", {"membership": "ban"}, CAROL)
+            room.receive(branch.say(CAROL, "soft-failed"), {loose.event_id: then})
+            room.backfill([loose])
+        assert room.lookup(loose.event_id).entry.verdict is ACCEPTED
+        peer.expire(room)
+        take_up_level(shard)
+        if not is_cut_again:
+            receive_events(shard, 0, "far.test", [loose])
+            return room
+        receive(room, (branch := Branch(room)).member(BOB, displayname="Bob"))
+        held = copy(branch).say(BOB, "held")
+        for _ in range(2):
+            receive(room, branch.say(BOB), branch.say(BOB))
+            peer.expire(room)
+            branch = Branch(room)
+        receive_events(shard, 0, "far.test", [loose, held])
+        return room
+
+    assert await shown_after(peer, tell) == ["held"] * is_cut_again
 
 
 @pytest.mark.parametrize("bar", ["redacted long ago", "redacted", "redacted meanwhile", "banned"])

@@ -9,7 +9,7 @@ from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.level import level_of
 from cairn.cluster.tasks.queue import Task, schedule_task
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.gaps import lately_heard, loose_ends
+from cairn.rooms.gaps import last_heard, lately_heard, loose_ends
 from cairn.rooms.model import ACCEPTED, Cursor
 from cairn.rooms.store.doubted import ASKED, DOUBTED, Doubt
 from cairn.rooms.stored_room import StoredRoom
@@ -31,6 +31,8 @@ def is_open(room: StoredRoom, arrival: Arrival) -> bool:
     if level_of(room.shard) < FROM_LEVEL or arrival.verdict is not ACCEPTED or event.redacts:
         return False
     if server_of(event.sender) == room.shard.server_name or loose_ends.has(room, event.event_id):
+        return False
+    if last_heard.may_be_unlisted(room, event):  # No walk would meet it, though it was shown.
         return False
     return not (redactions.awaits(room, arrival) or lately_heard.was_redacted(room, event))
 

@@ -57,6 +57,8 @@ _RETENTION = Retention(Keep.FLOOR, "A row for each server that has had a room's 
 HEARD = Records(176, "reach of all compacted messages", Heard, _RETENTION)
 LAST_HEARD = Records(68, "reach of compacted messages", Reach, _RETENTION)
 """As format 4 left it."""
+UNLISTED = Records(2420, "reach of messages compacted before level 8", Reach, _RETENTION)
+"""As it was before the first cut that listed that server's `loose_ends`."""
 NEWEST_DATES = Records(
     207, "newest dates of compacted messages", int, Retention(Keep.FLOOR, "A row a room.")
 )
@@ -89,6 +91,14 @@ def may_be_dated_ahead(room: StoredRoom, event: Event) -> bool:
     return heard is not None and heard.ahead is not None and heard.ahead.covers(event)
 
 
+def may_be_unlisted(room: StoredRoom, event: Event) -> bool:
+    """Whether a cut that listed no `loose_ends` may have dropped it."""
+    key = room.room_id, server_of(event.sender)
+    if (reach := UNLISTED.get(room.shard, *key)) is None and (heard := HEARD.get(room.shard, *key)):
+        reach = heard.reach
+    return reach is not None and reach.covers(event)
+
+
 def note_cut(room: StoredRoom, cut: int, weigh: Callable[[int, int], None]) -> None:
     """Before the cut is made. It reads every message that the cut drops, so it also notes what
     else must outlast them, and gives `weigh` the number and length of each. Pauses."""
@@ -116,9 +126,13 @@ def note_cut(room: StoredRoom, cut: int, weigh: Callable[[int, int], None]) -> N
             authorship.note(room, message.sender, event_id.decode())
     NEWEST_DATES.put(shard, room.room_id, value=newest_ms)
     found.pop(_EARLIER_CUTS, None)
-    if found.keys() - {shard.server_name} and level_of(shard) >= loose_ends.FROM_LEVEL:
+    listed = found.keys() - {shard.server_name} if level_of(shard) >= loose_ends.FROM_LEVEL else ()
+    if listed:
         loose_ends.note_cut(room, cut)
     for server, heard in found.items():
+        if server in listed and UNLISTED.get(shard, room.room_id, server) is None:
+            earlier = HEARD.get(shard, room.room_id, server) or Heard(Reach(0, 0))
+            UNLISTED.put(shard, room.room_id, server, value=earlier.reach)
         HEARD.put(shard, room.room_id, server, value=heard)
         if server in hashes:
             LATELY.put(shard, room.room_id, server, value=hashes[server])
