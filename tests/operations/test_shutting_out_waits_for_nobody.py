@@ -31,7 +31,8 @@ FREEZES_AFTER_DRAWING = """
 
     async def roster_at(revoker, version):
         roster = await asked(revoker, version)
-        if revoker.access.node == "c" and roster.trust:
+        if revoker.access.node == "c" and roster.trust and revocation.Revoker.roster_at != asked:
+            revocation.Revoker.roster_at = asked  # Calls that queue meanwhile must not pause it.
             os.killpg(0, signal.SIGSTOP)
         return roster
 
@@ -98,7 +99,7 @@ async def test_nor_one_that_is_paused_after_drawing_its_key_or_is_leaving(world,
     cluster = Machines(world).up()
     alice, home, desk = Visitor(cluster), Home(cluster.home("a")), Home(cluster.root / "seed")
     event_id = alice.say(room := alice.room())
-    copy_by_hand(cluster, "a", "x")
+    assert until(lambda: any(cluster.data("c").glob("reserve-*")), 60)
 
     def begin(old):
         nodes = [replace(node, is_leaving=node.name == "b") for node in old.nodes]
@@ -111,7 +112,8 @@ async def test_nor_one_that_is_paused_after_drawing_its_key_or_is_leaving(world,
     assert home.read_charter().roster.trust.name != first.name
 
     cluster.signal(signal.SIGCONT, "c")
-    assert until(lambda: Home(cluster.home("c")).admin_secret() == home.admin_secret(), 120)
+    is_back = until(lambda: Home(cluster.home("c")).admin_secret() == home.admin_secret(), 120)
+    assert is_back, (cluster.processes["c"].poll(), cluster.log("c")[-3000:])
     assert until(lambda: sum(each["up"] for each in cluster.status("seed")["nodes"]) == 3, 90)
     assert until(lambda: desk.admin_secret() == home.admin_secret())
     assert alice.sees(room, event_id)
