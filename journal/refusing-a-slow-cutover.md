@@ -53,7 +53,7 @@ On overloaded cores the checker still charged cutovers with waits of 126 and 220
 
 So the fault was to seal at all. The check of late replies counted only finished requests, took a share of them, counted a request that its sender gave up on as quick, and ran once, up to 30 s before the seal.
 
-Each front now knows its longest wait (`move/waits.py`). That counts open writes, adds up the repeats of one write, and adds up a server's run of full transactions, though to no more than the age of their events.
+Each front now knows its longest wait (`move/waits.py`). That counts open writes, adds up the repeats of one write, and adds up a server's run of full transactions, though to no more than the age of their events. ([Dates were later dropped](bugs/a-busy-peer-barred-cutovers.md).)
 The command waits for that to be under 10 s. The front that drives the cutover asks again once the new cluster is ready, before any owner leaves its ledgers, and gives the attempt up instead of sealing. The exhaustive search includes that step.
 
 **Options that lost,** all reasoned. The age of events alone: a peer that was away for a day, or has a wrong clock, would bar every cutover. Every open request: a join waits for other servers, and a long poll for news.

@@ -25,7 +25,7 @@ These were listed on reading or on one sighting. A developer, a model, wrote a t
 | `one-server-holds-up-joins` | A transaction is refused whole | Refusing one event with an error loses it, as senders do not repeat that |
 | `node-without-uplink-keeps-duties` | Only three silent servers count as our own fault | [Since fixed](lost-uplink-starves-peers.md) |
 | `dead-objector-bars-key` | An objection outlasts its server | We receive the same bytes as from [a forger](objection-was-forgotten.md) |
-| `busy-peer-bars-cutover` | Slow, full transactions with old dates are the sign of a backlog | A true backlog [looks the same](a-busy-peer-barred-cutovers.md) |
+| `busy-peer-bars-cutover` | Slow, full transactions with old dates are the sign of a backlog | A true backlog looks the same. [Since fixed](a-busy-peer-barred-cutovers.md) |
 | `wide-transactions-fill-tiny-share` | Until an EDU is delivered whole, each recipient's ID is kept, and those alone fill the share | Dropping them would deliver messages twice. With 1,200 recipients both servers got through at their third try, and with 3,000 neither in twelve tries over two hours |
 | `readers-fall-behind-cuts` | A cut spares events by their age | No shard knows how far each device has read |
 | `synapse-gets-events-late` | The rest before a try is as long as the events have been refused | [Since fixed](../deliver-first.md) |

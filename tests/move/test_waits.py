@@ -5,20 +5,18 @@ from types import SimpleNamespace
 
 import pytest
 
-from cairn.api.federation.transactions import _queued_s
 from cairn.move import waits
 from cairn.move.waits import MEMORY_S, NO_WAIT, Waits
 from cairn.net.http.request import PATIENCE_S
-from cairn.runtime.clock import now_ms
 
 
 class Front:
     def __init__(self):
         self.now, self.waits = 1000.0, Waits()
 
-    def open(self, sender, path, seconds, queued_s=0.0):
+    def open(self, sender, path, seconds, has_queue=False):
         write = SimpleNamespace(
-            proven_sender=sender, path=path, deadline_s=self.now + PATIENCE_S, queued_s=queued_s
+            proven_sender=sender, path=path, deadline_s=self.now + PATIENCE_S, has_queue=has_queue
         )
         write.sending_s, write.sending_since = 0.0, math.inf
         self.waits.begin(write)
@@ -68,43 +66,33 @@ def test_late_refusals_add_up_until_a_timely_one(front):
     assert front.waits.longest() == NO_WAIT
 
 
-@pytest.mark.parametrize("queued_s", [0, 3600])
-def test_a_sender_who_is_refused_for_ever_is_no_backlog(front, queued_s):
+@pytest.mark.parametrize("has_queue", [False, True])
+def test_a_sender_who_is_refused_for_ever_is_no_backlog(front, has_queue):
     for _ in range(200):
-        front.serve("flooder", "/1", 0.5, queued_s, is_put_off=True)
+        front.serve("flooder", "/1", 0.5, has_queue, is_put_off=True)
         front.now += 3
-    front.open("flooder", "/1", 0.5, queued_s)
+    front.open("flooder", "/1", 0.5, has_queue)
     assert front.waits.longest() == (0.5, "flooder")
 
 
-def test_a_servers_queue_counts_until_it_is_empty(front):
-    for number in range(10):
-        front.serve("peer", f"/{number}", 3, 1 + 3 * number)
+def test_a_servers_late_transactions_add_up_until_its_queue_is_empty(front):
+    for number in range(5):
+        front.serve("peer", f"/{number}", 6, True)
     assert front.waits.longest() == (30, "peer")
-    front.serve("peer", "/last", 1)
+    front.serve("peer", "/last", 6)
     assert front.waits.longest() == NO_WAIT
 
 
-def test_a_busy_server_that_keeps_up_is_not_late(front):
-    for number in range(100):
-        front.serve("peer", f"/{number}", 1, 1)
-    assert front.waits.longest() == (2, "peer")
+def test_a_timely_answer_ends_a_servers_wait(front):
+    for number in range(5):
+        front.serve("peer", f"/{number}", 6, True)
+    front.serve("peer", "/timely", 1, True)
+    assert front.waits.longest() == NO_WAIT
 
 
-def test_a_server_that_is_answered_promptly_is_not_late_whatever_its_dates(front):
-    for number in range(1000):
-        front.serve("peer", f"/{number}", 0.125, 86400)
-    front.open("peer", "/next", 0.125, 86400)
-    assert front.waits.longest() == (0.125, "peer")
-
-
-def test_a_server_that_was_away_counts_only_the_time_spent_here(front):
-    front.serve("peer", "/1", 1, 86400)
-    assert front.waits.longest() == (1, "peer")
-
-
-def test_only_a_full_transaction_with_a_past_date_shows_a_queue():
-    old = {"origin_server_ts": now_ms() - 60_000}
-    assert _queued_s([old] * 50) >= 60
-    odd = [[{"origin_server_ts": stamp}] * 50 for stamp in (None, "1", -(10**400), 10**400)]
-    assert not any(map(_queued_s, [None, [old] * 49, [1] * 50, *odd]))
+@pytest.mark.parametrize("seconds", [0.125, 0.625, 4])
+def test_a_server_that_is_answered_in_time_is_not_late_however_long_its_queue(front, seconds):
+    for number in range(200):
+        front.serve("peer", f"/{number}", seconds, True)
+    front.open("peer", "/next", seconds, True)
+    assert front.waits.longest() == (seconds, "peer")

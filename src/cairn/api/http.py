@@ -67,8 +67,8 @@ class Request(ABC):
     """The user or server that it is from, once that is known."""
     proven_sender = ""
     """The same, once a token or a transaction's signature has been checked."""
-    queued_s = 0.0
-    """If its sender has more queued behind it, the age of its own oldest event when it came."""
+    has_queue = False
+    """Its sender has more queued behind it, as a full transaction shows."""
     sending_s = 0.0
     """How long it has waited for its own body, apart from a wait that is under way."""
     sending_since = math.inf

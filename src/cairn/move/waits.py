@@ -10,8 +10,7 @@ from cairn.net.http.request import PATIENCE_S
 from cairn.runtime.clock import monotonic_s
 
 LATE_S = 5.0
-PROMPT_S = 0.5
-"""A server whose full transaction is answered so soon does not wait for us, whatever its dates."""
+"""Any answer that comes sooner ends its sender's wait."""
 MEMORY_S = 20.0
 """How long an unfinished wait counts after its last request. The next may reach another front."""
 MOST_REMEMBERED = 10_000
@@ -23,7 +22,7 @@ class Write(Protocol):
     proven_sender: str
     path: str
     deadline_s: float
-    queued_s: float
+    has_queue: bool
     sending_s: float
     sending_since: float
 
@@ -57,19 +56,16 @@ class Waits:
     def end(self, write: Write, *, is_put_off: bool, has_left: bool) -> None:
         """A write that is put off, or whose sender has left, will be repeated.
 
-        A timely refusal still ends the wait. Its cause is the sender's own, such as a full share
-        of the disk, and may last for ever on a cluster that has no backlog.
+        Only our own time to answer is evidence. A full share of the disk, or a server's long
+        queue, is the sender's own, and may last for ever on a cluster that has no backlog.
         """
         del self._open[id(write)]
-        taken_s = monotonic_s() - _arrival(write)
-        is_behind = taken_s > LATE_S if is_put_off else write.queued_s > 0 and taken_s > PROMPT_S
+        is_behind = (is_put_off or write.has_queue) and monotonic_s() - _arrival(write) > LATE_S
         if not (is_behind or has_left):
             if self._unfinished:
                 self._unfinished.pop(_line_of(write), None)
         elif write.proven_sender:
             line, wait = _line_of(write), self._so_far(write)
-            if not (is_put_off or has_left):
-                wait = wait._replace(began_at=max(wait.began_at, _arrival(write) - write.queued_s))
             self._unfinished.pop(line, None)
             self._unfinished[line] = wait
             if len(self._unfinished) > MOST_REMEMBERED:
