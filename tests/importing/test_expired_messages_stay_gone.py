@@ -47,7 +47,7 @@ async def test_an_expired_message_stays_empty(world, way):
         seen = {}
         for event in (kept, old, overdue, burnt, purged, new):
             shown = await ada.call("GET", "rooms", room_id, "event", event.id)
-            seen[event.pdu["content"]["body"]] = shown["content"].get("body")
-        assert [body for body in seen if seen[body]] == ["kept", "new"]
+            seen[event.pdu["content"]["body"]] = shown["content"]
+        assert seen == {body: {} for body in seen} | {"kept": text("kept"), "new": text("new")}
     await asyncio.to_thread(cairn.must, "verify")
     assert not tracebacks(cairn)
