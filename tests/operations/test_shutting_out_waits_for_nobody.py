@@ -113,7 +113,7 @@ async def test_nor_one_that_is_paused_after_drawing_its_key_or_is_leaving(world,
 
     cluster.signal(signal.SIGCONT, "c")
     is_back = until(lambda: Home(cluster.home("c")).admin_secret() == home.admin_secret(), 120)
-    assert is_back, (cluster.processes["c"].poll(), cluster.log("c")[-3000:])
+    assert is_back, (cluster.root / "c.err").read_text()[-3000:]
     assert until(lambda: sum(each["up"] for each in cluster.status("seed")["nodes"]) == 3, 90)
     assert until(lambda: desk.admin_secret() == home.admin_secret())
     assert alice.sees(room, event_id)

@@ -28,7 +28,6 @@ from cairn.cluster.deployment.endorsements import (
     read_endorsements,
 )
 from cairn.cluster.deployment.home import Home, write_whole
-from cairn.cluster.deployment.reports import REPORT_TIMEOUT_S
 from cairn.cluster.directory import decode, encode
 from cairn.cluster.roster import NodeEntry, Roster, Trust
 from cairn.net.rpc.peers import Dialer, remote
@@ -41,6 +40,8 @@ LEVEL = 7
 PROVISIONAL = "provisional-"
 """Begins the admin secret of a machine that has yet to fetch the others'."""
 EXPORTED = "reserve-of-{}.pem"
+ASKING_TIMEOUT_S = 10.0
+"""Two handshakes and three calls. A node that hears nobody stops, so a slow one must be heard."""
 ARRIVAL_MS = 300_000
 """The longest that a revocation awaits a node. Going on without it may pause the log."""
 
@@ -183,7 +184,7 @@ async def come_back(home: Home, node: str) -> bool:
 
     async def ask(credentials: Credentials, other: NodeEntry) -> None:
         with contextlib.suppress(Unavailable, MatrixError, TimeoutError, ValueError):
-            async with asyncio.timeout(2 * REPORT_TIMEOUT_S):
+            async with asyncio.timeout(ASKING_TIMEOUT_S):
                 try:
                     heard.append(await _read_proven_roster(credentials, other, known))
                 except _NotEndorsed as doubt:
