@@ -12,7 +12,7 @@
 
 **Cost.** A row for each compacted room, and a call for each dropped message. It was not timed.
 
-**What stays.** Within a room, the governor still takes each stretch of messages to be as large as the next: `messages-are-weighed-by-guess`.
+Stretches within a room were [measured later](stretches-were-weighed-by-count.md).
 
 **Test.** `tests/rooms/test_size_after_a_cut.py`. All five cases failed without the fix.
 

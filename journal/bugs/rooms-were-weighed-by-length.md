@@ -12,6 +12,6 @@
 
 **Cost.** The first weighing on a shard reads the index of every part of its messages, and keeps a figure for each room in each part. Each weighing scans the hot messages. It was not timed.
 
-**What stays.** Each stretch of a room is taken to be as large as the next: `messages-are-weighed-by-guess`. If a part cannot be read, that shard's rooms are guessed meanwhile.
+**What stays.** Stretches were [measured later](stretches-were-weighed-by-count.md). If a part cannot be read, that shard's rooms are guessed meanwhile.
 
 **Tests.** `tests/budget/test_weighing_rooms.py`. `test_messages_that_pack_well_weigh_little` failed without the fix, and `test_a_cut_counts_at_once` with the wrong guess.

@@ -4,7 +4,7 @@ import random
 from itertools import pairwise
 
 from cairn.monitoring.survey import name_of, survey_shard
-from cairn.rooms.compaction import surveying
+from cairn.rooms.compaction import stretches, surveying
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.store import milestones
 from tests.rigs.local import LocalCluster
@@ -15,13 +15,13 @@ def test_surveys_of_a_growing_room_ask_about_the_same_events():
     chance, cut, last, asked = random.Random(1), 12_345, 312_345, set()
     for _ in range(50):
         cut, last = cut + chance.randrange(500), last + chance.randrange(500)
-        ends = surveying._stretch_ends(cut, last - cut)
+        ends = stretches.stretch_ends(cut, last - cut)
         stretch = (last - cut) / len(ends)
         assert all(before < after for before, after in pairwise([cut, *ends]))
         assert all(abs(end - cut - n * stretch) <= stretch / 2 for n, end in enumerate(ends, 1))
         assert ends[-1] == last
         asked.update(ends[:-1])
-    assert len(asked) < 2 * surveying.MAX_SAMPLES
+    assert len(asked) < 2 * milestones.MAX_SAMPLES
 
 
 async def test_status_reads_one_record_of_a_room_and_no_body(tmp_path, monkeypatch):
@@ -55,13 +55,13 @@ async def test_a_new_owner_finds_ages_without_reading_a_record_for_each(tmp_path
             shard.pause()
             if number == 700:
                 compact_room(shard, room.room_id, 500)
-        ends = surveying._stretch_ends(room.head.cut, room.head.last - room.head.cut)
+        ends = stretches.stretch_ends(room.head.cut, room.head.last - room.head.cut)
         assert len(milestones.MILESTONES.get(shard, room.room_id)) <= 2 * samples + 1
         return [1000 * room.events.record(end).received_s for end in ends]
 
     monkeypatch.setattr("cairn.cluster.shard.ages.TOLERANCE_MS", 3_600_000)  # The stamps run ahead.
     samples, read, real = 8, [], surveying._arrival_ms
-    for module in (surveying, milestones):
+    for module in (stretches, milestones):
         monkeypatch.setattr(module, "MAX_SAMPLES", samples)
     monkeypatch.setattr(surveying, "_arrival_ms", lambda room, n: read.append(n) or real(room, n))
     async with LocalCluster(tmp_path, shards=1) as local:

@@ -1,7 +1,7 @@
 """Measuring each room's floor and messages, since a sender can make any guess at them wrong."""
 
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 
 from msgspec import Struct
@@ -9,7 +9,7 @@ from msgspec.structs import astuple, replace
 
 from cairn.cluster.sealed import SealedTable
 from cairn.cluster.sealed.columns import CorruptBlock
-from cairn.cluster.sealed.groups import sealed_by_group
+from cairn.cluster.sealed.groups import RUN, runs_by_group, sealed_by_group
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
@@ -150,16 +150,23 @@ def body_bytes(
 ) -> Counter[bytes]:
     """By prefix: what a table of events takes, or will once it is sealed. Pauses."""
     sizes, width = Counter[bytes](), schema.PREFIX_BYTES
-    # Hot rows are few, and first, so that none is missed for being sealed meanwhile.
-    for page in table.tree(shard).hot_pages(b"", None):
-        for key, body in page:
-            sizes[key[:width]] += packed_size(len(body or b""), 1)
-        shard.pause()
+    for key, size in _hot_bodies(shard, table):
+        sizes[key[:width]] += size
     return sizes + sealed_by_group(table.tree(shard), width, usual_size)
 
 
-def measure_messages(shard: Shard) -> Mapping[bytes, int] | None:
-    """By prefix. None while they must be guessed: as 0.6.0 does, or for an unreadable part."""
+def _hot_bodies(shard: Shard, table: SealedTable) -> Iterator[tuple[bytes, int]]:
+    """They are few. Read them first, so that none is missed for being sealed meanwhile."""
+    for page in table.tree(shard).hot_pages(b"", None):
+        yield from ((key, packed_size(len(body or b""), 1)) for key, body in page)
+        shard.pause()
+
+
+def measure_messages(shard: Shard) -> Mapping[bytes, bytearray] | None:
+    """Packed `RUN`s, by prefix.
+
+    None while they must be guessed: as 0.6.0 does, or for an unreadable part.
+    """
     usual: dict[bytes, int] = {}
 
     def usual_size(prefix: bytes) -> float:
@@ -170,7 +177,11 @@ def measure_messages(shard: Shard) -> Mapping[bytes, int] | None:
 
     with suppress(Unavailable, BlobMissing, CorruptBlock):
         if shard.host.level >= 7:
-            return body_bytes(shard, schema.MESSAGES, usual_size)
+            hot, width = list(_hot_bodies(shard, schema.MESSAGES)), schema.PREFIX_BYTES
+            runs = runs_by_group(schema.MESSAGES.tree(shard), width, usual_size)
+            for key, size in hot:
+                runs[key[:width]] += RUN.pack(number := int.from_bytes(key[width:]), number, size)
+            return runs
     return None
 
 

@@ -6,25 +6,27 @@ from msgspec import Struct
 
 from cairn.accounts.pool import MEASURERS
 from cairn.cluster.sealed import usage
+from cairn.cluster.sealed.groups import RUN
 from cairn.cluster.sealed.upkeep import live_bytes
 from cairn.cluster.shard.ages import is_false_stamp
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.rooms import relations
 from cairn.rooms.compaction.causes import SINGLED_OUT
+from cairn.rooms.compaction.cutting import CutCounts
 from cairn.rooms.compaction.growth import floor_growth, floor_size, packed_size, rows_in_members
 from cairn.rooms.compaction.measuring import IndexSizes, measure_messages
 from cairn.rooms.compaction.retention import retention_of
+from cairn.rooms.compaction.stretches import Profile, stretch_ends
 from cairn.rooms.compaction.worth import least_cut
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.frozen import is_frozen
-from cairn.rooms.store.milestones import LEAST_SPACING, MAX_SAMPLES, MILESTONES, spacing
+from cairn.rooms.store.milestones import MILESTONES
 from cairn.runtime.cache import FixedCache, fixed_cache
 from cairn.runtime.memory import MIB, MemoryClass
 
-EVENTS_PER_SAMPLE = 16
 NEVER_MS = 1 << 53
 
 _arrivals: "FixedCache[int, int]" = fixed_cache(MemoryClass("times of arrival", 12 * MIB), 80)
@@ -50,7 +52,7 @@ class Stored(Struct, array_like=True):
 
 
 class Ages(Struct, array_like=True):
-    """A room's messages, as equal stretches, and its floor."""
+    """A room's messages, as stretches of equal bytes, and its floor."""
 
     room_id: str
     is_exempt: bool
@@ -84,6 +86,8 @@ def stored_layers(shard: Shard, index: int) -> dict[str, Stored]:
 
 @operation("compaction.message_ages")
 def message_ages(shard: Shard, index: int) -> list[Ages]:
+    cuts = shard.local(CutCounts)
+    cuts.at_weighing = cuts.swept
     with shard.in_background():
         for measure in MEASURERS:  # A new owner has no measurements yet, and a cut is for good.
             measure(shard)
@@ -111,18 +115,19 @@ def _rooms(shard: Shard) -> Iterator[Room]:
         shard.pause()
 
 
-def _ages(room: Room, measured: Mapping[bytes, int] | None) -> Ages:
+def _ages(room: Room, measured: Mapping[bytes, bytearray] | None) -> Ages:
     room.events.check_stamps()
     head = room.head
     cut, count, size = head.cut, head.last - head.cut, head.message_bytes
-    ends = _stretch_ends(cut, count)
+    profile = Profile(cut, RUN.iter_unpack((measured or {}).get(room.prefix, b"")))
+    ends = stretch_ends(cut, count, profile)
     known_s = MILESTONES.get(room.shard, room.room_id) or {}
     ends_ms = [1000 * known_s.get(end, 0) or _arrival_ms(room, end) for end in ends]
     if (least := least_cut(room)) != 0:
         first_ms = NEVER_MS if least is None else _arrival_ms(room, least)
         ends_ms = [max(first_ms, end_ms) for end_ms in ends_ms]
     sealed, rows = room.shard.local(IndexSizes).get(room.prefix, (0, 0))
-    bodies = packed_size(size, count) if measured is None else measured.get(room.prefix, 0)
+    bodies = packed_size(size, count) if measured is None else profile.total
     return Ages(
         room_id=room.room_id,
         is_exempt=retention_of(room.shard, room.room_id).is_exempt,
@@ -136,15 +141,6 @@ def _ages(room: Room, measured: Mapping[bytes, int] | None) -> Ages:
         is_frozen=is_frozen(room.shard, room.room_id),
         floor_growth=floor_growth(room),
     )
-
-
-def _stretch_ends(cut: int, count: int) -> list[int]:
-    samples = min(MAX_SAMPLES, -(-count // EVENTS_PER_SAMPLE))
-    ends = [cut + count * step // samples for step in range(1, samples + 1)]
-    if count // max(1, samples) > LEAST_SPACING:
-        grid = spacing(count)  # Long stretches end at milestones.
-        ends[:-1] = [(end + grid // 2) // grid * grid for end in ends[:-1]]
-    return ends
 
 
 def _arrival_ms(room: Room, number: int) -> int:

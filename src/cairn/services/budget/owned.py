@@ -19,6 +19,7 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.overlay import Writes
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import TABLES, Keep, Records, Retention, Table
+from cairn.rooms.compaction.cutting import CutCounts
 from cairn.rooms.compaction.measuring import FloorSurvey, Size, measure_indexes
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.holdings import held_by_class
@@ -69,8 +70,7 @@ class Survey(Struct, array_like=True):
     """By class."""
 
 
-@recounted
-def count_rows(shard: Shard) -> Rows:
+def _count_rows(shard: Shard) -> Rows:
     """Keeping a count at each write would cost a read of the row that the write replaces.
 
     The same pass measures the rooms' floors, and what each member holds.
@@ -107,6 +107,7 @@ def count_rows(shard: Shard) -> Rows:
     return Rows(plain + _new_padding(shard, padding), compressed)
 
 
+count_rows = recounted(_count_rows, lambda shard: shard.local(CutCounts).at_weighing)
 MEASURERS.append(count_rows)
 
 

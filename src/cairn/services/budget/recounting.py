@@ -17,13 +17,18 @@ HURRY, HURRY_BYTES_PER_WRITE = 20, 1000
 as those can have changed the figure by several percent of that part."""
 
 
-def recounted(count: Callable[[Shard], T]) -> Callable[[Shard], T]:
-    """The pass is an operation of its own, so a long one ends even if each caller gives up."""
+def recounted(
+    count: Callable[[Shard], T], era_of: Callable[[Shard], int] = lambda _: 0
+) -> Callable[[Shard], T]:
+    """The pass is an operation of its own, so a long one ends even if each caller gives up.
+
+    Nobody gets the figure of a pass that began in an earlier era than their call.
+    """
 
     class Last:
         def __init__(self, shard: Shard) -> None:
             self.result: asyncio.Future[T] | None = None
-            self.writes, self.ended_at, self.rest_s = -1, 0.0, 0.0
+            self.era, self.writes, self.ended_at, self.rest_s = 0, -1, 0.0, 0.0
 
     def run(shard: Shard, last: Last) -> T:
         busy_s, used_s, writes = shard.busy_s, cpu_s(), shard.store.write_count
@@ -36,14 +41,16 @@ def recounted(count: Callable[[Shard], T]) -> Callable[[Shard], T]:
 
     def read(shard: Shard) -> T:
         shard.pause()
-        last = shard.local(Last)
+        last, era = shard.local(Last), era_of(shard)
+        while last.result and not last.result.done() and last.era < era:
+            shard.wait(last.result)
         host, writes = shard.host, shard.store.write_count - last.writes
         is_hurried = writes * HURRY_BYTES_PER_WRITE > host.budget_bytes / host.shard_count
-        is_due = (
+        is_due = last.era < era or (
             writes and (monotonic_s() - last.ended_at) * (HURRY if is_hurried else 1) >= last.rest_s
         )
         if last.result is None or (last.result.done() and (is_due or last.result.exception())):
-            last.result = shard.run(partial(run, shard, last))
+            last.era, last.result = era_of(shard), shard.run(partial(run, shard, last))
         return shard.wait(last.result)
 
     return read
