@@ -333,6 +333,17 @@ async def test_finalizing_cuts_nothing_that_a_guess_had_excused(scripted, is_hea
         assert cluster.message_bytes < 0.9 * stored
 
 
+async def test_a_consent_just_before_finalizing_is_none_to_that_cut(scripted):
+    async with scripted() as cluster:
+        await cluster.put({LEVEL_KEY: encode_level(6)})
+        stored, command = await cluster.fill(1.15), Process(cluster)
+        command.level = 6
+        await set_budget(command, 1999 * MB)
+        await cluster.put({LEVEL_KEY: encode_level(7)})
+        await cluster.front.settle()
+        assert cluster.message_bytes == stored
+
+
 async def test_finalizing_keeps_no_room_for_history_that_fits(scripted):
     async with scripted() as cluster:
         await cluster.put({LEVEL_KEY: encode_level(6)})

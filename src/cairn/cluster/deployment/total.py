@@ -39,7 +39,7 @@ async def set_budget(
             rows.append((SHARES_KEY, encode(shares)))
         if accepts_cut:
             accepted = Terms(budget_bytes, terms.nodes, is_divided=True, shares=shares)
-            rows += [(DIVIDED_KEY, b"1"), Entitlement(accepted).row()]
+            rows += [(DIVIDED_KEY, b"1"), Entitlement(accepted, is_guessed=access.level < 7).row()]
         await stop_if_abandoned()  # Or it could undo a newer size, which it has just read.
         if (await access.log.commit([Change(guards, rows)]))[0]:
             return
