@@ -10,6 +10,6 @@
 
 **Cost.** Two more scans for each room, and four bytes of memory for each state event. It was not timed.
 
-**What stays** is `verify-misses-damage`. The state that an event's record names, and a fork's, are stored once. Checking them means resolving the room again, which compaction can make impossible.
+**What stayed** was [fixed later](verify-passed-a-wrong-state.md). The state that an event's record names, and a fork's, are stored once. Checking them means resolving the room again, which compaction can make impossible.
 
 **Test.** `tests/rooms/test_verifying_past_state.py`, whose first case was the expected failure.

@@ -12,6 +12,6 @@
 
 **Cost.** One more parse and hash for each event, not measured.
 
-**What stays** is `verify-misses-damage`. Superseded state was [added later](verify-missed-lost-past-state.md).
+**What stayed** was [fixed later](verify-passed-a-wrong-state.md). Superseded state was [added later](verify-missed-lost-past-state.md).
 
 **Tests.** In `tests/rooms/test_verifying_by_sums.py`, and `tests/operations/test_verifying_with_a_node_down.py`. They failed without the fix.

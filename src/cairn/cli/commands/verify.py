@@ -12,6 +12,11 @@ from cairn.cli.connect import AdminClient, with_access
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.reports import gather_reports
 
+NOT_READ = (
+    "Not read: ledgers, the log's files, standbys' engines, backups, and which states the "
+    "events behind a cut had. Try a restore now and then."
+)
+
 
 @click.command("verify")
 @click.option("--room", metavar="ID", help="Only this room, and no fragments.")
@@ -43,6 +48,7 @@ def command(room: str | None, against: str | None, directory: Path, as_json: boo
         "checkpoints": sum(each["checkpoints"] for each in rooms),
         "blobs": sum(shard["blobs"] for shard in shards),
         "compared": compared,
+        "unconfirmed_states": sum(check.get("unconfirmed_states") or 0 for check in checks),
     }
     if as_json:
         facts = {"ok": not problems, **counts, "problems": problems}
@@ -52,6 +58,12 @@ def command(room: str | None, against: str | None, directory: Path, as_json: boo
         click.echo(summary.format(**counts))
         if against:
             click.echo(f"Compared {compared} rooms with {against}.")
+        if unconfirmed := counts["unconfirmed_states"]:
+            click.echo(
+                f"The states of {unconfirmed} events were taken on trust: they are another "
+                "server's word, or cannot be worked out again."
+            )
+        click.echo(NOT_READ)
         if down:
             click.echo(f"The fragments on {', '.join(down)} were not checked, as no answer came.")
         click.echo("\n".join(problems) or ("The rest is sound." if down else "Nothing is wrong."))

@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from cairn.cluster.shard.shard import Shard
+from cairn.rooms.compaction.verifying_states import StateTally
 from cairn.rooms.model import START, Cursor
 
 STRETCH = 1024
@@ -22,6 +23,7 @@ class ExpectedAnchors:
         """Where the reading of the timeline is to go on. None once it has reached the end."""
         self.timeline_problems: list[str] = []
         """Those of every piece, so that a repeated call or another check misses none."""
+        self.states = StateTally()
 
     def __contains__(self, number: int) -> bool:
         return bool(self._numbers.get(number // STRETCH, 0) >> number % STRETCH & 1)

@@ -17,15 +17,18 @@ from cairn.protocol.versions import EventIds
 from cairn.rooms.compaction import folds
 from cairn.rooms.compaction.digest import digest_of
 from cairn.rooms.compaction.expected_anchors import ExpectedAnchors
+from cairn.rooms.compaction.verifying_states import StateCheck
 from cairn.rooms.model import END, StateVersion
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints
 from cairn.rooms.store.auth_graph import Node
 from cairn.rooms.store.event_store import MissingEventError, split_body
-from cairn.rooms.store.record import KEPT
-from cairn.rooms.store.schema import ANCHORS, AUTH_EVENTS, MESSAGES, RECORDS
+from cairn.rooms.store.record import KEPT, KIND, MESSAGE, PLACED
+from cairn.rooms.store.schema import ANCHORS, AUTH_EVENTS, LINKS, MESSAGES, RECORDS
+from cairn.rooms.store.skeletons import SKELETONS, skeleton_of
 from cairn.rooms.store.timeline import MAX_PAGE
 from cairn.rooms.unverified.blank_copies import is_blank
+from cairn.rooms.write import links
 from cairn.storage.engine import prefix_end
 
 MAX_PROBLEMS = 20
@@ -109,6 +112,9 @@ def problems(room: Room, every_digest: bool, deferred: ExpectedAnchors | None) -
         _head(room),
         _auth_graph(room, expected, seen),
         _extremities(room),
+        StateCheck(room, expected.states).extremities(),
+        _skeletons(room),
+        _links(room),
         _members(room, seen),
         _past_state(room, seen, room.current),
         timeline(room, expected, PIECE_ROWS if deferred else inf),
@@ -222,6 +228,26 @@ def _extremities(room: Room) -> Iterator[str]:
         yield "Its forks' states were merged inexactly. They mend as its members send events"
 
 
+def _skeletons(room: Room) -> Iterator[str]:
+    for key, body in SKELETONS.under(room.shard, room.prefix):
+        room.shard.pause()
+        record = room.events.record(int.from_bytes(key[-8:]))
+        if record and record.flags & KIND == MESSAGE:  # Else it has expired, or become state.
+            event = _parsed(room, *split_body(body))
+            if links.renumbered(room, room.events.find(event.event_id)) != record:
+                yield f"The skeleton of event {record.number} is that of another"
+            elif event.content != skeleton_of(event, room.version).content:
+                yield f"The skeleton of {event.event_id} has kept its text"
+
+
+def _links(room: Room) -> Iterator[str]:
+    for key, row in LINKS.under(room.shard, room.prefix):
+        room.shard.pause()
+        record = room.events.record(int.from_bytes(key[-8:]))
+        if record and record.flags & PLACED and not links.are_sound(room, record, row):
+            yield f"Event {record.number} has the wrong links to its parents"
+
+
 def _members(room: Room, seen: _SeenNodes) -> Iterator[str]:
     with room.writing():
         state, claimed = room.current, +Counter(room.head.member_counts)
@@ -265,21 +291,27 @@ def _past_state(room: Room, seen: _SeenNodes, last: StateVersion) -> Iterator[st
 
 
 def timeline(room: Room, expected: ExpectedAnchors, most_rows: float = inf) -> Iterator[str]:
-    start = max(room.cut, expected.unread or room.cut)
+    start, states = max(room.cut, expected.unread or room.cut), StateCheck(room, expected.states)
     while rows := room.order.rows(start, END, MAX_PAGE, backwards=False):
         for cursor, number in rows:
-            if number and number not in expected and not room.order.is_behind_cut(cursor):
-                try:
-                    _checked_event(room, number, expected)
-                except MissingEventError as error:
+            if number and not room.order.is_behind_cut(cursor):
+                for problem in _until_missing(_placed_event(room, number, expected, states)):
                     if len(expected.timeline_problems) < MAX_PROBLEMS:
-                        expected.timeline_problems.append(str(error))
-                    yield str(error)
+                        expected.timeline_problems.append(problem)
+                    yield problem
             room.shard.pause()
         start = expected.unread = rows[-1][0] + b"\0"
         if (most_rows := most_rows - len(rows)) <= 0:
             return
     expected.unread = None
+
+
+def _placed_event(
+    room: Room, number: int, expected: ExpectedAnchors, states: StateCheck
+) -> Iterator[str]:
+    if number not in expected:
+        _checked_event(room, number, expected)
+    yield from states.event(number)
 
 
 def _checked_event(room: Room, number: int, expected: ExpectedAnchors) -> Event:

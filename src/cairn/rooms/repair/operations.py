@@ -51,6 +51,16 @@ def verify_further(shard: Shard, room_id: str) -> tuple[list[str], bool] | None:
         return problems.copy(), expected.unread is not None and len(problems) < MAX_PROBLEMS
 
 
+@operation("rooms.unconfirmed_states")
+def unconfirmed_states(shard: Shard, room_id: str) -> int | None:
+    """From level 8: how many events' states the check that has just ended had to take on trust.
+
+    None if this owner has no such check.
+    """
+    expected = shard.local(AwaitingAnchors).get(require_room(shard, room_id).prefix)
+    return expected.states.unconfirmed if expected else None
+
+
 @operation("rooms.verify_anchors")
 def verify_anchors(shard: Shard, index: int, room_id: str | None = None) -> list[str] | None:
     """What is wrong, in words, in one room or in all of the shard's.

@@ -44,6 +44,12 @@ def note_place(shard: Shard, prefix: bytes, slot: int, stream: int, backfilled: 
     IMPORTED_PLACES.put(shard, prefix + slot.to_bytes(8), _PLACE.pack(stream, *backfilled))
 
 
+def last_imported(shard: Shard, prefix: bytes, cut: int) -> int:
+    """No later slot has an imported event. Behind the cut, that is not known."""
+    newest = IMPORTED_PLACES.scan(shard, prefix, prefix_end(prefix), 1, reverse=True)
+    return int.from_bytes(newest[0][0][-8:]) if newest else cut
+
+
 def note_late_place(shard: Shard, room_id: str, depth: int, stream: int, cursor: bytes) -> None:
     LATE_PLACES.put(shard, room_id, f"{depth} {stream}", value=cursor)
 

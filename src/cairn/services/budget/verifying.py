@@ -18,7 +18,7 @@ from cairn.protocol.signing import verify_json
 from cairn.rooms.compaction.auditing import StateBefore, states_at_cut
 from cairn.rooms.compaction.digest import StateDigest
 from cairn.rooms.compaction.operations import Verification, verify_room
-from cairn.rooms.repair.operations import verify_anchors, verify_further
+from cairn.rooms.repair.operations import unconfirmed_states, verify_anchors, verify_further
 from cairn.runtime.errors import Unavailable
 from cairn.services.history.checkpoints import signed_checkpoints
 from cairn.storage.log import single
@@ -26,6 +26,7 @@ from cairn.storage.vault import BlobMissing
 
 MAX_STATE_IDS_BYTES = 256 << 20
 PEER_TIMEOUT_S = 120.0
+COUNTS_FROM_LEVEL = 8
 
 
 class _StateIds(Struct):
@@ -35,6 +36,8 @@ class _StateIds(Struct):
 class RoomCheck(Struct):
     verification: Verification
     was_compared: bool
+    unconfirmed_states: int | None
+    """None if they were not counted."""
 
 
 class ShardCheck(Struct):
@@ -55,6 +58,9 @@ async def check_room(
         if anchors in ("true", "later")
         else front.cluster.call(verify_room, room_id)
     )
+    unconfirmed = None
+    if anchors in ("true", "later") and front.cluster.view.level >= COUNTS_FROM_LEVEL:
+        unconfirmed = await front.cluster.call(unconfirmed_states, room_id)
     if anchors == "true":
         index = shard_of(room_id, front.cluster.shard_count)
         found = await _check_anchors(front, index, room_id)
@@ -75,7 +81,7 @@ async def check_room(
             if not (isinstance(error, Refused) and error.remote_status == HTTPStatus.NOT_FOUND):
                 reason = f"The state at {state.event_id} could not be compared: {error.message}"
                 result.problems.append(reason)
-    return RoomCheck(result, was_compared)
+    return RoomCheck(result, was_compared, unconfirmed)
 
 
 async def _check_in_pieces(front: Front, room_id: str) -> Verification:
