@@ -95,7 +95,7 @@ class ScriptedCluster:
             is_standby=False,
             founders=[],
         )
-        self.front = Process(self)
+        self.front, self.disks = Process(self), {}
 
     async def put(self, rows):
         await self.log.commit([Change(put=list(rows.items()))])
@@ -117,7 +117,8 @@ async def scripted_cluster(path, monkeypatch, names="abcd", budget_bytes=2000 * 
         pass
 
     async def gather_reports(access):
-        return {node.name: SimpleNamespace(disk={}) for node in access.charter.roster.nodes}
+        nodes = access.charter.roster.nodes
+        return {node.name: SimpleNamespace(disk=cluster.disks.get(node.name, {})) for node in nodes}
 
     async def weigh_rooms(front, reading):
         await reading.survey()
@@ -143,7 +144,8 @@ async def scripted_cluster(path, monkeypatch, names="abcd", budget_bytes=2000 * 
     monkeypatch.setattr(governor, "cut_history", cut_history)
     monkeypatch.setattr(governor, "save_nearly_frozen", nothing)
     monkeypatch.setattr(loss, "measured", measured)
-    monkeypatch.setattr(changes, "gather_reports", gather_reports)
+    for module in changes, meter:
+        monkeypatch.setattr(module, "gather_reports", gather_reports)
     for name in "await_departure", "_await_quorum_without", "_erase":
         monkeypatch.setattr(changes, name, nothing)
     monkeypatch.setattr(changes, "revoking", lambda home, roster, names: roster)

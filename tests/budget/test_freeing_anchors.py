@@ -6,12 +6,13 @@ import pytest
 
 from cairn.cluster.settings import Settings
 from cairn.rooms.compaction import cutting
+from cairn.rooms.compaction.growth import begin_counting
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
 from cairn.rooms.compaction.surveying import message_ages
 from cairn.rooms.model import Unknown
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.registry import require_room
-from cairn.services.budget.freeing import free_anchors
+from cairn.services.budget.freeing import free_anchors, relieve
 from tests.federation.test_outbound_log import Sender, add
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import pass_time
@@ -112,3 +113,27 @@ async def test_a_room_that_fell_quiet_long_ago_shields_no_other_rooms_anchors(lo
     while await free_anchors(front, await local.call(message_ages, 0)):
         pass
     assert [await has_expired(local, first) for first in firsts] == [True, True, False]
+
+
+async def test_a_frozen_room_sheds_its_redactions_once_they_are_of_age(local, monkeypatch):
+    def talk(shard):
+        begin_counting(room := new_room(shard))
+        for _ in range(300):
+            target = say(room).event.event_id
+            with room.writing():
+                room.send(ADA, "m.room.redaction", {"redacts": target})
+            shard.pause()
+        compact_room(shard, room.room_id)
+        return room.room_id
+
+    async def growth_after(days, frozen):
+        pass_time(monkeypatch, days * DAY_S)
+        await relieve(front, await local.call(message_ages, 0), frozen)
+        return (await local.call(message_ages, 0))[0].floor_growth
+
+    monkeypatch.setattr("cairn.services.budget.recounting.REST_FACTOR", 0)
+    front = SimpleNamespace(cluster=local.cluster, settings=Settings({}))
+    frozen = {await local.on_shard(0, talk)}
+    assert await growth_after(80, frozen) > 25_000
+    assert await growth_after(100, set()) > 25_000
+    assert await growth_after(100, frozen) < 2500

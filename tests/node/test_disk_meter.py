@@ -2,11 +2,15 @@
 
 import errno
 import os
+import shutil
 from pathlib import Path
 
 import pytest
 
+from cairn.node.directories import NodeDirectory
 from cairn.node.disk import DiskMeter
+from cairn.node.set_aside import _set_aside
+from tests.node.test_charter_damage import home  # noqa: F401
 from tests.rigs.waiting import eventually
 
 
@@ -52,3 +56,19 @@ async def test_what_cannot_be_read_is_named_and_counts_as_before(tmp_path, close
     await eventually(has_grown, 10)
     assert (await meter.parts())["engines"] == before["engines"]
     assert "engines/first" in meter.failure
+
+
+async def test_what_a_lost_node_sets_aside_counts_once_until_it_is_deleted(home):  # noqa: F811
+    async def holds(mib):
+        return sum((await meter.parts()).values()) >> 20 == mib
+
+    meter = DiskMeter((directory := NodeDirectory(home, "a")).path)
+    fill(directory.log)
+    fill(directory.vault)
+    _set_aside(directory)
+    await eventually(lambda: holds(3))  # The log is copied, and the vault is linked.
+    shutil.rmtree(directory.log)
+    shutil.rmtree(directory.vault)
+    await eventually(lambda: holds(2))
+    shutil.rmtree(directory.set_aside)
+    await eventually(lambda: holds(0))

@@ -12,7 +12,7 @@ from pathlib import Path
 import psutil
 
 from cairn.cluster.deployment.home import Home, SetupError, write_whole
-from cairn.node.disk import SET_ASIDE
+from cairn.cluster.deployment.reports import SET_ASIDE
 from cairn.runtime.clock import monotonic_s
 
 MAX_SOCKET_PATH_BYTES = 100

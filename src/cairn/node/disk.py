@@ -4,12 +4,11 @@ import asyncio
 from collections.abc import Callable, Mapping
 from pathlib import Path
 
+from cairn.cluster.deployment.reports import SET_ASIDE
 from cairn.runtime.clock import cpu_s, monotonic_s
 from cairn.storage.files import NotingFailures, allocated_bytes
 
 PARTS = ("log", "engines", "vault", "process-logs")
-SET_ASIDE = "set-aside"
-"""Not counted: only the operator can free it, and history must not be cut for it."""
 FRESH_S = 0.2
 REST_FACTOR = 20
 """A measurement is reused for this many times as much CPU as it took. Waiting for a busy machine
@@ -21,10 +20,32 @@ Counters = Mapping[str, Callable[[], int]]
 """For parts that have too many files to walk, and that keep their own count."""
 
 
+class SetAsideMeter:
+    """It can have as many files as the vault, so no other reading waits for a walk of it."""
+
+    def __init__(self, path: Path) -> None:
+        self._path, self._size, self._stale_at = path, 0, 0.0
+        self._measuring: asyncio.Task[None] | None = None
+
+    async def part(self) -> dict[str, int]:
+        if monotonic_s() > self._stale_at and (not self._measuring or self._measuring.done()):
+            self._measuring = asyncio.create_task(asyncio.to_thread(self._measure))
+            await asyncio.wait([self._measuring], timeout=FRESH_S)
+        return {SET_ASIDE: self._size} if self._size else {}
+
+    def _measure(self) -> None:
+        started, failures = cpu_s(), list[OSError]()
+        # A fragment there is a link, which the vault counts until it deletes its own.
+        size = allocated_bytes(self._path, failures, with_shared=False)
+        self._size = max(size, self._size) if failures else size
+        self._stale_at = monotonic_s() + max(FRESH_S, (cpu_s() - started) * REST_FACTOR)
+
+
 class DiskMeter:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self.counters: Counters = {}
+        self._set_aside = SetAsideMeter(directory / SET_ASIDE)
         self.failure = ""
         """Why the last measurement left something out."""
         self._parts: dict[str, int] = {}
@@ -37,7 +58,7 @@ class DiskMeter:
             self._measuring = asyncio.create_task(self._measure())
         if self._measuring:
             await asyncio.wait([self._measuring], timeout=FRESH_S if self._parts else None)
-        return self._parts
+        return self._parts | await self._set_aside.part()
 
     async def _measure(self) -> None:
         failures: dict[str, list[OSError]] = {}
@@ -61,7 +82,7 @@ def measure_parts(
     counters: Counters | None = None,
     failures: dict[str, list[OSError]] | None = None,
 ) -> dict[str, int]:
-    """All that can be read. The rest is added to `failures`, by part."""
+    """All that can be read, except what is set aside. The rest goes in `failures`, by part."""
     parts, failures = dict.fromkeys((*PARTS, "other"), 0), {} if failures is None else failures
     children: list[Path] = []
     with NotingFailures(errors := list[OSError]()):

@@ -21,8 +21,13 @@ def sync_directory(path: Path) -> None:
         os.close(descriptor)
 
 
-def allocated_bytes(path: Path, failures: list[OSError] | None = None) -> int:
-    """What `du` would say. Given `failures`, it adds what it cannot read to them, and goes on."""
+def allocated_bytes(
+    path: Path, failures: list[OSError] | None = None, *, with_shared: bool = True
+) -> int:
+    """What `du` would say. Given `failures`, it adds what it cannot read to them, and goes on.
+
+    `with_shared`: whether a file that has another name counts.
+    """
     blocks, waiting, noting = 0, [str(path)], NotingFailures(failures)
     with noting:
         blocks += path.lstat().st_blocks
@@ -32,9 +37,11 @@ def allocated_bytes(path: Path, failures: list[OSError] | None = None) -> int:
         with noting:
             for entry in list(os.scandir(folder)):
                 with noting:
-                    blocks += entry.stat(follow_symlinks=False).st_blocks
-                    if entry.is_dir(follow_symlinks=False):
+                    found = entry.stat(follow_symlinks=False)
+                    if is_folder := entry.is_dir(follow_symlinks=False):
                         waiting.append(entry.path)
+                    if is_folder or with_shared or found.st_nlink == 1:
+                        blocks += found.st_blocks
     return blocks * 512
 
 

@@ -159,9 +159,10 @@ class Health:
             for name in (self.view.starved_nodes() if self.view else ())
         ]
         found += [
-            f"{name} came back after it was declared lost. What it held is kept in {path}, outside "
-            "the budget. If another disk was old or lost then, that may be the only copy of "
-            "writes that the cluster lacks. Move it elsewhere, or delete it."
+            f"{name} came back after it was declared lost. What it held is kept in {path}. If "
+            "another disk was old or lost then, that may be the only copy of writes that the "
+            "cluster lacks. It takes up budget, which can stop sends, and it keeps text that is "
+            "redacted later. Move it elsewhere, or delete it."
             for name, report in self.reports.items()
             for path in (report.set_aside if report else ())
         ]

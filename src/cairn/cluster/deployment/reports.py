@@ -19,6 +19,8 @@ P = ParamSpec("P")
 R = TypeVar("R")
 
 REPORT_TIMEOUT_S = 1.5
+SET_ASIDE = "set-aside"
+"""A part of a node's disk that only the operator can free. It slows writes, and causes no cut."""
 DISKS_KEY = b"b/disks"
 """Each node's parts as the governor last recorded them, for when that node is down."""
 

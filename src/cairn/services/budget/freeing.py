@@ -119,6 +119,20 @@ async def free_anchors(front: Front, rooms: list[Ages]) -> bool:
     return expired > 0
 
 
+async def relieve(front: Front, rooms: list[Ages], room_ids: set[str]) -> None:
+    """Anchors and redactions' rows can freeze a room, so such rooms keep none past their age."""
+    oldest = {r.room_id: r.oldest_anchor_ms for r in rooms if r.room_id in room_ids}
+    if not any(oldest.values()):
+        return
+    latest_ms = await time_ago(front, int(history_of(front).anchor_min_age * 1000))
+
+    async def expire(room_id: str) -> int:
+        return await front.cluster.call(expire_anchors, room_id, latest_ms)
+
+    due = [room_id for room_id, at_ms in oldest.items() if at_ms and at_ms + 1000 <= latest_ms]
+    await _in_rooms(front, due, expire)
+
+
 async def _in_rooms(
     front: Front, room_ids: list[str], action: Callable[[str], Awaitable[int]]
 ) -> int:

@@ -3,7 +3,7 @@
 The disks say how much is used, and that only slows writes, which can be undone. The shards say
 what they own, and only that can cost history. It leaves out narrow stripes, dead nodes' engines,
 swollen logs, scratch space and garbage. Only an outage that would otherwise stop sends for good
-has its narrow stripes charged (`outage`).
+has its narrow stripes charged (`outage`), and so has a day-old surplus that would (`surplus`).
 """
 
 import asyncio
@@ -28,6 +28,7 @@ from cairn.cluster.deployment.repair import own_disk
 from cairn.cluster.deployment.reports import (
     DISKS_KEY,
     REPORT_TIMEOUT_S,
+    SET_ASIDE,
     Absences,
     Disks,
     gather_reports,
@@ -74,6 +75,8 @@ class Meter:
         self._absences = Absences()
         self.surveys: list[Survey] = []
         self.holdings: list[Holdings] = []
+        self.surplus = 0
+        """As the `SurplusWatch` last found it."""
         self.logged_record: bytes | None = None
         """As last read from the log. A worker of 0.6.0 gives views without it."""
         self._supposed: Charter | None = None
@@ -238,7 +241,9 @@ class Meter:
     def _gauge_keeping(self, kept_room: int) -> Gauge:
         gauge = self.divided_gauge()
         gauge = gauge if self._cluster.view.is_divided else gauge.undivided()
-        return dataclasses.replace(gauge, kept_room=kept_room)
+        # An outage has its own rule, and kept room is given up only by consent.
+        surplus = 0 if self.silent_nodes() or kept_room else min(self.surplus, gauge.unreckoned())
+        return dataclasses.replace(gauge, kept_room=kept_room, surplus=surplus)
 
     def divided_gauge(self) -> Gauge:
         (space, swelling), parity, nodes = self._space(), self.parity_cost(), self._nodes()
@@ -263,6 +268,7 @@ class Meter:
             largest_snapshot=int(max([0, *(s.rows.compressed for s in self.surveys)]) * parity),
             swollen_snapshot=int(max([0, *(s.snapshot_bytes for s in self.surveys)]) * parity),
             lent_to_members=self.pool().lent() * ROW_COST,
+            set_aside=self.parts()[SET_ASIDE],
         )
 
     def has_room_to_divide(self) -> bool:
@@ -311,6 +317,8 @@ class Meter:
         data = max(self.gauge().data, self.data())
         layers["accounts and current state"] = self.row_cost()
         layers.update(self.reserved())
+        if size := self.parts()[SET_ASIDE]:
+            layers[SET_ASIDE] = size
         layers["passing"] = max(0, data - layers.total())
         return {**layers, "logs": self.parts().total() - data}
 
@@ -393,5 +401,5 @@ class Meter:
 
 def floor_of(layers: dict[str, int]) -> int:
     """What compaction cannot free, apart from the classes. Anchors are kept for months."""
-    apart = {"messages", "passing", *CLASSES}
+    apart = {"messages", "passing", SET_ASIDE, *CLASSES}
     return sum(size for name, size in layers.items() if name not in apart)
