@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.client.readers import bodies
+from cairn.services.sync_tokens import UNBEGUN, parse_token
+from tests.client.readers import bodies, timeline
 from tests.client.test_sliding_sync import Connection, window
 from tests.client.test_sync import shared_room
 
@@ -54,3 +55,14 @@ async def test_the_room_waits_for_the_key_and_loses_nothing(ada, bob, api, is_re
     assert any(each.get("state_key") == bob.user_id for each in events) == is_first
     assert all("event_id" in each and each["content"] for each in events)
     assert await reader.next(room) == ([], [])
+
+
+async def test_a_token_goes_on_once_an_older_front_has_sent_its_rooms(ada, bob):
+    """A front of 0.7.0 hands back every stream of a token, also the mark that it does not know."""
+    room = await shared_room(ada, bob)
+    await ada.say(room, "told")
+    await bob.now()
+    (token := parse_token(bob.since, 250)).streams[UNBEGUN] = 1
+    bob.since = token.text()
+    await ada.say(room, "new")
+    assert bodies(timeline(await bob.now("{}"), room)) == ["new"]

@@ -133,8 +133,10 @@ class RoomReader:
         """Start again from a token that is not the last one given out."""
         self.stop()
         self.token, self.full_state = token or Token(), full_state
-        self.is_first = token is None or UNBEGUN in token.streams
-        if not (self.is_first or self.token.memberships or COUNTED_BY in self.token.streams):
+        # A front of 0.7.0 sends the rooms, and leaves `UNBEGUN` in the token.
+        has_rooms = self.token.memberships or COUNTED_BY in self.token.streams
+        self.is_first = token is None or (UNBEGUN in token.streams and not has_rooms)
+        if not (self.is_first or has_rooms):
             self.token.streams[LOST] = 1
         self._doubt_tags()
         self._patient_until = monotonic_s() + RESUMING_GRACE_S
