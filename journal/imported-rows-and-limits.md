@@ -65,7 +65,7 @@ They came back in three ways.
 
 - Synapse empties a self-destructing message with no redaction. Cairn took that for a copy that a peer had withheld, and replaced it when the whole event came again. Now no imported event gets content back.
   The room's table of imported places tells which they are, so this holds on servers that have already moved.
-- Under a retention policy Synapse hides a message long before it purges it, and a self-destructing one falls due while Synapse is stopped. Each `start` and `cutover` now empties those.
+- Under a retention policy Synapse hides a message long before it purges it, and a self-destructing one falls due while Synapse is stopped. The cutover now empties those, before its pause. At first each `start` did too, so a policy that was lifted during the move took messages that Synapse showed again.
 - What Synapse had purged could be fetched from other servers. The room now keeps the date before which its messages had expired, and stores any such message empty.
 
 Carrying the policy over as a room's `max_age_ms` lost. Cairn does not follow `m.room.retention`, so it would go on deleting after the room's admins had lifted the policy.
@@ -74,5 +74,5 @@ A server that moved in earlier cannot be mended for the last two: it has no reco
 
 ## The commands
 
-- **A pooler** announces a process ID that is not its session's. The commands compare the two before any `SET`, and refuse. That also refuses pooling by session, which would have worked.
+- **A pooler** announces a process ID that is not its session's. The commands compare the two before any `SET`, and test it if they differ: they `LISTEN`, and a second connection notifies. Only a pooler that keeps a client's session for it can pass that on. Refusing every pooler lost, as a live move through one that pools by session had worked on 0.7.0.
 - **Settings** are read as Synapse reads them: an empty value of any type is none, and any other is a yes. The printed lines come from a TOML writer.

@@ -11,7 +11,7 @@ from tests.rigs.members import text
 from tests.rigs.moving_in import OldServer, both_ways
 
 HOUR_MS = 3_600_000
-DUE = "org.matrix.self_destruct_after"
+DUE, RETENTION = "org.matrix.self_destruct_after", "m.room.retention"
 
 
 @both_ways
@@ -34,7 +34,10 @@ async def test_an_expired_message_stays_empty(world, way):
         old = await say(text("old"), timestamp_ms=now_ms - 2 * HOUR_MS)
         overdue = await say(text("overdue") | {DUE: now_ms + HOUR_MS})
         await ada.wait_for_event(room_id, overdue.id)
+        # A policy that is lifted before the cutover takes nothing.
+        await ada.set_state(room_id, RETENTION, {"max_lifetime": 1})
         await asyncio.to_thread(synapse.copy_so_far, way)
+        await ada.set_state(room_id, RETENTION, {})
         burnt = await say(text("burnt") | {DUE: 1})
         await ada.wait_for_event(room_id, burnt.id)
         await asyncio.to_thread(synapse.await_no_rows, "event_json WHERE json ~ 'burnt'")

@@ -18,7 +18,6 @@ from cairn.importing.synapse.accounts import (
 from cairn.importing.synapse.comparing import Comparison
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier, CopyPart
-from cairn.importing.synapse.expiry import empty_expired
 from cairn.importing.synapse.following import copy_changes, follow_rooms
 from cairn.importing.synapse.history import WHOLE_STREAM, plan_history
 from cairn.importing.synapse.losses import MEASURED, damaged_rooms
@@ -75,7 +74,6 @@ async def copy_everything(
     if live:
         progress.stage = "the latest changes"
         await catch_up(partial(copy_changes, copier))
-    await empty_expired(copier)
     progress.stage, comparison = "whatever differs", Comparison(copier, bool(live))
     await comparison.compare_all()
     await note_differences(copier, comparison, progress)

@@ -24,6 +24,7 @@ from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.database import Database, connect_database
 from cairn.importing.synapse.debts import first_owed
+from cairn.importing.synapse.expiry import empty_expired
 from cairn.importing.synapse.fence import (
     FENCE_S,
     Fence,
@@ -165,7 +166,10 @@ class ImportOperator:
             fence_s = STOPPED_FENCE_S
             await refuse_if_running(database, self._config)
         self._accepted = accepted
-        async with self._takeover(progress, is_forced, fence_s, not seal.is_handed_over) as steps:
+        may_decide = not seal.is_handed_over
+        async with self._takeover(progress, is_forced, fence_s, may_decide) as steps:
+            if may_decide and not is_rehearsal:
+                await empty_expired(steps.copier)
             has_moved = await cut_over(steps, is_rehearsal)
         pause_s = monotonic_s() - steps.held_at
         if not (has_moved or (is_rehearsal and monotonic_s() < steps.fenced_at + fence_s)):

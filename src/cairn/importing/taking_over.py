@@ -40,7 +40,7 @@ class Takeover:
     ) -> None:
         self.held_at = self.fenced_at = math.inf
         self._access = access
-        self._copier = copier
+        self.copier = copier
         self._comparison = comparison
         self._progress = progress
         self._fence = fence
@@ -49,12 +49,12 @@ class Takeover:
         self._is_forced = is_forced
 
     async def is_decided(self) -> bool:
-        return await is_decided(self._copier.database, self._progress.attempt)
+        return await is_decided(self.copier.database, self._progress.attempt)
 
     async def catch_up(self) -> None:
         if self._progress.live:
-            async with self._copier.database.snapshot():
-                await follow_rooms(self._copier)
+            async with self.copier.database.snapshot():
+                await follow_rooms(self.copier)
                 await self._debts.copy()
             await copying.catch_up(self._comparison.compare_changes)
 
@@ -77,7 +77,7 @@ class Takeover:
         if self._progress.live:
             await self._comparison.compare_changes()
         await self._debts.copy()
-        await copying.copy_last_moments(self._copier)
+        await copying.copy_last_moments(self.copier)
         await self._review()
 
     async def decide(self) -> None:
@@ -87,7 +87,7 @@ class Takeover:
         await self._fence.lift()
 
     async def end_import(self) -> None:
-        cluster = self._copier.writer.cluster
+        cluster = self.copier.writer.cluster
         if self._progress.live and self._access.level >= 7:
             await cluster.call_all(begin_rounds)
         await cluster.call_all(end_import)
@@ -97,7 +97,7 @@ class Takeover:
 
     async def _activate(self) -> None:
         """The key goes through the log, locked, so that every machine gets it."""
-        access, config = self._access, self._copier.config
+        access, config = self._access, self.copier.config
         target = access.charter.cluster_id
         keys = custody.lock_key(config.key.to_text().encode(), config.server_name, target, None)
         rows = []

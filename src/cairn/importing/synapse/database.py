@@ -2,8 +2,10 @@
 
 import asyncio
 import itertools
-from collections.abc import AsyncIterator
+import secrets
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from typing import Any
 
 import psycopg
@@ -15,6 +17,7 @@ from cairn.runtime.tasks import Tasks
 APPLICATION = "cairn move"
 ROWS_PER_PAGE = 1000
 CONNECT_TIMEOUT_S = 10
+NOTIFICATION_PATIENCE_S = 5
 SILENCE_S = 30
 _TIMEOUTS = {
     "connect_timeout": CONNECT_TIMEOUT_S,
@@ -26,11 +29,12 @@ _SESSION = """SET default_transaction_read_only = on; SET client_encoding = 'UTF
 SET cursor_tuple_fraction = 1; SELECT set_config(name, '0', false) FROM pg_settings
 WHERE name IN ('statement_timeout', 'transaction_timeout')"""
 _POOLED = (
-    "That connection to Synapse's database goes through a pooler, such as PgBouncer, and a move "
+    "That connection to Synapse's database goes through a pooler that shares sessions, and a move "
     "needs a session of its own. Give PostgreSQL's own address: --database postgresql://..."
 )
 
 SqlRow = tuple[Any, ...]
+Connection = psycopg.AsyncConnection[SqlRow]
 
 
 def server_in(column: str) -> str:
@@ -118,15 +122,14 @@ async def connect_database(config: SynapseConfig, url: str | None) -> AsyncItera
     given = {} if url else dict(config.connection)
     address = url or given.pop("dsn", None) or ""
     options = {**_TIMEOUTS, **given, "application_name": APPLICATION}
+    # A prepared plan would be chosen without knowing the size of the room or the range.
+    connect = partial(Connection.connect, address, autocommit=True, prepare_threshold=None)
     try:
-        # A prepared plan would be chosen without knowing the size of the room or the range.
-        connection = await psycopg.AsyncConnection.connect(
-            address, autocommit=True, prepare_threshold=None, **options
-        )
-        async with connection:
+        async with await connect(**options) as connection:
             database = Database(connection, url)
-            # A pooler announces a process ID of its own. It would lend our session to Synapse.
-            if await database.value("SELECT pg_backend_pid()") != connection.info.backend_pid:
+            # A pooler announces a process ID of its own. It may lend our session to Synapse.
+            pooled = await database.value("SELECT pg_backend_pid()") != connection.info.backend_pid
+            if pooled and not await _keeps_its_session(connection, partial(connect, **options)):
                 raise SetupError(_POOLED)
             await database.rows(_SESSION)
             yield database
@@ -135,3 +138,15 @@ async def connect_database(config: SynapseConfig, url: str | None) -> AsyncItera
             f"Synapse's database failed: {str(error).strip()}\n"
             "Put that right, or give --database, and run this command again."
         ) from error
+
+
+async def _keeps_its_session(
+    connection: Connection, connect: Callable[[], Awaitable[Connection]]
+) -> bool:
+    """A notification reaches an idle client only if the pooler still links it to its session."""
+    channel = f"cairn_{secrets.token_hex(8)}"
+    await connection.execute(f"LISTEN {channel}")
+    async with await connect() as other:
+        await other.execute(f"NOTIFY {channel}")
+    heard = connection.notifies(timeout=NOTIFICATION_PATIENCE_S, stop_after=1)
+    return channel in [each.channel async for each in heard]

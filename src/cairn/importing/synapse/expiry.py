@@ -21,7 +21,7 @@ WHERE expiry_ts <= %(now)s AND state_key IS NULL"""
 
 
 async def empty_expired(copier: Copier) -> None:
-    """Time passes with no write for a trigger to see, so every run of the copy does this."""
+    """Nothing undoes this, and a policy can still be lifted, so it waits for the real cutover."""
     database, config, now = copier.database, copier.config, now_ms()
     if config.has_retention:
         async for rows in database.pages(_LIFETIMES, default=config.default_lifetime_ms):
