@@ -62,7 +62,7 @@ Synapse 1.167.1 with its stock limits (`tests/federation/measure_questions.py`):
 - If the pull names an extremity that we lack, it gets the usual answer. We cannot tell which of our events that one follows, and ten needless ones would crowd out the parent.
 - A mute Synapse that stores under 33 events a second can overflow in a long backlog, and is mended only by the repeats. It had got one event a second.
 - Rows stay in the outbound log for about 10 s. So a room's `--keep` no longer waits for its log to be empty before it empties what a cut holds.
-- A server whose questions hang, or get a 429, is still waited for. So is a Synapse that answers them all with a 5xx.
+- A server that may be a Synapse, and whose questions hang or get a 429 or a 5xx, is still waited for. For other software, see [the tester's changes](bugs/a-proxys-404s-made-us-trust-a-fork.md).
 
 ## Options that lost
 

@@ -1,9 +1,12 @@
 """Live events go at once, and those that only await their question hold nothing up."""
 # ruff: noqa: F811
 
+import asyncio
+
 import orjson
 import pytest
 
+from cairn.federation.client import FederationClient
 from cairn.federation.send.front import blame, questions, window
 from cairn.federation.send.front.sender import Sender
 from cairn.federation.send.shard import refusals
@@ -238,3 +241,52 @@ async def test_at_level_7_it_is_asked_soon_and_one_cursor_is_kept(rig, peer, dis
     assert [each.unsent for each in await eventually(is_behind)] == [None]
     peer.is_working.set()
     await eventually(lambda: is_trimmed(rig))
+
+
+async def test_a_fork_is_not_trusted_after_its_proxy_gave_404s_while_it_was_down(
+    rig, peer, monkeypatch, short_silence
+):
+    monkeypatch.setattr(questions, "BRIEF_S", 0.2)
+    peer.software, peer.names_events = "Fork", True
+    room_id = (await talk(rig, peer, ["first"]))[0].event.room_id
+    front = peer.start_sender()
+    await eventually(lambda: is_trimmed(rig))
+    peer.hidden, peer.ignored = {*QUESTIONS, "version"}, ["a"]
+    await say_live(rig.local, peer, ["a"], room_id)
+    await eventually(lambda: queue_of(front)._questions.is_mute)
+    await eventually(lambda: is_trimmed(rig))
+    peer.hidden, peer.ignored = set(), ()
+    await rig.local.call(compact_room, room_id)
+    await rig.local.call(refusals.try_now, PEER, room_id)
+    await eventually(lambda: peer.bodies() == ["first", "a"])
+
+
+@pytest.mark.parametrize("is_live", [False, True])
+@pytest.mark.parametrize("hangs", [False, True])
+async def test_other_software_that_puts_off_every_question_gets_all_and_they_stay_in_doubt(
+    rig, peer, monkeypatch, hangs, is_live
+):
+    async def hang(self, server, method, uri, body=None, call=FederationClient.call_raw, **more):
+        if hangs and not uri.endswith("/version"):
+            await is_relieved.wait()
+        return await call(self, server, method, uri, body, **more)
+
+    def doubts(shard):
+        return [doubt.is_blind for _, doubt in DOUBTS.under(shard)]
+
+    is_relieved = asyncio.Event()
+    monkeypatch.setattr(FederationClient, "call_raw", hang)
+    monkeypatch.setattr(questions, "BRIEF_S", 0.05)
+    monkeypatch.setattr(questions, "MUTE_S", 3600)
+    monkeypatch.setattr(refusals, "FIRST_REST_MS", refusals.LONGEST_REST_MS)
+    peer.software, peer.names_events = "Newcomer", True
+    peer.hidden, peer.hidden_status = set(QUESTIONS), 429
+    await (say_live if is_live else miss)(rig.local, peer, BODIES)
+    front = peer.start_sender()
+    assert await has_stored(rig, peer, BODIES) == BODIES
+    await eventually(lambda: is_trimmed(rig))
+    assert await rig.local.on_shard(0, doubts) == [False] * len(BODIES)
+    if hangs:  # It was only slow.
+        peer.hidden = set()
+        is_relieved.set()
+        await eventually(lambda: not queue_of(front)._questions.is_mute)

@@ -316,7 +316,7 @@ async def test_our_only_member_who_may_is_found_among_many(tmp_path):
     await play(tmp_path, story)
 
 
-@pytest.mark.parametrize("delay_ms", [1, 2])
+@pytest.mark.parametrize("delay_ms", [0, 1, 2])
 async def test_a_repeated_join_passes_for_a_span_only_if_it_is_dated_like_one(tmp_path, delay_ms):
     def story(scene):
         old = Branch(room := scene.room)
@@ -325,7 +325,7 @@ async def test_a_repeated_join_passes_for_a_span_only_if_it_is_dated_like_one(tm
         join, child = old.member(ADMIN), old.say(ADMIN)
         for event in child, join:
             receive_events(room.shard, 0, "b.test", [event])
-        assert (facts(room, join.event_id)[0] is Verdict.SOFT_FAILED) == (delay_ms == 1)
+        assert (facts(room, join.event_id)[0] is Verdict.SOFT_FAILED) == (delay_ms <= 1)
 
     await play(tmp_path, story)
 
@@ -379,5 +379,47 @@ async def test_a_ban_straight_after_the_message_that_it_asks_about_is_not_skippe
         )
         answer_pull(room.shard, room.room_id, "b.test", [scene.old], [goal.event_id], 10, 0)
         assert is_sound(scene, [scene.old])
+
+    await play(tmp_path, story)
+
+
+def merge(scene, fork):
+    """The next event of the line follows both."""
+    receive(room := scene.room, *scene.missed, *fork)
+    scene.missed, scene.line.state = [], state_ids(room)
+    scene.line.parents = list(room.extremities)
+
+
+@pytest.mark.parametrize("has_the_other", [False, True])
+@pytest.mark.parametrize("is_ban_first", [False, True])
+async def test_a_ban_beside_another_state_event_is_not_lost(tmp_path, is_ban_first, has_the_other):
+    def story(scene):
+        side = Branch(scene.room)
+        ban, join = scene.line.member("@spam:b.test", "ban", MODERATOR), side.member("@eve:b.test")
+        merge(scene, [ban, join] if is_ban_first else [join, ban])
+        scene.missed.append(scene.line.event(ADMIN, LEVELS, {"users": {ADMIN: 100}}, ""))
+        go_on(scene, 2)
+        ends = [scene.old, *[join.event_id] * has_the_other]
+        assert pull(scene, ends) and is_sound(scene, ends)
+
+    await play(tmp_path, story)
+
+
+async def test_repeated_joins_do_not_outdate_a_name_that_was_set_just_after(tmp_path):
+    def story(scene):
+        room, levels = scene.room, {"users": {ADMIN: 100}, "events_default": 50}
+        scene.set(LEVELS, levels | {"users": {ADMIN: 100, MODERATOR: 50}})
+        receive(room, *((first := Branch(room)).member(BEN), first.member(ADA, "leave")))
+        scene.begin()
+        line = scene.line
+        scene.missed.append(line.member("@spam:b.test", "ban", MODERATOR))
+        scene.missed.append(line.member(BEN, displayname="Benjamin"))
+        scene.missed.append(line.event(ADMIN, LEVELS, levels, ""))
+        scene.missed += [old := line.member(BEN, displayname="Ben"), line.say(ADMIN)]
+        scene.missed.append(line.member(BEN, displayname="B"))
+        go_on(scene, 0)
+        before, ends = contents(room), [scene.old, old.event_id]
+        assert pull(scene, ends) and set(ends) <= cited_by_ours(room)
+        assert contents(room) == before
 
     await play(tmp_path, story)

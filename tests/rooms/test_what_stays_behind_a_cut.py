@@ -69,3 +69,28 @@ def test_a_rule_empties_what_is_held_for_servers(on_shard, monkeypatch, is_anyon
         assert say(room) and not verify_room(shard, room.room_id).problems
 
     on_shard(work)
+
+
+@pytest.mark.parametrize("backwards", [False, True])
+def test_a_page_of_kept_votes_does_not_read_the_whole_poll(on_shard, monkeypatch, backwards):
+    def work(shard):
+        def counted(value, decode=relations._decode_child):
+            read.append(value)
+            return decode(value)
+
+        LEVEL.put(shard, value=8)
+        poll = say(room := new_room(shard)).event.event_id
+        with room.writing():
+            room.send(ADA, "m.room.pinned_events", {"pinned": [poll]}, "")
+        [shard.pause() or vote(room, poll) for _ in range(400)]
+        compact_room(shard, room.room_id)
+        monkeypatch.setattr(relations, "_decode_child", counted)
+        query, votes, read = Query(None, None, backwards, 40, "m.reference"), [], []
+        while not votes or query.start:
+            read.clear()
+            listed, _ = read_relations(shard, room.room_id, Viewer(ADA), poll, query)
+            votes, query.start = votes + listed.events, listed.next
+            assert len(read) <= query.limit + 1 + relations.MAX_REFERENCES
+        assert len(votes) == len(set(votes)) == 400
+
+    on_shard(work)

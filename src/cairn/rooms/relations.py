@@ -134,11 +134,18 @@ def keep_replies(room: Room, root_id: str, cut: int) -> None:
     shard.pause()
 
 
-def responses_to(room: Room, event_id: str, cut: int) -> Iterator[tuple[Cursor, int, Child]]:
+def responses_to(
+    room: Room,
+    event_id: str,
+    cut: int,
+    low: Cursor = START,
+    high: Cursor = END,
+    backwards: bool = False,
+) -> Iterator[tuple[Cursor, int, Child]]:
     """Its votes, reactions and the like that this cut would pass, or that the last kept. Pauses."""
     if level_of(room.shard) >= KEEPS_RESPONSES_FROM_LEVEL:
-        high = (cut + 1).to_bytes(NUMBER_BYTES)
-        for cursor, number, child in children_of(room, event_id, high=high, backwards=False):
+        high = min(high, (cut + 1).to_bytes(NUMBER_BYTES))
+        for cursor, number, child in children_of(room, event_id, low, high, backwards):
             if child.rel_type not in (THREAD, REPLACE) and is_for_members(room, number):
                 yield cursor, number, child
             room.shard.pause()

@@ -1,6 +1,7 @@
 """Showing a user what relates to an event."""
 
 from collections.abc import Iterator
+from heapq import merge
 from itertools import chain
 from operator import itemgetter
 
@@ -98,9 +99,14 @@ def _has_lost_votes(sight: Sight, event_id: str, parent: Entry | Absent) -> bool
     room, bundle = sight.room, index.bundle_of(sight.room, event_id)
     if parent.event.state_key is not None or bundle is None:
         return False
-    kept = {number for _, number, _ in index.responses_to(room, event_id, room.head.cut)}
+
+    def is_kept(number: int) -> bool:
+        if not (vote := room.entry(number)) or not vote.cursor:
+            return False
+        return any(index.responses_to(room, event_id, room.head.cut, vote.cursor, vote.after))
+
     records = map(room.events.find, bundle.references)
-    return any(not r or (r.number <= room.head.cut and r.number not in kept) for r in records)
+    return any(not r or (r.number <= room.head.cut and not is_kept(r.number)) for r in records)
 
 
 @operation("rooms.read_threads")
@@ -200,15 +206,15 @@ def _children(
     listed = children_of(room, event_id, max(low, room.cut), high, backwards)
     bundle, record = index.bundle_of(room, event_id), room.events.find(event_id)
     is_spared = record and record.number <= room.head.cut and is_for_members(room, record.number)
-    responses = index.responses_to(room, event_id, room.head.cut) if is_spared else ()
-    kept = [row for row in responses if low <= row[0] < min(high, room.cut)]
+    responses = index.responses_to(room, event_id, room.head.cut, low, high, backwards)
+    edits = []
     edit = room.entry(bundle.edit) if bundle and bundle.edit else None
     if (bundle and bundle.is_redacted) or (record and record.flags & REDACTED):
         listed, edit = (row for row in listed if row[2].rel_type != REPLACE), None
     if edit and edit.cursor and not edit.redacted_by and low <= edit.cursor < min(high, room.cut):
         child = index.Child(REPLACE, edit.event.type, edit.event.sender)
-        kept.append((edit.cursor, edit.number, child))
-    kept.sort(key=itemgetter(0), reverse=backwards)
+        edits.append((edit.cursor, edit.number, child))
+    kept = merge(responses if is_spared else (), edits, key=itemgetter(0), reverse=backwards)
     return chain(listed, kept) if backwards else chain(kept, listed)
 
 

@@ -1,6 +1,6 @@
 """Asking one server which events it has stored."""
 
-from asyncio import Lock, Semaphore, gather
+from asyncio import Lock, Semaphore, Task, gather, wait
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import takewhile
@@ -24,6 +24,8 @@ LISTED_FOR_A_QUESTION = 16
 """A listing has every server's events. It is asked for if it saves a question for so many."""
 MUTE_S = 60.0
 """A server that refuses every question is not asked again for so long."""
+BRIEF_S = 5.0
+"""The same if its `/version` fails too, and the wait for other software's first answer."""
 NOT_IN_ROOM, BANNED = "not in room", "banned from room"
 """Words of Synapse's own 403s. A proxy's may have the same error code."""
 STILL_JOINING = "UNABLE_DUE_TO_PARTIAL_STATE"
@@ -104,10 +106,14 @@ class Questions:
         """Empty if the server will not say."""
         self._is_unlike_synapse = self._has_tried_shortcut = self._keeps_all = False
         self._mute_until, self._has_listed = 0.0, False
+        self.refuses_plainly = False
+        """Otherwise a mute server may only be down or overloaded."""
+        self._has_answered = False
+        self._first_inquiry: Task[bool] | None = None
 
     @property
     def is_mute(self) -> bool:
-        """It has lately refused every question, and not because of the room in question."""
+        """It has lately answered no question, and not because of the room in question."""
         return self._mute_until > 0 and monotonic_s() < self._mute_until
 
     @property
@@ -116,7 +122,9 @@ class Questions:
 
         A fork of Synapse may have any name, but it answers questions.
         """
-        return self._keeps_all or (self.is_mute and self._is_other_software())
+        return self._keeps_all or (
+            self.is_mute and self.refuses_plainly and self._is_other_software()
+        )
 
     def _is_other_software(self) -> bool:
         return "synapse" not in self._software if self._software else self._is_unlike_synapse
@@ -169,10 +177,43 @@ class Questions:
         return None if answer is None else bool(answer)
 
     async def _shows(self, event: Event, was_pushed: bool) -> Answer:
+        await self._await_first_answer(event)
         if was_pushed and self.is_trusted:
             return True
         if self.is_mute or self.is_silent:
             return None if self.is_mute else False
+        return await self._inquire(event, was_pushed)
+
+    async def _await_first_answer(self, event: Event) -> None:
+        """Other software may let every question hang, or give each a 429, and so be mute.
+
+        It may also be a fork of Synapse that is slow. So the inquiry goes on, and its answer ends
+        that.
+        """
+        is_open = not (self._has_answered or self._keeps_all or self.is_mute)
+        if is_open and self._software and self._is_other_software():
+            if self._first_inquiry is None or self._first_inquiry.done():
+                self._first_inquiry = self._front.tasks.spawn(self._responds(event))
+            await wait([inquiry := self._first_inquiry], timeout=BRIEF_S)
+            if inquiry.done() and inquiry.result():
+                return
+            if await self._is_up() and not (self._has_answered or self.is_mute):
+                self._note_mute(MUTE_S, is_plain=False)
+
+    async def _responds(self, event: Event) -> bool:
+        """With an answer, or with refusals."""
+        with suppress(_StillJoining):
+            if (answer := await self._inquire(event, was_pushed=True)) is None:
+                return True
+            if answer is False and self.is_silent:
+                return False
+        self._has_answered, self._mute_until = True, 0.0
+        return True
+
+    def _note_mute(self, for_s: float, *, is_plain: bool) -> None:
+        self._mute_until, self.refuses_plainly = monotonic_s() + for_s, is_plain
+
+    async def _inquire(self, event: Event, was_pushed: bool) -> Answer:
         room_id, event_id, date = event.room_id, event.event_id, event.origin_server_ts
         query: Query = {"ts": date, "dir": "b"}
         first_status, dated = await self._ask(
@@ -208,7 +249,9 @@ class Questions:
             self.is_silent = True
             return False
         if not ("event_id" in dated or _is_about_the_room(dated) or _is_about_the_room(found)):
-            self._mute_until = monotonic_s() + MUTE_S
+            # Some proxies answer everything with a 404 while the server behind them is down.
+            is_up = not self._software or await self._is_up()
+            self._note_mute(MUTE_S if is_up else BRIEF_S, is_plain=is_up)
         return None
 
     async def _backfill(self, room_id: str, event_id: str) -> tuple[int, JsonObject]:
@@ -222,14 +265,19 @@ class Questions:
     async def _may_pass(self, status: int) -> bool:
         """Other software that is up may answer with a 5xx whatever it does not implement."""
         if status >= 500 and self._software and self._is_other_software():
-            return (await self._ask(endpoint("v1/version")))[0] != 200
+            return not await self._is_up()
         return is_passing_status(status)
+
+    async def _is_up(self) -> bool:
+        return (await self._ask(endpoint("v1/version")))[0] == 200
 
     async def listed(self, pdus: list[Pdu]) -> list[Pdu] | None:
         """Those that `/backfill` gives, or None if it is refused or would save no question.
 
         Synapse walks back through its timeline only, so all are shown except perhaps the last.
         """
+        if pdus:
+            await self._await_first_answer(pdus[-1].event)
         if self.is_silent or self.is_mute or self.is_trusted or not _is_worth_listing(pdus):
             return None
         limit = min(max(pdus[-1].number - pdus[0].number + 1, len(pdus)), MAX_LISTED)

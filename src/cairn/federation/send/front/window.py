@@ -166,10 +166,11 @@ class Window:
         return len(batch)
 
     async def _pass_blindly(self, batch: list[Pdu]) -> None:
-        """Waiting for a server that refuses every question would teach nothing."""
+        """Waiting for a server that answers no question would teach nothing."""
         if not await self._has_parted(batch):
             level = self._context.front.cluster.view.level
-            note = note_blind_doubts if level >= FROM_LEVEL else note_doubts
+            is_blind = self._questions.refuses_plainly and level >= FROM_LEVEL
+            note = note_blind_doubts if is_blind else note_doubts
             names = batch[0].event.room_id, self._questions.server
             await self._context.call(note, *names, [pdu.number for pdu in batch])
             await sleep(BLIND_S * len(batch))

@@ -151,6 +151,8 @@ class _Planner:
         self._losers = set[int]()
         """State events that lose to what they replaced, as a back-dated one does. Only their true
         ancestors lead to them, so the spans go on without them."""
+        self._sought = set[int]()
+        """Those that `_gather` has tried."""
 
     def plan(self, goal: int) -> list[_Span]:
         """Empty if it cannot cite all the ends. Pauses.
@@ -178,15 +180,34 @@ class _Planner:
             limit = self._reached + bisect_left(numbers, True, key=lambda n: not self._is_exact(n))
         if (span := self._span_to(limit)) is None and is_short:
             # The very next is on another fork, or loses. Only an extremity has to be cited even so.
-            limit += 1
+            self._gather(limit := limit + 1)
             missed = self._missed(span := self._span_to(limit))
             if self._ends and self._ends[0].number == limit:
                 self._losers |= missed
-            else:
+            elif not missed <= self._losers:
                 self._losers, span = self._losers | (missed & {limit}), None
         cited = {tip.event_id for tip in span.parents} if span else set()
         self._spans += [span] if span else []
         self._reached, self._ends = limit, [e for e in self._ends if e.event_id not in cited]
+
+    def _gather(self, number: int) -> None:
+        """Cite what a span to this event would lose, where that keeps it. Pauses.
+
+        Those are on a fork beside the one that the spans have climbed.
+        """
+        missed = self._missed(self._span_to(number)) - self._losers
+        for lost in sorted(missed - self._sought - {0}, reverse=True):
+            if (
+                lost in missed
+                and lost < number
+                and (tips := as_tips(self._room, [self._room.event_id(lost)]))
+            ):
+                self._sought.add(lost)
+                self._spans.append(_next_span(self._room, self._spans, tips))
+                if (left := self._missed(self._span_to(number)) - self._losers) < missed:
+                    missed = left
+                else:
+                    self._spans.pop()
 
     def _span_to(self, number: int) -> _Span | None:
         parents = [end for end in self._ends[:MAX_ENDS] if end.number <= number]
