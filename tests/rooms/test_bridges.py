@@ -398,7 +398,7 @@ async def test_a_ban_beside_another_state_event_is_not_lost(tmp_path, is_ban_fir
         ban, join = scene.line.member("@spam:b.test", "ban", MODERATOR), side.member("@eve:b.test")
         merge(scene, [ban, join] if is_ban_first else [join, ban])
         scene.missed.append(scene.line.event(ADMIN, LEVELS, {"users": {ADMIN: 100}}, ""))
-        go_on(scene, 2)
+        go_on(scene, 0)
         ends = [scene.old, *[join.event_id] * has_the_other]
         assert pull(scene, ends) and is_sound(scene, ends)
 
