@@ -26,6 +26,7 @@ BOUNDED_OTHERWISE = {
     "cluster/subscriptions/topics.py": "One entry for each shard.",
     "rooms/store/auth_graph.py": "It lasts for one walk.",
     "federation/fetch/shard/stranding.py": "One entry, which lasts for one pass over a room.",
+    "federation/resolv_conf.py": "One entry: the file as it was last read.",
     "rooms/resolution/lineage.py": "One entry for each pair of power levels in one conflict.",
     "api/admin/monitoring.py": "The dashboard's own files.",
     "storage/checked_sqlite.py": "One entry, so that an extension is loaded once.",
