@@ -14,6 +14,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [endorsed-lists-of-keys](endorsed-lists-of-keys.md) | Why half of the storage nodes must sign a list of keys |
 | [held-for-a-party](held-for-a-party.md) | Counting what a front holds against the party that it is held for |
 | [late-writes-go-by-subject](late-writes-go-by-subject.md) | One fence for every step and sender of a late write, and the windows that stay |
 | [ledgers](ledgers.md) | Records on a majority of ledgers, with etcd for ownership: half the median, and no less CPU |
@@ -61,6 +62,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [a-lasting-surplus](a-lasting-surplus.md) | What happens when the disks hold more than is reckoned |
 | [owners-of-rows](owners-of-rows.md) | Who pays for each lasting row, and the members' pool |
 | [consent-to-less-room](consent-to-less-room.md) | History's room shrinks only by a consent that is stored with the change |
 | [confirming-a-restore](confirming-a-restore.md) | A backup confirms only what a restore would give |
@@ -83,6 +85,9 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [cuts-keep-the-graph](cuts-keep-the-graph.md) | A cut drops text and keeps the graph, so no verdict or state depends on when it was made |
+| [prove-or-ask](prove-or-ask.md) | Beside a gap: prove, ask, or follow the specification |
+| [many-forks](many-forks.md) | Resolving any number of forks |
 | [bridges-over-a-cut](bridges-over-a-cut.md) | Keeping a returning server from resetting a room whose path is gone |
 | [paths-through-a-cut](paths-through-a-cut.md) | A cut copies an absent server's whole path |
 | [overtaken-extremities](overtaken-extremities.md) | An extremity behind an open gap does not count while the state provably continues it |
@@ -109,6 +114,8 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [deliver-first](deliver-first.md) | Events go at once, and are confirmed in bulk |
+| [passing-faults-and-final-errors](passing-faults-and-final-errors.md) | When a full inbox gives an event an error |
 | [roll-calls](roll-calls.md) | Asking a room's servers whether we have a member there |
 | [sign-after-commit](sign-after-commit.md) | One signer with no clock, and why sends are held during a cutover |
 | [keys-derived-from-the-first](keys-derived-from-the-first.md) | Rotating the signing key on machines that may be down |
@@ -142,6 +149,8 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [state-in-pages](state-in-pages.md) | A full sync is continued, and a token that cannot be checked is not believed |
+| [first-invites](first-invites.md) | A new room's local invites are part of its first state |
 | [tokens-from-a-lost-future](tokens-from-a-lost-future.md) | Noticing a sync token that a restore has rolled back |
 | [sync-from-tails](sync-from-tails.md) | Rendering an event once, and answering `/sync` on the front |
 | [room-chunks](room-chunks.md) | One piece for a room's news, holding replies by load, and tails that outlast a failover |
@@ -161,6 +170,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [imported-rows-and-limits](imported-rows-and-limits.md) | Imported rows, against Cairn's limits and assumptions |
 | [comparing-an-import](comparing-an-import.md) | The copy from Synapse is compared subject by subject |
 | [moving-by-mirroring-the-log](moving-by-mirroring-the-log.md) | Copying and verifying a running cluster with no code for any table |
 | [backups-at-one-instant](backups-at-one-instant.md) | A consistent backup with no pause, and what a restored server must not repeat |
@@ -176,6 +186,8 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [where-the-time-goes](where-the-time-goes.md) | The main job on twelve machines: its phases, its cores and its tail, beside the limit |
+| [second-reading-of-0.8.0](second-reading-of-0.8.0.md) | Which verdicts, changed tests and scripts stood up to a second reader |
 | [fixes-left-to-try](fixes-left-to-try.md) | Six arguments that no fix is possible, and what each leaves to try |
 | [parity-in-backups](parity-in-backups.md) | Why each file of a backup has parity, and what that cannot mend |
 | [checks-restored](checks-restored.md) | Checks that had been loosened, and what they showed once restored |
