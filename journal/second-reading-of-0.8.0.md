@@ -1,12 +1,12 @@
 # A second reading of 0.8.0
 
-**The problem.** 32 known bugs, or what fixes had left of them, were said to be not Cairn's or only suspected. Each verdict came from the bug's own developer, and many tests had been changed or deleted. A model that wrote none of it tried to refute them.
+**The problem.** 33 known bugs, or what fixes had left of them, were said to be not Cairn's or only suspected. Each verdict came from the bug's own developer, and many tests had been changed or deleted. A model that wrote none of it tried to refute them.
 
 **The test.** A proof counts if it covers every input that its sentence in the manual covers. A number that we chose may size a window that no server can close, as the pace at which a backup rereads itself does. It may not cause the outcome.
 
 ## Verdicts
 
-26 stood, several with a corrected sentence. Every comparison with stock Synapse that they rest on was run again, and passed. Six fell, all but the first only in part:
+27 stood, several with a corrected sentence. Every comparison with stock Synapse that they rest on was run again, and passed. Six fell, all but the first only in part:
 
 | Bug | What the proof left out | A better design, not built |
 |---|---|---|
@@ -24,7 +24,7 @@ The cost is that such a send signs the specification's reset, as it already did 
 
 ## Changed tests
 
-No assertion was weakened without a true reason. 42 deleted files of expected failures were run on the new code:
+One assertion had been weakened with no reason, and is restored: an expired message must have no content at all, and not merely no body. The first 42 deleted files of expected failures were run on the new code:
 
 | Outcome | Files |
 |---|---|
@@ -36,6 +36,10 @@ No assertion was weakened without a true reason. 42 deleted files of expected fa
 
 Of those two, one gives Synapse's token for a room that was never imported, which no real device can have synced. I first took that for a lost ban. The other has a stalled server that never pulls, and still waits for hours.
 
-## A mended script
+Of five that were deleted later, two pass and two enter below their fixes. The full disk's successor is easier: it allows a day's wait, and has a smaller surplus.
+
+## Mended scripts
 
 The reproduction for the rate of invites now allows one room's whole list at once: 100 invites, where it allowed 51. So it is less strict on the burst. It checks that the debt is charged in full, so the lasting rate is the same. [No server passes both](first-invites.md#cost) the original and the script that needs all 120 invitees at the reply.
+
+Two trials of the upgrade take the new notice from `/context` for the old 404, and judge its signed answer as before. By reading, they are as strict.
