@@ -54,7 +54,7 @@ class Resident:
 
     def __init__(self, host, user, script):
         self.host, self.user, self.leaves, self.released = host, user, [], asyncio.Event()
-        self.takes_leaves = 200
+        self.takes_leaves, self.also_cites = 200, []
         host.room.add(
             host.server.signer, host.bob, "m.room.join_rules", {"join_rule": "invite"}, ""
         )
@@ -70,6 +70,7 @@ class Resident:
         offer = hosting.offer_join(room := self.host.room, self.user.user_id)
         if "/make_leave/" in request.path:
             offer["event"]["auth_events"].remove(room.state["m.room.join_rules", ""].id)
+            offer["event"]["auth_events"] += self.also_cites
         return reply(200, offer)
 
     async def _take_leave(self, request):
@@ -193,23 +194,50 @@ async def test_an_answer_that_trickles_is_given_up(monkeypatch):
         await large_answers.fetch_state(None, "far.test", "PUT", "/", None)
 
 
+async def decline_in_vain(peers, alice, host, resident, script, refusal=500, join_rule="invite"):
+    """No server takes the decline. Gives a function that joins through a second server."""
+
+    async def fail(request):
+        resident.leaves.append(Event.parse(json.loads(request.body), 11))
+        is_second = second.name in request.headers["authorization"]
+        return reply(refusal if is_second else 504, {"errcode": "M_FORBIDDEN"})
+
+    async def describe(_):
+        return reply(200, {"room": {"room_id": host.room.id, "join_rule": join_rule}})
+
+    second = await peers.add_server()
+    host.room.add(host.server.signer, host.bob, "m.room.join_rules", {"join_rule": join_rule}, "")
+    script(send_leave=fail, hierarchy=describe)
+    (await post(alice, host.room.id, "leave")).ok()
+    return lambda: alice.ask("POST", f"/_matrix/client/v3/join/{host.room.id}", {}, via=second.name)
+
+
 @pytest.mark.parametrize("refusal", [403, 500])
 async def test_a_second_servers_refusal_does_not_settle_a_decline(
     peers, alice, host, resident, script, refusal
 ):
     """The first server may yet take the decline, which would undo a join by that invite."""
-
-    async def fail(request):
-        is_second = second.name in request.headers["authorization"]
-        return reply(refusal if is_second else 504, {"errcode": "M_FORBIDDEN"})
-
-    def join():
-        return alice.ask("POST", f"/_matrix/client/v3/join/{host.room.id}", {}, via=second.name)
-
-    second = await peers.add_server()
-    script(send_leave=fail)
-    (await post(alice, host.room.id, "leave")).ok()
+    join = await decline_in_vain(peers, alice, host, resident, script, refusal)
     assert (await join()).status == 502
     assert resident.membership == "invite"
     await host.offer(host.member(alice, "invite", reason="Again"))
     (await join()).ok()
+
+
+@pytest.mark.parametrize("refusal", [403, 500])
+async def test_a_public_room_is_joined_beside_a_decline_and_outlasts_it(
+    peers, alice, host, resident, script, refusal
+):
+    join = await decline_in_vain(peers, alice, host, resident, script, refusal, "public")
+    (await join()).ok()
+    decline = resident.leaves[0]
+    host.room.publish(decline)
+    assert await host.link.send([decline]) == {}
+    await eventually(lambda: is_stored(alice, host.room.id, decline))
+    assert (await alice.read(host.room.id, "state", MEMBER, alice.user_id)).ok()[
+        "membership"
+    ] == "join"
+
+
+async def is_stored(user, room_id, event):
+    return (await user.read(room_id, "event", event.id)).status == 200

@@ -5,7 +5,8 @@ from collections.abc import Iterable
 from cairn.accounts.memberships import Place
 from cairn.protocol.events import Event
 from cairn.protocol.names import POWER_LEVELS_KEY
-from cairn.protocol.versions import Resolution
+from cairn.protocol.versions import ROOM_VERSIONS, Resolution
+from cairn.rooms.membership.machine import Signed
 from cairn.rooms.model import Found
 from cairn.rooms.room import Room
 
@@ -23,6 +24,16 @@ def outranks(room: Room, event: Event, decline: Place) -> bool:
         return False
     is_as_new = ours in (theirs, room.state_number(POWER_LEVELS_KEY))
     return is_as_new and event.origin_server_ts > decline.sent_ms
+
+
+def is_applied_after(draft: Signed, decline: Event) -> bool:
+    """The same for a join in a room that is not here, where any ID may be that of power levels."""
+    if (join := draft.event).membership != "join":
+        return False
+    if ROOM_VERSIONS[draft.version].resolution is Resolution.V1:
+        return join.depth > decline.depth
+    is_as_new = set(decline.auth_events) <= set(join.auth_events)
+    return is_as_new and join.origin_server_ts > decline.origin_server_ts
 
 
 def _levels_among(room: Room, event_ids: Iterable[str]) -> int:

@@ -19,6 +19,7 @@ from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.membership import machine
 from cairn.rooms.membership.intents import end_orphaned_joins
 from cairn.rooms.membership.machine import Draft, Drafted, Heard, Outcome, Row, Signed, Wish
+from cairn.rooms.membership.precedence import is_applied_after
 from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.shared_work import SharedWork
 from cairn.services.membership.front import requests
@@ -303,11 +304,12 @@ class Driver:
         event, is_other = signed.event, server != signed.server
         kind = self._kind if is_other and self._kind else event.membership
         try:
-            cited = (await self._draft(server, {"membership": kind})).event.auth_events
+            draft: Signed | None = await self._draft(server, {"membership": kind})
         except Refused:
             if is_other:
                 raise
-            cited = ()
+            draft = None
+        cited = draft.event.auth_events if draft else ()
         if event.event_id in cited and event.membership != "knock":  # A knock needs its answer.
             await self._observe(Heard(event.event_id, Outcome.TAKEN))
             return
@@ -315,6 +317,8 @@ class Driver:
         # The first server may yet take a leave, which would void whatever rests on what it ends.
         ended = {signed.held_id, *row.strays} if event.membership == "leave" else set()
         may_void = is_other and not ended.isdisjoint(cited)
+        if may_void and draft and is_applied_after(draft, event):
+            may_void = not await requests.is_public(self._front, server, self._room_id)
         # Unless a client waits, only the server that may have the event can end the doubt.
         is_judge = not is_other or (self._number is not None and not may_void)
         try:

@@ -8,7 +8,7 @@ import msgspec
 
 from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
-from cairn.federation.errors import NotConnected, Refused, Unreachable
+from cairn.federation.errors import NotConnected, Refused, RemoteError, Unreachable
 from cairn.federation.outside import remote
 from cairn.federation.signer import Signer
 from cairn.protocol.building import finish_event
@@ -32,6 +32,10 @@ _GRAPH_FIELDS = ("auth_events", "prev_events", "depth")
 class _Offer(msgspec.Struct):
     event: JsonObject
     room_version: str = "1"
+
+
+class _Hierarchy(msgspec.Struct):
+    room: JsonObject
 
 
 async def draft(
@@ -72,6 +76,16 @@ async def cited_by(front: Front, server: str, room_id: str, user_id: str) -> Seq
             raise
         return None if (refusal.remote_status, refusal.errcode) == (403, "M_FORBIDDEN") else ()
     return leave.event.auth_events
+
+
+async def is_public(front: Front, server: str, room_id: str) -> bool:
+    """Whether that server says that a join needs no invite. A template does not show it."""
+    uri = endpoint("v1/hierarchy/{}", room_id)
+    try:
+        answer = await remote(front).call(server, "GET", uri, _Hierarchy)
+    except RemoteError:
+        return False
+    return answer.room.get("join_rule") == "public"
 
 
 async def put(front: Front, server: str, uri: str, body: JsonObject | bytes) -> JsonObject:
