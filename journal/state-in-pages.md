@@ -47,6 +47,7 @@ The first reply is what it was, so one who is far behind still gets bans and the
 ## What stays
 
 A lazy device keeps a change of membership that only the lost future had, in an unencrypted room of over 50,000. Only all members would undo it.
+The restored server has only the backup and the token. A lost future can change any k of n members, so a token that names a much smaller set to send again must grow with k, and k grows until the next backup. A mark for tokens that saw any such change would spare no active device, as members of such a room change all the time. Reasoned.
 A key that only the lost future had cannot be named: see [that bug](bugs/a-client-kept-lost-state.md).
 
 ## Tests

@@ -6,6 +6,7 @@ Between any two of their requests there may be forks, gaps, late ancestors, a cu
 import asyncio
 import random
 from dataclasses import dataclass, field
+from functools import partial
 
 import pytest
 
@@ -98,9 +99,11 @@ class World:
             self.server = await asyncio.to_thread(fault, self.server) or self.server
         self.scene.peer.refused = {"state", "state_ids"}
         await self.deliver([last])
-        self.scene.peer.refused = set(WITHHOLDING)
         for fetched in self.ancestors([last.id], lambda each: each not in self.learned):
+            # After a long fault the last was shown past its gap, so that proves no fetch.
+            await eventually(partial(self.is_judged, fetched), 120)
             self.learned[fetched] = self.step
+        self.scene.peer.refused = set(WITHHOLDING)
 
     async def cut(self):
         keep, room_id = str(self.rng.choice((0, 2, 8, 20))), self.scene.room.id
