@@ -1,5 +1,5 @@
 """An inviter's template makes a decline cite an event that nobody has, and no server takes it.
-That may be newer power levels, so even a public room is not joined. The control cites no such event.
+That may be newer power levels, so even a public room is not joined. The control cites none.
 """
 
 from tests.federation.conftest import peers
@@ -14,5 +14,6 @@ __all__ = ["alice", "host", "peers", "resident", "script"]
 async def test_a_public_room_is_joined(peers, alice, host, resident, script):
     resident.also_cites = [] if CONTROL else ["$" + "A" * 43]
     join = await decline_in_vain(peers, alice, host, resident, script, join_rule="public")
-    assert (status := (await join()).status) in (200, 502)
+    status = (await join()).status
+    assert status in (200, 502)
     bug_unless(status == 200)
