@@ -23,12 +23,12 @@ A denial now needs the server's own no to an event or a state, with no passing f
 | Option | Outcome |
 |---|---|
 | Only if the sender's dead events fill its whole share | Not built. Other shards borrow ahead of need, so that may never be reached |
-| Only if they fill half | Not enough alone. If others' dead events fill the inbox, a server with one stuck room would get a 429 for 30 days |
-| **Half, or ten minutes of refusals while most of the shard's inbox is dead** | Built. A stranger also waits ten minutes |
+| Half, or ten minutes of refusals while most of the shard's inbox is dead, or of a stranger | Built first, so that others could not hold up a server for 30 days. A second reader rejected it: the eleventh minute lost a valid event, by a bound of ours |
+| **Only if they fill half** | Built, for a stranger's share too. No clock is left in the rule |
 
 At half, only descendants of the denied parent get errors. The sender's other events in that room use half of its overdraft.
 
-**Cost.** Whoever fills the strangers' share can now hold up a server for ten minutes, if that server sends an event with missing parents to a room that it is not in. And a shortage of over ten minutes can still cost a stranger its events, or a server those in a room where it has denied a parent.
+**Cost.** Whoever keeps a share full holds up each server that sends an event which must wait in it, for as long as it is full. One filling can last 30 days. For the strangers' share that takes four server names and a room that they can name, and it holds up only a server that sends such an event to a room that it is not in. The operator can raise the share, and nothing is lost meanwhile. Letting a server that is in some other room of ours draw on the inbox would spare nearly all of those, and is not built.
 
 ## Why a 429 holds up a server's other rooms
 

@@ -12,10 +12,11 @@ from cairn.federation.fetch.shard.gaps import Survey
 from cairn.federation.receive.front import gap_filler
 from cairn.federation.verify.front.reserving import NoSpace
 from cairn.protocol.errors import MatrixError, retry_later
-from cairn.rooms.inbox import inbox, shortages
+from cairn.rooms.inbox import inbox
 from cairn.rooms.inbox.inbox import DEAD_END, Inbox
 from cairn.rooms.model import Missing
 from cairn.rooms.registry import require_room
+from cairn.runtime import clock
 from tests.federation.test_inbox_trays import Scene, errors
 from tests.federation.test_stranded_messages import CAROL, branch_in, hold_at_most, is_shown
 from tests.federation.test_stranded_messages import scene as patient_scene
@@ -33,7 +34,7 @@ async def scene(patient_scene, tmp_path):
         yield Scene(local)
 
 
-async def stuck_in(scene, answer=Answer.REFUSED, count=1):
+async def stuck_in(scene, answer=Answer.REFUSED, count=1, origin="a.test"):
     """A branch whose first event is missing, and whose next ones wait and cannot be shown."""
 
     def is_offered(shard):
@@ -42,7 +43,7 @@ async def stuck_in(scene, answer=Answer.REFUSED, count=1):
 
     branch = await branch_in(scene, answer)
     _, *waiting = (branch.member(CAROL, x=str(number) * 2000) for number in range(count + 1))
-    await scene.push("a.test", *waiting)
+    await scene.push(origin, *waiting)
     await eventually(lambda: scene.run(is_offered))
     return branch
 
@@ -74,28 +75,25 @@ def outcome_of(scene, origin, event):
     return eventually(attempt)
 
 
-async def test_one_stuck_event_does_not_make_others_shortage_final(scene):
-    event = (await stuck_in(scene)).member(CAROL, x="more")
-    await fill(scene, INBOX)
-    assert await is_put_off(scene, "a.test", event)
-    await fill(scene, INBOX, release)
-    assert await outcome_of(scene, "a.test", event) == [{}]
+@pytest.mark.parametrize(("origin", "share"), [("a.test", INBOX), ("new.test", STRANGERS)])
+async def test_others_shortage_is_never_final(scene, monkeypatch, origin, share):
+    event = (await stuck_in(scene, origin=origin)).member(CAROL, x="more")
+    await fill(scene, share)
+    real_s = clock.monotonic_s
+    for hours in range(3):
+        monkeypatch.setattr(clock, "monotonic_s", lambda hours=hours: real_s() + hours * 3600)
+        assert await is_put_off(scene, origin, event)
+    await fill(scene, share, release)
+    assert await outcome_of(scene, origin, event) == [{}]
 
 
-async def test_a_lasting_shortage_holds_up_no_server_for_good(scene, monkeypatch):
-    event = (await stuck_in(scene)).member(CAROL, x="more")
-    await fill(scene, INBOX)
-    monkeypatch.setattr(shortages, "PATIENCE_S", 0)
-    assert await outcome_of(scene, "a.test", event) == [{event.event_id: DEAD_END}]
+async def test_a_strangers_own_dead_events_do_not_hold_it_up(scene):
+    def fill_its_own(shard):
+        charge(shard, STRANGERS, "new.test", most_for_one(shard, STRANGERS))
 
-
-async def test_a_stranger_waits_out_a_shortage_before_it_gets_errors(scene, monkeypatch):
-    branch = await branch_in(scene, None)
-    _, event = branch.say(CAROL), branch.say(CAROL)
-    await fill(scene, STRANGERS)
-    assert await is_put_off(scene, "new.test", event)
-    monkeypatch.setattr(shortages, "PATIENCE_S", 0)
-    assert list((await outcome_of(scene, "new.test", event))[0]) == [event.event_id]
+    event = (await stuck_in(scene, origin="new.test")).member(CAROL, x="more")
+    await scene.run(fill_its_own)
+    assert await outcome_of(scene, "new.test", event) == [{event.event_id: DEAD_END}]
 
 
 async def test_only_descendants_of_a_denied_parent_get_errors(scene, monkeypatch):
@@ -112,7 +110,6 @@ async def test_only_descendants_of_a_denied_parent_get_errors(scene, monkeypatch
 
 async def test_a_server_that_failed_has_not_denied(scene, monkeypatch):
     hold_at_most(monkeypatch, 2)
-    monkeypatch.setattr(shortages, "PATIENCE_S", 0)
     event = (await stuck_in(scene, Answer.FAILED, 2)).member(CAROL, x="more")
     assert await is_put_off(scene, "a.test", event)
     assert await scene.run(lambda shard: shard.local(Inbox).backlogs[scene.room_id].dead_ends)

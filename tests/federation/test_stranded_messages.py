@@ -72,7 +72,7 @@ def hold_at_most(monkeypatch, count):
 
     monkeypatch.setattr(inbox, "has_space", has_space)
     monkeypatch.setattr(inbox, "is_quota_full", lambda shard, *_: not has_space(shard))
-    monkeypatch.setattr(inbox, "most_for_origin", lambda _: count * 2000)
+    monkeypatch.setattr(inbox, "most_for_origin", lambda *_: count * 2000)
 
 
 async def send_until_taken(scene, event):

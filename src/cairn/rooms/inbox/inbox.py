@@ -17,7 +17,6 @@ from cairn.cluster.budget.reservations import (
     deletes,
     held,
     is_crowded,
-    is_full,
     most_for_one,
     release,
 )
@@ -187,21 +186,13 @@ class Inbox:
         if is_dead_end:
             needs = [*event.prev_events, *event.auth_events] if event else []
             hole = self._shortages.denied_ancestor(self.backlogs[room_id], origin, needs)
-            if event and hole and self._is_filled_by_own_dead_ends(origin):
+            if event and hole and self._is_filled_by_own_dead_ends(room_id, origin):
                 self._shortages.note_turned_away(event.event_id, hole)
                 return DEAD_END
             # Its parents may well be given. Half of the overdraft is left for other rooms.
             fits = hole is None and self._may_overdraw(room_id, origin, size, 0.5)
         if fits:
-            self._shortages.note_space(room_id, origin)
             return None
-        if self._shortages.note_refusal(room_id, origin):
-            if is_dead_end and self._is_filled_by_dead_ends():
-                return DEAD_END
-            # Strangers share their space, and could otherwise hold up one another's other rooms.
-            is_stranger = class_for(self._shard, room_id, origin) is STRANGERS
-            if is_stranger and is_full(self._shard, STRANGERS, origin, size + ROW_BYTES):
-                return "The sending server is not in the room, and there is no space for its events"
         raise retry_later("Too many of this server's events await their parents or keys", 5000)
 
     def make_space_for_ancestor(self, room_id: str, origin: str, size: int) -> bool:
@@ -413,17 +404,12 @@ class Inbox:
             and not self.backlogs[room_id].hold.may_yet_show(origin)
         }
 
-    def _is_filled_by_own_dead_ends(self, origin: str) -> bool:
+    def _is_filled_by_own_dead_ends(self, room_id: str, origin: str) -> bool:
         """Half is enough, since loans to other shards keep an origin from ever having it all."""
         waiting = sum(trays[origin].size for trays in self._trays.values() if origin in trays)
         dead_share = sum(self._dead_bytes(origin).values()) / waiting
-        return dead_share * held(self._shard, INBOX, origin) > most_for_origin(self._shard) / 2
-
-    def _is_filled_by_dead_ends(self) -> bool:
-        """Whether most of what waits on this shard is behind what its origins have denied."""
-        trays = [(o, tray) for of_room in self._trays.values() for o, tray in of_room.items()]
-        dead = sum(sum(self._dead_bytes(origin).values()) for origin in {o for o, _ in trays})
-        return dead > sum(tray.size for _, tray in trays) / 2
+        claim = self._shard, class_for(self._shard, room_id, origin)
+        return dead_share * held(*claim, origin) > most_for_origin(*claim) / 2
 
     def _has_overdraft(self, room_id: str, origin: str, size: int, share: float) -> bool:
         """So that its other rooms can still wait for a parent, while dead ends fill its share."""

@@ -46,11 +46,11 @@ def is_quota_full(shard: Shard, budget_class: BudgetClass, origin: str, size: in
     return any(is_full(shard, budget_class, *claim) for claim in claims)
 
 
-def most_for_origin(shard: Shard) -> int:
-    """What one origin could hold of `INBOX` on this shard, if nobody else held any."""
-    of_own_part = int(own_part(shard, INBOX) * INBOX.owner_share)
-    of_class = int(capacity(shard.host, INBOX) * INBOX.owner_share)
-    return min(of_class, of_own_part + common_part(shard.host, INBOX))
+def most_for_origin(shard: Shard, budget_class: BudgetClass) -> int:
+    """What one origin could hold on this shard, if nobody else held any."""
+    of_own_part = int(own_part(shard, budget_class) * budget_class.owner_share)
+    of_class = int(capacity(shard.host, budget_class) * budget_class.owner_share)
+    return min(of_class, of_own_part + common_part(shard.host, budget_class))
 
 
 def _claims(shard: Shard, origin: str, size: int) -> list[tuple[str, int]]:
