@@ -33,10 +33,10 @@
 | No right to send dummy events | Another empty type, or else a repeated join, dated just after the one that it repeats | Dated now, it would win over that member's later name or departure |
 | An extremity past the horizon | It is fetched from that server and anchored like any expired message. The climb starts at the newest event of its state | Sparing anchors around the first missed event: in a room where we are silent, the extremity can be anywhere |
 | A second Synapse | Ten spans on top that change nothing | Nothing else bounds what it fetches from the first |
-| A third server's message after the bridge | We ask for the server's extremities, by a join's template, after each replay and for two hours after a bridge | Citing each such message in advance takes its ID, and so the whole path |
+| A third server's message after the bridge | We ask for the server's extremities, by a join's template, after each replay often for two hours after a bridge, and then hourly while it is in the room | Citing each such message in advance takes its ID, and so the whole path. Stopping after two hours missed a third server that was itself down. Looking when one returns misses those that we owed nothing |
 | A back-dated state event | The spans go on without it. The server takes them, but we do not cite them | Citing them would have us sign the change. No bridge at all loses the bans too |
 
-**The cost.** A bridge has eleven spans or more, so Synapse takes it in two pulls or more. Made of joins, it adds as many state events for good. Each replay of a room ends in one more request, and a bridge in up to 64. Each pull makes one more call to the shard.
+**The cost.** A bridge has eleven spans or more, so Synapse takes it in two pulls or more. Made of joins, it adds as many state events for good. Each replay of a room ends in one more request, and a bridge in up to 64. A server that has had one is then asked 24 times a day for that room, however many it has had. Each pull makes one more call to the shard.
 
 **Bounds.** The bound of 256 spans is gone, as it chose a state. Spans count as the room's growth instead. Any joined server can ask for a bridge after each cut, so a frozen room keeps that bound, and repeats no join.
 

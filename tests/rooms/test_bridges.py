@@ -235,11 +235,11 @@ async def test_an_extremity_that_stays_loose_gets_one_bridge_with_no_pull(tmp_pa
         brief = Task(LOOK, room.room_id, msgspec.msgpack.encode(Watch("b.test", is_brief=True)))
         loose_ends.end_look(room.shard, room.room_id, brief, scene.line.parents)
         assert len(tasks) == 1
-        while tasks:
+        for _ in range(2 * loose_ends.LOOKS):
             last = room.head.last
             loose_ends.end_look(room.shard, room.room_id, tasks.pop(), ends)
             made.append(room.head.last > last)
-        assert made == [False, True] + [False] * (loose_ends.LOOKS - 2)
+        assert made == [False, True] + [False] * (2 * loose_ends.LOOKS - 2)
         assert is_sound(scene, [scene.old]) and pull(scene, ends)
 
     await play(tmp_path, story)

@@ -2,7 +2,8 @@
 
 One is past the anchor horizon, and is fetched from that server. Another it gets after the bridge,
 from a third server's backlog, or keeps because it heard from a third server first. So we ask for
-its extremities when its replay has ended, and for a while after a bridge.
+its extremities when its replay has ended, and ever after a bridge, as a third server can return at
+any time.
 """
 
 import msgspec
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.cluster.tasks.queue import Task, finish_task, schedule_task
 from cairn.federation.send.shard import bridges, spans
 from cairn.federation.send.shard.bridges import LOOK, WATCHES_FROM_LEVEL, Watch
@@ -28,6 +30,15 @@ from cairn.runtime.backoff import Backoff
 LOOKS = 64
 BETWEEN_LOOKS = Backoff(1.0, 120.0)
 """Two hours in all. A Synapse that fails for longer drops its backlog, and a Cairn looks itself."""
+BETWEEN_LATE_LOOKS_S = 3600.0
+"""After those, for a third server that was itself down, or runs other software."""
+LATE_WATCHES = Records(
+    2520,
+    "lasting watches for loose extremities",
+    int,
+    Retention(Keep.FLOOR, "At most a row for each server that was given a bridge."),
+)
+"""By room and server: the `Watch.number` of the only one that goes on past `LOOKS`."""
 
 
 @operation("federation.unknown_ends")
@@ -79,9 +90,27 @@ def end_look(shard: Shard, room_id: str, task: Task, ends: list[str] | None) -> 
         if watch.is_brief and not watch.loose:
             return
     is_news = watch.loose and watch.loose not in (last.loose, watch.led)
-    if finish_task(shard, room_id, task.number) and watch.looks < LOOKS:
+    if not finish_task(shard, room_id, task.number):
+        return
+    if watch.looks < LOOKS:
         delay_s = BETWEEN_LOOKS.delay_s(1 if is_news else watch.looks)
-        schedule_task(shard, Task(LOOK, room_id, msgspec.msgpack.encode(watch)), delay_s)
+    elif _lasts(shard, room_id, watch):
+        # Never twice in a row, or a server with ever new extremities would set the pace.
+        is_urgent = is_news and last.loose in ([], last.led)
+        delay_s = BETWEEN_LOOKS.first_s if is_urgent else BETWEEN_LATE_LOOKS_S
+    else:
+        return
+    schedule_task(shard, Task(LOOK, room_id, msgspec.msgpack.encode(watch)), delay_s)
+
+
+def _lasts(shard: Shard, room_id: str, watch: Watch) -> bool:
+    """Each bridge begins a watch, so one that comes this far takes over from the one before."""
+    if watch.is_brief:
+        return False
+    if not watch.number:
+        watch.number = (LATE_WATCHES.get(shard, room_id, watch.server) or 0) + 1
+        LATE_WATCHES.put(shard, room_id, watch.server, value=watch.number)
+    return LATE_WATCHES.get(shard, room_id, watch.server) == watch.number
 
 
 def _lead_loose(room: Room, watch: Watch, ends: list[str]) -> None:
@@ -96,7 +125,7 @@ def _lead_loose(room: Room, watch: Watch, ends: list[str]) -> None:
             watch.loose = [end.event_id for end in older]
         is_due = watch.loose != watch.led and not set(earlier).isdisjoint(watch.loose)
         if is_due and not bridges.is_waiting(room, watch.server, ends):
-            watch.led = watch.loose
+            watch.led, watch.is_brief = watch.loose, False
             bridges.make(room, watch.server, older, goal)
 
 
