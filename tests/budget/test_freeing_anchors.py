@@ -1,5 +1,6 @@
 """Old anchors can be dropped, whatever another room or its servers hold back."""
 
+import asyncio
 from types import SimpleNamespace
 
 import pytest
@@ -12,18 +13,22 @@ from cairn.rooms.compaction.surveying import message_ages
 from cairn.rooms.model import Unknown
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.registry import require_room
-from cairn.services.budget.freeing import free_anchors, relieve
+from cairn.services.budget import governor
+from cairn.services.budget.freeing import free_anchors
+from tests.budget.test_consent import scripted
 from tests.federation.test_outbound_log import Sender, add
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import pass_time
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
+
+__all__ = ["scripted"]
 
 DAY_S, EVER_MS = 86_400, 2**50
 
 
 @pytest.fixture
 async def local(tmp_path):
-    async with LocalCluster(tmp_path, shards=1) as local:
+    async with LocalCluster(tmp_path / "shards", shards=1) as local:
         yield local
 
 
@@ -115,7 +120,10 @@ async def test_a_room_that_fell_quiet_long_ago_shields_no_other_rooms_anchors(lo
     assert [await has_expired(local, first) for first in firsts] == [True, True, False]
 
 
-async def test_a_frozen_room_sheds_its_redactions_once_they_are_of_age(local, monkeypatch):
+@pytest.mark.parametrize("danger", ["frozen", "nearly_frozen"])
+async def test_the_governor_has_a_frozen_room_shed_its_redactions_once_they_are_of_age(
+    local, scripted, monkeypatch, danger
+):
     def talk(shard):
         begin_counting(room := new_room(shard))
         for _ in range(300):
@@ -128,12 +136,18 @@ async def test_a_frozen_room_sheds_its_redactions_once_they_are_of_age(local, mo
 
     async def growth_after(days, frozen):
         pass_time(monkeypatch, days * DAY_S)
-        await relieve(front, await local.call(message_ages, 0), frozen)
+        rooms = await local.call(message_ages, 0)
+        verdict = {"frozen": set, "nearly_frozen": set, danger: lambda: frozen}
+        sharing = SimpleNamespace(excused=int, spared=0, **verdict)
+        monkeypatch.setattr(governor, "weigh_rooms", lambda *_: asyncio.sleep(0, (rooms, sharing)))
+        await cluster.front.tick()
         return (await local.call(message_ages, 0))[0].floor_growth
 
     monkeypatch.setattr("cairn.services.budget.recounting.REST_FACTOR", 0)
-    front = SimpleNamespace(cluster=local.cluster, settings=Settings({}))
     frozen = {await local.on_shard(0, talk)}
-    assert await growth_after(80, frozen) > 25_000
-    assert await growth_after(100, set()) > 25_000
-    assert await growth_after(100, frozen) < 2500
+    async with scripted("a") as cluster:
+        await cluster.front.settle()
+        cluster.front.call, cluster.front.by_shard = local.cluster.call, local.cluster.by_shard
+        assert await growth_after(80, frozen) > 25_000
+        assert await growth_after(100, set()) > 25_000
+        assert await growth_after(100, frozen) < 2500

@@ -26,7 +26,6 @@ from cairn.services.budget.meter import MIN_SETTLING_S, Meter, floor_of
 from cairn.services.budget.owned import shed_garbage
 from cairn.services.budget.policy import ANCHOR_SHARE, Gauge
 from cairn.services.budget.report import budget_report
-from cairn.services.budget.surplus import SurplusWatch
 from cairn.storage.log import Change, read_key
 
 logger = logging.getLogger(__name__)
@@ -100,7 +99,6 @@ class Governor:
         self._surveyed_at = self._weighed_at = 0.0
         self._surveyed = self._weighed = Gauge(0, 0)
         self._spared = 0
-        self._surplus = SurplusWatch(front.service(Site).access.log)
         front.tasks.repeat(self._govern, TICK_S)
         front.tasks.repeat(self._shed, TICK_S)
         front.tasks.repeat(self._review, REVIEW_INTERVAL_S)
@@ -112,8 +110,6 @@ class Governor:
         if not (self._is_in_charge() and self._is_survey_due()):
             return
         gauge = await self._survey()
-        if self._front.cluster.view.is_settled() and not self._meter.silent_nodes():
-            self._meter.surplus = await self._surplus.note(gauge.unreckoned())
         if not await self._record_room():
             return
         if not self._front.cluster.view.is_divided:

@@ -3,7 +3,7 @@
 The disks say how much is used, and that only slows writes, which can be undone. The shards say
 what they own, and only that can cost history. It leaves out narrow stripes, dead nodes' engines,
 swollen logs, scratch space and garbage. Only an outage that would otherwise stop sends for good
-has its narrow stripes charged (`outage`), and so has a day-old surplus that would (`surplus`).
+has its narrow stripes charged (`outage`).
 """
 
 import asyncio
@@ -75,8 +75,6 @@ class Meter:
         self._absences = Absences()
         self.surveys: list[Survey] = []
         self.holdings: list[Holdings] = []
-        self.surplus = 0
-        """As the `SurplusWatch` last found it."""
         self.logged_record: bytes | None = None
         """As last read from the log. A worker of 0.6.0 gives views without it."""
         self._supposed: Charter | None = None
@@ -241,9 +239,7 @@ class Meter:
     def _gauge_keeping(self, kept_room: int) -> Gauge:
         gauge = self.divided_gauge()
         gauge = gauge if self._cluster.view.is_divided else gauge.undivided()
-        # An outage has its own rule, and kept room is given up only by consent.
-        surplus = 0 if self.silent_nodes() or kept_room else min(self.surplus, gauge.unreckoned())
-        return dataclasses.replace(gauge, kept_room=kept_room, surplus=surplus)
+        return dataclasses.replace(gauge, kept_room=kept_room)
 
     def divided_gauge(self) -> Gauge:
         (space, swelling), parity, nodes = self._space(), self.parity_cost(), self._nodes()

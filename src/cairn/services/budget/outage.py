@@ -23,8 +23,8 @@ def wait_before_cutting_s(eviction_after_s: float, min_age_s: float) -> float:
 
 def is_room_spent(gauge: Gauge) -> bool:
     """Whether writes are about to slow, and the disks hold more than an outage is allowed."""
-    allowed = gauge.normal + gauge.outage + gauge.stranded
-    return gauge.is_crowded() and gauge.data - gauge.set_aside > allowed
+    gauge = gauge.without_set_aside()  # Or it would spend the unused shares, and history would pay.
+    return gauge.is_crowded() and gauge.data > gauge.normal + gauge.outage + gauge.stranded
 
 
 def counted_on(before: Absences, absent: list[str], passed_s: float) -> Absences:

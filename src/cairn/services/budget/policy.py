@@ -11,8 +11,6 @@ snapshots, merges and repair."""
 EVICT_ABOVE, EVICT_DOWN_TO = 0.86, 0.83
 ALL_FULL = 0.90
 """The use with every class at its share, and lasting data at the point where it is cut."""
-SURPLUS_UP_TO = 0.925
-"""The use at which history makes way for a lasting surplus. Sends are about to stop there."""
 UNDIVIDED_FULL = 0.82
 """The use at which history is cut while nothing is set aside."""
 OUTAGE_WRITES = 0.04
@@ -74,8 +72,6 @@ class Gauge:
     """The part of `normal` that members' own rows take beyond their shares."""
     set_aside: int = 0
     """The part of `data` that returning nodes have kept for the operator."""
-    surplus: int = 0
-    """What the disks have held beyond `normal` for too long to be garbage. See `surplus`."""
 
     def lasting(self) -> int:
         """History and the floor. Nothing else can cause a cut."""
@@ -85,17 +81,17 @@ class Gauge:
         """For lasting data. Uploads get no other class's share, or its use would cause a cut."""
         classes = max(self.shares + self.overdraft, self.reserved - self.cached)
         taken = classes + self.working + self.outage + self._overhang(self.largest_snapshot)
-        room = max(self.kept_room, int(ALL_FULL * self.space) - taken)
-        return min(room, self._most_beside_surplus()) if self.surplus else room
-
-    def _most_beside_surplus(self) -> int:
-        """It takes the unused shares and the outage's room before it takes any of history's."""
-        used = self.reserved - self.cached + self.working + self._overhang(self.largest_snapshot)
-        return int(SURPLUS_UP_TO * self.space) - used - self.surplus
+        return max(self.kept_room, int(ALL_FULL * self.space) - taken)
 
     def unreckoned(self) -> int:
-        """What the disks hold now beyond what the shards own, and what is set aside."""
+        """What the disks hold now beyond what the shards own, and what is set aside.
+
+        It must never shrink `room`. See `journal/a-lasting-surplus.md`.
+        """
         return max(0, self.data - self.set_aside - self.normal - self.working)
+
+    def without_set_aside(self) -> "Gauge":
+        return replace(self, data=self.data - self.set_aside, set_aside=0)
 
     def undivided(self) -> "Gauge":
         """With nothing set aside: the classes count for what they hold."""
@@ -117,10 +113,7 @@ class Gauge:
     def excusable(self) -> int:
         """The part of that in which floods may lie. Kept room lies there too."""
         kept = self.room() - replace(self, kept_room=0).room()
-        excusable = max(0, int(EXCUSED_UP_TO * self.idle()) - kept)
-        return (
-            min(excusable, self._most_beside_surplus() - self.room()) if self.surplus else excusable
-        )
+        return max(0, int(EXCUSED_UP_TO * self.idle()) - kept)
 
     def excess(self, excused: int = 0) -> int:
         """How much history to cut now."""

@@ -1,6 +1,5 @@
 """What the operator is told about the budget."""
 
-import dataclasses
 from math import inf
 
 from humanfriendly import format_size
@@ -8,10 +7,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from cairn.accounts.to_device import dropped_messages
+from cairn.cluster.budget.pacing import Lane
 from cairn.cluster.directory import Pressure
 from cairn.cluster.front import Front
 from cairn.cluster.shard.budget_classes import DAY_MS, UPLOADS
-from cairn.cluster.site import Site
 from cairn.rooms.compaction.causes import count_singled_out, last_cut_for_space
 from cairn.rooms.compaction.growth import frozen_rooms
 from cairn.rooms.compaction.retention import RoomRule, list_rules
@@ -23,14 +22,15 @@ from cairn.services.budget.freeing import read_nearly_frozen
 from cairn.services.budget.holdings import ClassReport, class_reports
 from cairn.services.budget.loss import least_budget
 from cairn.services.budget.meter import Meter, floor_of
-from cairn.services.budget.policy import Gauge
-from cairn.services.budget.surplus import recorded_surplus
+from cairn.services.budget.policy import ALL_FULL, CLOSES_ABOVE
 
 WARNING_DAYS = 90
 NAMED_ROOMS = 5
 ROUTINE_MS = 14 * DAY_MS
 """A server that has cut for space within this time needs no warning of its next cut."""
 NEARLY_FULL = 0.9
+NOTABLE_SURPLUS = CLOSES_ABOVE[Lane.WRITES] - ALL_FULL
+"""Of the space: the least that can stop sends while history fits its room."""
 _ADVICE = "Raise the budget with cairn budget set, or lower history.min_age."
 _REFUSALS = {
     Pressure.NO_UPLOADS: "The disk budget is nearly spent, so uploads are refused.",
@@ -71,7 +71,6 @@ async def budget_report(front: Front) -> BudgetReport:
     meter, view = Meter.of(front), front.cluster.view
     await meter.read()
     await meter.survey()
-    meter.surplus = await recorded_surplus(front.service(Site).access.log)
     gauge, layers, classes = meter.gauge(), await meter.layers(), await class_reports(front)
     floor, disk = floor_of(layers), meter.parts().total()
     samples = await front.cluster.call(forecast.read_samples, forecast.HOME_SHARD)
@@ -106,8 +105,6 @@ async def budget_report(front: Front) -> BudgetReport:
     )
     if view.pressure:
         report.warnings.append(f"{_REFUSALS[view.pressure]} {_advice(meter)}")
-    if not (meter.silent_nodes() or gauge.kept_room):
-        report.warnings += surplus_warnings(gauge)
     if not (view.is_divided or meter.has_room_to_divide()):
         report.warnings.append(
             "Nothing is set aside for uploads, queues or an outage, as that would cut history. "
@@ -194,25 +191,20 @@ def _withheld_cut(meter: Meter) -> str:
 
 
 def _advice(meter: Meter) -> str:
-    advice = []
-    if size := meter.gauge().set_aside:
+    advice, gauge = [], meter.gauge()
+    if size := gauge.set_aside:
         advice.append(f"Move or delete the {format_size(size)} in set-aside/: no cut frees that.")
     if names := ", ".join(meter.silent_nodes()):
         advice.append(f"Data takes more space while nodes are down: start or replace {names}.")
-    return " ".join(advice) or _ADVICE
-
-
-def surplus_warnings(gauge: Gauge) -> list[str]:
-    later = dataclasses.replace(gauge, surplus=gauge.unreckoned())
-    if later.room() >= dataclasses.replace(gauge, surplus=0).room():
-        return []
-    if later.lasting() <= NEARLY_FULL * later.room():
-        return []
-    return [
-        f"The disks hold {format_size(later.surplus)} more than the live data accounts for. "
-        "What lasts for a day of that comes out of history's room, or sends would stop. "
-        "Finish any removal of a node, or raise the budget."
-    ]
+    elif gauge.unreckoned() > NOTABLE_SURPLUS * gauge.space:
+        advice.append(
+            f"The disks hold {format_size(gauge.unreckoned())} more than the live data accounts "
+            "for, and no history is cut for that. If it lasts, finish any removal of a node, move "
+            "other files out of the nodes' folders, or raise the budget with cairn budget set."
+        )
+    if not advice or (gauge.excess() and not names):
+        advice.append(_ADVICE)
+    return " ".join(advice)
 
 
 def _early_warnings(report: BudgetReport, is_floor_full: bool) -> list[str]:
