@@ -18,6 +18,8 @@ A tester, a model that wrote none of these, ran them on real servers at level 8.
 | The read marker under 40 racing requests, and across a cut | It never moved back, where 0.7.0's did. A marker on an unknown event can still be followed by any other |
 | Transaction IDs across a restart; one-time keys with floats and large numbers | As in 0.7.0 |
 | Ten odd links, beside 0.7.0 | Each was sent as written. `/a/../b` is no longer shortened |
+| 14 older reproductions about syncs, receipts, invites and to-device messages | 13 behaved. `sync_token_outgrows_nginx` broke, as the machine had no nginx |
+| The changed tests | The handshakes' ten times. The slow readers' file twice, and its failover twice more |
 
 ## Found
 
@@ -26,4 +28,6 @@ A tester, a model that wrote none of these, ran them on real servers at level 8.
 
 ## Not run
 
-Level 7, a rollback in a cluster, transaction IDs past ten minutes, and the older reproductions.
+Level 7, a rollback in a cluster, and transaction IDs past ten minutes.
+
+Only read: a token's lists are bounded by their count, and the token by 32,768 characters. Two full lists of rooms whose IDs have 255 bytes would pass that. 0.7.0 had three such lists, and there are now four.
