@@ -12,6 +12,7 @@ from cairn.api.http import Reply, Request, Response
 from cairn.api.router import Router
 from cairn.monitoring.activity import COUNTS
 from cairn.net.http.connection import party_of
+from cairn.net.http.request import WholeAnswer
 from cairn.net.http.responses import Answer
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.runtime.clock import monotonic_s
@@ -78,7 +79,7 @@ def answer_of(reply: Reply) -> Answer:
     return 200, _JSON, _encode(reply)
 
 
-def refusal(error: MatrixError) -> Answer:
+def refusal(error: MatrixError) -> WholeAnswer:
     headers = _JSON
     if isinstance(wait_ms := error.extra.get("retry_after_ms"), int):
         headers = [

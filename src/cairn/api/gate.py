@@ -3,6 +3,8 @@
 At a handover, open reads are dropped and asked again of the new cluster. Open writes run to their
 end, with their calls relayed under the same IDs, so that each command still happens once. So do
 replies that have begun.
+
+A send that a move touches is answered at its deadline, whichever cluster holds it by then.
 """
 
 import asyncio
@@ -34,7 +36,7 @@ from cairn.move.state import Standing
 from cairn.move.tunnel import Body, Envelope
 from cairn.move.usher import Stage, Usher
 from cairn.move.waits import Waits
-from cairn.net.http.request import PATIENCE_S
+from cairn.net.http.request import PATIENCE_S, WholeAnswer
 from cairn.net.http.responses import Answer
 from cairn.protocol.errors import MatrixError, retry_later, too_large
 from cairn.runtime.abandonment import (
@@ -147,7 +149,7 @@ class Gate:
         self._loop = asyncio.get_running_loop()
         self._reads: set[asyncio.Task[object]] = set()
         self._dropped: set[asyncio.Task[object]] = set()
-        self._writes: set[object] = set()
+        self._writes: dict[object, Request] = {}
         self._replies = WeakValueDictionary[object, _OpenReply]()
         self._retired_at = -math.inf
         usher.on_retirement.append(self._let_go)
@@ -160,6 +162,7 @@ class Gate:
             return answer
         if request.path == HEALTH:
             return await dispatch(self._router, request)
+        _keep_deadline(request)
         while monotonic_s() < request.deadline_s and not is_abandoned():
             if usher.stage is Stage.SERVING:
                 answer = await self._serve(request)
@@ -181,7 +184,7 @@ class Gate:
         if _is_read(request):
             self._reads.add(task)
         else:
-            self._writes.add(write)
+            self._writes[write] = request
             _writer.set(write)
             if is_timed := _has_transaction_id(request):
                 self.waits.begin(request)
@@ -196,7 +199,7 @@ class Gate:
             return None
         finally:
             self._reads.discard(task)
-            self._writes.discard(write)
+            self._writes.pop(write, None)
             self._dropped.discard(task)
             if is_timed:
                 self.waits.end(request, is_put_off=status >= _RETRY_LATER, has_left=has_left())
@@ -245,8 +248,7 @@ class Gate:
             return await dispatch(self._router, request)
         return await self._synapse.forward(request, body, _is_read(request))
 
-    async def _from_other_cluster(self, envelope: Envelope, body: Body) -> Answer:
-        request = _Forwarded(self._front, envelope, body)
+    async def _from_other_cluster(self, request: Request) -> Answer:
         name_sender(lambda: request.sender)
         return await self.answer(request)
 
@@ -255,16 +257,16 @@ class Gate:
         view = self._front.cluster.view
         if Standing.parse(view.departure, view.arrival).phase is Phase.ABORTED:
             envelope = replace(envelope, peer_address=_UNKNOWN_ADDRESS)
-        return await self._from_other_cluster(envelope, body)
+        return await self._from_other_cluster(_Forwarded(self._front, envelope, body))
 
     async def _from_old_cluster(self, envelope: Envelope, body: Body) -> Answer:
         """The handover came first, so wait to see it rather than send the request back."""
-        deadline = monotonic_s() + CALL_PATIENCE_S
+        request = _Forwarded(self._front, envelope, body)
         while self._usher.stage in (Stage.STARTING, Stage.STANDING_BY):
-            if monotonic_s() > deadline:
+            if monotonic_s() > request.deadline_s:
                 return _come_back()
             await self._usher.changed(RETRY_S)
-        return await self._from_other_cluster(envelope, body)
+        return await self._from_other_cluster(request)
 
     def _let_go(self) -> None:
         self._retired_at = monotonic_s()
@@ -273,6 +275,8 @@ class Gate:
         self._dropped |= self._reads
         for task in self._reads:
             task.cancel()
+        for request in self._writes.values():
+            _keep_deadline(request)
         self._front.stop_standing_services()
         self._usher.tasks.spawn(self._stop_when_idle())
 
@@ -324,8 +328,14 @@ class Gate:
         raise Moved("The server has moved")
 
 
-def _come_back() -> Answer:
+def _come_back() -> WholeAnswer:
     return refusal(retry_later("The server is moving", UNAVAILABLE_RETRY_MS))
+
+
+def _keep_deadline(request: Request) -> None:
+    """Each later call would wait afresh. A write that could act twice if repeated is let finish."""
+    if _has_transaction_id(request):
+        request.overdue_answer = _come_back
 
 
 def _is_read(request: Request) -> bool:

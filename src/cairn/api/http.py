@@ -19,7 +19,7 @@ from urllib.parse import unquote_plus
 import msgspec
 
 from cairn.cluster.front import Front
-from cairn.net.http.request import MAX_BODY_BYTES, PATIENCE_S
+from cairn.net.http.request import MAX_BODY_BYTES, PATIENCE_S, WholeAnswer
 from cairn.protocol.errors import MatrixError, bad_json, invalid_param, missing_param
 from cairn.protocol.numbers import parse_count
 from cairn.runtime.cache import cached
@@ -77,6 +77,8 @@ class Request(ABC):
     """Its task is cancelled if the client leaves."""
     on_dismissal: Callable[[], None] | None = None
     """Set by a long poll. It makes that answer early, so that its client can go to another node."""
+    overdue_answer: Callable[[], WholeAnswer] | None = None
+    """Given if the deadline passes. The handler then goes on as if the client had hung up."""
     on_body: Callable[[int], Awaitable[None]] | None = None
     """Awaited with the body's true length, before the handler gets it."""
     recheck: Callable[[], Awaitable[None]] | None = None

@@ -3,7 +3,7 @@
 import math
 from abc import ABC, abstractmethod
 from bisect import bisect_right
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from itertools import accumulate
 from typing import Protocol
 
@@ -22,6 +22,8 @@ PIECE_PATIENCE_S = 120.0
 """For each piece of a body that is streamed, in either direction."""
 
 _LOOPBACK = ("127.", "::1")
+
+WholeAnswer = tuple[int, Sequence[tuple[str, str]], bytes]
 
 
 class Wire(Protocol):
@@ -45,6 +47,8 @@ class Wire(Protocol):
     def finish(self) -> None: ...
 
     def break_off(self) -> None: ...
+
+    def close(self) -> None: ...
 
 
 class Meter:
@@ -99,6 +103,7 @@ class HttpRequest:
         self.evict: Callable[[], None] | None = None
         """Set for a read. It ends the handler with a refusal and a retry."""
         self.on_dismissal: Callable[[], None] | None = None
+        self.overdue_answer: Callable[[], WholeAnswer] | None = None
         self.is_whole = self.is_answered = False
         self.failure: Callable[[], MatrixError] | None = None
         """Why the body will never be whole."""

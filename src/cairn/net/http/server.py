@@ -19,7 +19,7 @@ from cairn.native.eager import EagerTask
 from cairn.net.http.admission_queue import AdmissionQueue, Lane
 from cairn.net.http.connection import Connection
 from cairn.net.http.request import HttpRequest
-from cairn.net.http.responses import Answer, Heads, stream, whole
+from cairn.net.http.responses import Answer, Headers, Heads, stream, whole
 from cairn.net.http.tls import SecureConnection, server_context
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
@@ -102,6 +102,16 @@ class HttpServer(Generic[R]):
         now = monotonic_s()
         for connection in [each for each in self.connections if each.expires_s < now]:
             connection.expire()
+        for request in list(self._running):
+            if request.overdue_answer and request.deadline_s + request.sending_s < now:
+                self._cut_short(request, *request.overdue_answer())
+
+    def _cut_short(self, request: R, status: int, headers: Headers, body: bytes) -> None:
+        """Closing withdraws the handler's calls, and drops whatever it answers later."""
+        request.overdue_answer, request.is_last = None, True
+        head = self._heads.make(status, headers, request.is_last)
+        request.connection.write(whole(request, status, head, headers, body))
+        request.connection.close()
 
     def _start(self, request: R) -> None:
         self._running.add(request)
