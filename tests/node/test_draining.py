@@ -128,7 +128,7 @@ async def test_a_starting_node_keeps_its_port_but_refuses_callers_until_a_front_
     assert not await accepts()
     with pytest.raises(SetupError):
         check_ports(*ports)
-    (server := HttpServer(HttpRequest, None, [], None)).serve(lane.plain, None)
+    (server := HttpServer(HttpRequest, None, [], None, None)).serve(lane.plain, None)
     await eventually(accepts)
     await server.drain(1)
     lane.tls.close()

@@ -338,7 +338,7 @@ async def test_requests_keep_their_share_of_a_loop_whose_passes_other_work_stret
         started.append(each)
 
     monkeypatch.setattr(admission_queue, "monotonic_s", lambda: now_s)
-    queue = admission_queue.AdmissionQueue([lane], lambda _: lane, start)
+    queue = admission_queue.AdmissionQueue([lane], lambda _: lane, lambda *_: False, start)
     for _ in range(200):
         fields = {"connection": SimpleNamespace(is_open=True), "headers": {}, "arrived_s": 0.0}
         queue.enter(SimpleNamespace(peer_address=lambda: "127.0.0.1", **fields))
@@ -379,3 +379,32 @@ async def test_a_request_whose_turn_comes_too_late_is_refused(serve, monkeypatch
     reader, writer = await connect()
     writer.write(put(0))
     assert await status_of(reader) == 200
+
+
+async def test_one_that_is_too_late_is_refused_without_waiting_for_its_turn(serve, monkeypatch):
+    async def note(request):
+        served.append(request.query_string)
+        return {}
+
+    def start_and_note(request, start=server.HttpServer._start):
+        started.append(request.query_string)
+        start(connect.server, request)
+
+    served, started, connect = [], [], serve(note)
+    queue = connect.server.begin.__self__
+    targets = ["/x?fresh", "/_matrix/federation/v1/send/1?server", "/x?late", "/x?last"]
+    streams = [await connect() for _ in targets]
+    monkeypatch.setattr(queue, "_start", start_and_note)
+    with monkeypatch.context() as busy:
+        busy.setattr(queue, "_call_for_turn", lambda: None)
+        queue._left_s = 0
+        for count, (target, (_, writer)) in enumerate(zip(targets, streams, strict=True), 1):
+            writer.write(put(0, target=target.encode()))
+            await eventually(lambda count=count: queue.waiting == count)
+    for each in connect.server.connections:
+        if each.requests[0].query_string in ("server", "late"):
+            each.requests[0].arrived_s -= CLIENT_PATIENCE_S + 1
+    queue._reviewed_at = -math.inf
+    queue._call_for_turn()
+    assert [await status_of(reader) for reader, _ in streams] == [200, 404, 429, 200]
+    assert (started[0], served, queue.waiting) == ("late", ["fresh", "last"], 0)

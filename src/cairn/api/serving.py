@@ -43,9 +43,13 @@ def _is_read(request: HttpRequest) -> bool:
     return _READ.match(f"{request.method} {request.path}") is not None
 
 
-def _takes_refusal(request: HttpRequest) -> bool:
+def _is_too_late(request: HttpRequest, waited_s: float) -> bool:
     """Servers wait for longer, and back off for minutes. A late poll costs no more than a retry."""
-    return not (request.path.startswith(_FEDERATION) or request.lane.gives_way)
+    return (
+        waited_s > CLIENT_PATIENCE_S
+        and not (request.path.startswith(_FEDERATION) or request.lane.gives_way)
+        and (request.method != "GET" or _is_read(request))
+    )
 
 
 def http_server(
@@ -88,7 +92,7 @@ def http_server(
             reply = await answer(request)
         elif has_hung_up():  # As after a pause of this process.
             reply = 408, (), b""
-        elif request.queued_s > CLIENT_PATIENCE_S and _takes_refusal(request):
+        elif _is_too_late(request, request.queued_s):
             reply = refusal(busy())  # It would give up before the work was done.
         else:
             try:
@@ -112,4 +116,4 @@ def http_server(
             return _UNAVAILABLE, reply[1], reply[2]
         return reply
 
-    return HttpServer(FrontRequest, serve, (sends, transactions, syncs, reads), lane_of)
+    return HttpServer(FrontRequest, serve, (sends, transactions, syncs, reads), lane_of, _is_too_late)

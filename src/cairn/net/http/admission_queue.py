@@ -4,11 +4,13 @@ Time: a pass of the event loop would otherwise take up every request that has ar
 replies and pushes each cross the loop several times, so they would wait for seconds behind new
 work. Here a turn starts only a few milliseconds of it. Lanes share the time that their handlers
 are measured to take, and within a lane so do addresses and senders (`turns`).
+A request that has waited too long to be served leaves its lane, and is refused out of turn.
 
 Bytes: see `body_window`.
 """
 
 import asyncio
+from collections import deque
 from collections.abc import Callable, Sequence
 from operator import attrgetter
 from typing import Generic, TypeVar
@@ -31,6 +33,8 @@ MOST_MARKUP, MARKUP_AFTER_S = 8.0, 1.0
 """A lane that gives way pays up to this many times its cost, as others' wait nears that time."""
 LONGEST_DEFERRAL_S = 15.0
 """A request that has waited this long no longer gives way."""
+REVIEW_S = 1.0
+"""How often the lanes are searched for requests that are too late."""
 _SERVED = attrgetter("served_s")
 
 
@@ -60,9 +64,16 @@ class Lane(BodyWindow):
 
 class AdmissionQueue(Generic[R]):
     def __init__(
-        self, lanes: Sequence[Lane], lane_of: Callable[[R], Lane], start: Callable[[R], None]
+        self,
+        lanes: Sequence[Lane],
+        lane_of: Callable[[R], Lane],
+        is_too_late: Callable[[HttpRequest, float], bool],
+        start: Callable[[R], None],
     ) -> None:
+        """`is_too_late` says whether `start` only refuses a request that has waited so long."""
         self.waiting = 0
+        self._is_too_late, self._too_late = is_too_late, deque[HttpRequest]()
+        self._reviewed_at = monotonic_s()
         self._lanes, self._lane_of, self._start = lanes, lane_of, start
         self._loop = asyncio.get_running_loop()
         self._left_s = TURN_S
@@ -110,6 +121,7 @@ class AdmissionQueue(Generic[R]):
         self._is_turn_due, now = False, monotonic_s()
         self._left_s = min(max(TURN_S, LEAST_SHARE * (now - self._called_at)), LONGEST_TURN_S)
         try:
+            self._refuse_the_late(now)
             while self.waiting and self._left_s > 0:
                 lane = min((lane for lane in self._lanes if lane.waiting), key=_SERVED)
                 self._served_s = lane.served_s
@@ -121,3 +133,18 @@ class AdmissionQueue(Generic[R]):
         finally:
             if self.waiting:
                 self._call_for_turn()
+
+    def _refuse_the_late(self, now: float) -> None:
+        if now > self._reviewed_at + REVIEW_S:
+            self._reviewed_at = now
+            for lane in (each for each in self._lanes if not each.gives_way):
+                self._too_late += lane.waiting.remove(
+                    lambda request: self._is_too_late(request, now - request.arrived_s)
+                )
+        while self._too_late and self._left_s > 0:
+            request = self._too_late.popleft()
+            self.waiting -= 1
+            self._left_s -= LEAST_COST_S
+            if request.connection.is_open:
+                request.queued_s = now - request.arrived_s
+                self._start(request)  # type: ignore[arg-type]

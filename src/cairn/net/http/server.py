@@ -43,9 +43,10 @@ class HttpServer(Generic[R]):
         answer: Callable[[R], Awaitable[Answer]],
         lanes: Sequence[Lane],
         lane_of: Callable[[R], Lane],
+        is_too_late: Callable[[HttpRequest, float], bool],
     ) -> None:
         self.new_request = new_request
-        self.begin = AdmissionQueue(lanes, lane_of, self._start).enter
+        self.begin = AdmissionQueue(lanes, lane_of, is_too_late, self._start).enter
         self.connections: set[Connection] = set()
         self._answer = answer
         self._loop = asyncio.get_running_loop()

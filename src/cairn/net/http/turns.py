@@ -8,7 +8,7 @@ their own address.
 
 import re
 from collections import OrderedDict, deque
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from typing import TypeVar
 
 from cairn.net.http.connection import party_of
@@ -57,6 +57,20 @@ class Turns:
         if senders:
             self._addresses[address] = senders
         return request
+
+    def remove(self, is_meant: Callable[[HttpRequest], bool]) -> list[HttpRequest]:
+        """The others keep their places."""
+        removed: list[HttpRequest] = []
+        for address, senders in list(self._addresses.items()):
+            for sender, requests in list(senders.items()):
+                for _ in range(len(requests)):
+                    request = requests.popleft()
+                    (removed if is_meant(request) else requests).append(request)
+                if not requests:
+                    del senders[sender]
+            if not senders:
+                del self._addresses[address]
+        return removed
 
     def _account(self, *names: Hashable) -> _Account:
         if (account := _accounts.get(key := (self, hash(names)))) is None:
