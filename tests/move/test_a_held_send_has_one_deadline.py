@@ -15,9 +15,9 @@ from cairn.api.serving import http_server
 from cairn.move import tunnel
 from cairn.move.usher import Stage
 from cairn.net.http.request import PATIENCE_S
-from cairn.net.rpc.peers import Dialer, Server
 from tests.cluster import ledger
 from tests.cluster.test_hung_up_clients import gate_for, usher_at
+from tests.move.test_a_forwarded_read_stops_with_its_client import forwarding_to
 from tests.rigs.http import bare_front
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
@@ -78,21 +78,6 @@ async def asking(gate, path):
         await server.drain(1)
 
 
-@asynccontextmanager
-async def forwarding_to(far_usher, tmp_path):
-    """The gate of a retired cluster, with a real tunnel to the new one."""
-    far, dialer, address = Server(), Dialer(None), f"unix:{tmp_path}/far"
-    far.provide(far_usher.arrivals, *tunnel.OFFERED)
-    await far.listen(address, None)
-    usher = usher_at(Stage.RETIRED)
-    usher.peer = SimpleNamespace(dialer=dialer, reach=lambda _: asyncio.sleep(0, address))
-    try:
-        yield Gate(bare_front(), Router([]), usher)
-    finally:
-        dialer.close()
-        far.close()
-
-
 async def assert_put_off(asked):
     status, body = await asked.reply()
     assert (status, body["retry_after_ms"]) == (429, 1000)
@@ -114,6 +99,9 @@ async def test_one_that_the_new_cluster_holds(held, tmp_path):
         await eventually(lambda: held.has_begun)
         await asked.age(PATIENCE_S)
         await assert_put_off(asked)
+        (link,) = old._usher.peer.dialer.connections.values()
+        await eventually(lambda: link._withdrawn)
+        assert await held.note() is None
 
 
 async def test_one_that_was_open_at_the_handover(held):

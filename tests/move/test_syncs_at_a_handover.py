@@ -23,7 +23,7 @@ async def test_a_sync_is_passed_on_no_later_than_a_send(monkeypatch):
     async def nothing(*_):
         return b""
 
-    async def send(dialer, address, envelope, body):
+    async def send(dialer, address, envelope, body, is_read):
         passed_on.append(envelope.method)
         return 200, [], b""
 

@@ -23,6 +23,7 @@ from cairn.api.admin.monitoring import HEALTH, READY, readiness
 from cairn.api.dispatch import UNAVAILABLE_RETRY_MS, answer_of, dispatch, refusal
 from cairn.api.http import Request
 from cairn.api.router import Router
+from cairn.api.serving import stops_with_its_client
 from cairn.api.synapse_proxy import SynapseProxy
 from cairn.cluster.client import CALL_PATIENCE_S, Moved
 from cairn.cluster.front import Front
@@ -45,9 +46,11 @@ from cairn.runtime.abandonment import (
     is_abandoned,
     name_sender,
     stop_if_abandoned,
+    when_client_leaves,
 )
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.holding import evictable
 
 T = TypeVar("T")
 
@@ -235,7 +238,8 @@ class Gate:
                 max(0.0, PATIENCE_S - (request.deadline_s - monotonic_s()) - request.sending_s),
             )
             is_sent = True
-            return await tunnel.send(peer.dialer, address, envelope, body)
+            is_read = stops_with_its_client(request)
+            return await tunnel.send(peer.dialer, address, envelope, body, is_read)
         except MatrixError as error:
             return refusal(error)
         except Unavailable:
@@ -250,7 +254,12 @@ class Gate:
 
     async def _from_other_cluster(self, request: Request) -> Answer:
         name_sender(lambda: request.sender)
-        return await self.answer(request)
+        if not stops_with_its_client(request):
+            return await self.answer(request)
+        if has_left():
+            return _come_back()
+        with evictable() as evict, when_client_leaves(evict):
+            return await self.answer(request)
 
     async def _from_new_cluster(self, envelope: Envelope, body: Body) -> Answer:
         """After an abort it is no longer trusted, so all its clients count as one address."""

@@ -39,8 +39,12 @@ TRANSACTIONS_BYPASS_BYTES = 16 * MIB
 """With their window, less than a shard worker lets wait before it refuses."""
 
 
-def _is_read(request: HttpRequest) -> bool:
+def _is_read(request: HttpRequest | Request) -> bool:
     return _READ.match(f"{request.method} {request.path}") is not None
+
+
+def stops_with_its_client(request: Request) -> bool:
+    return _is_read(request) or _SYNC.fullmatch(request.path) is not None
 
 
 def _is_too_late(request: HttpRequest, waited_s: float) -> bool:
@@ -116,4 +120,6 @@ def http_server(
             return _UNAVAILABLE, reply[1], reply[2]
         return reply
 
-    return HttpServer(FrontRequest, serve, (sends, transactions, syncs, reads), lane_of, _is_too_late)
+    return HttpServer(
+        FrontRequest, serve, (sends, transactions, syncs, reads), lane_of, _is_too_late
+    )

@@ -138,11 +138,19 @@ async def pull(end: Exit, stream: bytes) -> bytes | None:
     return piece
 
 
-async def send(dialer: Dialer, address: str, envelope: Envelope, body: Body) -> Answer:
-    """The connection to `address` must be open, so that calls arrive in the order made."""
+async def send(
+    dialer: Dialer, address: str, envelope: Envelope, body: Body, is_read: bool = False
+) -> Answer:
+    """The connection to `address` must be open, so that calls arrive in the order made.
+
+    A read is withdrawn if its task is cancelled.
+    """
     stream = secrets.token_bytes(12)
     if isinstance(body, bytes):
-        status, headers, reply = await dialer.call(address, submit, stream, envelope, body)
+        connection = await dialer.connect(address)
+        arguments = submit.encode_arguments((stream, envelope, body), {})
+        encoded = await connection.call_for_client(submit.name, arguments, is_read=is_read)
+        status, headers, reply = submit.decode_result(encoded)
     else:
         pushing = asyncio.create_task(_push_all(dialer, address, stream, body))
         try:

@@ -139,6 +139,17 @@ def withdrawable_step(request: abandoned_if) -> Iterator[None]:
             request.steps.remove(withdraw)
 
 
+@contextmanager
+def when_client_leaves(stop: Callable[[], None]) -> Iterator[None]:
+    """For a request that another process has passed on, whose connection is not ours to watch."""
+    steps = guard.steps if (guard := _guard.get()) else set()
+    steps.add(stop)
+    try:
+        yield
+    finally:
+        steps.remove(stop)
+
+
 async def stop_if_abandoned() -> None:
     """The request's other open calls are heard first, as one of them may have written."""
     while (guard := _guard.get()) and is_abandoned():
