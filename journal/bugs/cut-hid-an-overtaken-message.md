@@ -47,3 +47,7 @@ No server can both show the new ones and hide those. Take two rooms that each sh
 Cuts by 0.4.0 or earlier kept no reach. Hiding all that is dated before them lost every missed message of that time, and those releases neither overtook, stranded nor pardoned. So such a message is still asked about, and the rare loose end among them can be shown again.
 
 **Tests.** `tests/federation/test_doubted_messages.py`.
+
+## How long a doubted body stays
+
+At first it went after 30 days, even from an empty disk, which a second reader called a loss by a bound of ours. Keeping it until a cut passes it is not safe alone: the governor does not weigh these bodies, so with no other history it would never free them. They now follow the inbox's rule, and go after 30 days only if they outgrow their shard's part of that share. Having the governor weigh them would remove that bound too, and is not built.

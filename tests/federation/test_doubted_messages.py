@@ -7,6 +7,7 @@ import pytest
 
 from cairn.cluster.shard.level import LEVEL, take_up_level
 from cairn.federation.fetch.front import doubts, walks
+from cairn.federation.fetch.shard import doubts as shard_doubts
 from cairn.federation.receive.shard.receiving import receive_events
 from cairn.rooms.compaction.operations import verify_room
 from cairn.rooms.gaps import last_heard
@@ -18,6 +19,7 @@ from tests.federation.scenes import bodies, text
 from tests.federation.test_past_the_horizon import expire_now
 from tests.federation.test_serving_history import compact
 from tests.rigs.peer_history import PeerHistory
+from tests.rigs.time_passing import expire_all, pass_time
 from tests.rigs.waiting import eventually
 from tests.rooms import test_room_expired_history as story
 from tests.rooms.room_rig import ADA, Branch, receive, whole_timeline
@@ -61,6 +63,33 @@ async def test_only_the_one_that_was_never_here_is_shown(peer, version):
         return room
 
     assert await shown_after(peer, tell) == ["held"]
+
+
+@pytest.mark.parametrize(
+    ("days", "case", "is_kept"),
+    [(400, "space", True), (29, "no space", True), (31, "no space", False), (31, "left", False)],
+)
+async def test_it_is_kept_while_there_is_space(peer, monkeypatch, caplog, days, case, is_kept):
+    def tell(shard):
+        room, branch = shared_room(shard)
+        held = copy(branch).say(BOB, "held")
+        receive(room, branch.say(BOB), branch.say(BOB))
+        peer.expire(room)
+        receive_events(shard, 0, "far.test", [held])
+        if case == "no space":
+            monkeypatch.setattr(shard_doubts, "own_part", lambda *_: len(held.json))
+        if case == "left":
+            receive(room, Branch(room).member(ADA, "leave"))
+        pass_time(monkeypatch, days * 86_400)
+        expire_all(shard)
+        assert any(DOUBTED.under(shard)) == is_kept
+        return room
+
+    if is_kept:
+        assert await shown_after(peer, tell) == ["held"]
+    else:
+        await peer.local.on_shard(0, tell)
+        assert "no server proved new" in caplog.text
 
 
 @pytest.mark.parametrize("way", ["walking back", "backfill"])

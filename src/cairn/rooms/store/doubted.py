@@ -21,7 +21,7 @@ DOUBTED = Records(
     Doubt,
     Retention(
         Keep.EXPIRES,
-        "Until it is settled, redacted or compacted, and for at most 30 days.",
+        "Until it is settled, redacted or compacted, or for 30 days if space is short.",
         (HISTORY,),
         Lifetime(30 * DAY_MS, lambda doubt: doubt.since_ms),
     ),
