@@ -16,12 +16,15 @@
 
 For our own line the peer must hold that event, and must not list it among the parents of a join's template. Nor may those parents lead to it by any way but the gap, since a later merge is not behind what we have. An event of ours that the peer's state forbids may be soft-failed there, so it always counts. If that peer could set a doubted value, the same answer confirms it, with no state to fetch.
 
+A peer that has dropped the history of that time cannot show that it held the event. So it counts as having held it if it was in the room, has acknowledged every event of ours, and either says that the event may have expired or has nothing as old in its timeline. A peer that lost the event in a restore still has older ones.
+
 **Wrong guesses.**
 
 - The trial kept "deeper and later". But resolution applies the more powerful sender's join rule first, so a moderator's earlier one beats an admin's later one. 2 of the ordinary test's 100 rooms now need an answer for that.
 - The trial cited our last event only if the peer named it as an extremity. That left the silent peer to a proof. Citing unless the peer says yes keeps our events in one line, and is what Synapse does.
 - Reviewing at each merge was not enough, as the heir's own state still continued the extremity's after it had lost that merge. What replaced each value must now also stand in the state that the other extremities give.
 - A cut forgot every overtaken extremity behind it, so a true fork never counted again. It now stays until the anchor horizon is due to pass it.
+- A plain 404 was taken for a no. But a Synapse that has purged its history says that of every old event, so Cairn voided the gap's bans where 0.7.0 had kept them. "May have expired" was taken for a yes, or for a no if the event was ours. Both ignored what we had delivered. Asking for confirmed delivery lost, as confirmation trails by many seconds, so a busy room never has it when an outage begins.
 - Only the newest 64 were watched, and the rest forgotten. From level 8 those go to rows (`rooms/write/watching.py`). Keeping all in the head lost, as every event writes that.
 
 **The cost.** A gap that closes reviews every overtaken extremity, and so does a merge that drops what replaced one of their values. A crossing makes two small requests more, and reads the peer's events that are newer than the one crossed. A silent peer can now get a reset signed that 0.7.0 would have avoided by luck. Repeated questions and the question about our line need level 8.

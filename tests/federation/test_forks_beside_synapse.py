@@ -5,16 +5,21 @@ Each story is played for a member of Cairn, and those about silence for one of S
 
 import asyncio
 from collections import Counter
+from urllib.parse import unquote
 
+import orjson
 import pytest
 
+from cairn.rooms.answers import COMPACTED_KEY
 from cairn.runtime.clock import now_ms
+from cairn.services.membership.shard.joining import is_owed
 from sim.matrix.signing import Signer
 from sim.remote.federation import Federation
 from sim.target import Target
 from sim.wire.client import Response
 from tests.federation.hosted import found_room, say, set_membership, withhold
 from tests.federation.scenes import text
+from tests.federation.test_past_the_horizon import call_shard
 from tests.rigs.waiting import eventually
 
 ACL, LEVELS, MEMBER = "m.room.server_acl", "m.room.power_levels", "m.room.member"
@@ -125,6 +130,44 @@ async def test_our_last_event_is_cited_unless_it_lies_behind_the_gap(play, cairn
 @pytest.mark.parametrize("place", ["an ancestor", "a fork"])
 async def test_if_its_server_does_not_say_both_cite_it(play, cairn, synapse, place):
     assert await play(after_our_event(place, True), cairn, synapse) == [(True, False)] * 2
+
+
+@pytest.mark.parametrize("way", ["purged", "expired"])
+@pytest.mark.parametrize("is_answered", [False, True], ids=["ours", "a reply"])
+@pytest.mark.parametrize("was_taken", [False, True], ids=["never taken", "taken"])
+async def test_a_server_that_has_dropped_its_history_had_what_it_took(
+    play, cairn, way, is_answered, was_taken
+):
+    async def story(scene):
+        async def answer(request):
+            if "/send/" in request.path and not was_taken:
+                return Response(502, b"{}")
+            if "/timestamp_to_event/" in request.path and way == "purged":
+                oldest = {"event_id": last.id, "origin_server_ts": last.pdu["origin_server_ts"]}
+                return Response(200, orjson.dumps(oldest))
+            if not any(each.id in unquote(request.path) for each in dropped):
+                return await scene.host.answer(request)
+            said = {COMPACTED_KEY: {"status": "unknown_or_expired"}} if way == "expired" else {}
+            return Response(404, orjson.dumps({"errcode": "M_NOT_FOUND", **said}))
+
+        async def is_settled():
+            return await call_shard(cairn, is_owed, room.id, scene.host.name) != was_taken
+
+        await scene.join()
+        before, dropped = dict((room := scene.room).tips), []
+        scene.peers._listeners[scene.host.name].handler = answer
+        line = [await scene.speak()]
+        if is_answered:
+            line.append(say(room, scene.third, "carol", "reply"))
+            await scene.deliver(scene.third, line[-1])
+        await eventually(is_settled)
+        room.tips = room.tips if was_taken else before
+        last = scene.make_gap(scene.host, "admin")
+        dropped += line
+        await scene.deliver(scene.host, last)
+        return line[-1].id in (await scene.speak()).parents, await scene.has_ban()
+
+    assert await play(story, cairn) == [(not was_taken, was_taken)]
 
 
 async def back_date(scene, count):

@@ -23,13 +23,18 @@ from tests.rigs.waiting import eventually
 EVERYTHING = '{"room":{"timeline":{"limit":1000}}}'
 
 
-async def expire_now(cairn, room_id):
-    """What the governor does once anchors outgrow their share."""
+async def call_shard(cairn, operation, *arguments):
     access = Access(Home(cairn.data))
     cluster = Cluster("", access.charter.shard_count, access.dialer)
     cluster.adopt(directory.parse_view((await access.log.read([directory.VIEW_SPAN]))[0]))
-    await cluster.call(expire_anchors, room_id, 2**62)
+    result = await cluster.call(operation, *arguments)
     await access.close()
+    return result
+
+
+async def expire_now(cairn, room_id):
+    """What the governor does once anchors outgrow their share."""
+    await call_shard(cairn, expire_anchors, room_id, 2**62)
 
 
 async def expired_story(cairn, peers, new_user):

@@ -49,6 +49,14 @@ def all_reads(link, room_id, event_id):
     ]
 
 
+async def test_a_parent_is_given_though_it_is_below_the_least_depth(scene):
+    """A Synapse that has purged its history would otherwise refuse all that follows it."""
+    *_, parent, last = [await scene.alice_says(str(number)) for number in range(3)]
+    body = {"earliest_events": [], "latest_events": [last.id], "min_depth": last.depth}
+    reply = await scene.link.request("POST", f"/v1/get_missing_events/{scene.room.id}", body)
+    assert ids(scene, reply.ok()["events"]) == [parent.id]
+
+
 async def test_lists_and_state_are_exact(scene):
     events = [scene.join(f"m{n}") if n % 2 else scene.say(n) for n in range(2500)]
     await scene.link.send_all(events)

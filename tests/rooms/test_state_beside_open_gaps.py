@@ -183,7 +183,7 @@ async def test_our_line_goes_on_unless_it_is_known_to_lie_behind_the_gap(tmp_pat
         with room.writing():
             room.add_outliers([each for each in scene.missed if each.state_key is not None])
             words = [room.state_from_ids(scene.line.state.values())]
-        if line := own_line(*ask, words):
+        if line := own_line(*ask, "b.test", words):
             theirs = ["$newest", ours.event_id] if why == "a reply is refused" else []
             note_own_line(*ask, line.event_id, "b.test", theirs, words)
         scene.cross()

@@ -28,6 +28,7 @@ from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.net.rpc.connection import Connection, pack
 from cairn.protocol.errors import too_large
 from cairn.protocol.events import Event
+from cairn.rooms.outbox.debts import replay_start
 from cairn.rooms.outbox.lanes import LANES, Recipients, lane_of, lanes_in
 from cairn.rooms.outbox.outbound_rows import (
     Cursor,
@@ -230,6 +231,11 @@ class OutboundLog:
         """Whether the server is not yet known to have taken some event of the room's."""
         taken = self._cursors[lane_of(server)].taken_by(server)
         return self._first_after(taken, room_id, server) is not None
+
+    def is_unsent(self, room_id: str, server: str) -> bool:
+        """The same, with its debts. Events that were set aside do not count, as it may never take
+        them."""
+        return replay_start(self._shard, room_id, server) > 0 or self.is_owed(room_id, server)
 
     def first_unconfirmed(self, room_id: str, server: str) -> int | None:
         """The number, in its room, of the first event that the server is not known to show."""

@@ -65,6 +65,10 @@ class _StateIds(msgspec.Struct):
     auth_chain_ids: list[str]
 
 
+class _Dated(msgspec.Struct):
+    origin_server_ts: int
+
+
 class _Draft(msgspec.Struct):
     """Before room version 3, each ID comes first in a pair."""
 
@@ -168,8 +172,8 @@ class Source:
                 await self.store_auth_chain(event.event_id, cited)
                 lacking.difference_update(cited)
 
-    async def has_had(self, event_id: str, may_have_expired: bool) -> bool:
-        """With `may_have_expired`, it is enough that it can no longer tell."""
+    async def has_had(self, event_id: str) -> bool | None:
+        """None if it says that it can no longer tell."""
         if await self._body(event_id) is not None:
             return True
         uri = endpoint("v1/state_ids/{}", self._room_id, query={"event_id": event_id})
@@ -178,8 +182,14 @@ class Source:
         except Refused as refusal:
             if refusal.remote_status != 404:
                 raise
-            return may_have_expired and COMPACTED_KEY in refusal.body
+            return None if COMPACTED_KEY in refusal.body else False
         return True
+
+    async def has_nothing_from(self, date_ms: int) -> bool:
+        """Whether its timeline begins later, as Synapse's does after a purge."""
+        uri = endpoint("v1/timestamp_to_event/{}", self._room_id, query={"ts": 0, "dir": "f"})
+        oldest = await self._ask("GET", uri, _Dated, None, MAX_TEMPLATE_BYTES)
+        return oldest is not None and oldest.origin_server_ts > date_ms
 
     async def store_auth_chain(self, event_id: str, missing: Sequence[str]) -> None:
         """Store the auth events that an event lacks, and theirs."""

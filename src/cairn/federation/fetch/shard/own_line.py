@@ -15,6 +15,7 @@ from cairn.federation.fetch.shard import successions
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.gaps import latecomers
 from cairn.rooms.model import Found, StateVersion
+from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import Tip
@@ -24,14 +25,16 @@ from cairn.rooms.write.overtaking import OWN_LINES
 
 class OwnLine(Struct):
     event_id: str
-    is_ours: bool
-    """Otherwise it is a descendant of our last event."""
+    """Our last event, or a descendant of it."""
+    dated_ms: int | None
+    is_taken: bool
+    """The source was in the room by then, and has acknowledged every event of ours."""
     member: str
     """Of ours. The template of their join names a server's extremities."""
 
 
 @operation("federation.own_line")
-def own_line(shard: Shard, room_id: str, states: list[StateVersion]) -> OwnLine | None:
+def own_line(shard: Shard, room_id: str, source: str, states: list[StateVersion]) -> OwnLine | None:
     """What to ask before a gap is crossed on these states, or with none, about those crossed."""
     with (room := require_room(shard, room_id)).writing():
         own = room.head.own_tip
@@ -40,14 +43,19 @@ def own_line(shard: Shard, room_id: str, states: list[StateVersion]) -> OwnLine 
         if not (states or overtaking.is_beside_gap(room, own)):
             return None
         states = states or [_deepest_state(room)]
-        if (member := _member_in(room, states[0])) is None:  # Nobody is left to go on with it.
+        # No server gives a banned user a template.
+        member = _member_in(room, shard.server_name, states[0])
+        if member is None:  # Nobody is left to go on with it.
             OWN_LINES.delete(shard, room_id)
             return None
-        is_ours = _is_ours(room, own.event_id)
-        if is_ours and not _may_be_accepted(room, own, states):
+        if _is_ours(room, own.event_id) and not _may_be_accepted(room, own, states):
             OWN_LINES.put(shard, room_id, value=0)
             return None
-        return OwnLine(own.event_id, is_ours, member)
+        entry = room.events.outline(own.number)
+        is_unsent = shard.local(OutboundLog).is_unsent(room_id, source)
+        is_taken = not is_unsent and _member_in(room, source, own.state) is not None
+        dated_ms = entry.event.origin_server_ts if entry else None
+        return OwnLine(own.event_id, dated_ms, is_taken, member)
 
 
 @operation("federation.note_own_line")
@@ -79,9 +87,9 @@ def _deepest_state(room: Room) -> StateVersion:
     return max(room.head.tips, key=attrgetter("depth")).state
 
 
-def _member_in(room: Room, state: StateVersion) -> str | None:
-    """One of ours whom the gap has not put out, as no server gives a banned user a template."""
-    for user_id, _ in room.members("join", room.shard.server_name):
+def _member_in(room: Room, server: str, state: StateVersion) -> str | None:
+    """One of its users who is joined both now and in that state. Pauses."""
+    for user_id, _ in room.members("join", server):
         if room.membership(user_id, state) == "join":
             return user_id
         room.shard.pause()

@@ -20,7 +20,7 @@ from cairn.rooms.inbox.inbox import NO_ORIGIN, Inbox
 from cairn.rooms.membership.intents import JOINS, end_join, intend_join, join_under_way
 from cairn.rooms.membership.outdated_joins import end_taken_back
 from cairn.rooms.model import Found, Missing, Verdict
-from cairn.rooms.outbox.debts import DEBTS, replay_start
+from cairn.rooms.outbox.debts import DEBTS
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.registry import open_room, room_for_import
 from cairn.rooms.room import Room
@@ -76,9 +76,7 @@ def is_owed(shard: Shard, room_id: str, resident: str) -> bool:
 
 @operation("membership.is_unsent")
 def is_unsent(shard: Shard, room_id: str, resident: str) -> bool:
-    """Events that were set aside do not count, as the server may never take them."""
-    is_to_be_replayed = replay_start(shard, room_id, resident) > 0
-    return is_to_be_replayed or shard.local(OutboundLog).is_owed(room_id, resident)
+    return shard.local(OutboundLog).is_unsent(room_id, resident)
 
 
 @operation("federation.begin_import")
