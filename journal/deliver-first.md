@@ -28,7 +28,7 @@ The second cursor starts at level 8. Before that, questions are not put off.
 **A server that refuses every question** is remembered as mute for a minute, unless the refusal is in Synapse's words about that one room. Empty lists count as refusals, if it gives no auth event either. So does a 5xx from other software whose `/version` works.
 Replays and live events then wait for nothing.
 If it names other software, its 200 is delivery: a fork of Synapse under another name answers questions, unless its proxy hides them all too.
-If it may be a Synapse, a room sends it 33 events a second, and keeps them in doubt. Nothing could end those doubts, so a cut drops them and keeps no copies.
+If it may be a Synapse, a room sends it 33 events a second, and keeps them in doubt. Nothing could end those doubts, so a cut drops them and keeps no copies, unless [its pull has shown a drop](bugs/a-cut-dropped-what-a-mute-synapse-lacked.md).
 
 **After a long stall,** the pull with which Synapse resumes brings the next try of what has stepped aside. That try had been as far off as the stall was long (`synapse-gets-events-late`).
 The first reading had said that nothing tells us when a stall ends. But a Synapse that has dropped our events keeps the newest, and must pull before it can store it.

@@ -10,7 +10,7 @@
 
 **The other way round.** Other software whose questions hung, or got a 429, had 47 of 300 events after 75 s. If it has never answered this sender, and its `/version` works, it now counts as mute after 5 s: 300 events took 14 s.
 The first inquiry is not cancelled, so a fork that is only slow ends that with its answer. Such a server is not trusted, and a cut keeps copies of its doubts, within `shares.outbound`.
-A renamed Synapse whose proxy did either to every question stored all of a burst of 300, the last after 80 to 97 s, by the repeats.
+A renamed Synapse whose proxy did either to every question stored all of a burst of 300, the last after 80 to 97 s.
 
 **What lost.** Full pace for these servers, and for one that may be a Synapse. Nothing tells them from a Synapse that is overloaded, which loses most of such a burst.
 

@@ -290,3 +290,22 @@ async def test_other_software_that_puts_off_every_question_gets_all_and_they_sta
         peer.hidden = set()
         is_relieved.set()
         await eventually(lambda: not queue_of(front)._questions.is_mute)
+
+
+async def test_a_cut_keeps_copies_for_a_mute_synapse_whose_pull_shows_that_it_drops(
+    rig, peer, monkeypatch
+):
+    monkeypatch.setattr(refusals, "FIRST_REST_MS", refusals.LONGEST_REST_MS)
+    peer.hidden, peer.ignored = set(QUESTIONS), BODIES[5:]
+    room_id = (await talk(rig, peer, BODIES))[0].event.room_id
+    peer.start_sender()
+    await eventually(lambda: is_trimmed(rig))
+    peer.ignored = ()
+    await say_live(rig.local, peer, ["last"], room_id)
+    await eventually(lambda: peer.pulls and not peer.queue)
+    await eventually(lambda: is_trimmed(rig))
+    assert len(peer.bodies()) < len(BODIES)
+    await rig.local.call(compact_room, room_id)
+    doubts = await rig.local.on_shard(0, lambda shard: [*DOUBTS.under(shard)])
+    copies = await rig.local.on_shard(0, lambda shard: [*undelivered.COPIES.under(shard)])
+    assert len(doubts) == len(copies) == len(BODIES) + 1

@@ -10,13 +10,23 @@ import enum
 from collections.abc import Callable, Iterator
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, parts_of
+from cairn.cluster.shard.tables import (
+    PAGE_ROWS,
+    Keep,
+    Lifetime,
+    Records,
+    Retention,
+    key_of,
+    parts_of,
+)
 from cairn.rooms.hooks import Hook
+from cairn.storage.engine import prefix_end
 
 on_return: Hook[Callable[[Shard, str, str], None]] = Hook()
 """Given a room, and a server that has been caught up in it."""
@@ -43,7 +53,8 @@ class Doubt(Struct, array_like=True, gc=False):
     since_ms: int
     due_ms: int = 0
     is_blind: bool = False
-    """The server refuses every question, so nothing would end the doubt. A cut does."""
+    """The server refuses every question, so nothing would end the doubt. A cut does, unless the
+    server seems to drop events: see `note_drop`."""
 
 
 class Offer(Struct, array_like=True, frozen=True, gc=False):
@@ -175,14 +186,33 @@ def doubts_of(
         shard.pause()
 
 
-def forget_blind_doubts(shard: Shard, room_id: str, cut: int) -> None:
-    """Up to a cut. Pauses."""
+def note_drop(shard: Shard, room_id: str, server: str) -> None:
+    """It pulls across a gap, so it may have dropped any event that is in doubt."""
+    stem = key_of(room_id)
+    for key, value in DOUBTS.table.scan(shard, stem, prefix_end(stem), PAGE_ROWS, reverse=True):
+        number, holder = parts_of(key[len(stem) :], int, str)
+        if holder == server:
+            if (doubt := DOUBTS.decode(value)).is_blind:
+                DOUBTS.put(shard, room_id, number, server, value=replace(doubt, is_blind=False))
+            return
+
+
+def settle_blind_doubts(shard: Shard, room_id: str, cut: int) -> None:
+    """Up to a cut. They end, unless the server has a doubt that is not blind. Pauses."""
+    droppers = set[str]()
     for key, doubt in DOUBTS.under(shard, room_id):
+        if not doubt.is_blind:
+            droppers.add(parts_of(key, int, str)[1])
+        shard.pause()
+    for key, _ in DOUBTS.under(shard, room_id):
         number, server = parts_of(key, int, str)
         if number > cut:
             return
-        if doubt.is_blind:
-            DOUBTS.delete(shard, room_id, number, server)
+        if (current := DOUBTS.get(shard, room_id, number, server)) and current.is_blind:
+            if server in droppers:
+                DOUBTS.put(shard, room_id, number, server, value=replace(current, is_blind=False))
+            else:
+                DOUBTS.delete(shard, room_id, number, server)
         shard.pause()
 
 

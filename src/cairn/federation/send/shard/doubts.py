@@ -29,7 +29,7 @@ def note_doubts(shard: Shard, room_id: str, server: str, numbers: list[int]) -> 
 
 @operation("doubts.note_blind")
 def note_blind_doubts(shard: Shard, room_id: str, server: str, numbers: list[int]) -> None:
-    """The same, for a server that refuses every question. No cut keeps copies for it."""
+    """The same, for a server that refuses every question. See `Doubt.is_blind`."""
     _note(shard, room_id, server, numbers, is_blind=True)
 
 
