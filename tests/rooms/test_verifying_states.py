@@ -9,6 +9,7 @@ from cairn.rooms.repair.operations import unconfirmed_states
 from cairn.rooms.store.schema import CHANGES, LINKS, pack_numbers
 from cairn.rooms.store.skeletons import SKELETONS
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
+from tests.rooms.test_closing_gaps import EVE, LEVELS, MOD, across
 
 
 def problems(room):
@@ -142,5 +143,38 @@ def test_a_damaged_skeleton_is_found(on_shard, damage):
         SKELETONS.put(shard, room.events.key(first), body)
         [problem] = problems(room)
         assert damage in problem
+
+    on_shard(work)
+
+
+@pytest.mark.parametrize("is_row_left", [False, True])
+def test_an_event_that_is_renumbered_during_the_check_is_not_missed(
+    on_shard, monkeypatch, is_row_left
+):
+    """A gap's closing takes a rejected ban after all. Only a row that still names it is damage."""
+
+    def work(shard):
+        room = new_room(shard, "10")
+        receive(room, Branch(room).member(EVE))
+        false = room.current
+        receive(room, Branch(room).member(MOD))
+        with room.writing():
+            room.send(ADA, LEVELS, {"users": {ADA: 100, MOD: 50}}, "")
+        parent, child = (branch := Branch(room)).say(EVE), branch.say(EVE)
+        across(room, child, false)
+        receive(room, ban := branch.member(EVE, "ban", MOD))
+        record, check = room.events.find(ban.event_id), verifying_states.StateCheck.event
+
+        def overtaken(states, number):
+            if is_row_left:
+                room.events.discard_message(record)
+            else:
+                receive(room, parent)
+                assert room.events.require(ban.event_id) != record.number
+            return check(states, number)
+
+        monkeypatch.setattr(verifying_states.StateCheck, "event", overtaken)
+        damage = [f"{room.room_id} lacks the body of event {record.number}"]
+        assert problems(room) == damage * is_row_left
 
     on_shard(work)

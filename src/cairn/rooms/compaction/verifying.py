@@ -18,12 +18,12 @@ from cairn.rooms.compaction import folds
 from cairn.rooms.compaction.digest import digest_of
 from cairn.rooms.compaction.expected_anchors import ExpectedAnchors
 from cairn.rooms.compaction.verifying_states import StateCheck
-from cairn.rooms.model import END, StateVersion
+from cairn.rooms.model import END, Cursor, StateVersion
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints
 from cairn.rooms.store.auth_graph import Node
 from cairn.rooms.store.event_store import MissingEventError, split_body
-from cairn.rooms.store.record import KEPT, KIND, MESSAGE, PLACED
+from cairn.rooms.store.record import KEPT, KIND, MARK, MESSAGE, PLACED
 from cairn.rooms.store.schema import ANCHORS, AUTH_EVENTS, LINKS, MESSAGES, RECORDS
 from cairn.rooms.store.skeletons import SKELETONS, skeleton_of
 from cairn.rooms.store.timeline import MAX_PAGE
@@ -296,6 +296,8 @@ def timeline(room: Room, expected: ExpectedAnchors, most_rows: float = inf) -> I
         for cursor, number in rows:
             if number and not room.order.is_behind_cut(cursor):
                 for problem in _until_missing(_placed_event(room, number, expected, states)):
+                    if _was_renumbered(room, cursor, number):
+                        break
                     if len(expected.timeline_problems) < MAX_PROBLEMS:
                         expected.timeline_problems.append(problem)
                     yield problem
@@ -304,6 +306,14 @@ def timeline(room: Room, expected: ExpectedAnchors, most_rows: float = inf) -> I
         if (most_rows := most_rows - len(rows)) <= 0:
             return
     expected.unread = None
+
+
+def _was_renumbered(room: Room, cursor: Cursor, number: int) -> bool:
+    """Since its row was read. A correction does that to a rejected event that becomes state."""
+    with room.writing():
+        record = room.events.record(number)
+        is_listed = (cursor, number) in room.order.rows(cursor, END, 1, backwards=False)
+        return bool(record and record.flags & KIND == MARK and not is_listed)
 
 
 def _placed_event(
