@@ -316,10 +316,13 @@ class Supervisor:
             if has_key(home, trust):
                 return
             if monotonic_s() > deadline or not reserve_keys.has_reserve(home, name):
-                if await other_trust_of(self._access, other):  # Or else it has just gone down.
+                is_refused = await reserve_keys.is_refused_by(home, name, other)
+                if not await other_trust_of(self._access, other):  # It has just gone down.
+                    return
+                if is_refused:
                     logger.warning(_SHUT_OUT)
                     self._request_stop(False)
-                return
+                    return
             await asyncio.sleep(FOLLOW_INTERVAL_S)
         self._start_again()
 

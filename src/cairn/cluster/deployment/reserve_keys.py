@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import dataclasses
 import secrets
+import socket
 import ssl
 from collections import Counter
 from collections.abc import Iterable
@@ -30,7 +31,7 @@ from cairn.cluster.deployment.endorsements import (
 from cairn.cluster.deployment.home import Home, write_whole
 from cairn.cluster.directory import decode, encode
 from cairn.cluster.roster import NodeEntry, Roster, Trust
-from cairn.net.rpc.peers import Dialer, remote
+from cairn.net.rpc.peers import Dialer, remote, split_address
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable
@@ -41,7 +42,7 @@ PROVISIONAL = "provisional-"
 """Begins the admin secret of a machine that has yet to fetch the others'."""
 EXPORTED = "reserve-of-{}.pem"
 ASKING_TIMEOUT_S = 10.0
-"""Two handshakes and three calls. A node that hears nobody stops, so a slow one must be heard."""
+"""For two handshakes and three calls."""
 ARRIVAL_MS = 300_000
 """The longest that a revocation awaits a node. Going on without it may pause the log."""
 
@@ -231,6 +232,27 @@ async def _read_proven_roster(
         if roster.trust == trust:
             return roster
     raise _NotEndorsed(f"{node.name} has no endorsed list of keys")
+
+
+async def is_refused_by(home: Home, node: str, other: NodeEntry) -> bool:
+    """Whether that node hangs up on each reserve key. A silence proves nothing: it may be slow."""
+    roster = home.read_charter().roster
+
+    def hangs_up(pem: bytes) -> bool:
+        tls = certificates.issue(home, roster=roster, machine_key=pem).context(is_server=False)
+        with (
+            contextlib.suppress(OSError),
+            socket.create_connection(split_address(other.address()), ASKING_TIMEOUT_S) as link,
+            tls.wrap_socket(link) as secured,
+        ):
+            try:  # In TLS 1.3, a caller's key is judged after its handshake has ended.
+                return not secured.recv(1)
+            except (ConnectionError, ssl.SSLError):
+                return True
+        return False
+
+    keys = filter(None, map(_read, _files(home, node)))
+    return all(await asyncio.gather(*[asyncio.to_thread(hangs_up, pem) for pem in keys]))
 
 
 def has_reserve(home: Home, node: str) -> bool:
