@@ -8,7 +8,7 @@ from cairn.api.admin import rooms as admin
 from cairn.net.rpc import connection
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.actions import founding, inventory, summaries
-from cairn.rooms.history import pages
+from cairn.rooms.history import pages, state_pages
 from cairn.rooms.history import relations as reading
 from cairn.rooms.views.filters import EventFilter
 from cairn.rooms.views.news import Viewer
@@ -75,7 +75,13 @@ async def test_replies_about_a_room_of_large_events_are_bounded_in_bytes(tmp_pat
             query.start = replies[-1].next
         assert sum(len(page.events) for page in replies) == count
         context, _ = pages.read_context(shard, room_id, viewer, last, 0, EventFilter())
-        assert b'"state_key":"@ada:cairn.test"' in context.state[0]
+        streamed, state = (shard, room_id, ADA, context.streamed), []
+        replies.append(listing := state_pages.read_state(*streamed, None))
+        while numbers := listing.numbers[len(state) :]:
+            replies.append(state_pages.read_listed(*streamed, numbers))
+            state += replies[-1]
+        assert len(state) == len(list(room.state_items(room.current))) > 2 * count
+        assert any(b'"state_key":"@ada:cairn.test"' in each for each in state)
         replies += context, founding.bans_of(shard, room_id, None), summaries._children(room)
         assert max(len(connection.pack(reply)) for reply in replies) < 9 << 20 < count * len(large)
         assert len(connection.pack(summaries.summarise(room))) < 4096
