@@ -9,16 +9,19 @@ A first run showed nothing, as its load generator was starved.
 
 **Fix.** Once a second the lanes are searched for requests that would only be refused. Those are refused out of turn, within the time that a turn of the loop allows. Syncs and other servers' requests keep their places.
 
-Three nodes on one core of an overloaded machine were offered twice their capacity for a minute, by clients that try once. One run each:
+Three nodes on one core of an overloaded machine were offered about twice their capacity for a minute, by clients that try once. Nothing was lost in any run.
 
-| | Latest 429, at the front | 429s after over 25 s | Most open requests |
+| Run | Latest 429, at the front | Messages stored | Recovered after |
 |---|---|---|---|
-| Before | 72 s | 5,922 of 8,879 | 9,977 |
-| Now | 21 s | None | 5,497 |
+| Before | 72 s | 6,984 | 40 s |
+| Now, later. Other tests were started on its core as its backlog ended, and it ran for longer | 21 s | 9,522 | 120 s |
+| Now, at a lower rate that hardly overloaded it | 21 s | 8,145 | 10 s |
+| Before, at 400 requests a second | 66 s | 6,435 | 30 s |
+| Now, at the same rate and time, on another core | 22 s | 5,939 | 35 s |
+
+Useful work under the excess was 20% higher in the first pair and 13% lower in the last, so these runs show neither a gain nor a loss.
 
 **Options that lost,** both reasoned. A timer for each request costs every request something. Answering from the server's sweep would close the connection, so each refusal would cost a handshake.
-
-The second run took 120 s to recover instead of 40 s, but other tests were started on its core as its backlog ended.
 
 **Cost.** One pass a second over the waiting requests, only while some wait. It was not measured.
 
