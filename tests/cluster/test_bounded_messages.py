@@ -77,7 +77,8 @@ async def test_replies_about_a_room_of_large_events_are_bounded_in_bytes(tmp_pat
         context, _ = pages.read_context(shard, room_id, viewer, last, 0, EventFilter())
         streamed, state = (shard, room_id, ADA, context.streamed), []
         replies.append(listing := state_pages.read_state(*streamed, None))
-        while numbers := listing.numbers[len(state) :]:
+        state += listing.events
+        while numbers := listing.numbers[len(state) - len(listing.events) :]:
             replies.append(state_pages.read_listed(*streamed, numbers))
             state += replies[-1]
         assert len(state) == len(list(room.state_items(room.current))) > 2 * count
