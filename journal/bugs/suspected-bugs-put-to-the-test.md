@@ -41,3 +41,4 @@ A wrong guess: the first test of `late-key-update-lasts` restarted Synapse to em
 - **`expired-message-returns`.** The message and its missed parent were dated a day ahead or not, the parent was pushed, fetched or a state event, and anchors expired once or twice. The message stayed hidden each time. One variant is a test in `tests/rooms/test_room_expired_history.py`. Then 2,000 random rooms of versions 2, 10 and 12 took 60 steps each (`tests/federation/test_expired_messages_stay_expired.py`, with `CAIRN_TEST_GRAPHS=2000`). Two fifths of their messages were dated a day ahead, three tenths were missed at first, and any could come again: pushed, walked back to, across a gap or by scrollback. None was shown twice, so the entry is deleted. The clock never reached those dates, and all the random events were messages. The first 400 rooms did find [a fault in a new fix](cut-hid-an-overtaken-message.md).
 - **`version-1-events-come-late`.** Cairn and a Synapse each hosted a room of version 1, and both spoke in both. Synapse's transactions were held for 0.5 to 5 s, and requests to it for up to 2 s, through 20 cuts that kept three events. In three runs all of Synapse's 495 events came, the last 5 to 7 s after the speaking ended. The entry is deleted.
 - **`flood-slows-light-server`.** Under a share of 100 kB, one server sent to a syncing device until it was refused, before each try of another server that had twelve messages. The flood's were of 100 bytes to 60 kB, and the twelve of 100 bytes to 10 kB. In all twelve combinations the light server was through by its second try. That was on one shard in process, without a sender's back-off, so the bug stays suspected.
+- **`child-before-parent` and `servers-disagree-after-crossing`.** In [seven runs of three servers under faults](../testers-of-0.8.0/t-rooms.md), all 600 states that could be judged were Synapse's resolution of their extremities, and no child came before its parent. A further load of handshakes alone left two invites on which two Cairns differed.
