@@ -62,7 +62,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
-| [a-lasting-surplus](a-lasting-surplus.md) | What happens when the disks hold more than is reckoned |
+| [a-lasting-surplus](a-lasting-surplus.md) | Why no surplus of the disks costs history, and a rule that was tried and taken out |
 | [owners-of-rows](owners-of-rows.md) | Who pays for each lasting row, and the members' pool |
 | [consent-to-less-room](consent-to-less-room.md) | History's room shrinks only by a consent that is stored with the change |
 | [confirming-a-restore](confirming-a-restore.md) | A backup confirms only what a restore would give |
@@ -170,6 +170,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 
 | Entry | Subject |
 |---|---|
+| [one-deadline-for-a-held-send](one-deadline-for-a-held-send.md) | Where a move's long waits came from |
 | [imported-rows-and-limits](imported-rows-and-limits.md) | Imported rows, against Cairn's limits and assumptions |
 | [comparing-an-import](comparing-an-import.md) | The copy from Synapse is compared subject by subject |
 | [moving-by-mirroring-the-log](moving-by-mirroring-the-log.md) | Copying and verifying a running cluster with no code for any table |
@@ -187,6 +188,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | Entry | Subject |
 |---|---|
 | [where-the-time-goes](where-the-time-goes.md) | The main job on twelve machines: its phases, its cores and its tail, beside the limit |
+| [testers-of-0.8.0](testers-of-0.8.0/) | What testers who wrote none of it found on running servers |
 | [second-reading-of-0.8.0](second-reading-of-0.8.0.md) | Which verdicts, changed tests and scripts stood up to a second reader |
 | [fixes-left-to-try](fixes-left-to-try.md) | Six arguments that no fix is possible, and what each leaves to try |
 | [parity-in-backups](parity-in-backups.md) | Why each file of a backup has parity, and what that cannot mend |
