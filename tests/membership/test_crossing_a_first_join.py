@@ -119,3 +119,22 @@ def test_so_does_one_that_is_taken_while_the_state_is_on_its_way(home, far):
     far.gate.rule = rule
     ada.join(room, far)
     assert until(lambda: (shown(ben, room), ada.membership(room, ben.id)) == ("leave", "leave"), 10)
+
+
+@pytest.mark.parametrize("during", ["/make_join/", "/send_join/"])
+@pytest.mark.parametrize("verb", ["leave", "knock"])
+def test_a_quiet_room_gets_our_own_event_that_crossed_the_join(home, far, during, verb):
+    """No server sends us our own event, and nobody speaks, so no later event leads to it."""
+    ada, ben, bob = members(home, home, far)
+    room, done, respond = invited(bob, ada, *[ben] * (verb == "leave")), [], far.gate.respond
+    bob.put_state(room, "m.room.join_rules", {"join_rule": "knock"})
+
+    def respond_late(request):
+        answer = respond(request)
+        if during in request.path and not done:
+            done.append(ben.do(room, verb) if verb == "leave" else enter(ben, verb, room, far))
+        return answer
+
+    with patch.object(far.gate, "respond", respond_late):
+        ada.join(room, far)
+    assert done and until(lambda: ada.membership(room, ben.id) == verb, 20)

@@ -135,7 +135,7 @@ def observe(
                 _add_to_room(room, member, effect)
             if isinstance(effect, machine.Show):
                 own = effect.signed
-                if room is None and before.strays:
+                if room is None:
                     _tell_other_joins(shard, own, before.strays)
                 post(
                     shard, record_remote, member, own.event, own.version, preview or [], own.held_id
@@ -164,11 +164,15 @@ def store_join(shard: Shard, room_id: str, join: Event, ancestors: list[str] | N
 
 
 def _tell_other_joins(shard: Shard, own: machine.Signed, strays: tuple[str, ...]) -> None:
-    """Their templates may predate this event, so their state would bring back the stray it ends."""
+    """Their templates may predate this event, so their state would bring back what it ends.
+
+    No server sends us our own event, so a quiet room would never get it.
+    """
     room_id = own.event.room_id
     rows.outdate_join_templates(shard, room_id)
     if joins_under_way(shard, room_id):
-        note_taken_back(shard, own.event, strays)
+        if strays:
+            note_taken_back(shard, own.event, strays)
         shard.local(Inbox).store(own.server, own.event)
         shard.local(Inbox).ask_to_sort(room_id)
 
