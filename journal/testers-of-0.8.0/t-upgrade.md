@@ -11,6 +11,7 @@ The tester was a model. Every run shared four cores with other work, at a load o
 | A retention policy that was lifted between `start` and the cutover took 15 of 15 messages | Each `start` emptied what had expired | 0.8.0 |
 | A live move through PgBouncer pooling by session was refused. It had worked on 0.7.0 | Every pooler was refused | 0.8.0 |
 | A decline or knock that crossed another member's first join never reached our copy of a quiet room | Only a leave that ended a stray was handed to that join | Earlier |
+| A decline was dropped if an earlier decline or knock was still unsettled | The older event's outcome cleared it | Earlier |
 
 ## Runs
 

@@ -419,10 +419,13 @@ def _on_outcome(row: Row, signed: Signed, outcome: Outcome) -> tuple[Row, list[E
         after = replace(after, watched=(*row.watched, event.event_id))
     if event.membership == "join":
         return _on_join(after, signed, outcome), []
+    # An invite that came after this event was signed, and was declined since, still needs a leave.
+    is_newer = row.wish.held == "invite" and row.wish.held_id != signed.held_id
+    declined = tuple(each for each in row.strays if is_newer and each == row.wish.held_id)
     if outcome is Outcome.REFUSED:
-        return replace(after, strays=()) if event.membership == "leave" else after, []
+        return replace(after, strays=declined) if event.membership == "leave" else after, []
     is_granted = (event.membership, signed.held_id) == (row.wish.membership, row.wish.held_id)
-    after = replace(after, is_awaited=row.is_awaited and not is_granted, strays=())
+    after = replace(after, is_awaited=row.is_awaited and not is_granted, strays=declined)
     after = replace(after, watched=_without(after.watched, event.auth_events))
     if event.membership == "knock" and row.wish.membership == "leave":
         return _with_stray(after, event.event_id), []
