@@ -198,8 +198,8 @@ if "cutover" in sys.orig_argv:
     from cairn.importing.shard.inventory import Tally
     from cairn.importing.taking_over import Takeover
     async def hold_writes(self, hold=Takeover.hold_writes, add=Tally.add):
-        async with self._copier.database.writing():
-            await self._copier.database.rows(
+        async with self.copier.database.writing():
+            await self.copier.database.rows(
                 '''UPDATE e2e_room_keys SET forwarded_count = 1 WHERE session_id = '0';
                 DELETE FROM device_inbox WHERE stream_id = 2'''
             )
