@@ -189,6 +189,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 |---|---|
 | [where-the-time-goes](where-the-time-goes.md) | The main job on twelve machines: its phases, its cores and its tail, beside the limit |
 | [testers-of-0.8.0](testers-of-0.8.0/) | What testers who wrote none of it found on running servers |
+| [checks-of-0.8.0](checks-of-0.8.0.md) | The checks after the fixes, the scripts that no longer pass, and what the fixes cost |
 | [second-reading-of-0.8.0](second-reading-of-0.8.0.md) | Which verdicts, changed tests and scripts stood up to a second reader |
 | [fixes-left-to-try](fixes-left-to-try.md) | Six arguments that no fix is possible, and what each leaves to try |
 | [parity-in-backups](parity-in-backups.md) | Why each file of a backup has parity, and what that cannot mend |
