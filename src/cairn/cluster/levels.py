@@ -8,9 +8,9 @@ docs/developers/schema.md.
 
 from cairn.storage.errors import UnknownFormat
 
-FIRST_LEVEL = 6
-"""Earlier formats had no rolling upgrades. Their data takes this level when it is opened."""
-OLDEST_LEVEL = 6
+FIRST_LEVEL = 7
+"""Data of an earlier format takes this level when it is opened, with every node stopped."""
+OLDEST_LEVEL = 7
 NEWEST_LEVEL = 8
 """This release runs at those two, and at any between them. A new cluster has the newest."""
 

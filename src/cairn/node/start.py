@@ -12,13 +12,17 @@ import uvloop
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.certificates import check_authority
-from cairn.cluster.deployment.home import Home, SetupError, explaining_a_full_disk
+from cairn.cluster.deployment.home import (
+    FIRST_FORMAT_WITH_LEVELS,
+    Home,
+    SetupError,
+    explaining_a_full_disk,
+)
 from cairn.cluster.deployment.release_check import (
     require_fitting_release,
     require_no_node_before_levels,
 )
 from cairn.cluster.deployment.reserve_keys import come_back, take_up_reserve
-from cairn.cluster.levels import FIRST_LEVEL
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory
 from cairn.node.launcher import Loan, borrow
@@ -86,7 +90,7 @@ def _run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> N
 
 
 def _take_mended_key(home: Home, directory: NodeDirectory) -> None:
-    if (charter := home.read_charter()).format < FIRST_LEVEL and home.has_other_key():
+    if (charter := home.read_charter()).format < FIRST_FORMAT_WITH_LEVELS and home.has_other_key():
         # It loads the tables, which a supervisor has no other need of.
         from cairn.node.unused_key import has_never_signed
 

@@ -33,6 +33,7 @@ logger = logging.getLogger(__name__)
 OLDEST_FORMAT = 1
 FIRST_FORMAT_WITH_MARK = 5
 """Of having run."""
+FIRST_FORMAT_WITH_LEVELS = 6
 LOCK_RETRY_S = 0.05
 
 
@@ -246,17 +247,18 @@ class Home:
         """The signing key's line. `FileNotFoundError` means a standby, or one that has moved."""
         line = self.parse_key()
         if self.has_other_key():
+            may_adopt = self.read_charter().format < FIRST_FORMAT_WITH_LEVELS
             is_mended = "If it held several keys, and you have removed some, run cairn key adopt."
             raise SetupError(
                 f"{self.key_file} is damaged, or is not this server's key. "
                 "Copy it from another node, or from a backup."
-                + (f" {is_mended}" if self.read_charter().format < FIRST_LEVEL else "")
+                + (f" {is_mended}" if may_adopt else "")
             )
         return line
 
     def adopt_key(self) -> None:
         """Only format 5 recorded a file that it could not read, and so could not sign with."""
-        if self.has_other_key() and self.read_charter().format >= FIRST_LEVEL:
+        if self.has_other_key() and self.read_charter().format >= FIRST_FORMAT_WITH_LEVELS:
             raise SetupError(
                 "This server has signed with another key. Copy that from another node, or from a "
                 "backup. To change the key, use cairn key rotate."

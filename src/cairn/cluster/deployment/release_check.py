@@ -4,10 +4,10 @@ The running nodes are asked, as this machine's `cluster.json` may be an old copy
 """
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.home import FIRST_FORMAT_WITH_LEVELS, Home, SetupError
 from cairn.cluster.deployment.reports import ask_every_node
 from cairn.cluster.deployment.strangers import find_outdated
-from cairn.cluster.levels import FIRST_LEVEL, OLDEST_LEVEL, known_level
+from cairn.cluster.levels import OLDEST_LEVEL, known_level
 from cairn.net.rpc.peers import remote
 
 
@@ -30,7 +30,7 @@ async def require_fitting_release(access: Access) -> None:
 
 async def require_no_node_before_levels(access: Access) -> None:
     """Those take no call from this release, and would all stop if it joined."""
-    if access.charter.format >= FIRST_LEVEL:
+    if access.charter.format >= FIRST_FORMAT_WITH_LEVELS:
         return
     if names := await find_outdated(access, [node.name for node in access.charter.roster.nodes]):
         raise SetupError(

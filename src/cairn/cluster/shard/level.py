@@ -17,6 +17,6 @@ def level_of(shard: Shard) -> int:
 
 def take_up_level(shard: Shard) -> int:
     """Raise the shard's level to the cluster's."""
-    if shard.host.level > level_of(shard):
+    if shard.host.level > (LEVEL.get(shard) or 0):
         LEVEL.put(shard, value=shard.host.level)
     return level_of(shard)
