@@ -249,20 +249,6 @@ async def test_an_ordered_cut_is_made_and_the_room_pays_for_what_stays(
         await local.on_shard(0, check)
 
 
-async def test_before_level_7_an_ordered_cut_stores_nothing_new(tmp_path):
-    def work(shard):
-        room, sent = large_messages(shard, 31)
-        pin(room, sent[1:])
-        with pytest.raises(worth.NotWorthIt):
-            compact_one_room(shard, room.room_id, None, None, False)
-        pin(room, sent[1:2])
-        compact_one_room(shard, room.room_id, None, None, False)
-        assert not any(PACKED_PINS.under(shard))
-
-    async with LocalCluster(tmp_path, shards=1, budget=30_000_000, level=6) as local:
-        await local.on_shard(0, work)
-
-
 async def test_a_packed_body_is_found_redacted_and_let_go(tmp_path):
     def stored(shard):
         settle(shard)

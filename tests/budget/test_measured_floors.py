@@ -9,14 +9,12 @@ from cairn.accounts import backups
 from cairn.cluster.sealed import settle
 from cairn.rooms import upkeep
 from cairn.rooms.compaction import growth
-from cairn.rooms.compaction.surveying import message_ages
 from cairn.rooms.registry import require_room
 from cairn.rooms.write import parking
 from cairn.services.budget import owned, recounting
 from cairn.storage.engines import open_engine
 from tests.budget.test_frozen_rooms import send
 from tests.rigs.local import LocalCluster
-from tests.rigs.members import text
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
 
 NO_LIMITS = {"limits": {"rate": False}}
@@ -71,26 +69,6 @@ async def test_forks_that_nobody_may_merge_are_growth_until_a_thaw(tmp_path, mon
 
     monkeypatch.setattr(upkeep, "MAX_SENDERS_TRIED", 0)
     async with LocalCluster(tmp_path, shards=1, settings=NO_LIMITS) as local:
-        await local.on_shard(0, work)
-
-
-async def test_until_level_7_rooms_weigh_what_the_last_release_guesses(tmp_path):
-    """Otherwise the two excuse different amounts, and each cuts what the other has kept."""
-
-    def work(shard):
-        room = counted_room(shard, "a")
-        for number in range(50):
-            send(room, ADA, "x", {"a": "a" * 60_000}, str(number))
-            relation = {"rel_type": "m.thread", "event_id": f"${number}"}
-            send(room, ADA, "m.room.message", text("+") | {"m.relates_to": relation})
-            shard.pause()
-        settle(shard)
-        owned.survey(shard, 0)
-        [ages], head = message_ages(shard, 0), room.head
-        assert ages.floor_growth > 0.7 * 50 * 60_000
-        assert ages.packed_bytes == growth.packed_size(head.message_bytes, head.last)
-
-    async with LocalCluster(tmp_path, shards=1, settings=NO_LIMITS, level=6) as local:
         await local.on_shard(0, work)
 
 

@@ -120,7 +120,7 @@ def keep_replies(room: Room, root_id: str, cut: int) -> None:
     It writes faster than the shard's upkeep would pack, so it packs as it goes.
     """
     shard, high = room.shard, (cut + 1).to_bytes(NUMBER_BYTES)
-    if cut <= room.head.cut or level_of(shard) < 7 or not is_event_id(root_id):
+    if cut <= room.head.cut or not is_event_id(root_id):
         return
     for cursor, number, child in children_of(room, root_id, high=high, backwards=False):
         is_cut = child.rel_type == THREAD and room.head.cut < number <= cut
@@ -226,8 +226,7 @@ def add_relation(room: Room, entry: Entry) -> None:
     number = entry.number.to_bytes(_NUMBER_BYTES)
     child = msgspec.msgpack.encode(Child(relation.rel_type, event.type, event.sender))
     CHILDREN.put(room.shard, subject_key(room, relation.event_id) + entry.cursor, number + child)
-    is_indirect = relation.rel_type != THREAD and level_of(room.shard) >= 7
-    if is_indirect and (root_id := thread_of(room, event)):
+    if relation.rel_type != THREAD and (root_id := thread_of(room, event)):
         THREAD_OF.put(room.shard, subject_key(room, event.event_id), number + root_id.encode())
     if relation.rel_type == ANNOTATION and server_of(event.sender) == room.shard.server_name:
         REACTIONS.put(room.shard, _reaction_key(room, event.sender, event.type, relation), number)
@@ -337,7 +336,7 @@ def _last_reply(room: Room, root_id: str) -> Cursor:
 def _add(room: Room, bundle: Bundle, relation: Relation, entry: Entry) -> None:
     event = entry.event
     if relation.rel_type == THREAD:
-        if not bundle.replies and level_of(room.shard) >= 7:
+        if not bundle.replies:
             bundle.counts_from = entry.number
         bundle.replies += 1
         bundle.last_reply = max(bundle.last_reply, entry.cursor or START)

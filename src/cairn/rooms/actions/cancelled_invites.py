@@ -8,7 +8,6 @@ from http import HTTPStatus
 
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.import_phase import is_importing
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import MatrixError
@@ -28,7 +27,7 @@ def watch_kicks(room: Room, changes: list[StateChange]) -> None:
         is_back = change.old_membership == "leave" and change.new_membership in ("invite", "join")
         if not is_back or server_of(change.key[1]) == shard.server_name:
             continue
-        is_live = level_of(shard) >= 7 and not (is_importing(shard) or room.head.join)
+        is_live = not (is_importing(shard) or room.head.join)
         if is_live and _is_undone(room, change.old, change.new):
             post(shard, repeat_kick, room.room_id, change.old)
 

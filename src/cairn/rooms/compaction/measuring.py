@@ -11,7 +11,6 @@ from cairn.cluster.sealed import SealedTable
 from cairn.cluster.sealed.columns import CorruptBlock
 from cairn.cluster.sealed.groups import RUN, runs_by_group, sealed_by_group
 from cairn.cluster.shard.import_phase import is_importing
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms import relations
@@ -49,11 +48,6 @@ class Size(Struct, array_like=True):
     compressed: int = 0
 
 
-class _OldSizes(dict[str, tuple[Baseline, Size]]):
-    def __init__(self, shard: Shard) -> None:
-        super().__init__()
-
-
 class IndexSizes(dict[bytes, tuple[int, int]]):
     """By prefix: the indexes that go with a room's messages, and can outweigh them.
 
@@ -76,7 +70,7 @@ def measure_indexes(shard: Shard, rows: Mapping[bytes, int]) -> None:
 OLD_SIZES = Records(
     1050, "measured old floors", tuple[Baseline, Size], Retention(Keep.FLOOR, "A row a room.")
 )
-"""What the room's state took at that baseline. Below level 7 it is only in memory."""
+"""What the room's state took at that baseline."""
 
 
 class FloorSurvey:
@@ -100,18 +94,14 @@ class FloorSurvey:
         shard, sealed = self._shard, self._sealed_bytes(_INDEXES, _BODIES)
         pinned = self._sealed_bytes((), (schema.PACKED_PINS, SKELETONS))
         sealed.update(self._forks)
-        measurements, remembered = shard.local(Measurements), shard.local(_OldSizes)
+        measurements = shard.local(Measurements)
         for prefix, (room_id, old, now) in self._rooms.items():
             size = replace(rows.get(prefix) or Size(), sealed=sealed[prefix] + pinned[prefix])
-            stored = OLD_SIZES.get(shard, room_id)
-            if (known := stored or remembered.get(room_id)) is None or known[0] != old:
+            if (known := OLD_SIZES.get(shard, room_id)) is None or known[0] != old:
                 part = guessed_size(old) / max(1, guessed_size(old) + guessed_growth(old, now))
                 # Pins are growth even in a room that is first measured, but a thaw accepts them.
                 accepted = size if known else replace(size, sealed=sealed[prefix])
                 known = old, Size(*(int(part * each) for each in astuple(accepted)))
-            if level_of(shard) < 7:
-                remembered[room_id] = known
-            elif stored != known:
                 OLD_SIZES.put(shard, room_id, value=known)
             total = price(size)
             measurements[room_id] = Measurement(
@@ -163,10 +153,7 @@ def _hot_bodies(shard: Shard, table: SealedTable) -> Iterator[tuple[bytes, int]]
 
 
 def measure_messages(shard: Shard) -> Mapping[bytes, bytearray] | None:
-    """Packed `RUN`s, by prefix.
-
-    None while they must be guessed: as 0.6.0 does, or for an unreadable part.
-    """
+    """Packed `RUN`s, by prefix. None while a part is unreadable, so they must be guessed."""
     usual: dict[bytes, int] = {}
 
     def usual_size(prefix: bytes) -> float:
@@ -176,12 +163,11 @@ def measure_messages(shard: Shard) -> Mapping[bytes, bytearray] | None:
         return 1 + usual.get(prefix, 0)
 
     with suppress(Unavailable, BlobMissing, CorruptBlock):
-        if shard.host.level >= 7:
-            hot, width = list(_hot_bodies(shard, schema.MESSAGES)), schema.PREFIX_BYTES
-            runs = runs_by_group(schema.MESSAGES.tree(shard), width, usual_size)
-            for key, size in hot:
-                runs[key[:width]] += RUN.pack(number := int.from_bytes(key[width:]), number, size)
-            return runs
+        hot, width = list(_hot_bodies(shard, schema.MESSAGES)), schema.PREFIX_BYTES
+        runs = runs_by_group(schema.MESSAGES.tree(shard), width, usual_size)
+        for key, size in hot:
+            runs[key[:width]] += RUN.pack(number := int.from_bytes(key[width:]), number, size)
+        return runs
     return None
 
 

@@ -9,7 +9,6 @@ from itertools import islice
 from msgspec import Struct
 
 from cairn.cluster.sealed.upkeep import free_dropped, seal_due_tables
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.migrating import finish_migration
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
@@ -88,7 +87,7 @@ def compact(
         report = Compaction(room_id, cut - room.head.cut, cutting.freed_bytes(room, cut), None)
         if report.events and not dry_run:
             essentials.list_state(room, cut)
-            if not is_ordered or level_of(shard) < 7:
+            if not is_ordered:
                 worth.require_worth(room, cut)
             worth.forget_refusal(room)
             undecided.warn_if_passed(room, cut)

@@ -72,7 +72,7 @@ def compact_unless_exempt(
 def compact_with_all(
     shard: Shard, room_id: str, keep_newest: int | None, before_ms: int | None, dry_run: bool
 ) -> Compaction:
-    """The same for `cairn compact`, from level 7."""
+    """The same for `cairn compact`."""
     return _unless_exempt(shard, room_id, keep_newest, before_ms, dry_run, is_ordered=True)
 
 

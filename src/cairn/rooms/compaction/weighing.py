@@ -8,7 +8,6 @@ error in it, and moves the mark to the newest event.
 
 from msgspec import Struct
 
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.rooms.room import Room
 
@@ -28,8 +27,7 @@ class Weighing:
 
     def __init__(self, room: Room) -> None:
         self._room, head = room, room.head
-        self._is_stored = level_of(room.shard) >= 7
-        whole = Older(head.last, head.message_bytes, head.cut > 0 or not self._is_stored)
+        whole = Older(head.last, head.message_bytes, head.cut > 0)
         self._older = OLDER.get(room.shard, room.room_id) or whole
         self._dropped_older = self._dropped_newer = 0
 
@@ -50,5 +48,4 @@ class Weighing:
             guess = older.size * (cut - head.cut) // (older.mark - head.cut)
             older.size = max(0, older.size - (guess if older.is_guess else self._dropped_older))
             head.message_bytes = older.size + newer
-        if self._is_stored:
-            OLDER.put(room.shard, room.room_id, value=older)
+        OLDER.put(room.shard, room.room_id, value=older)

@@ -3,8 +3,7 @@
 A cut copies the bodies that must stay. Senders choose those: pins, threads' roots, distant parents,
 the ancestors of extremities, and those of events that an absent server is owed. A cut for space
 that would mostly copy is refused, and the governor is told that the room's messages cannot be cut
-before a point where it pays. A cut on the operator's order is made anyway, in steps. Before level 7
-the copies go into the engine and grow the disk, so that is refused too.
+before a point where it pays. A cut on the operator's order is made anyway, in steps.
 """
 
 import zlib
@@ -13,7 +12,6 @@ from dataclasses import dataclass
 
 from cairn.cluster.sealed.groups import sealed_by_group
 from cairn.cluster.shard.budget_classes import ROW_COST
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import MatrixError
 from cairn.rooms import pins
@@ -83,8 +81,6 @@ def require_worth(room: Room, cut: int) -> None:
 
 def next_step(room: Room, goal: int) -> tuple[int, bool]:
     """The next cut on the way there, and whether its copies are to be packed. Pauses."""
-    if level_of(room.shard) < 7:
-        return goal, False
     most = min(max(STEP * room.shard.host.budget_bytes, LEAST_HARMLESS_BYTES), MOST_STEP_BYTES)
     while True:
         size = 0
@@ -142,17 +138,17 @@ def _unpaid_bytes(room: Room, cut: int) -> int | None:
 def _copies(room: Room, cut: int) -> Iterator[tuple[int, int, int]]:
     """The number, length and cost of each body that senders have chosen, in order. Pauses.
 
-    Most rooms have a dead server, which must not bar their cuts. So once copies are packed, what
-    is owed to it costs only a quarter more than it packs to.
+    Most rooms have a dead server, which must not bar their cuts. Copies are packed, so what is
+    owed to it costs only a quarter more than it packs to.
     """
     kept = relied_on.would_keep(room, cut) | pins.with_far_children(room, cut)
     kept |= _wide_ancestry(room, cut)
-    is_packed, packer = level_of(room.shard) >= 7, zlib.compressobj()
+    packer = zlib.compressobj()
     for record in filter(None, map(room.events.record, sorted(kept | pins.owed(room, cut)))):
         if record.number > room.head.cut and not record.flags & KEPT:
             body = room.events.stored_body(record) or b""
             cost = len(body) * ROW_COST
-            if is_packed and record.number not in kept:
+            if record.number not in kept:
                 cost = len(packer.compress(body) + packer.flush(zlib.Z_SYNC_FLUSH)) * 5 // 4
             yield record.number, len(body), cost
         room.shard.pause()

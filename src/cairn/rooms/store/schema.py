@@ -45,7 +45,7 @@ PINNED = Table(28, "pinned messages", Retention(Keep.COMPACTED, "Until a cut fin
 PACKED_PINS = SealedTable(
     1520, "packed pinned messages", PINNED.retention, EVENTS, group_bytes=PREFIX_BYTES
 )
-"""From level 7. `pinned_bodies` reads and writes both."""
+"""`pinned_bodies` reads and writes both."""
 STAMPED_AHEAD = Table(
     1522, "rooms stamped ahead", Retention(Keep.QUEUE, "Until stamped again.", (WORKING,))
 )

@@ -70,7 +70,7 @@ class Callers:
         if monotonic_s() < self._noted.get(server, -math.inf) + REMINDER_S:
             return
         with suppress(Moved):
-            if front.cluster.view.level >= 7 and front.service(LostKeys).restored_ms():
+            if front.service(LostKeys).restored_ms():
                 if len(self._noted) >= MAX_REMEMBERED:
                     self._noted.clear()
                 self._noted[server] = monotonic_s()
