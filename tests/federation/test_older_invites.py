@@ -1,7 +1,5 @@
 """A copy of an invite arrives after more have come and ended than a membership's row lists."""
 
-import pytest
-
 from cairn.accounts import memberships, older_invites
 from cairn.accounts.memberships import Membership
 from cairn.cluster.budget.payers import Payer
@@ -24,8 +22,7 @@ async def test_it_stays_ended(alice, host):
     assert await shown_as(alice, host.room.id) is None
 
 
-@pytest.mark.parametrize("level", [6, 7])
-async def test_whoever_pushes_it_out_pays_until_it_expires(tmp_path, monkeypatch, level):
+async def test_whoever_pushes_it_out_pays_until_it_expires(tmp_path, monkeypatch):
     def offer(shard, number, server):
         payer = Payer(STRANGERS.name, server)
         invite = Membership("invite", f"${number}", f"@bob:{server}", shown=b"[]", payer=payer)
@@ -36,8 +33,8 @@ async def test_whoever_pushes_it_out_pays_until_it_expires(tmp_path, monkeypatch
         assert offer(shard, 0, "far.test")
         assert all(offer(shard, number, "loud.test") for number in range(1, 60))
         assert held(shard, STRANGERS, "far.test") == 0
-        assert (held(shard, STRANGERS, "loud.test") > 4000) == (level == 7)
-        assert offer(shard, 0, "far.test") == (level == 6)
+        assert held(shard, STRANGERS, "loud.test") > 4000
+        assert not offer(shard, 0, "far.test")
         crowd_shares(monkeypatch)
         for days in 31, 62:  # The last invite's end pushes out one more.
             pass_time(monkeypatch, days * 86_400)
@@ -45,5 +42,5 @@ async def test_whoever_pushes_it_out_pays_until_it_expires(tmp_path, monkeypatch
         assert held(shard, STRANGERS) == 0
         assert not any(older_invites.OLDER_INVITES.under(shard))
 
-    async with LocalCluster(tmp_path, shards=1, level=level) as local:
+    async with LocalCluster(tmp_path, shards=1, level=7) as local:
         await local.on_shard(0, work)

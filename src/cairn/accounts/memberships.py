@@ -20,7 +20,6 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, INVITES, STRANGERS, WORKING, BudgetClass
 from cairn.cluster.shard.import_phase import is_importing
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.lifetimes import expires
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
@@ -212,7 +211,7 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
         membership.past_invites = (known.past_invites + replaced)[-MAX_PAST_INVITES:]
         if known.payer and replaced and len(known.past_invites) == MAX_PAST_INVITES:
             older_invites.add(shard, known.payer, user_id, room_id, known.past_invites[0])
-        if known.is_revised and level_of(shard) >= 7:
+        if known.is_revised:
             FIRST_POSITIONS.delete(shard, user_id, room_id)
     membership.position, membership.recorded_ms = shard.next_position(), now_ms()
     _store(shard, user_id, room_id, membership)
@@ -257,7 +256,7 @@ def revise_preview(shard: Shard, user_id: str, room_id: str, event_id: str, show
 
 
 def show_again(shard: Shard, user_id: str, room_id: str, pending: Membership) -> None:
-    if level_of(shard) >= 7 and FIRST_POSITIONS.get(shard, user_id, room_id) is None:
+    if FIRST_POSITIONS.get(shard, user_id, room_id) is None:
         FIRST_POSITIONS.put(shard, user_id, room_id, value=pending.position)
     pending.position, pending.is_revised = shard.next_position(), True
     _store(shard, user_id, room_id, pending)

@@ -9,11 +9,9 @@ from cairn.cluster.budget.payers import Payer
 from cairn.cluster.budget.reservations import deletes
 from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.budget_classes import INVITES, STRANGERS, BudgetClass
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 
-FROM_LEVEL = 7
 ROWS_BYTES = 64
 """About what both rows take beside the names in their keys."""
 
@@ -29,7 +27,7 @@ def has(shard: Shard, user_id: str, room_id: str, event_id: str) -> bool:
 
 
 def add(shard: Shard, payer: Payer, user_id: str, room_id: str, event_id: str) -> None:
-    if level_of(shard) >= FROM_LEVEL and not has(shard, *(names := (user_id, room_id, event_id))):
+    if not has(shard, *(names := (user_id, room_id, event_id))):
         OLDER_INVITES.put(shard, *names, value=True)
         BY_PAYER.put(shard, payer.class_name, payer.owner, *names, value=stamp_ms(shard))
         payer.charge(shard, _size(payer, *names))

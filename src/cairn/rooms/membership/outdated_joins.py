@@ -2,7 +2,6 @@
 
 from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, parts_of
 from cairn.protocol.events import Event
@@ -47,8 +46,7 @@ def is_unannounced(room: Room, event: Event) -> bool:
 
 
 def note_taken_back(shard: Shard, leave: Event, strays: tuple[str, ...]) -> None:
-    if level_of(shard) >= 7:
-        TAKEN_BACK.put(shard, leave.room_id, leave.sender, value=(stamp_ms(shard), strays))
+    TAKEN_BACK.put(shard, leave.room_id, leave.sender, value=(stamp_ms(shard), strays))
 
 
 def is_taken_back(room: Room, join: Event) -> bool:

@@ -11,7 +11,6 @@ from msgspec import Struct
 from cairn.cluster.shard.ages import aged_ms, ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
 from cairn.cluster.shard.import_phase import is_importing
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import job, wake
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, parts_of
@@ -21,7 +20,6 @@ from cairn.rooms.model import StateChange
 from cairn.rooms.room import Room
 from cairn.runtime.backoff import Backoff
 
-LEVEL = 7
 CALL_ROLL = "ask about the members"
 RETRY = Backoff(2.0, 1800.0)
 
@@ -58,7 +56,7 @@ CONTESTED = Records(
 def call_roll(room: Room, via: str = "") -> None:
     """It never suspends."""
     shard = room.shard
-    if level_of(shard) < LEVEL or is_importing(shard):
+    if is_importing(shard):
         return
     due_ms = aged_ms(shard) + int(RETRY.first_s * 1000)
     call = ROLL_CALLS.get(shard, room.room_id) or RollCall(due_ms)
@@ -71,8 +69,7 @@ def call_roll(room: Room, via: str = "") -> None:
 
 
 def contest(room: Room, user_id: str, join_id: str) -> None:
-    if level_of(room.shard) >= LEVEL:
-        CONTESTED.put(room.shard, room.room_id, user_id, value=(stamp_ms(room.shard), join_id))
+    CONTESTED.put(room.shard, room.room_id, user_id, value=(stamp_ms(room.shard), join_id))
 
 
 def is_contested(room: Room) -> bool:

@@ -10,7 +10,6 @@ from cairn.cluster.outbox import post
 from cairn.cluster.restores import unused_from
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS
-from cairn.cluster.shard.level import take_up_level
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -61,7 +60,7 @@ STRANGERS = Records(
 def note_unwitnessed(room: StoredRoom) -> None:
     shard = room.shard
     member = next(iter(room.members("join", server=shard.server_name)), None)
-    create = room.state_event(CREATE_KEY) if member and take_up_level(shard) >= 7 else None
+    create = room.state_event(CREATE_KEY) if member else None
     if member and create and create.content.get("m.federate", True) is True:
         join_id = room.event_id(room.state_number((MEMBER, member[0])))
         row = Unwitnessed(room.head.received_s, room.room_id, join_id)
@@ -69,10 +68,9 @@ def note_unwitnessed(room: StoredRoom) -> None:
 
 
 def ask_known_servers(shard: Shard) -> None:
-    if take_up_level(shard) >= 7:
-        for name, _ in KNOWN_SERVERS.under(shard):
-            post(shard, ask_server, name.decode(), True)
-            shard.pause()
+    for name, _ in KNOWN_SERVERS.under(shard):
+        post(shard, ask_server, name.decode(), True)
+        shard.pause()
 
 
 @operation("history.ask_server", is_postable=True)

@@ -34,7 +34,6 @@ from cairn.rooms.actions.founding import (
     Setting,
     found_room,
 )
-from cairn.rooms.actions.listings import set_published
 from cairn.runtime.clock import now_ms
 from cairn.services.accounts.allowance import EVENT_BYTES, Allowances
 from cairn.services.accounts.invite_blocking import refuse_blocked_invite
@@ -98,12 +97,9 @@ async def create_room(front: Front, creator: str, wish: NewRoom) -> str:
     state |= await _local_invites(front, creator, invitees, wish.is_direct)
     _pay_for_invites(front, creator, len(invitees))
     invitees = [invitee for invitee in invitees if (names.MEMBER, invitee) not in state]
-    inviter, is_published = Inviter(creator, wish.is_direct), wish.visibility == "public"
-    opening = Opening(inviter, invitees, is_published) if front.cluster.view.level >= 7 else None
-    room_id = await start_room(front, creator, version, content, state, alias, invitees, opening)
-    if is_published and opening is None:
-        await front.cluster.call(set_published, room_id, True)
-    await invite_all(front, room_id, inviter, invitees, are_stored=opening is not None)
+    opening = Opening(Inviter(creator, wish.is_direct), invitees, wish.visibility == "public")
+    room_id = await start_room(front, creator, version, content, state, alias, opening)
+    await invite_all(front, room_id, opening.inviter, invitees)
     return room_id
 
 
@@ -142,7 +138,6 @@ async def start_room(
     create_content: JsonObject,
     state: InitialState,
     alias: str | None = None,
-    invitees: Sequence[str] = (),
     opening: Opening | None = None,
 ) -> str:
     """Make a room with the creator joined and this state, in order; or refuse and make none."""
@@ -150,6 +145,7 @@ async def start_room(
     await front.service(Allowances).count(creator, len(encode_canonical(join)))
     state = {(names.MEMBER, creator): join} | state
     create = _create_event(front, creator, version, create_content, now_ms())
+    invitees = opening.invitees if opening else []
     invites: InitialState = {(names.MEMBER, user): {"membership": "invite"} for user in invitees}
     _rehearse(create, version, state | invites)
     while not await front.cluster.call(found_room, create.room_id, create, version.identifier):

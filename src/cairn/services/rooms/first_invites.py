@@ -37,18 +37,13 @@ logger = logging.getLogger(__name__)
 POLL_S, LEAVING_PATIENCE_S = 0.5, 30.0
 
 
-async def invite_all(
-    front: Front, room_id: str, inviter: Inviter, invitees: list[str], *, are_stored: bool
-) -> None:
+async def invite_all(front: Front, room_id: str, inviter: Inviter, invitees: list[str]) -> None:
     """The room exists, so its creator must get its ID. A task sends what is stored and left."""
-    if not are_stored:
-        await _send(front, room_id, inviter, invitees, are_stored=False)
-        return
     # A client that gave up waiting would make a second room.
     with suppress(Unavailable, TimeoutError):
         async with asyncio.timeout(CALL_PATIENCE_S):
             try:
-                left = await _send(front, room_id, inviter, invitees, are_stored=True)
+                left = await _send(front, room_id, inviter, invitees)
             except Unavailable:
                 left = set(invitees)
             if not left:
@@ -70,7 +65,7 @@ async def invite_before_levels(front: Front, room_id: str, user_id: str, levels:
 
 
 async def _owed_by(front: Front, room_id: str, user_id: str) -> dict[str, Inviter]:
-    owed = await front.cluster.call(owed_invites, room_id) if front.cluster.view.level >= 7 else {}
+    owed = await front.cluster.call(owed_invites, room_id)
     return {invitee: inviter for invitee, inviter in owed.items() if inviter.user_id == user_id}
 
 
@@ -84,7 +79,7 @@ async def _send_at_once(front: Front, room_id: str, owed: dict[str, Inviter]) ->
     with suppress(TimeoutError):
         async with asyncio.timeout(LEAVING_PATIENCE_S):
             while True:
-                skipped |= await _send(front, room_id, inviter, list(owed), are_stored=True)
+                skipped |= await _send(front, room_id, inviter, list(owed))
                 owed = await call(owed_invites, room_id)
                 if not owed and not skipped:
                     return
@@ -98,14 +93,11 @@ async def _send_at_once(front: Front, room_id: str, owed: dict[str, Inviter]) ->
         raise retry_later("The room's first invites are still being sent", 1000)
 
 
-async def _send(
-    front: Front, room_id: str, inviter: Inviter, invitees: list[str], *, are_stored: bool
-) -> set[str]:
+async def _send(front: Front, room_id: str, inviter: Inviter, invitees: list[str]) -> set[str]:
     """Gives the invitees whom it left to another front."""
     left: set[str] = set()
     call, sender = front.cluster.call, inviter.user_id
     direct = {"is_direct": True} if inviter.is_direct else {}
-    only_from = [""] if are_stored else []
 
     async def may_invite() -> bool:
         account = await call(read_account, sender)
@@ -113,21 +105,14 @@ async def _send(
 
     async def invite(invitee: str) -> None:
         try:
-            await change_membership(
-                front, sender, room_id, invitee, "invite", direct, (), only_from
-            )
+            await change_membership(front, sender, room_id, invitee, "invite", direct, (), [""])
         except MatrixError as error:
-            if are_stored and error.status in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.CONFLICT):
+            if error.status in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.CONFLICT):
                 raise
             logger.info("%s was made without an invite of %r: %r", room_id, invitee, error)
 
     async def invite_users_of(server: str) -> None:
         theirs = [each for each in invitees if server_of(each) == server]
-        if not are_stored:
-            for invitee in theirs:
-                if await may_invite():
-                    await invite(invitee)
-            return
         with suppress(MatrixError):  # The task goes on.
             for invitee in theirs:
                 if not await may_invite():
@@ -149,6 +134,6 @@ async def finish_invites(front: Front, task: Task) -> None:
     await call(finish_opening, room_id)
     if not (owed := await call(owed_invites, room_id)):
         return
-    await _send(front, room_id, next(iter(owed.values())), list(owed), are_stored=True)
+    await _send(front, room_id, next(iter(owed.values())), list(owed))
     if left := await call(owed_invites, room_id):
         raise retry_later(f"{len(left)} invites await their servers", int(HEAD_START_S * 1000))

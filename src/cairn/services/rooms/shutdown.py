@@ -45,15 +45,14 @@ async def shut_down(front: Front, task: Task) -> None:
     # While a member is still joined, the others can leave without asking another server.
     for membership in ("knock", "invite"):
         await remove_those(membership)
-    if front.cluster.view.level >= 7:  # All that need not wait for a redaction.
-        await remove_all(lambda after: call(next_unneeded, room_id, job_id, after))
-        await _unlist(front, room_id, job_id)
+    # All that need not wait for a redaction.
+    await remove_all(lambda after: call(next_unneeded, room_id, job_id, after))
+    await _unlist(front, room_id, job_id)
     await remove_those("join")
-    if front.cluster.view.level >= 7:
-        # With no member joined, only the accounts know who is invited or has knocked.
-        for user_id in chain.from_iterable(await front.cluster.call_all(users_at_door, room_id)):
-            if await call(note_shutdown, room_id, job_id, Shutdown(0, members=[user_id])):
-                await _remove(front, room_id, job_id, user_id)
+    # With no member joined, only the accounts know who is invited or has knocked.
+    for user_id in chain.from_iterable(await front.cluster.call_all(users_at_door, room_id)):
+        if await call(note_shutdown, room_id, job_id, Shutdown(0, members=[user_id])):
+            await _remove(front, room_id, job_id, user_id)
     if not await _unlist(front, room_id, job_id):
         return
     if may_gain_members:

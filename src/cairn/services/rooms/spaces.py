@@ -35,7 +35,6 @@ WALKS_OF_A_PARTY, SMALL_PAGE_BYTES = 4, 64 << 10
 PAUSED_WALKS = MemoryClass("walks through spaces", 16 * MIB)
 REMOTE_TIMEOUT_S, PAGE_S = 10.0, 20.0
 MAX_ORDER_LENGTH = 50
-MARKS_LEVEL = 7
 
 
 class _RemoteAnswer(Struct):
@@ -201,8 +200,7 @@ class Walks:
             raise forbidden("You may not see this room")
         if not walk.stack:
             return rooms, None
-        is_marked = self._front.cluster.view.level >= MARKS_LEVEL
-        mark = await note_walk(self._front, user_id, walk.given) if is_marked else ""
+        mark = await note_walk(self._front, user_id, walk.given)
         stop = Stop(start.count + len(rooms), mark)
         self._paused[*request, stop] = walk
         return rooms, stop

@@ -224,11 +224,7 @@ class Driver:
     async def _may_lack_last_event(self, server: str) -> bool:
         """The member's, such as their leave or invite, if that was made in our copy of the room."""
         held, front = self._held, self._front
-        if (
-            self._kind == "leave"
-            or not (held and held.room_position)
-            or front.cluster.view.level < 7
-        ):
+        if self._kind == "leave" or not (held and held.room_position):
             return False
         is_ours = front.is_local(held.sender) and held.membership != "ban"
         return is_ours and await self._call(joining.is_unsent, self._room_id, server)

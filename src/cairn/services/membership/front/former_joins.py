@@ -7,5 +7,4 @@ from cairn.rooms.membership.intents import disown_joins
 @standing
 class FormerJoins:
     def __init__(self, front: Front) -> None:
-        if front.cluster.view.level >= 7:
-            front.tasks.spawn(front.cluster.call_all(disown_joins, front.name))
+        front.tasks.spawn(front.cluster.call_all(disown_joins, front.name))

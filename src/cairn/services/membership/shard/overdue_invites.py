@@ -9,7 +9,6 @@ from contextlib import suppress
 from math import inf
 
 from cairn.cluster.shard.budget_classes import DAY_MS
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.tasks.queue import offer_task
@@ -49,11 +48,8 @@ def offer_overdue_invites(shard: Shard) -> None:
         if age_ms > LIFETIME_MS or not is_sound or is_judged(room, event):
             forget(shard, event)
         elif age_ms > OVERDUE_MS and not (expected.is_offered or is_overtaken(room, event)):
-            if level_of(shard) < 7:
-                offer_invite(shard, event.room_id, event.event_id)
-            elif age_ms > asked_at.get(event.event_id, -inf) * 1.5 and offer_task(
-                shard, event.room_id, CONFIRM_INVITE, event.event_id.encode()
-            ):
+            is_due = age_ms > asked_at.get(event.event_id, -inf) * 1.5
+            if is_due and offer_task(shard, event.room_id, CONFIRM_INVITE, event.event_id.encode()):
                 asked_at[event.event_id] = age_ms
         waiting.add(event.event_id)
     for event_id in asked_at.keys() - waiting:
