@@ -10,19 +10,17 @@ import pytest
 from msgspec.structs import replace
 
 from cairn.backup.fitting import restored_entitlement
-from cairn.cluster.budget.terms import RECKONING, read_terms
+from cairn.cluster.budget.terms import RECKONING, Entitlement, read_terms
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.deployment.roster_edits import edit_roster
 from cairn.cluster.deployment.total import set_budget
 from cairn.cluster.directory import (
     BUDGET_KEY,
-    LEVEL_KEY,
     ROOM_KEY,
     SHARES_KEY,
     declaration_key,
     encode,
 )
-from cairn.cluster.levels import encode_level
 from cairn.cluster.settings import Settings
 from cairn.move.space import Holdings, adopt_shares, shortage
 from cairn.node.changes import add_node, remove_nodes, replace_node
@@ -140,30 +138,18 @@ async def test_a_governor_that_has_not_heard_of_a_raise_cuts_nothing(scripted):
         assert cluster.message_bytes == stored
 
 
-async def test_cuts_for_growth_go_on_while_the_view_comes_from_an_older_worker(scripted):
+@pytest.mark.parametrize("declared", ["", "abcd"])
+async def test_an_upgrade_from_a_release_that_reckoned_more_room_cuts_nothing(scripted, declared):
+    """The nodes of 0.5.0 declared no settings, and those of 0.6.0 recorded no room."""
     async with scripted() as cluster:
-        stored = await cluster.fill(1.1)
-        await (front := Process(cluster)).look()
-        front.view = replace(front.view, entitlement=None, proxies=None)
-        for _ in range(2):
-            await front.tick()
-        assert cluster.message_bytes < 0.9 * stored
-
-
-@pytest.mark.parametrize(("declared", "is_cut"), [("", False), ("abcd", True)])
-async def test_an_upgrade_from_a_release_that_reckoned_more_room_cuts_nothing(
-    scripted, declared, is_cut
-):
-    """The nodes of 0.5.0 declared no settings. What 0.6.0 has left over its room is growth."""
-    async with scripted() as cluster:
-        await cluster.put({SHARES_KEY: encode(SHARES), LEVEL_KEY: encode_level(6)})
+        await cluster.put({SHARES_KEY: encode(SHARES)})
         for name in declared:
             await cluster.put({declaration_key(name): encode({})})
         await cluster.front.look()
         await (meter := cluster.front.meter).survey()
         stored = cluster.message_bytes = int(meter.gauge().room() / meter.parity_cost())
         await cluster.front.settle()
-        assert (cluster.message_bytes < stored) is is_cut
+        assert cluster.message_bytes == stored
 
 
 async def test_a_release_that_reckons_otherwise_says_so(scripted):
@@ -303,24 +289,23 @@ async def test_room_that_was_kept_can_be_filled_again_after_a_cut_by_hand(script
         assert cluster.message_bytes == stored
 
 
-async def test_history_that_was_kept_outlasts_going_back_to_a_release_with_no_record(scripted):
-    async with scripted("abc", 1200 * MB) as cluster:
-        await cluster.put({LEVEL_KEY: encode_level(6)})
-        stored = await cluster.fill(1)
-        await add_node(Process(cluster), node_named("x", is_storage=False))
-        await cluster.front.settle()
+async def fill_under_guesses(cluster, part, is_recorded):
+    """As 0.6.0 leaves it, with no record, or 0.7.0 before its upgrade was finalized."""
+    stored = await cluster.fill(part)
+    if is_recorded:
+        terms, _ = await read_terms(cluster.log)
+        await cluster.put(dict([Entitlement(terms, is_guessed=True).row()]))
+    else:
         await cluster.log.commit([Change(delete=[(ROOM_KEY, ROOM_KEY + b"\0")])])
-        await Process(cluster).settle()
-        assert cluster.message_bytes == stored
+    return stored
 
 
+@pytest.mark.parametrize("is_recorded", [True, False])
 @pytest.mark.parametrize("is_heard", [True, False])
-async def test_finalizing_cuts_nothing_that_a_guess_had_excused(scripted, is_heard):
+async def test_old_data_loses_nothing_that_a_guess_had_excused(scripted, is_heard, is_recorded):
     """The scripted rooms excuse nothing, like those whose floors have just been measured."""
     async with scripted() as cluster:
-        await cluster.put({LEVEL_KEY: encode_level(6)})
-        stored = await cluster.fill(1.15)
-        await cluster.put({LEVEL_KEY: encode_level(7)})
+        stored = await fill_under_guesses(cluster, 1.15, is_recorded)
         if not is_heard:
             await cluster.front.tick()
         await cluster.front.settle()
@@ -333,32 +318,11 @@ async def test_finalizing_cuts_nothing_that_a_guess_had_excused(scripted, is_hea
         assert cluster.message_bytes < 0.9 * stored
 
 
-async def test_a_consent_just_before_finalizing_is_none_to_that_cut(scripted):
+async def test_old_data_keeps_no_room_for_history_that_fits(scripted):
     async with scripted() as cluster:
-        await cluster.put({LEVEL_KEY: encode_level(6)})
-        stored, command = await cluster.fill(1.15), Process(cluster)
-        command.level = 6
-        await set_budget(command, 1999 * MB)
-        await cluster.put({LEVEL_KEY: encode_level(7)})
-        await cluster.front.settle()
-        assert cluster.message_bytes == stored
-
-
-async def test_finalizing_keeps_no_room_for_history_that_fits(scripted):
-    async with scripted() as cluster:
-        await cluster.put({LEVEL_KEY: encode_level(6)})
-        await cluster.fill(0.99)
-        await cluster.put({LEVEL_KEY: encode_level(7)})
+        await fill_under_guesses(cluster, 0.99, is_recorded=True)
         await cluster.front.settle()
         assert cluster.front.meter.gauge().kept_room == 0
-
-
-async def test_a_budget_that_an_older_front_has_lowered_is_a_consent_too(scripted):
-    async with scripted() as cluster:
-        stored = await cluster.fill(0.9)
-        await cluster.put({BUDGET_KEY: b"%d" % (1700 * MB), LEVEL_KEY: encode_level(6)})
-        await cluster.front.settle()
-        assert cluster.message_bytes < 0.8 * stored
 
 
 def test_idle_shares_that_history_has_kept_excuse_no_flood_as_well():

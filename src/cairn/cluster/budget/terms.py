@@ -41,7 +41,7 @@ class Entitlement(Struct, frozen=True):
     kept_room: int = 0
     """In bytes on disk, if that is more than these terms give."""
     is_guessed: bool = False
-    """Until level 7 rooms are weighed by guess, and their measured floods may excuse less."""
+    """From before format 7, when rooms were weighed by guess. Measured, they may excuse less."""
 
     def row(self) -> Row:
         return ROOM_KEY, encode(self)

@@ -10,7 +10,7 @@ from cairn.cluster.front import Front
 from cairn.rooms.compaction.auditing import free_space_now, records_written
 from cairn.rooms.compaction.causes import compact_one_room
 from cairn.rooms.compaction.operations import Compaction
-from cairn.rooms.compaction.retention import compact_unless_exempt, compact_with_all
+from cairn.rooms.compaction.retention import compact_with_all
 
 LONGEST_TURN_S = 1.0
 """A large room's cut is mostly a background read, and other rooms need not wait for its end."""
@@ -35,8 +35,7 @@ class ByHand:
         """One room at a time on each worker, which so has a rest while each cut is committed."""
         cluster, plan = self._cluster, self._cluster.view.plan
         owner = plan[cluster.shard_of(room_id)].owner if plan else ""
-        with_all = compact_with_all if cluster.view.level >= 7 else compact_unless_exempt
-        cut = with_all if unless_exempt else compact_one_room
+        cut = compact_with_all if unless_exempt else compact_one_room
         async with self._turns.setdefault(owner, asyncio.Lock()):
             cutting = asyncio.create_task(
                 cluster.call(cut, room_id, keep_newest, before_ms, dry_run)

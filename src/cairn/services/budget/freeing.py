@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 from cairn.accounts.media.cache import evict_media
 from cairn.cluster.client import Cluster
 from cairn.cluster.front import Front
-from cairn.cluster.shard.ages import read_aged_ms, read_ago_ms
+from cairn.cluster.shard.ages import read_ago_ms
 from cairn.cluster.site import Site
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction import undecided
@@ -39,9 +39,7 @@ def history_of(front: Front) -> HistorySettings:
 
 async def time_ago(front: Front, age_ms: int) -> int:
     """What came before it is surely this old, whatever this machine's clock says."""
-    if age_ms and front.cluster.view.level >= 7:
-        return await front.cluster.call(read_ago_ms, 0, age_ms)
-    return await front.cluster.call(read_aged_ms, 0) - age_ms if age_ms else clock.now_ms()
+    return await front.cluster.call(read_ago_ms, 0, age_ms) if age_ms else clock.now_ms()
 
 
 async def evict_cache(front: Front, wanted: int) -> None:

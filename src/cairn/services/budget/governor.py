@@ -159,9 +159,8 @@ class Governor:
         terms, record = self._meter.terms(), self._meter.record()
         level = self._front.cluster.view.level
         logged, guards = await read_terms(access.log)
-        self._meter.logged_record = dict(guards)[directory.ROOM_KEY]
         is_level = parse_level(await read_key(access.log, directory.LEVEL_KEY)) == level
-        if is_level and (logged, self._meter.logged_record) == (terms, record):
+        if is_level and (logged, dict(guards)[directory.ROOM_KEY]) == (terms, record):
             return guards
         await access.catch_up()  # A node whose disk is full cannot store a new roster.
         self._surveyed_at = -math.inf
@@ -205,8 +204,6 @@ class Governor:
         shares = wanted.shares()
         if not (takes_nothing or self._surely_has_room(wanted)):
             shares = {name: min(share, shares[name]) for name, share in meter.shares().items()}
-        if self._front.cluster.view.level < 7 and meter.recorded().kept_room:
-            shares = meter.fitting(shares)  # 0.6.0 may take over, and knows of no kept room.
         if shares != granted:
             key, old = directory.SHARES_KEY, directory.encode(granted) if granted else None
             change = Change([(key, old)], [(key, directory.encode(shares))])

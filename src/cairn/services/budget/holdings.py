@@ -81,7 +81,7 @@ async def free_owner(front: Front, owner: str, names: list[str], dry_run: bool) 
 
 
 async def read_holdings(cluster: Cluster, named: int) -> list[Holdings]:
-    return await cluster.call_all(members_holdings, named, None) if cluster.view.level >= 7 else []
+    return await cluster.call_all(members_holdings, named, None)
 
 
 async def class_reports(front: Front, limit: int = LISTED_OWNERS) -> dict[str, ClassReport]:
@@ -92,9 +92,9 @@ async def class_reports(front: Front, limit: int = LISTED_OWNERS) -> dict[str, C
         total = sum(shard[name].held_bytes for shard in shards)
         reports[name] = ClassReport(total, first.capacity_bytes, dict(owners.most_common(limit)))
     del reports[SCRATCH.name]
-    if holdings := await read_holdings(front.cluster, limit):
-        pool = Pool.of(holdings[0].space_bytes, holdings)
-        owners = sum((Counter(each.heaviest) for each in holdings), Counter[str]())
-        heaviest = dict(owners.most_common(limit))
-        reports[ACCOUNTS] = ClassReport(pool.total, pool.capacity(is_bulk=True), heaviest)
+    holdings = await read_holdings(front.cluster, limit)
+    pool = Pool.of(holdings[0].space_bytes, holdings)
+    owners = sum((Counter(each.heaviest) for each in holdings), Counter[str]())
+    heaviest = dict(owners.most_common(limit))
+    reports[ACCOUNTS] = ClassReport(pool.total, pool.capacity(is_bulk=True), heaviest)
     return reports

@@ -75,8 +75,6 @@ class Meter:
         self._absences = Absences()
         self.surveys: list[Survey] = []
         self.holdings: list[Holdings] = []
-        self.logged_record: bytes | None = None
-        """As last read from the log. A worker of 0.6.0 gives views without it."""
         self._supposed: Charter | None = None
         self._supposed_shares: dict[str, float] | None = None
 
@@ -150,7 +148,7 @@ class Meter:
         return gauge if terms.is_divided else gauge.undivided()
 
     def record(self) -> bytes | None:
-        return self._cluster.view.entitlement or self.logged_record
+        return self._cluster.view.entitlement
 
     def recorded(self) -> Entitlement:
         """Release 0.6.0 kept no record. A log that is older gets one from the `Declarer`."""
@@ -159,11 +157,9 @@ class Meter:
         return Entitlement(replace(self.terms(), reckoning=1), is_guessed=True)
 
     def entitlement(self) -> Entitlement:
-        """The one on record, carried over to the present terms and level."""
+        """The one on record, carried over to the present terms."""
         recorded = self.recorded()
         carried = self._carried_over(replace(recorded, is_guessed=False))
-        if self._cluster.view.level < 7:
-            return replace(carried, is_guessed=True)
         if recorded.is_guessed:
             excused = room_for_excused(self._gauge_keeping(carried.kept_room))
             return replace(carried, kept_room=max(carried.kept_room, excused))
@@ -171,10 +167,6 @@ class Meter:
 
     def _carried_over(self, recorded: Entitlement) -> Entitlement:
         terms = self.terms()
-        if recorded.terms and terms.is_divided and terms.budget_bytes < recorded.terms.budget_bytes:
-            # A front of 0.6.0 has lowered it, and could not record that consent.
-            lowered = replace(recorded.terms, budget_bytes=terms.budget_bytes, is_divided=True)
-            recorded = Entitlement(lowered)
         if recorded == Entitlement(terms):
             return recorded
         now = self.at_rest(terms)
@@ -222,9 +214,8 @@ class Meter:
         self.surveys, self.holdings = surveys, await read_holdings(self._cluster, 0)
 
     def pool(self) -> Pool:
-        """Empty until level 7, as 0.6.0 would cut the history that it had made room for."""
-        charter, holdings = self.charter(), self.holdings if self._cluster.view.level >= 7 else []
-        return Pool.of(max(0, charter.budget_bytes - least_log_reserve(charter)), holdings)
+        charter = self.charter()
+        return Pool.of(max(0, charter.budget_bytes - least_log_reserve(charter)), self.holdings)
 
     async def save(self) -> None:
         await self._access.log.commit([Change(put=[(DISKS_KEY, directory.encode(self._disks))])])

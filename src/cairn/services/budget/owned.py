@@ -14,7 +14,6 @@ from cairn.cluster.sealed.columns import CorruptBlock
 from cairn.cluster.sealed.rewriting import limits_of
 from cairn.cluster.sealed.upkeep import free_dropped, live_bytes, seal_due_tables
 from cairn.cluster.shard.budget_classes import CLASSES, FLOOR, HISTORY
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.overlay import Writes
 from cairn.cluster.shard.shard import Shard
@@ -95,15 +94,13 @@ def _count_rows(shard: Shard) -> Rows:
 
     shard.local(Tally).begin_measuring()
     plain, compressed, padding = charge(list(filter(_is_counted, TABLES.values())))
-    if level_of(shard) >= 7:
-        charge(OWED_TO_SERVERS)
+    charge(OWED_TO_SERVERS)
     charge_members(shard, sizes, lambda size: price(size) * parity)
     # One unreadable part must not blind the governor. The last measurements stand meanwhile.
     with suppress(Unavailable, BlobMissing, CorruptBlock):
-        if shard.host.level >= 7:  # 0.6.0 guesses, and would cut what a measurement had excused.
-            floors.finish(by_room(shard, sizes), price)
-            rows = {name: price(n) for (name, kind), n in sizes.items() if kind == OF_MESSAGES}
-            measure_indexes(shard, rows)
+        floors.finish(by_room(shard, sizes), price)
+        rows = {name: price(n) for (name, kind), n in sizes.items() if kind == OF_MESSAGES}
+        measure_indexes(shard, rows)
     return Rows(plain + _new_padding(shard, padding), compressed)
 
 
@@ -113,8 +110,6 @@ MEASURERS.append(count_rows)
 
 def _new_padding(shard: Shard, padding: int) -> int:
     """What an upgrade or a move to this engine has brought is no growth, and must cause no cut."""
-    if level_of(shard) < 7:
-        return 0
     stored = OLD_PADDING.get(shard)
     old = padding if stored is None else min(padding, stored)
     if shard.store.engine.COMPRESSES:
