@@ -28,8 +28,6 @@ from cairn.rooms.write.provisional import Word, given_for
 
 logger = logging.getLogger(__name__)
 
-FROM_LEVEL = 7
-
 
 class Wait(Struct, array_like=True):
     """What a verdict has just shown is new to members, so it gets `history.min_age` too."""

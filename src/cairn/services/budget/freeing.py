@@ -65,10 +65,9 @@ async def weigh_rooms(front: Front, meter: Meter) -> tuple[list[Ages], Sharing]:
 
 
 async def spare_undecided(cluster: Cluster, sharing: Sharing) -> None:
-    if cluster.view.level >= undecided.FROM_LEVEL:
-        parts = cluster.by_shard(sharing.due()).items()
-        found = await asyncio.gather(*(cluster.call(undecided.undecided_since, *p) for p in parts))
-        sharing.spare(ChainMap(*found))
+    parts = cluster.by_shard(sharing.due()).items()
+    found = await asyncio.gather(*(cluster.call(undecided.undecided_since, *p) for p in parts))
+    sharing.spare(ChainMap(*found))
 
 
 async def freeze_only(front: Front, rooms: list[Ages], frozen: set[str]) -> None:
