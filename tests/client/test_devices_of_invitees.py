@@ -1,7 +1,6 @@
 """Clients encrypt for invitees, so they must hear of their devices."""
 
 from cairn.accounts.device_lists import Change, publish_change
-from cairn.cluster.shard.level import LEVEL
 from cairn.rooms.ephemeral import companions
 from cairn.rooms.registry import require_room
 from tests.moderation.moderating import newcomer
@@ -31,13 +30,12 @@ def test_an_invitee_is_tracked_until_their_last_invite_ends(cairn):
     assert listed() == []
 
 
-async def test_so_is_one_from_before_the_upgrade(tmp_path):
+async def test_so_is_one_from_before_the_upgrade(tmp_path, monkeypatch):
     def invite(shard):
         room = new_room(shard)
-        with room.writing():
-            LEVEL.put(shard, value=6)
+        with room.writing(), monkeypatch.context() as patch:
+            patch.setattr(companions, "post", lambda *_: None)  # As before level 7.
             room.send(ADA, "m.room.member", {"membership": "invite"}, BEN)
-            LEVEL.put(shard, value=7)
 
     async with LocalCluster(tmp_path, shards=1) as local:
         await local.on_shard(0, invite)

@@ -107,7 +107,7 @@ async def test_changes_of_keys_bring_no_account_data(front, monkeypatch):
     front.cluster, call, replies = front.local.cluster, front.local.cluster.call, []
     monkeypatch.setattr(front.cluster, "call", noted)
     monkeypatch.setattr(device_lists, "_is_in_history", AsyncMock(return_value=True))
-    await device_lists.changes_between(front, ADA, "PHONE", Token(), Token())
+    await device_lists.changes_between(front, ADA, Token(), Token())
     assert replies and "unwanted" not in str(replies)
 
 

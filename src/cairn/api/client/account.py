@@ -78,7 +78,7 @@ async def post_password(request: Request, who: Requester | None) -> Reply:
 async def post_deactivate(request: Request, who: Requester) -> Reply:
     body = await request.json(Deactivation, empty=b"{}")
     action = "deactivate your account for good"
-    if body.erase and request.front.cluster.view.level >= 7:
+    if body.erase:
         action += ", and erase your profile and messages"
     await confirm_member(request.front, who, body.auth, action)
     await request.front.cluster.call(deactivate, who.user_id, body.erase)

@@ -107,7 +107,7 @@ async def confirm_member(
 
     `details` tell this request from others with the same words.
     """
-    asked = who.user_id, who.device_id, action, *(details if front.cluster.view.level >= 7 else ())
+    asked = who.user_id, who.device_id, action, *details
     seals, digest = front.service(Seals), digest_of(repr(asked))
     session, failure = (auth.session or "") if auth else "", ""
     approval = seals.unpack(b"approval", session, Approval, FLOW_LIFETIME_S)

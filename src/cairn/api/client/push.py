@@ -110,8 +110,7 @@ async def set_pusher(request: Request, who: Requester) -> Reply:
     url, is_shared, body.append = _gateway_of(body), body.append, False
     shown = encode_checked(msgspec.to_builtins(body), strict=False)
     pusher = pushers.Pusher(body.app_id, body.pushkey, who.device_id, int(wall_s()), url, shown)
-    if request.front.cluster.view.level >= 7:
-        await call(pushers.await_release, who.user_id, body.pushkey)
+    await call(pushers.await_release, who.user_id, body.pushkey)
     await call(pushers.claim_pushkey, body.pushkey, body.app_id, who.user_id, is_shared)
     await call(
         pushers.add_pusher,

@@ -36,7 +36,7 @@ async def sync(request: Request, who: Requester) -> Reply:
 async def key_changes(request: Request, who: Requester) -> Reply:
     since = await checked_token(request.required("from"), request.front.cluster)
     until = parse_token(request.required("to"), request.front.cluster.shard_count)
-    return await changes_between(request.front, who.user_id, who.device_id, since, until)
+    return await changes_between(request.front, who.user_id, since, until)
 
 
 def _state_name(request: Request) -> str:

@@ -15,7 +15,6 @@ from cairn.accounts.joins import LONGEST_JOIN_MS, devices_may_have_changed
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import WORKING
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -157,8 +156,7 @@ def _slot_of(user_id: str) -> int:
 @operation("rooms.client.companions.note_device_change", is_postable=True)
 def note_device_change(shard: Shard, room_id: str, user_id: str) -> None:
     room = open_room(shard, room_id)
-    tracked = PRESENT if level_of(shard) >= 7 else ("join",)
-    if room and room.membership(user_id) in tracked and not OUTGROWN.get(shard, room_id):
+    if room and room.membership(user_id) in PRESENT and not OUTGROWN.get(shard, room_id):
         _announce(room, user_id, has_left=False)
 
 
@@ -266,12 +264,7 @@ def _track(room: Room, user_id: str, old: str | None, new: str | None) -> None:
     if "join" in (old, new):
         post(room.shard, set_shared, user_id, room.room_id, new == "join")
     if "invite" in (old, new):
-        _track_invite(room, user_id, is_invited=new == "invite")
-
-
-def _track_invite(room: Room, user_id: str, *, is_invited: bool) -> None:
-    if level_of(room.shard) >= 7:
-        post(room.shard, set_invited, user_id, room.room_id, is_invited)
+        post(room.shard, set_invited, user_id, room.room_id, new == "invite")
 
 
 def enrol(room: Room, membership: str) -> None:
@@ -304,7 +297,7 @@ def _untrack(room: Room, user_id: str) -> None:
     if not change.has_left and (is_outgrown or membership != "join"):
         post(room.shard, set_shared, user_id, room.room_id, False)
     if not change.has_left and (is_outgrown or membership != "invite"):
-        _track_invite(room, user_id, is_invited=False)
+        post(room.shard, set_invited, user_id, room.room_id, False)
 
 
 @job(600.0, queue=ENROLLING.table)

@@ -4,7 +4,6 @@ from collections.abc import Iterator
 
 import msgspec
 
-from cairn.cluster.shard.level import level_of
 from cairn.rooms.model import END, START
 from cairn.rooms.relations import OLDER_RECEIPTS, scan_rows, subject_key, until_cut
 from cairn.rooms.room import Room
@@ -14,9 +13,8 @@ _decode = msgspec.msgpack.Decoder(Receipt).decode
 
 
 def keep(room: Room, receipt: Receipt) -> None:
-    if level_of(room.shard) >= 7:
-        key = subject_key(room, receipt.user_id) + _name(receipt)
-        OLDER_RECEIPTS.put(room.shard, key, until_cut(room, msgspec.msgpack.encode(receipt)))
+    key = subject_key(room, receipt.user_id) + _name(receipt)
+    OLDER_RECEIPTS.put(room.shard, key, until_cut(room, msgspec.msgpack.encode(receipt)))
 
 
 def replaced_by(room: Room, receipt: Receipt) -> Receipt | None:

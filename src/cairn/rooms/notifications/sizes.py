@@ -1,6 +1,5 @@
 """How many members a room had at an event, by which push rules tell a chat from a group."""
 
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention, Table, key_of
 from cairn.rooms.model import StateChange
 from cairn.rooms.room import Room
@@ -23,7 +22,7 @@ _POSITION_BYTES, _SIZE_BYTES = 8, 4
 def note_size(room: Room, changes: list[StateChange]) -> None:
     growth = sum((c.new_membership == "join") - (c.old_membership == "join") for c in changes)
     shard, size = room.shard, room.member_count("join")
-    if not growth or level_of(shard) < 7:
+    if not growth:
         return
     if ALL_SIZES.get(shard, key := _key(room, room.position)) is None:
         ALL_SIZES.put(shard, key, (size - growth).to_bytes(_SIZE_BYTES))

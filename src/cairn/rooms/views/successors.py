@@ -6,7 +6,6 @@ Anyone can name a predecessor, so nothing is copied until the old room's tombsto
 from cairn.accounts.account_data import GLOBAL, TAGS, read_account_data, write_account_data
 from cairn.accounts.memberships import membership_in
 from cairn.cluster.outbox import post
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -43,7 +42,7 @@ def on_first_join(room: Room, user_id: str) -> None:
     shard, new = room.shard, room.room_id
     if (old := predecessor(room)) is None:
         return
-    if level_of(shard) < 7 or CONFIRMED.get(shard, new):
+    if CONFIRMED.get(shard, new):
         post(shard, carry_over, user_id, old, new)
     else:
         EARLY_JOINS.put(shard, new, user_id, value=True)
@@ -51,7 +50,7 @@ def on_first_join(room: Room, user_id: str) -> None:
 
 
 def vouch_for_successor(room: Room) -> None:
-    if level_of(room.shard) >= 7 and (new := successor(room)):
+    if new := successor(room):
         post(room.shard, confirm_successor, new, room.room_id)
 
 

@@ -13,7 +13,6 @@ from cairn.accounts.device_lists import DEVICE_UPDATE, LISTENERS, Change
 from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.import_phase import is_importing
-from cairn.cluster.shard.level import take_up_level
 from cairn.cluster.shard.operations import job, operation, wake
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -31,7 +30,7 @@ CHANGED = Records(1542, "members with new keys after an import", bool, _RETENTIO
 
 @operation("keys.begin_rounds")
 def begin_rounds(shard: Shard, index: int) -> None:
-    if is_importing(shard) and take_up_level(shard) >= 7:
+    if is_importing(shard):
         SCHEDULE.put(shard, value=(aged_ms(shard), 0))
         wake(shard, announce_again)
 

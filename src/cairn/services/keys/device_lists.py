@@ -21,7 +21,6 @@ from cairn.cluster.front import Front
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.import_phase import is_importing
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention, parts_of
@@ -118,7 +117,7 @@ def introduce_changed(shard: Shard, room_id: str, server: str, join: int) -> Non
     latest = list(islice(_changed_members(room, since), MOST_INTRODUCED + 1))
     for user_id in latest[:MOST_INTRODUCED]:
         post(shard, queue_introduction, user_id, [server])
-    if len(latest) > MOST_INTRODUCED and level_of(shard) >= 7:
+    if len(latest) > MOST_INTRODUCED:
         known = UNINTRODUCED.get(shard, room_id, server)
         UNINTRODUCED.put(
             shard, room_id, server, value=since if known is None else min(since, known)

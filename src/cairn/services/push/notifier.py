@@ -204,7 +204,7 @@ class _Sender:
     async def _is_old(self, room_id: str, held: Membership, known: Token) -> bool:
         """Whether the token had passed an invite before that was shown again."""
         cluster = self._hub.front.cluster
-        if not held.is_revised or cluster.view.level < 7:
+        if not held.is_revised:
             return False
         first = await self._call(first_position, self._user_id, room_id)
         return (first or inf) <= known.behind.get(cluster.shard_of(room_id), known.memberships)

@@ -10,7 +10,6 @@ from cairn.accounts.pool import Kind
 from cairn.accounts.sessions import is_signed_in, require_device
 from cairn.accounts.users import require_account
 from cairn.cluster.outbox import await_posts, post
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.subjects import Subject
@@ -79,8 +78,7 @@ def add_pusher(shard: Shard, user_id: str, pusher: Pusher, progress: str) -> Non
         _admit(shard, user_id, pusher, len(others), growth)
         PROGRESS.put(shard, user_id, *pusher.id, value=progress)
     _store(shard, user_id, [*others, pusher])
-    if level_of(shard) >= 7:
-        post(shard, check_claim, pusher.pushkey, pusher.app_id, user_id)
+    post(shard, check_claim, pusher.pushkey, pusher.app_id, user_id)
 
 
 def _admit(shard: Shard, user_id: str, pusher: Pusher, count: int, growth: int) -> None:

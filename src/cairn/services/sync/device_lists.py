@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from cairn.accounts.changes import account_changes, own_device_changes
+from cairn.accounts.changes import own_device_changes
 from cairn.accounts.memberships import Membership, read_memberships
 from cairn.cluster.front import Front
 from cairn.cluster.shard.eras import is_in_history
@@ -12,7 +12,6 @@ from cairn.rooms.ephemeral.companions import shared_rooms_of, tracking_rooms_of
 from cairn.rooms.sync.key_changes import rooms_since, tracked_changes
 from cairn.rooms.views.news import News
 from cairn.services.accounts.scatter import scatter
-from cairn.services.history.viewers import turn_of
 from cairn.services.sync.hub import Hub
 from cairn.services.sync_tokens import ACCOUNT_STREAM, Token
 
@@ -34,10 +33,9 @@ class DeviceLists:
         """`joined` is the reader's rooms. Whoever is still in one of those has not left."""
         self.parted.pop(user_id, None)
         # The user's own shard may not have heard yet of the departure that is being reported.
-        rooms_of = tracking_rooms_of if front.cluster.view.level >= 7 else shared_rooms_of
         left = {
             other
-            for share in await scatter(front, rooms_of, self.parted)
+            for share in await scatter(front, tracking_rooms_of, self.parted)
             for other, rooms in share.items()
             if joined.isdisjoint(set(rooms) - self.parted[other])
         }
@@ -46,14 +44,14 @@ class DeviceLists:
 
 
 async def changes_between(
-    front: Front, user_id: str, device_id: str, since: Token, until: Token
+    front: Front, user_id: str, since: Token, until: Token
 ) -> dict[str, list[str]]:
     """For `/keys/changes`. `changed` may also have users whose change came after `until`."""
     call = front.cluster.call
     if not await _is_in_history(front, user_id, since):
         since = Token()
     own, memberships = await asyncio.gather(
-        _own_changes(front, user_id, device_id, since.streams.get(ACCOUNT_STREAM, 1)),
+        call(own_device_changes, user_id, since.streams.get(ACCOUNT_STREAM, 1)),
         memberships_by_shard(front, user_id),
     )
     shards = {
@@ -71,14 +69,6 @@ async def changes_between(
             lists.add(news)
     joined = {room_id for rooms in shards.values() for room_id in rooms.stayed + rooms.joined}
     return await lists.settle(front, user_id, joined)
-
-
-async def _own_changes(front: Front, user_id: str, device_id: str, since: int) -> list[str]:
-    if front.cluster.view.level >= 7:
-        return await front.cluster.call(own_device_changes, user_id, since)
-    async with turn_of(front, user_id):  # This call brings all the account data that has changed.
-        changes = await front.cluster.call(account_changes, user_id, device_id, since, 0)
-    return changes.devices_changed
 
 
 async def _is_in_history(front: Front, user_id: str, token: Token) -> bool:

@@ -28,7 +28,7 @@ class PageRequest:
     room_id: str
     walk: Walk
     author: str = ""
-    """See `Requester.author`. A front of 0.6.0 gives none, as it is then the device's ID."""
+    """See `Requester.author`."""
 
 
 async def read_page(front: Front, request: PageRequest) -> bytes:
@@ -41,7 +41,7 @@ async def _page(front: Front, request: PageRequest) -> JsonObject:
     if gaps := front.service(ReadAhead).gaps_of(user_id, device_id, walk):
         front.service(Syncs).keep(user_id, device_id)
         gaps.begin(room_id, walk)
-    if page := await recent_page(front, user_id, request.author or device_id, room_id, walk):
+    if page := await recent_page(front, user_id, request.author, room_id, walk):
         return page
     if gaps and (chunk := await gaps.take(room_id, walk)):
         return timeline.page_of(front, room_id, walk, chunk)
@@ -53,7 +53,7 @@ async def _page(front: Front, request: PageRequest) -> JsonObject:
 
 def _viewing(front: Front, request: PageRequest) -> AbstractAsyncContextManager[Viewer]:
     """With no call, for a member who syncs here."""
-    hub, author = front.service(Hub), request.author or request.device_id
+    hub, author = front.service(Hub), request.author
     reader = hub.followed_reader(request.user_id)
     is_known = reader and reader.is_ready() and hub.is_in(reader, request.room_id)
     if reader and is_known and len(reader.ignored) <= SMALL_LIST:

@@ -47,7 +47,7 @@ class SyncRequest:
     full_state: bool
     presence: str
     author: str = ""
-    """See `Requester.author`. A front of 0.6.0 gives none, as it is then the device's ID."""
+    """See `Requester.author`."""
 
 
 def _shape_of(request: SyncRequest) -> tuple[str, str, str]:

@@ -28,7 +28,7 @@ class Watcher:
 
     def __init__(self, hub: Hub, user_id: str, device_id: str, author: str = "") -> None:
         self.hub = hub
-        self.device_id, self.author = device_id, author or device_id
+        self.device_id, self.author = device_id, author
         self.changed: set[Tail] = set()
         self.moved: set[int] = set()
         """Shards with a room in which the user's membership has changed."""
