@@ -34,7 +34,6 @@ from cairn.accounts.to_device import empty_inbox
 from cairn.accounts.users import account_locked, require_account
 from cairn.cluster.restores import session_generation
 from cairn.cluster.shard.budget_classes import WORKING
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -83,10 +82,7 @@ def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | Non
         name = old.name if old else new.name
         generation = session_generation(shard)
         device = Device(new.token_hash, name, now_ms(), new.address, new.renewal, generation)
-        if old:
-            device.incarnation = old.incarnation
-        elif level_of(shard) >= 7:
-            device.incarnation = new.token_hash[:8].hex()
+        device.incarnation = old.incarnation if old else new.token_hash[:8].hex()
         DEVICES.put(shard, user_id, new.device_id, value=device)
         if old and old.generation == ENDED:
             show_device_keys(shard, user_id, new.device_id)

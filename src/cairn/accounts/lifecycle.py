@@ -27,7 +27,6 @@ from cairn.accounts.users import (
 )
 from cairn.cluster.restores import Restore, last_restore
 from cairn.cluster.shard.budget_classes import WORKING
-from cairn.cluster.shard.level import take_up_level
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.subjects import Subject
@@ -151,7 +150,7 @@ def reactivate(shard: Shard, user_id: str) -> None:
     account = require_account(shard, user_id)
     if account.is_erased:
         announce_erasure(shard, user_id, has_ended=True)
-    if account.is_deactivated and take_up_level(shard) >= 7:
+    if account.is_deactivated:
         REOPENINGS.put(shard, user_id, value=(REOPENINGS.get(shard, user_id) or 0) + 1)
     account.is_deactivated = account.is_erased = False
     ACCOUNTS.put(shard, user_id, value=account)

@@ -21,7 +21,6 @@ from cairn.cluster.budget.reservations import LoanPending
 from cairn.cluster.outbox import OutboxSender
 from cairn.cluster.shard.budget_classes import FLOOR, ROW_COST
 from cairn.cluster.shard.import_phase import is_importing
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Table
@@ -161,7 +160,7 @@ class Kind:
 
         A negative size refunds. An overdraft doubles what is assured.
         """
-        if level_of(shard) < 7 or not shard.host.budget_bytes or is_importing(shard):
+        if not shard.host.budget_bytes or is_importing(shard):
             return True
         tally = shard.local(Tally)
         held, is_bulk = tally.held[user_id], self.name == BULK

@@ -56,7 +56,7 @@ class Ticket(msgspec.Struct, array_like=True, omit_defaults=True):
     issued_ms: int = 0
     restored_ms: int = 0
     asker: bytes = b""
-    """From level 7, for a holder that strangers share: it stands for the network that asked."""
+    """For a holder that strangers share: it stands for the network that asked."""
 
     def awaits(self, session_digest: str) -> bool:
         """Whether a link that was mailed for that session can still confirm the ticket."""

@@ -36,7 +36,7 @@ ACCOUNTS = Records(
     90, "accounts", Account, Retention(Keep.FLOOR, "For ever, so that no name is used twice.")
 )
 REOPENINGS = Records(1540, "reopenings", int, Retention(Keep.FLOOR, "A row a reopened account."))
-"""How often, from level 7 on. A restore tells by it that an account may have changed hands."""
+"""How often, since 0.7.0. A restore tells by it that an account may have changed hands."""
 
 
 @operation("accounts.read_account")

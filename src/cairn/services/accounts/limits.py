@@ -136,8 +136,8 @@ async def refund_everywhere(front: Front, rate: Rate, caller: str, address: str 
 
 
 def source_of(front: Front, address: str) -> str:
-    """The network that one customer holds. Empty before level 7."""
-    return _network_of(address, _SITE_PREFIX) if address and front.cluster.view.level >= 7 else ""
+    """The network that one customer holds."""
+    return _network_of(address, _SITE_PREFIX) if address else ""
 
 
 @operation("accounts.spend_shared")

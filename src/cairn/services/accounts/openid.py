@@ -10,8 +10,8 @@ LIFETIME_S = 3600
 
 
 def issue(front: Front, who: Requester) -> str:
-    device = f"\0{who.incarnation}/{who.device_id}" if front.cluster.view.level >= 7 else ""
-    return front.service(Seals).seal(b"openid", (who.user_id + device).encode())
+    note = f"{who.user_id}\0{who.incarnation}/{who.device_id}"
+    return front.service(Seals).seal(b"openid", note.encode())
 
 
 async def holder_of(front: Front, token: str) -> str:
@@ -21,7 +21,7 @@ async def holder_of(front: Front, token: str) -> str:
         incarnation, _, device_id = session.partition("/")
         account = await front.cluster.call(read_account, user_id)
         device = (await front.cluster.call(list_devices, user_id)).get(device_id)
-        has_session = not session or (
+        has_session = (
             device is not None and device.generation != ENDED and device.incarnation == incarnation
         )
         if account and has_session and not (account.is_deactivated or account.is_locked_by_admin):

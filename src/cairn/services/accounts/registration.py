@@ -10,7 +10,7 @@ import msgspec
 
 from cairn.accounts.lifecycle import check_name, create_account
 from cairn.accounts.nonces import spend_nonce
-from cairn.accounts.registration_tokens import HOME, SETTLE_USE, count_use, reserve_use, settle_use
+from cairn.accounts.registration_tokens import HOME, SETTLE_USE, reserve_use, settle_use
 from cairn.accounts.users import Account, read_account
 from cairn.cluster.front import Front
 from cairn.cluster.settings import Section
@@ -80,22 +80,16 @@ async def register(
 @asynccontextmanager
 async def spending_token(front: Front, token: str, user_id: str) -> AsyncIterator[None]:
     """The use is counted first, so that no fault admits too many. An unused one is returned."""
-    call, is_reserved = front.cluster.call, front.cluster.view.level >= 7
-    if not await (
-        call(reserve_use, HOME, token, user_id) if is_reserved else call(count_use, HOME, token, 1)
-    ):
+    call = front.cluster.call
+    if not await call(reserve_use, HOME, token, user_id):
         raise TokenRefused
     try:
         yield
     except MatrixError:
-        if is_reserved:
-            await call(settle_use, HOME, token, user_id, False)
-        else:
-            await call(count_use, HOME, token, -1)
+        await call(settle_use, HOME, token, user_id, False)
         raise
-    if is_reserved:
-        with suppress(Unavailable):  # The member must get their access token.
-            await call(settle_use, HOME, token, user_id, True)
+    with suppress(Unavailable):  # The member must get their access token.
+        await call(settle_use, HOME, token, user_id, True)
 
 
 @runs(SETTLE_USE, in_order=False)

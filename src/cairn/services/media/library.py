@@ -90,7 +90,7 @@ class Library:
     async def _may_be_hidden(self, medium: Medium, file: File) -> bool:
         """Whether it is too old to have a digest, while some bytes are in quarantine."""
         cluster = self._front.cluster
-        if file.digest or not file.size or cluster.view.level < 7:
+        if file.digest or not file.size:
             return False
         return await cluster.call(hides_content, medium.shard)
 

@@ -44,10 +44,7 @@ async def _quarantine_copies(front: Front, files: dict[str, File | None], is_on:
         medium: (file.digest or await digest_of(front, file)) if file and file.size else b""
         for medium, file in files.items()
     }
-    if front.cluster.view.level >= 7:
-        await front.cluster.call_all(moderation.quarantine_copies, digests, is_on)
-    elif known := list(filter(None, digests.values())):
-        await front.cluster.call_all(moderation.quarantine_content, known, is_on)
+    await front.cluster.call_all(moderation.quarantine_copies, digests, is_on)
 
 
 async def digest_of(front: Front, file: File) -> bytes:

@@ -9,10 +9,8 @@ from cairn.accounts.identities import (
     Link,
     await_claim,
     change_links,
-    claim_identity,
     is_linked,
     read_claim,
-    remove_link,
 )
 from cairn.accounts.quotas import limit_reached
 from cairn.cluster.front import Front
@@ -57,18 +55,10 @@ async def relink(
     front: Front, user_id: str, removed: list[Identity], added: list[Identity]
 ) -> None:
     call, links = front.cluster.call, [Link(user_id, each, now_ms()) for each in added]
-    if is_ordered := front.cluster.view.level >= 7:
-        await call(change_links, user_id, removed, links)
-    else:
-        for identity in removed:
-            await call(remove_link, user_id, identity)
-    for identity, link in zip(added, links, strict=True):
-        if is_ordered:
-            claim = await call(await_claim, identity.name, identity.kind)
-            is_free = claim is None or claim.user_id == user_id
-        else:
-            is_free = await call(claim_identity, identity.name, link, True)
-        if not is_free:
+    await call(change_links, user_id, removed, links)
+    for identity in added:
+        claim = await call(await_claim, identity.name, identity.kind)
+        if claim is not None and claim.user_id != user_id:
             raise in_use(identity)
         if not await call(is_linked, user_id, identity):
             raise limit_reached(

@@ -89,7 +89,7 @@ async def send_link(
     holder, tag = await _holder(front, purpose, address), hash_token(address)[:16]
     key, seals = _key(purpose, tag, secret), front.service(Seals)
     ticket = await front.cluster.call(read_ticket, holder, key)
-    if ticket and not _session_of(front, ticket.session_id) and front.cluster.view.level >= 7:
+    if ticket and not _session_of(front, ticket.session_id):
         # It was sealed too long ago, or with a key that has been rotated out.
         await front.cluster.call(drop_ticket, holder, key, ticket.session_id)
         ticket = None
@@ -163,8 +163,7 @@ async def _holder(front: Front, purpose: Purpose, address: str) -> str:
         if owner is not None:
             raise in_use(identity)
         # Whoever could tell an address's group could crowd that one.
-        secret = front.service(Seals).digest(b"group", address)
-        digest = secret if front.cluster.view.level >= 7 else hash_token(address)
+        digest = front.service(Seals).digest(b"group", address)
         return f"addresses {digest[0] % ADDRESS_GROUPS}"
     if owner is None:
         raise MatrixError(400, "M_THREEPID_NOT_FOUND", "No account has that email address")
