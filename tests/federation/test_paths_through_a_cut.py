@@ -106,16 +106,13 @@ async def test_it_is_kept_for_an_event_that_is_still_in_the_log(rig):  # noqa: F
     await rig.local.on_shard(0, story)
 
 
-@pytest.mark.parametrize("level", [6, 7])
-async def test_a_silent_room_sends_one_extremity_to_learn_who_is_away(rig, monkeypatch, level):  # noqa: F811
-    monkeypatch.setattr("cairn.rooms.outbox.paths.level_of", lambda _: level)
-
+async def test_a_silent_room_sends_one_extremity_to_learn_who_is_away(rig):  # noqa: F811
     def story(shard):
         (scene := Scene(shard)).theirs(30)
         rows = (log := shard.local(OutboundLog)).head
         for keep in 20, 10, 0:
             scene.cut(keep)
-        assert (log.head - rows, scene.is_whole()) == ((1, True) if level == 7 else (0, False))
+        assert (log.head - rows, scene.is_whole()) == (1, True)
 
     await rig.local.on_shard(0, story)
 

@@ -269,10 +269,7 @@ async def test_also_past_a_stale_extremity_or_a_freed_link(tmp_path, monkeypatch
 @pytest.mark.parametrize(
     ("version", "seed"), [("6", 14), ("6", 69), ("11", 42), ("11", 61), ("12", 59), ("12", 84)]
 )
-@pytest.mark.parametrize("level", [6, 7])
-async def test_a_fork_with_no_state_event_can_soft_fail(
-    tmp_path, monkeypatch, version, seed, level
-):
+async def test_a_fork_with_no_state_event_can_soft_fail(tmp_path, monkeypatch, version, seed):
     """Its older state is resolved with the newer, which can drop a join or bring back a leave."""
     admit, is_excused, tips_when_judged, forbidden = (
         ingest.admit,
@@ -295,7 +292,7 @@ async def test_a_fork_with_no_state_event_can_soft_fail(
 
     monkeypatch.setattr(ingest, "admit", note_tips)
     monkeypatch.setattr(Delivery, "may_be_soft_failed", is_excused_or_forbidden)
-    await run_seeds(tmp_path, monkeypatch, version, [seed], level=level)
+    await run_seeds(tmp_path, monkeypatch, version, [seed], level=7)
     assert bool(forbidden) == (seed != 61)  # Uncut, that room has none, and a cut must add none.
 
 

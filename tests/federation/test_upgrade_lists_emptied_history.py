@@ -1,6 +1,5 @@
-"""Finalizing the upgrade lists the emptied messages that scrollback had stored at level 6."""
+"""A migration lists the emptied messages that the scrollback of 0.6.0 had stored."""
 
-from cairn.cluster.shard.level import LEVEL
 from cairn.cluster.tasks.queue import SCHEDULED, TASKS
 from cairn.federation.fetch.shard import emptied
 from cairn.migrations import m151_emptied_history  # noqa: F401
@@ -21,10 +20,8 @@ async def test_only_they_are_asked_for_again_and_by_one_task(tmp_path):
         with room.writing():
             room.receive(last, {missed[-1].event_id: room.current})
             room.backfill(fetched)
-        emptied.note(room, [room.lookup(each.event_id).entry.number for each in missed])
         assert not emptied.list_emptied(shard, room.room_id, "far.test", 0)
 
-        LEVEL.put(shard, value=7)
         for _ in range(2):
             migrate_again(151)(shard)
         listed = emptied.list_emptied(shard, room.room_id, "far.test", 0)
@@ -32,5 +29,5 @@ async def test_only_they_are_asked_for_again_and_by_one_task(tmp_path):
         tasks = [task for rows in (TASKS, SCHEDULED) for _, task in rows.under(shard)]
         assert [task.details for task in tasks if task.kind == emptied.ASK_AGAIN] == [b"far.test"]
 
-    async with LocalCluster(tmp_path, shards=1, level=6) as local:
+    async with LocalCluster(tmp_path, shards=1, level=7) as local:
         await local.on_shard(0, work)

@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from itertools import count
+from unittest.mock import patch
 
 from cairn.protocol.building import build_event
 from cairn.protocol.parsing import parse_pdu
@@ -12,6 +13,7 @@ from cairn.rooms.gaps.corrections import CORRECTIONS
 from cairn.rooms.gaps.soft_failures import RETESTS
 from cairn.rooms.model import END, START, Found
 from cairn.rooms.registry import create_room, room_for_import
+from cairn.rooms.write import overtaking
 from cairn.runtime.errors import Unavailable
 from tests.oracle.graphs import generate, public_key
 
@@ -203,3 +205,8 @@ def crash_at_pause(number, work, shard):
         return False
     finally:
         del shard.pause
+
+
+def without_overtaking():
+    """For the rows of 0.6.0, which resolved every extremity with the others, however stale."""
+    return patch.object(overtaking, "continues", lambda *_: False)

@@ -346,15 +346,6 @@ async def test_another_servers_spans_change_no_state_even_for_a_moment(tmp_path)
     await play(tmp_path, story)
 
 
-async def test_none_is_made_before_the_upgrade_is_final(tmp_path):
-    def story(scene):
-        go_on(scene, 1)
-        LEVEL.put(scene.room.shard, value=6)
-        assert not pull(scene, [scene.old]) and scene.room.extremities == scene.line.parents
-
-    await play(tmp_path, story)
-
-
 async def test_one_that_is_cut_short_has_no_effect(tmp_path):
     def story(scene):
         ends, pause = [scene.old, *go_on(scene, 2)], 0

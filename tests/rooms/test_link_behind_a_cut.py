@@ -3,7 +3,7 @@
 import pytest
 
 from cairn.cluster.levels import NEWEST_LEVEL
-from cairn.cluster.shard.level import LEVEL, take_up_level
+from cairn.cluster.shard.level import LEVEL
 from cairn.federation.fetch.shard.stranding import judge_stranded
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
 from cairn.rooms.gaps.soft_failures import FAILED_AT, FAILURES
@@ -12,7 +12,7 @@ from cairn.rooms.model import Verdict
 from cairn.rooms.store.schema import LINKS
 from cairn.rooms.write import parking, unjudged
 from cairn.rooms.write.moments import MOMENTS, SPANS
-from tests.rooms.room_rig import ADA, Branch, facts, receive, say, state_ids
+from tests.rooms.room_rig import ADA, Branch, facts, receive, say, state_ids, without_overtaking
 from tests.rooms.test_closing_gaps import EVE, LEVELS, TROLL, across, fill, peopled
 
 NOBODY, NEW = "@nobody:evil.test", "@new:peer.test"
@@ -84,12 +84,9 @@ def test_a_late_parent_is_not_hidden_by_its_senders_leave(on_shard, are_neighbou
     on_shard(check)
 
 
+@without_overtaking()
 def hidden_by_a_stale_extremity(room, branch=None):
-    """A user joins, and the room is closed. Resolved with the old extremity, the join is lost.
-
-    Only level 6 always resolves them, so the room is upgraded afterwards.
-    """
-    LEVEL.put(room.shard, value=6)
+    """A user joins, and the room is closed. Resolved with the old extremity, the join is lost."""
     branch = branch or Branch(room)
     gap = [branch.member(NEW), branch.event(ADA, "m.room.join_rules", {"join_rule": "invite"}, "")]
     with room.writing():
@@ -98,7 +95,6 @@ def hidden_by_a_stale_extremity(room, branch=None):
     receive(room, *(branch.say(TROLL) for _ in range(4)), second := branch.say(NEW))
     receive(room, *(branch.say(TROLL) for _ in range(4)))
     assert verdicts(room, first, second) == {Verdict.SOFT_FAILED}
-    take_up_level(room.shard)
     return gap, (first, second)
 
 

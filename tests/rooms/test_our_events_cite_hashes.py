@@ -3,7 +3,6 @@
 import pytest
 
 from cairn.protocol.signing import encode_base64
-from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import new_room, say
 from tests.rooms.test_room_tally import cut
 
@@ -38,9 +37,3 @@ def test_parents_and_auth_events_have_the_hashes_that_synapse_computes(on_shard,
         assert hashes == {event_id: hash_of(room, event_id) for event_id in hashes}
 
     on_shard(work)
-
-
-async def test_none_is_cited_before_the_upgrade_is_finalized(tmp_path):
-    async with LocalCluster(tmp_path, shards=1, level=6) as local:
-        hashes = await local.on_shard(0, lambda shard: cited(say(new_room(shard, "2")).event))
-    assert list(hashes.values()) == [{}] * 4

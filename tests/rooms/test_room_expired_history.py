@@ -6,8 +6,6 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from cairn.cluster.levels import NEWEST_LEVEL
-from cairn.cluster.shard.level import LEVEL, take_up_level
 from cairn.federation.fetch.front.forgotten_senders import note_sender, plan_sender_search
 from cairn.federation.receive.shard.receiving import receive_events
 from cairn.protocol.errors import MatrixError
@@ -319,16 +317,16 @@ def test_a_message_on_top_of_a_newer_event_is_shown(on_shard, monkeypatch, doubt
     on_shard(check)
 
 
-def shows_overtaken(shard, count, level=NEWEST_LEVEL, is_redacted=False):
+def shows_overtaken(shard, count, has_hashes=True, is_redacted=False):
     """Whether a message is shown once so many later ones have expired. None of those may return."""
     room, branch = shared_room(shard)
     held = copy(branch).say(BOB, "held")
     receive(room, *(later := [branch.say(BOB, str(n)) for n in range(count)]))
     if is_redacted:
         receive(room, branch.event(BOB, "m.room.redaction", {"redacts": held.event_id}))
-    LEVEL.put(shard, value=level)
     expire(room)
-    take_up_level(shard)
+    if not has_hashes:  # As after a cut by 0.6.0.
+        lately_heard.LATELY.delete(shard, room.room_id, "far.test")
     receive(room, Branch(room).say(BOB))
     expire(room)
     receive_events(shard, 0, "far.test", [held, *later[:40]])
@@ -336,7 +334,7 @@ def shows_overtaken(shard, count, level=NEWEST_LEVEL, is_redacted=False):
     return "held" in bodies(room)
 
 
-@pytest.mark.parametrize("doubt", [{}, {"level": 6}, {"is_redacted": True}])
+@pytest.mark.parametrize("doubt", [{}, {"has_hashes": False}, {"is_redacted": True}])
 def test_an_overtaken_message_is_shown_if_it_was_never_here(on_shard, doubt):
     def check(shard):
         assert shows_overtaken(shard, 100, **doubt) == (not doubt)

@@ -5,7 +5,7 @@ from functools import partial
 import pytest
 
 from cairn.cluster.shard.budget_classes import DAY_MS
-from cairn.cluster.shard.level import LEVEL, take_up_level
+from cairn.cluster.shard.level import take_up_level
 from cairn.federation.fetch.shard.own_line import note_own_line, own_line
 from cairn.federation.fetch.shard.successions import doubted_successions, note_succession
 from cairn.rooms import upkeep
@@ -16,7 +16,18 @@ from cairn.runtime.clock import now_ms
 from tests.oracle.graphs import Author
 from tests.rigs.local import LocalCluster
 from tests.rigs.migrations import migrate_again
-from tests.rooms.room_rig import ADA, BEN, Branch, facts, new_room, receive, room_of, say, state_ids
+from tests.rooms.room_rig import (
+    ADA,
+    BEN,
+    Branch,
+    facts,
+    new_room,
+    receive,
+    room_of,
+    say,
+    state_ids,
+    without_overtaking,
+)
 from tests.rooms.test_gaps_end_as_the_whole_graph import Story, contested_graph
 
 
@@ -416,12 +427,12 @@ async def test_an_acl_gives_way_to_none_that_may_be_older(tmp_path):
 @pytest.mark.parametrize("is_signed", [False, True])
 async def test_the_upgrade_names_those_whom_a_signed_reset_has_voided(tmp_path, caplog, is_signed):
     def story(scene):
-        LEVEL.put(shard := scene.room.shard, value=6)
+        shard = scene.room.shard
         scene.missed += scene.fragile()
-        scene.cross()
-        if is_signed:
-            say(scene.room)
-        take_up_level(shard)
+        with without_overtaking():
+            scene.cross()
+            if is_signed:
+                say(scene.room)
         migrate_again(100)(shard)
         caplog.clear()
         migrate_again(152)(shard)
@@ -463,13 +474,13 @@ async def test_no_dummy_event_signs_a_state_that_the_gap_may_explain(tmp_path, m
 @pytest.mark.parametrize("is_cut", [False, True])
 async def test_the_upgrade_mends_a_state_that_a_stale_extremity_has_reset(tmp_path, is_cut):
     def story(scene):
-        LEVEL.put(shard := scene.room.shard, value=6)
-        scene.cross()
-        receive(scene.room, *scene.fragile())
-        if is_cut:
-            compact_room(shard, scene.room.room_id)
+        shard = scene.room.shard
+        with without_overtaking():
+            scene.cross()
+            receive(scene.room, *scene.fragile())
+            if is_cut:
+                compact_room(shard, scene.room.room_id)
         assert not (scene.is_right() or scene.room.head.overtaken)
-        take_up_level(shard)
         migrate_again(100)(shard)
         assert scene.is_right()
 

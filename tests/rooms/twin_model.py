@@ -2,7 +2,6 @@
 
 from itertools import chain
 
-from cairn.cluster.levels import NEWEST_LEVEL
 from cairn.rooms.model import Verdict
 
 MEMBER, LEVELS = "m.room.member", ("m.room.power_levels", "")
@@ -28,8 +27,8 @@ class Expected:
     ancestor of one that counts, or else lose nothing. It still shows its ancestors to be stale.
     """
 
-    def __init__(self, graph, events, level=NEWEST_LEVEL):
-        self.oracle, self.events, self.level = graph.oracle, events, level
+    def __init__(self, graph, events):
+        self.oracle, self.events = graph.oracle, events
         self.verdicts, self.tips, self.pardonable = {}, set(), set()
         self.state_at_arrival, self.tips_at_arrival, self.owed = {}, {}, set()
         self.overtaken, self.overtaken_at_arrival = set(), {}
@@ -107,7 +106,7 @@ class Expected:
         depth = max((self.events[each].depth for each in self._crossings(new)), default=0)
         before = self.oracle.state_before[event.event_id]
         others = (tip for tip in self.tips - behind if self.events[tip].depth < depth)
-        return {tip for tip in others if self.level > 6 and self._goes_on(tip, before)}
+        return {tip for tip in others if self._goes_on(tip, before)}
 
     def _is_late(self, name, behind, is_new=False):
         """A message that follows an extremity is not tested."""
@@ -144,9 +143,7 @@ class Expected:
         beyond = [e for e in self._crossings(self.counts_from) if self.events[e].depth > depth]
         words = () if has_counted else map(oracle.state_before.get, beyond)
         states = chain(words, map(oracle.state_after.get, staying))
-        return (
-            state for state in states if self.level > 6 and beyond and self._goes_on(name, state)
-        )
+        return (state for state in states if beyond and self._goes_on(name, state))
 
     def _outlasts_merges(self, name, state, rest):
         """Whether each value that the state has replaced stays replaced in the `rest`."""
@@ -221,7 +218,7 @@ class Expected:
             if name not in self.lifted and self._is_lifted(name, is_idle):
                 self.lifted.add(name)
         for name in self.verdicts:
-            is_state = self.events[name].state_key is not None and self.level > 6
+            is_state = self.events[name].state_key is not None
             if is_state and name in self.lifted and name not in self.states_at_pardon:
                 states = [self.state_at_arrival[arrival], self.oracle.resolve(self.tips)]
                 self.states_at_pardon[name] = states
@@ -272,7 +269,7 @@ class Expected:
                 is_allowed = any(oracle.allowed_by(each, s) for s in chain(tried, crossed))
                 moments = [each, *(o for o in overtakers if ranks[o] < ranks[each])]
                 is_allowed = is_allowed or any(self._passes_without_stale(each, o) for o in moments)
-                if self.level > 6 and not is_allowed:
+                if not is_allowed:
                     is_allowed = any(self._passes_in_order(each, o) for o in moments)
                 if is_allowed or self._follows_one_of(each, states):
                     self.pardonable.add(each)
@@ -345,7 +342,7 @@ class Expected:
         now = oracle.resolve(self.tips)
         cites_now = self.has_parents_of(event) and set(event.auth_events) <= set(now.values())
         is_plain = now == oracle.state_before[name] or (cites_now and oracle.allowed_by(name, now))
-        if self.level > 6 and (is_plain or self._ignores_removal(name, now)):
+        if is_plain or self._ignores_removal(name, now):
             states = [now]
         elif passed or not self.has_parents_of(event):
             states.append(oracle.state_before[name])

@@ -7,7 +7,7 @@ from cairn.rooms.room import Room
 from cairn.rooms.write import overtaking
 
 
-@migration(100, level=overtaking.FROM_LEVEL)
+@migration(100, level=7)
 def review_extremities(shard: Shard, progress: Progress) -> None:
     mend_each_room(shard, progress, lambda head: head.gaps and head.tips[1:], _review)
 

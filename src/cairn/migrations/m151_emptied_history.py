@@ -10,7 +10,7 @@ from cairn.rooms.room import Room
 from cairn.rooms.store.schema import PLACES
 
 
-@migration(151, level=emptied.FROM_LEVEL)
+@migration(151, level=7)
 def list_emptied_history(shard: Shard, progress: Progress) -> None:
     mend_each_room(shard, progress, lambda head: head.gap_depth, _list_emptied)
 

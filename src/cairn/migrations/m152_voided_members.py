@@ -12,7 +12,6 @@ from cairn.protocol.names import MEMBER
 from cairn.rooms.model import ACCEPTED
 from cairn.rooms.repair.each_room import mend_each_room
 from cairn.rooms.room import Room
-from cairn.rooms.write import overtaking
 
 logger = logging.getLogger(__name__)
 
@@ -20,7 +19,7 @@ STALE_EXTREMITIES = 100
 MAX_NAMED = 20
 
 
-@migration(152, level=overtaking.FROM_LEVEL)
+@migration(152, level=7)
 def name_voided_members(shard: Shard, progress: Progress) -> None:
     finish_migration(shard, STALE_EXTREMITIES)
     mend_each_room(shard, progress, lambda head: head.lines, _name_voided)

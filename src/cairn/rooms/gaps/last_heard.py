@@ -110,7 +110,7 @@ def note_cut(room: StoredRoom, cut: int, weigh: Callable[[int, int], None]) -> N
         server, reach = server_of(message.sender), Reach(message.depth, message.origin_server_ts)
         if (heard := found.get(server)) is None:
             earlier = HEARD.get(shard, room.room_id, server)
-            if server != shard.server_name and level_of(shard) >= lately_heard.FROM_LEVEL:
+            if server != shard.server_name:
                 hashes[server] = LATELY.get(shard, room.room_id, server) or _first_row(
                     room, earlier
                 )

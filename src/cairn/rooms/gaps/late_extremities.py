@@ -10,12 +10,11 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import reduce
 from operator import or_
 
-from cairn.cluster.shard.level import level_of
 from cairn.rooms.gaps import latecomers
 from cairn.rooms.model import ACCEPTED, Cursor
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import links, overtaking, watching
+from cairn.rooms.write import links, watching
 
 UNORDERED = 10_000
 """Behind a cut no ancestor moves ahead of its descendants, so this many earlier slots are read."""
@@ -64,8 +63,7 @@ def find(
     with a bit for each. It goes behind the cut, which must change no verdict.
     """
     leading, reached = defaultdict[int, int](int), dict[int, int]()
-    is_strict = level_of(room.shard) >= overtaking.FROM_LEVEL
-    covered, present, bypassed = _Marks(room, is_strict), _Marks(room, False), _Marks(room, True)
+    covered, present, bypassed = _Marks(room, True), _Marks(room, False), _Marks(room, True)
     present.add((tip.number for tip in (*room.head.tips, *watching.every(room))), 1)
     for index, (number, tips) in enumerate(cases):
         leading[number] |= 1 << index
@@ -89,8 +87,6 @@ def find(
                 reached[parent] = reached.get(parent, 0) | uncovered
             elif parent not in late and room.events.kept_record(parent).verdict is ACCEPTED:
                 bypassed.add([parent], uncovered)
-    if not is_strict:
-        return found
     # An ancestor that was not late need not be behind an extremity: it may have been overtaken.
     return [
         {n for n in late_ones if not bypassed.of(n) >> i & 1} for i, late_ones in enumerate(found)

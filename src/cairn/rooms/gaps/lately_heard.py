@@ -11,7 +11,6 @@ from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.stored_room import StoredRoom
 
-FROM_LEVEL = 7
 HASH_BYTES = 3
 BLOCK_HASHES, MAX_BLOCKS = 64, 8
 REDACTED = ""

@@ -30,7 +30,7 @@ PARDONED = Records(
 
 def watch(room: StoredRoom, record: Record, parents: Iterable[Record]) -> None:
     """For an event that was sent to us, and soft-failed beside a gap."""
-    if not record.flags & KEPT or level_of(room.shard) < overtaking.FROM_LEVEL:
+    if not record.flags & KEPT:
         return
     is_watched = len(provisional.covered_by(room, parents)) <= MAX_BEHIND
     UNFOLLOWED.put(room.shard, room.room_id, record.number, value=is_watched)

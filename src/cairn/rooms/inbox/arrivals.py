@@ -2,7 +2,6 @@
 
 import msgspec
 
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -13,7 +12,6 @@ from cairn.rooms.model import Entry, StateVersion
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 
-LEVEL = 7
 RELAYED = "A message from before this server joined is taken only from its sender's server"
 
 
@@ -40,7 +38,7 @@ def is_relayed_history(room: Room, event: Event, origin: str) -> bool:
     """
     if origin == server_of(event.sender) or event.state_key is not None or event.redacts:
         return False
-    if event.depth >= arrival_in(room).depth or level_of(room.shard) < LEVEL:
+    if event.depth >= arrival_in(room).depth:
         return False
     return (record := room.events.find(event.event_id)) is None or not record.has_place
 

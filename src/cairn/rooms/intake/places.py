@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable
 
-from cairn.cluster.shard.level import level_of
 from cairn.protocol.events import Event
 from cairn.rooms.gaps import corrections, old_history
 from cairn.rooms.gaps.misplaced import ancestors_after
@@ -12,7 +11,7 @@ from cairn.rooms.store.record import PLACED
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import failures, overtaking, provisional
+from cairn.rooms.write import failures, provisional
 from cairn.rooms.write.arrival import Arrival
 
 
@@ -78,7 +77,6 @@ def plan_places(room: StoredRoom, ordered: list[Event], filler: GapFiller) -> di
 
     One that belongs behind the cut is stored only if that closes a gap after the cut.
     """
-    crosses_cut = level_of(room.shard) >= overtaking.FROM_LEVEL
     floors: dict[str, Cursor] = {}
     for event in ordered:
         inherited = (floors.get(parent, START) for parent in event.prev_events)
@@ -95,10 +93,10 @@ def plan_places(room: StoredRoom, ordered: list[Event], filler: GapFiller) -> di
         if not (above := above + ceilings.get(event_id, [])):
             continue
         place = min(above)
-        if not room.order.is_behind_cut(max(above) if crosses_cut else place):
+        if not room.order.is_behind_cut(max(above)):
             own = record and room.events.cursor(record)
             place = min(own, place) if own else filler.reserve(floors[event_id], place)
             places[event_id] = place
-        for parent in event.prev_events if crosses_cut or event_id in places else ():
+        for parent in event.prev_events:
             ceilings.setdefault(parent, []).append(place)
     return places

@@ -28,7 +28,6 @@ from cairn.rooms.stored_room import StoredRoom
 
 logger = logging.getLogger(__name__)
 
-FROM_LEVEL = 7
 PACKED_PER_ROW_BYTE = 2
 """Packed bodies take under half of the disk that a row does."""
 PIN_BYTES = 100
@@ -58,7 +57,7 @@ def list_state(room: StoredRoom, cut: int) -> None:
     shard, room_id, descents = room.shard, room.room_id, Descents(room)
     ours, firsts = shard.server_name, [number for _, number in DEBTS.under(shard, room_id)]
     first = min([*firsts, _in_log(room) or cut + 1])
-    if level_of(shard) < FROM_LEVEL or first > cut:
+    if first > cut:
         return
 
     def is_thirds_message(number: int) -> bool:
@@ -107,7 +106,7 @@ def _surplus(room: StoredRoom, owed: list[int], cut: int) -> list[int]:
     """Those that may go, and do not fit. Pauses."""
     shard, packer, counted = room.shard, zlib.compressobj(), set[int]()
     space = PACKED_PER_ROW_BYTE * MOST_OF_SHARE * most_for_one(shard, OUTBOUND)
-    if not owed or level_of(shard) < FROM_LEVEL:
+    if not owed:
         return []
     redactions, state = _optional(room, owed, cut)
     # Other servers choose how many rooms have such state events, so all rooms share one allowance.

@@ -20,7 +20,7 @@ from cairn.rooms.room import Room
 from cairn.rooms.store.record import REDACTED, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
 
-FROM_LEVEL = LAST_LEVEL = 7
+LAST_LEVEL = 7
 READ_ABSENCE = "look for missed redactions"
 """A task, with an `Absence` as its details."""
 MAX_UNREAD = 16
@@ -36,8 +36,7 @@ class Absence(Struct, array_like=True):
 
 def note_return(room: Room, join: int) -> None:
     """An earlier absence may be unread still, as no server gives history to one that has left."""
-    if level_of(shard := room.shard) < FROM_LEVEL:
-        return
+    shard = room.shard
     joins = dict.fromkeys([*(UNREAD.get(shard, room.room_id) or ()), join])
     _save(room, unread := [each for each in joins if _missing_before(room, each)][-MAX_UNREAD:])
     for each in unread:

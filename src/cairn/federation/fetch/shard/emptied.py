@@ -8,7 +8,6 @@ from collections.abc import Iterable
 
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, HISTORY
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -23,7 +22,6 @@ from cairn.rooms.servers import is_allowed
 from cairn.rooms.serving.viewer import Viewer
 from cairn.rooms.unverified import blank_copies
 
-FROM_LEVEL = 7
 ASK_AGAIN = "ask for emptied messages"
 """A task, with a server's name as its details."""
 AT_ONCE = 30
@@ -38,7 +36,7 @@ EMPTIED = Records(
 def note(room: Room, numbers: Iterable[int]) -> None:
     """For events that have been fetched. Harmless to repeat. Pauses."""
     shard, viewer = room.shard, Viewer(room, room.shard.server_name)
-    for entry in filter(None, map(room.entry, numbers)) if level_of(shard) >= FROM_LEVEL else ():
+    for entry in filter(None, map(room.entry, numbers)):
         hidden_redactions.note(room, entry)
         server = server_of(entry.event.sender)
         if server != shard.server_name and _is_emptied(room, entry) and viewer.may_see(entry):

@@ -14,8 +14,6 @@ from cairn.rooms.model import START
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 
-LEVEL = 7
-
 
 class Link(Struct, array_like=True):
     depth: int

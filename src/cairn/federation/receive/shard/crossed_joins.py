@@ -1,7 +1,6 @@
 """Joins that cross a kick or a ban, and so stand on only one side of a fork."""
 
 from cairn.cluster.outbox import post
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.send.shard.absences import write_off
@@ -15,7 +14,6 @@ from cairn.rooms.servers import is_allowed
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
-LEVEL = 7
 _TOLD = MemoryClass("servers told of a void join", MIB)
 
 
@@ -31,7 +29,7 @@ def tell_if_void(room: Room, sender: str, number: int) -> None:
     """
     shard, server, key = room.shard, server_of(sender), (MEMBER, sender)
     record = room.events.record(number)
-    if level_of(shard) < LEVEL or not (record and record.after) or record.verdict is REJECTED:
+    if not (record and record.after) or record.verdict is REJECTED:
         return
     if room.membership(sender, record.after) != "join" or not is_allowed(room, server):
         return

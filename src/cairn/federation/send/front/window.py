@@ -23,7 +23,6 @@ from cairn.federation.send.front.transmitter import rest_after
 from cairn.federation.send.shard.catch_up import PULLED_EVENTS, ancestors_of, is_cut_off, who_is_out
 from cairn.federation.send.shard.doubts import note_blind_doubts, note_doubts
 from cairn.federation.send.shard.pulls import order_pulls
-from cairn.rooms.outbox import paths
 from cairn.rooms.outbox.outbound_rows import FROM_LEVEL, Pdu
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
@@ -238,9 +237,7 @@ class Window:
         newest = self.parcels[self._sent - 1].row
         if self._is_retry() or not isinstance(newest, Pdu):
             return False
-        if self._context.front.cluster.view.level >= paths.FROM_LEVEL and await self._context.call(
-            is_cut_off, newest.event.room_id, unshown[0].number
-        ):
+        if await self._context.call(is_cut_off, newest.event.room_id, unshown[0].number):
             return False
         return newest in unshown or not await self._questions.has_judged(newest.event)
 

@@ -14,7 +14,6 @@ import msgspec
 from cairn.cluster.budget.reservations import charge, deletes, make_room, release
 from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, INBOX, STRANGERS, BudgetClass
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -84,7 +83,6 @@ GIVEN_UP = Records(
 )
 """By room and event ID. Nothing asks for these any more. But one that is stored for another reason
 gets its place, or the events that rest on it would be refused for good."""
-GIVEN_UP_LEVEL = 7
 
 
 @operation("federation.keep_left_out")
@@ -234,7 +232,7 @@ def forget_left_out(room: Room) -> None:
 def give_up(room: Room) -> None:
     """Needs `writing()`, and pauses."""
     shard = room.shard
-    for _, each in LEFT_OUT.under(shard, room.room_id) if level_of(shard) >= GIVEN_UP_LEVEL else ():
+    for _, each in LEFT_OUT.under(shard, room.room_id):
         is_known = GIVEN_UP.get(shard, room.room_id, each.event_id) is not None
         if (each.point or each.is_from_join) and not is_known:
             row = GivenUp(each.point, each.source if each.is_from_join else None)
