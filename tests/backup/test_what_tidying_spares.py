@@ -15,7 +15,7 @@ from cairn.backup.points import Growth, Increment, ShardCopy
 from cairn.backup.store import Store
 from cairn.backup.taking import take_backup
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.home import Home
 from cairn.cluster.directory import Head, Manifest
 from cairn.cluster.shard.budget_classes import DAY_MS
 from tests.backup.backup_rig import Follower, back_up, restored
@@ -153,14 +153,3 @@ def test_the_way_back_from_an_upgrade_stays_for_days_whatever_is_kept(tmp_path):
         store.add(replace(point, data_format=old.data_format + 1, series="a"))
         store.thin_out(1)
         assert (old.name in store.point_names()) == (point.taken_ms < 4 * DAY_MS)
-
-
-async def test_no_backup_with_a_loss_passes_for_the_way_back(start_cairn, tmp_path, monkeypatch):
-    server = await in_thread(start_cairn, shards=1)
-    await upload(server, await member_of(server), os.urandom(700_000))
-    max(server.data.glob("nodes/*/vault/s0/*"), key=lambda path: path.stat().st_size).unlink()
-    monkeypatch.setattr("cairn.backup.taking.parse_level", lambda stamp: 6)
-    access = Access(Home(server.data))
-    with pytest.raises(SetupError, match="could not restore"):
-        await take_backup(access, Store(tmp_path / "backups"), 1 << 30, 3, print)
-    await access.close()

@@ -9,7 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
+from msgspec.structs import replace
 
+from cairn.cluster.deployment.home import Home
 from tests.rigs.basics import q, until
 from tests.rigs.machines import Machines, Visitor
 from tests.rigs.members import text
@@ -156,6 +158,19 @@ def test_a_release_that_is_too_new_changes_nothing(world):
     files = files_of(cluster, "a")
     cluster.prefix["a"] = NextRelease(world.root / "later", skipped=1).prefix
     assert f"needs level {LEVEL}" in refuse(cluster, "a", "node", "run", "--name", "a")
+    assert files_of(cluster, "a") == files
+
+
+@pytest.mark.parametrize("command", ["node run --name a", "backup --to {}/backups"])
+def test_a_cluster_that_runs_at_level_6_must_be_finalized_first(world, command):
+    cluster = Machines(world, "ab")
+    cluster.start("b")
+    assert until(lambda: any(node["up"] for node in cluster.status()["nodes"]), 90)
+    for home in map(Home, map(cluster.home, "ab")):  # A node answers with its directory's level.
+        home.write_charter(replace(home.read_charter(), format=6))
+    files = files_of(cluster, "a")
+    said = refuse(cluster, "a", *(word.format(world.root) for word in command.split()))
+    assert "Upgrade to 0.7.0 first, and run its cairn upgrade finalize" in " ".join(said.split())
     assert files_of(cluster, "a") == files
 
 

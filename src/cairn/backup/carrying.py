@@ -46,7 +46,7 @@ from cairn.federation.lost_keys import LOST_KEYS
 from cairn.rooms.store.schema import KNOWN_SERVERS
 from cairn.storage.engine import Row
 
-CARRYING_LEVEL = 7
+COUNTED_REOPENINGS_FORMAT = 7
 RECORD_BYTES = 256 << 10
 MAX_NAMED = 20
 UNCARRIED = (
@@ -161,7 +161,8 @@ async def _carry(
                 if later.head.sequence < copy.head.sequence or not _follows(new, old, point):
                     return None
                 closed = dict(closed_between(old, new))
-                left = dict(left_if_closed(old, new)) if point.data_format < CARRYING_LEVEL else {}
+                is_counted = point.data_format >= COUNTED_REOPENINGS_FORMAT
+                left = {} if is_counted else dict(left_if_closed(old, new))
                 reopened += closed
                 doubted += left.keys() - closed.keys()
                 records = list(_records_of(_changes(old, new, closed, left)))

@@ -21,7 +21,7 @@ from cairn.cluster.tasks.queue import LEAVE_ROOMS, TASKS
 def closed_between(old: Shard, new: Shard) -> Iterator[tuple[str, Account]]:
     """Accounts that are open in both, as they were in between.
 
-    Level 6 counted no reopenings. But only closing erases an account, or drops its account data.
+    Format 6 counted no reopenings. But only closing erases an account, or drops its account data.
     """
     for user_id, account in _open_in_both(old, new):
         before, after = (len(ERASURES.get(each, user_id) or ()) for each in (old, new))
@@ -36,7 +36,7 @@ def closed_between(old: Shard, new: Shard) -> Iterator[tuple[str, Account]]:
 
 
 def left_if_closed(old: Shard, new: Shard) -> Iterator[tuple[str, list[str]]]:
-    """For level 6: accounts that may have a new holder, and the rooms that they left.
+    """Before format 7: accounts that may have a new holder, and the rooms that they left.
 
     A closing would have ended their devices and account data. The holder may still be the same,
     so nothing of theirs is deleted.

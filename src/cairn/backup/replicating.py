@@ -25,7 +25,7 @@ from cairn.backup.presence import Presence
 from cairn.backup.retention import series_after_break
 from cairn.backup.shards import Tell
 from cairn.backup.store import Store, increment_path, is_file_of
-from cairn.backup.taking import describe_server, read_settings, with_losses
+from cairn.backup.taking import describe_server, read_settings
 from cairn.backup.touches import Touches
 from cairn.cluster.directory import Head, Manifest
 from cairn.cluster.shard.blobs import catalogue_of, folder_of, may_recur, shard_of_blob
@@ -327,7 +327,7 @@ class Replicator:
             rotations,
             instant.view.level,
         )
-        point = with_losses(point, self._lost())
+        point = replace(point, lost=self._lost())
         if self._has_broken:
             self._tell(UNCOMPARED)
             self._series = series_after_break(self._series, secrets.token_hex(8))

@@ -9,7 +9,7 @@ from humanfriendly import format_timespan
 
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.directory import BACKUP_KEY, View, decode, encode
-from cairn.cluster.levels import FIRST_LEVEL, NEWEST_LEVEL
+from cairn.cluster.levels import FIRST_FORMAT_WITH_LEVELS, NEWEST_LEVEL
 from cairn.cluster.ownership.viewing import FRONT_TIMEOUT_S
 from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.errors import Unavailable
@@ -28,7 +28,7 @@ class Report(msgspec.Struct, frozen=True):
     """The last instant that it has saved."""
     number: int = 0
     """It rises while instants are being saved, so that fronts need compare no clocks."""
-    newest_level: int = FIRST_LEVEL
+    newest_level: int = FIRST_FORMAT_WITH_LEVELS
     mount: str = ""
     """Where the directory's storage is mounted."""
 

@@ -90,7 +90,6 @@ async def restore_backup(
     tell: Tell,
     budget_bytes: int | None,
     keeps_sessions: bool,
-    least_level: int = 0,
 ) -> Restore:
     restored_ms = max(clock.now_ms(), point.instant_ms + 1)
     restore = Restore(
@@ -105,7 +104,7 @@ async def restore_backup(
     await refuse_small_disks(access, point)
     size = pairing.Size(point.archived_bytes(), point.catalogued_bytes())
     try:
-        terms = _terms(point, restore, max(point.data_format, least_level, access.level))
+        terms = _terms(point, restore, max(point.data_format, access.level))
         await patiently(lambda: pairing.accept(access, terms, size, budget_bytes))
     except Refused as refusal:
         raise SetupError(str(refusal)) from refusal

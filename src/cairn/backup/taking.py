@@ -39,7 +39,6 @@ from cairn.storage.log import read_keys, single
 MAX_ROUNDS, MAX_IDLE_ROUNDS = 100, 5
 """A round is idle if it is long, and no shorter than the shortest before it."""
 LONG_ROUND_S = 10.0
-LOSSES_LEVEL = 7
 VIEW_INTERVAL_S, PIN_INTERVAL_S = 0.5, 10.0
 ANOTHER_HISTORY = "The earlier backups may be of another history. Copying everything afresh."
 
@@ -155,16 +154,6 @@ def describe_server(
     )
 
 
-def with_losses(point: Point, lost: list[str]) -> Point:
-    """Until an upgrade is finalized, a backup is the way back, so 0.6.0 must be able to open it."""
-    if lost and point.data_format < LOSSES_LEVEL:
-        raise Unavailable(
-            f"the server has lost the blob {lost[0]}, and 0.6.0 could not restore a backup without "
-            "it. See cairn verify. After cairn upgrade finalize, backups save all the rest"
-        )
-    return replace(point, lost=lost)
-
-
 def read_settings(access: Access) -> bytes:
     try:
         return access.home.settings_file.read_bytes()
@@ -229,7 +218,7 @@ class _Backup:
         # The owners' catalogues were read just after the instant. These are the exact ones.
         await self._copier.copy(point.blobs())
         try:
-            return with_losses(point, sorted(self._copier.lost & point.blobs()))
+            return replace(point, lost=sorted(self._copier.lost & point.blobs()))
         except Unavailable as refusal:
             raise SetupError(f"No backup was taken, as {refusal}.") from None
 

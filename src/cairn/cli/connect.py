@@ -18,6 +18,7 @@ from cairn.cluster.deployment.release_check import (
     require_fitting_release,
     require_no_node_before_levels,
 )
+from cairn.cluster.levels import OLDEST_LEVEL
 from cairn.move.state import read_standing
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd.standing import learn_roster
@@ -46,7 +47,7 @@ def with_access(directory: Path, work: Callable[[Access], Awaitable[T]]) -> T:
             tasks.repeat(partial(come_back_for_stopped_node, home), COMING_BACK_INTERVAL_S)
         try:
             await require_no_node_before_levels(access)
-            if not _has_running_node(access):
+            if access.charter.format < OLDEST_LEVEL or not _has_running_node(access):
                 await require_fitting_release(access)
                 if not (access.charter.is_local or access.home.nodes.exists()):
                     await learn_roster(access)

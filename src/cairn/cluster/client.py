@@ -226,7 +226,7 @@ class Cluster:
             call.ticket = policy.ticket_of(*args, **kwargs)
         elif len(call.arguments) <= MOST_HELD_BYTES and (opening := unwritten_request()):
             call.ticket = _ticket_before_writing(opening, args[0])
-        replaces = operation.subject and operation.subject.value and self.view.level >= 7
+        replaces = operation.subject and operation.subject.value
         if replaces and (request := begun_request()):
             reply = await self._send_later_step(request, operation.name, call)
         else:

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from cairn.cluster.levels import FIRST_LEVEL, parse_level
+from cairn.cluster.levels import FIRST_FORMAT_WITH_LEVELS, FIRST_LEVEL, parse_level
 from cairn.runtime.retrying import persist
 from cairn.storage.engine import Row, prefix_end
 from cairn.storage.log import Change, Log, Span, read_key
@@ -119,7 +119,7 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     is_supervisor_silent: bool = False
     """Its node's ledger then answers nobody."""
     zone: str = ""
-    newest_level: int = FIRST_LEVEL
+    newest_level: int = FIRST_FORMAT_WITH_LEVELS
     steady_clock: tuple[int, int] | None = None
     """See `cluster.steady_clocks`."""
 

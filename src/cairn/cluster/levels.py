@@ -8,6 +8,8 @@ docs/developers/schema.md.
 
 from cairn.storage.errors import UnknownFormat
 
+FIRST_FORMAT_WITH_LEVELS = 6
+"""Also what a record means if it names no level."""
 FIRST_LEVEL = 7
 """Data of an earlier format takes this level when it is opened, with every node stopped."""
 OLDEST_LEVEL = 7

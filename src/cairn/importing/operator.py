@@ -56,7 +56,6 @@ from cairn.runtime.tasks import Tasks
 TELL_INTERVAL_S = 2.0
 STOPPED_FENCE_S = 86_400
 """No write waits behind that fence."""
-COMPARING_LEVEL = 7
 _START_AFRESH = "Erase this standby and create a new one, to move in again."
 _ABORT_OLD = f"If a move has begun, run cairn move abort. {_START_AFRESH}"
 
@@ -110,7 +109,7 @@ class ImportOperator:
     ) -> None:
         """Seal Synapse and bind the standby to it, unless that is done. With a URL it may run."""
         await exclude_other_commands(self._database)
-        await self._require_level()
+        await patiently(self.access.catch_up)
         if synapse_url:
             await require_synapse_at(synapse_url, self._config)
         if (progress := await self._progress()) is None:
@@ -244,11 +243,6 @@ class ImportOperator:
         await note_differences(copier, comparison, progress)
         await self._save(progress)
         _refuse(progress.unaccepted(), ())
-
-    async def _require_level(self) -> None:
-        await patiently(self.access.catch_up)
-        if self.access.level < COMPARING_LEVEL:
-            raise SetupError(f"An earlier release created this standby. {_ABORT_OLD}")
 
     async def _refuse_blockers(self, progress: ImportProgress) -> None:
         if progress.live:

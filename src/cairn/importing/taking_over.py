@@ -88,7 +88,7 @@ class Takeover:
 
     async def end_import(self) -> None:
         cluster = self.copier.writer.cluster
-        if self._progress.live and self._access.level >= 7:
+        if self._progress.live:
             await cluster.call_all(begin_rounds)
         await cluster.call_all(end_import)
 

@@ -6,7 +6,7 @@ from cairn.rooms.ephemeral.companions import OUTGROWN, enrol
 from cairn.rooms.registry import open_room, room_ids
 
 
-@migration(140, level=7)
+@migration(140)
 def track_invitees(shard: Shard, progress: Progress) -> None:
     for room_id in room_ids(shard, progress.cursor.decode()):
         if (room := open_room(shard, room_id)) and OUTGROWN.get(shard, room_id) is None:

@@ -1,7 +1,7 @@
 """Hides the edits of messages that were redacted when their bodies had gone.
 
 Format 5 marked none of those messages, and format 6 none that was past the anchor horizon.
-It runs again once the upgrade is final, as 0.6.0 may have owned the shard in between.
+It has a second number, as 0.6.0 may have owned the shard since 0.7.0 ran it under the first.
 """
 
 from cairn.cluster.shard.migrating import Progress, migration
@@ -13,7 +13,7 @@ from cairn.rooms.sync.missed_redactions import targets_in
 
 
 @migration(150)
-@migration(180, level=7)
+@migration(180)
 def hide_redacted_edits(shard: Shard, progress: Progress) -> None:
     mend_each_room(shard, progress, lambda head: head.cut, _hide_edits)
 

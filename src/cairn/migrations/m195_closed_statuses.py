@@ -7,7 +7,7 @@ from cairn.cluster.shard.tables import parts_of
 from cairn.rooms.ephemeral.presence import STATUS, forget_status
 
 
-@migration(195, level=7)
+@migration(195)
 def forget_closed_statuses(shard: Shard, progress: Progress) -> None:
     for key, _ in STATUS.table.under(shard, start=progress.cursor):
         [user_id] = parts_of(key, str)

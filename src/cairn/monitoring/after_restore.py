@@ -43,7 +43,7 @@ async def restore_warnings(cluster: Cluster) -> tuple[str, ...]:
             f"{pluralize(len(rooms), 'room')}: {', '.join(rooms[:MAX_ROOMS_NAMED])}. "
             "Their members have been told."
         )
-    if cluster.view.level >= 7 and (count := sum(await cluster.call_all(count_unwitnessed))):
+    if count := sum(await cluster.call_all(count_unwitnessed)):
         warnings.append(
             f"For at least {pluralize(count, 'restored room')}, no other server has said who "
             "joined after the backup. If a user of a server that is new to us did, what is sent "

@@ -233,7 +233,7 @@ class Operator:
     async def _tell_of_unfinished_removal(self) -> None:
         await self.access.catch_up()
         revocation = self.access.charter.roster.revocation
-        is_unfinished = revocation and not revocation.is_shut_out and self.access.level >= 7
+        is_unfinished = revocation and not revocation.is_shut_out
         if is_unfinished and (await read_standing(self._log)).phase is Phase.COPYING:
             await (await self._peer()).call(target.owe_rotation)
 

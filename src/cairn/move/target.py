@@ -239,7 +239,7 @@ async def node_profiles(target: Target) -> dict[str, NodeProfile | None]:
 
 @remote("move.owe_rotation")
 async def owe_rotation(target: Target) -> None:
-    """From level 7. The old cluster may be gone before it has shut a removed machine out."""
+    """The old cluster may be gone before it has shut a removed machine out."""
     await target.access.log.commit([Change(put=[(OWED_ROTATION_KEY, b"1")])])
 
 

@@ -43,7 +43,7 @@ class Consent:
             check_budget(before.budget_bytes, len(new.storage()), access.charter.has_etcd)
         after = replace(before, nodes=staying_nodes(new))
         if self.is_blanket or self.terms == after:
-            return Change(guards, [Entitlement(after, is_guessed=access.level < 7).row()])
+            return Change(guards, [Entitlement(after).row()])
         try:
             loss = await loss_at(access, roster=new)
         except Unavailable as error:

@@ -19,7 +19,6 @@ from cairn.storage.log import Change, read_key
 
 logger = logging.getLogger(__name__)
 
-LEVEL = 7
 SETTLED_KEY = b"v/settled-removals"
 """A digest of the old cluster's last list for which no rotation is owed."""
 
@@ -33,7 +32,7 @@ class InheritedRemovals:
     async def settle(self) -> None:
         access = self._access
         known = await asyncio.to_thread(read_known, access.home, OLD_CLUSTER)
-        if known is None or access.level < LEVEL:
+        if known is None:
             return
         if self._may_owe:
             await self._rotate_if_owed()

@@ -42,7 +42,6 @@ from cairn.cluster.deployment.reserve_keys import (
     come_back,
     forget_reserves,
     has_reserve,
-    keeps_reserves,
     usable_reserves,
     use_provisional_secret,
 )
@@ -155,7 +154,7 @@ class Revoker:
         if not _is_listed(roster, revocation):
             late.update(old.copied)
         running = [node for node in roster.storage() if node.name not in absent]
-        if not keeps_reserves(self.access) or len(running) < quorum(len(roster.storage())):
+        if len(running) < quorum(len(roster.storage())):
             late.clear()  # A member that left the log to join again could not start it.
         silent, left = keyless & {*old.silent, *late}, leaving & {*old.leaving, *late}
         if _is_listed(roster, revocation) and not silent <= set(old.silent):
@@ -256,20 +255,6 @@ def distrust_copied_admin_secret(home: Home, name: str) -> None:
         has_joined_here(NodeDirectory(home, name), node) or _has_secret(home, revocation.trust)
     ):
         use_provisional_secret(home)
-
-
-def may_have_unrevoked_removal(home: Home, roster: Roster) -> bool:
-    """Releases before 0.6.0 shut nobody out, and left only a count of the roster's edits.
-
-    Secrets that were replaced prove nothing, as that may have come before the removal.
-    """
-    charter, nodes = home.read_charter(), roster.startable()
-    if charter.is_local or roster.trust or roster.revocation:
-        return False
-    names, founders = {node.name for node in nodes}, set(charter.founders)
-    # Adding a node and removing it takes at least two.
-    other_edits = roster.version - 1 - len(names - founders)
-    return other_edits >= 2 or not founders <= names or any(node.generation for node in nodes)
 
 
 def is_moving(charter: Charter, standing: Standing) -> bool:

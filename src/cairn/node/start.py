@@ -12,17 +12,13 @@ import uvloop
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.certificates import check_authority
-from cairn.cluster.deployment.home import (
-    FIRST_FORMAT_WITH_LEVELS,
-    Home,
-    SetupError,
-    explaining_a_full_disk,
-)
+from cairn.cluster.deployment.home import Home, SetupError, explaining_a_full_disk
 from cairn.cluster.deployment.release_check import (
     require_fitting_release,
     require_no_node_before_levels,
 )
 from cairn.cluster.deployment.reserve_keys import come_back, take_up_reserve
+from cairn.cluster.levels import FIRST_FORMAT_WITH_LEVELS
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory
 from cairn.node.launcher import Loan, borrow

@@ -51,6 +51,7 @@ from cairn.node.inherited_removals import InheritedRemovals
 from cairn.node.launcher import STOP_AT_ONCE, Loan
 from cairn.node.life_signs import seen_alive
 from cairn.node.log_parts import log_part
+from cairn.node.opening import stamp_log
 from cairn.node.ports import Lane, bind_address, is_loopback, open_lanes, reserve_lanes
 from cairn.node.process_logs import NodeLog, start_logging
 from cairn.node.scrubbing import Scrubber
@@ -362,7 +363,7 @@ class Supervisor:
             self._request_stop(False)
             return
         if int(stamp or 0) < charter.format:
-            await access.log.commit([Change([(LEVEL_KEY, stamp)], [(LEVEL_KEY, own_stamp)])])
+            await stamp_log(access, stamp, rosters[0][1] if rosters else None)
         if not (rosters and budgets):
             first = {
                 ROSTER_KEY: encode(access.charter.roster),

@@ -2,8 +2,6 @@
 
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from cairn.backup.report import Report
 from cairn.cluster import directory
 from cairn.cluster.deployment.access import Access
@@ -17,14 +15,11 @@ from cairn.cluster.directory import (
     JOINED_KEY,
     LEVEL_KEY,
     View,
-    decode,
-    encode,
 )
 from cairn.cluster.levels import NEWEST_LEVEL, encode_level
-from cairn.cluster.roster import ROSTER_KEY, Roster
+from cairn.cluster.roster import ROSTER_KEY
 from cairn.move.cutover import Phase
 from cairn.move.state import Standing
-from cairn.node.revocation import may_have_unrevoked_removal, revoking
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.storage.log import Change, read_keys
@@ -111,13 +106,7 @@ async def _raise_level(access: Access) -> None:
         raise SetupError("\n".join([f"The cluster stays at level {releases.level}.", *obstacles]))
     if releases.level < NEWEST_LEVEL:
         expect = list(zip(_GUARDED_KEYS, guarded, strict=True))
-        rows = [(LEVEL_KEY, encode_level(NEWEST_LEVEL))]
-        if releases.level < 7 and (stored := dict(expect)[ROSTER_KEY]):
-            roster = decode(stored, type=Roster)
-            if may_have_unrevoked_removal(access.home, roster):
-                roster = revoking(access.home, roster, ["any earlier node"])
-                rows.append((ROSTER_KEY, encode(replace(roster, version=roster.version + 1))))
-        change = Change(expect, rows)
+        change = Change(expect, [(LEVEL_KEY, encode_level(NEWEST_LEVEL))])
         if not (await access.log.commit([change]))[0]:
             raise Unavailable("its nodes keep changing")
     await access.catch_up()

@@ -175,8 +175,7 @@ async def _set_on_standby(size: int, access: Access) -> bool:
 async def _judge(wish: dict[str, Any], access: Access) -> str | None:
     """What the wish would cost. It then holds only for as long as the terms do."""
     size, (terms, _) = wish["budget_bytes"], await read_terms(access.log)
-    if access.level >= 7:
-        wish["judged"] = terms.digest()
+    wish["judged"] = terms.digest()
     return await loss_at(access, budget_bytes=size) if size < terms.budget_bytes else None
 
 

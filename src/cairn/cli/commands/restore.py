@@ -9,7 +9,7 @@ import uvloop
 from msgspec.structs import replace
 
 from cairn.backup.blob_files import BlobFiles
-from cairn.backup.carrying import CARRYING_LEVEL, Carrying, carry_credentials
+from cairn.backup.carrying import Carrying, carry_credentials
 from cairn.backup.files import KEY_VARIABLE, recovery_key
 from cairn.backup.fitting import loss_on_restore
 from cairn.backup.growing import open_backup
@@ -230,7 +230,7 @@ async def _fill(
     tell: Tell,
 ) -> str:
     """Gives what the operator does next."""
-    point, level = carrying.point, CARRYING_LEVEL if carrying.source else 0
+    point = carrying.point
     note = home.path / UNFINISHED
     is_stopped = home.read_charter().is_local and not RunDirectory(home.path).holder()
 
@@ -252,7 +252,7 @@ async def _fill(
                 click.echo("The interrupted attempt had copied everything.", err=True)
             else:
                 write_whole(note, point.name.encode())
-                await restore_backup(access, point, files, tell, budget_bytes, keep_sessions, level)
+                await restore_backup(access, point, files, tell, budget_bytes, keep_sessions)
             if not is_stopped:
                 tell("Waiting for the shards to open")
                 await _await_service(access)

@@ -5,9 +5,7 @@ from pathlib import Path
 import click
 
 from cairn.cli import options
-from cairn.cli.commands.node import see_off
 from cairn.cli.connect import with_access
-from cairn.cluster.deployment.home import Home
 from cairn.cluster.levels import NEWEST_LEVEL
 from cairn.node import upgrade
 
@@ -57,12 +55,7 @@ def status(directory: Path, as_json: bool) -> None:
 @options.directory_option
 def finalize(directory: Path) -> None:
     """Turn on the new release's formats. After that, only a restore goes back to the old one."""
-    home = Home.around(directory)
-    trust = home.read_charter().roster.trust
     if with_access(directory, upgrade.finalize):
         click.echo(f"The cluster is now at level {NEWEST_LEVEL}.")
-        if not trust and ((roster := home.read_charter().roster).revocation or roster.trust):
-            click.echo("Machines that were removed earlier may still have had access.")
-            see_off(directory)
     else:
         click.echo(f"The cluster is already at level {NEWEST_LEVEL}. There is nothing to finalize.")

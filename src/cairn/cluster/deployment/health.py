@@ -228,7 +228,7 @@ class Health:
             return [
                 f"{machine} knows the signing key. The key is rotated "
                 "as soon as this cluster serves with no move under way. If the server moves away "
-                "first, the new cluster rotates it. On 0.6.0, run cairn key rotate there."
+                "first, the new cluster rotates it."
             ]
         if awaited := ", ".join(self.revocation_awaits()):
             return [

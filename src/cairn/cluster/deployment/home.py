@@ -23,7 +23,7 @@ from zlib import crc32
 import msgspec
 
 from cairn.cluster.deployment.key_file import digest_key, digest_to_keep, key_line
-from cairn.cluster.levels import FIRST_LEVEL, NEWEST_LEVEL
+from cairn.cluster.levels import FIRST_FORMAT_WITH_LEVELS, FIRST_LEVEL, NEWEST_LEVEL
 from cairn.cluster.roster import Roster
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
@@ -33,7 +33,6 @@ logger = logging.getLogger(__name__)
 OLDEST_FORMAT = 1
 FIRST_FORMAT_WITH_MARK = 5
 """Of having run."""
-FIRST_FORMAT_WITH_LEVELS = 6
 LOCK_RETRY_S = 0.05
 
 
@@ -55,7 +54,7 @@ def explaining_a_full_disk(directory: Path) -> Iterator[None]:
 
 
 class Charter(msgspec.Struct, frozen=True, kw_only=True):
-    format: int = FIRST_LEVEL
+    format: int = FIRST_FORMAT_WITH_LEVELS
     """Of the directory and all that is in it: the cluster's level, as last heard of."""
     cluster_id: str
     server_name: str

@@ -4,10 +4,10 @@ The running nodes are asked, as this machine's `cluster.json` may be an old copy
 """
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.home import FIRST_FORMAT_WITH_LEVELS, Home, SetupError
+from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.reports import ask_every_node
 from cairn.cluster.deployment.strangers import find_outdated
-from cairn.cluster.levels import OLDEST_LEVEL, known_level
+from cairn.cluster.levels import FIRST_FORMAT_WITH_LEVELS, OLDEST_LEVEL, known_level
 from cairn.net.rpc.peers import remote
 
 
@@ -18,13 +18,16 @@ async def directory_level(home: Home) -> int:
 
 
 async def require_fitting_release(access: Access) -> None:
-    levels = [access.charter.format]
-    if not access.charter.is_local:
-        levels += filter(None, (await ask_every_node(access, directory_level)).values())
-    if (level := known_level(max(levels))) < OLDEST_LEVEL:
+    """Old data opens with every node stopped. Only a cluster that runs can have too low a level."""
+    own, running = access.charter.format, list[int]()
+    if own < OLDEST_LEVEL or not access.charter.is_local:
+        running += filter(None, (await ask_every_node(access, directory_level)).values())
+    level = known_level(max([own, *running]))
+    if (level := min(level, max(running, default=level))) < OLDEST_LEVEL:
         raise SetupError(
             f"The cluster is at level {level}, and this release needs level {OLDEST_LEVEL}. "
-            "Upgrade to each release between them first, and run cairn upgrade finalize."
+            f"Upgrade to 0.{OLDEST_LEVEL}.0 first, and run its cairn upgrade finalize. "
+            "Or stop every node, and then start them all with this release."
         )
 
 

@@ -8,7 +8,7 @@ from humanfriendly import format_timespan
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.directory import decode
-from cairn.cluster.levels import FIRST_LEVEL
+from cairn.cluster.levels import FIRST_FORMAT_WITH_LEVELS
 from cairn.cluster.roster import NodeEntry
 from cairn.net.rpc.peers import Remote, remote
 from cairn.protocol.errors import MatrixError
@@ -75,7 +75,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     """Empty, or else `draining` or `drained`."""
     is_ledger_down: bool = False
     release: str = ""
-    newest_level: int = FIRST_LEVEL
+    newest_level: int = FIRST_FORMAT_WITH_LEVELS
     disk_failure: str = ""
     """Why `disk` leaves something out."""
 

@@ -37,7 +37,6 @@ from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, Log, read_key, read_keys
 
-LEVEL = 7
 PROVISIONAL = "provisional-"
 """Begins the admin secret of a machine that has yet to fetch the others'."""
 EXPORTED = "reserve-of-{}.pem"
@@ -93,12 +92,8 @@ async def reserve_for_export(access: Access, name: str) -> bytes:
     return pem if is_stored else b""
 
 
-def keeps_reserves(access: Access) -> bool:
-    return access.level >= LEVEL and not access.charter.is_local
-
-
 def _can_draw(access: Access, trusted: str) -> bool:
-    return keeps_reserves(access) and certificates.has_key(access.home, trusted)
+    return not access.charter.is_local and certificates.has_key(access.home, trusted)
 
 
 async def register_reserve(access: Access, node: NodeEntry) -> None:
@@ -136,7 +131,7 @@ async def usable_reserves(access: Access, roster: Roster) -> dict[str, bytes]:
     nodes = roster.startable()
     rows = await read_keys(access.log, *(_row_key(node.name) for node in nodes))
     listed = roster.trust if roster.trust and roster.trust.name == revocation.trust.name else None
-    found = {n.name: b"" for n in nodes if keeps_reserves(access) and roster.find_evicted(n.name)}
+    found = {n.name: b"" for n in nodes if roster.find_evicted(n.name)}
     for node, row in zip(nodes, rows, strict=True):
         if row and (reserve := decode(row, type=Reserve)).generation == node.generation:
             if not reserve.is_safe_from(node.name, revocation.nodes):

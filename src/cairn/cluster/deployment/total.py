@@ -29,17 +29,15 @@ async def set_budget(
         if judged not in ("", terms.digest()):
             raise SetupError("The nodes, budget or shares have changed meanwhile. Run this again.")
         check_budget(budget_bytes, len(access.charter.roster.storage()), access.charter.has_etcd)
-        rows = [(BUDGET_KEY, b"%d" % budget_bytes)]
-        if access.level >= 7:
-            guards.append((BUDGET_ORDER_KEY, await read_key(access.log, BUDGET_ORDER_KEY)))
-            rows.append((BUDGET_ORDER_KEY, secrets.token_bytes(8)))
+        rows = [(BUDGET_KEY, b"%d" % budget_bytes), (BUDGET_ORDER_KEY, secrets.token_bytes(8))]
+        guards.append((BUDGET_ORDER_KEY, await read_key(access.log, BUDGET_ORDER_KEY)))
         accepts_cut, shares = budget_bytes < terms.budget_bytes, terms.shares
         if set_aside is not None and budget_bytes == terms.budget_bytes:
             accepts_cut, shares = True, set_aside
             rows.append((SHARES_KEY, encode(shares)))
         if accepts_cut:
             accepted = Terms(budget_bytes, terms.nodes, is_divided=True, shares=shares)
-            rows += [(DIVIDED_KEY, b"1"), Entitlement(accepted, is_guessed=access.level < 7).row()]
+            rows += [(DIVIDED_KEY, b"1"), Entitlement(accepted).row()]
         await stop_if_abandoned()  # Or it could undo a newer size, which it has just read.
         if (await access.log.commit([Change(guards, rows)]))[0]:
             return

@@ -23,6 +23,7 @@ from cairn.cluster.directory import Seat, View, WorkerInfo
 from cairn.cluster.levels import encode_level, parse_level
 from cairn.cluster.ownership.failure_detector import FailureDetector
 from cairn.cluster.ownership.placement import handovers_in, replan, seniority
+from cairn.cluster.roster import ROSTER_KEY
 from cairn.runtime.background import background_queue
 from cairn.runtime.clock import elapsed_s
 from cairn.storage.engine import Row
@@ -114,7 +115,9 @@ class Heartbeat:
     async def _join(self, describe: Callable[[str, int], WorkerInfo], stamp: bytes | None) -> None:
         level = directory.LEVEL_KEY, encode_level(parse_level(stamp))
         if stamp != level[1]:
-            await self._log.commit([Change([(directory.LEVEL_KEY, stamp)], [level])])
+            # A log with a roster is an old one, which a supervisor opens (`node.opening`).
+            is_new = [(directory.LEVEL_KEY, stamp), (ROSTER_KEY, None)]
+            await self._log.commit([Change(is_new, [level])])
         # A fresh incarnation for each try, so that a delayed try cannot revive a removed one.
         self.incarnation, self._beats, self._has_applied = secrets.token_hex(8), 0, True
         self.is_unplanned = True

@@ -10,7 +10,6 @@ that even a clock that stays wrong drops nothing early. Compare deadlines and da
 
 from msgspec import Struct
 
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -117,5 +116,5 @@ def save_clock(shard: Shard) -> None:
     if clock.saved is None or abs(reading.time_ms - clock.saved.time_ms) >= interval_ms:
         READING.put(shard, value=reading)
         clock.saved = reading
-    if level_of(shard) >= 7 and clock.retreated_from_ms > (RETREATED_FROM.get(shard) or 0):
+    if clock.retreated_from_ms > (RETREATED_FROM.get(shard) or 0):
         RETREATED_FROM.put(shard, value=clock.retreated_from_ms)

@@ -21,7 +21,6 @@ from weakref import ref
 
 from xxhash import xxh3_64_digest
 
-from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.operations import SENDER_BYTES, Operation, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.net.rpc.connection import Connection, pack
@@ -118,7 +117,7 @@ def in_order(
         def note() -> None:
             for each in {scope, value}:
                 _writes.note(each, route)
-            if subject.value and called.is_once and level_of(shard) >= 7:
+            if subject.value and called.is_once:
                 dates.note_write(digest)
 
         try:

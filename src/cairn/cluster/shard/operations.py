@@ -31,7 +31,7 @@ J = TypeVar("J", bound=JobStep)
 
 RANDOM_ID_BYTES, SENDER_BYTES = 12, 8
 """Of a command's call ID. If its client's leaving withdraws it, a hash of the sender follows the
-random part, and then the name of any upstream connection. Only 0.6.0 reads the sender."""
+random part, and then the name of any upstream connection. Nothing reads the sender now."""
 _WHOLE = Subject()
 
 

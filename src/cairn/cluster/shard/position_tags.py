@@ -147,10 +147,8 @@ def forget_old_tags(shard: Shard) -> None:
     kept = min(afforded, MOST_POSITIONS)
     start, end = b"", max(shard.position - kept, 0).to_bytes(8)
     while rows := TAGS.scan(shard, start, end, FORGOTTEN_AT_ONCE):
-        is_packing = level_of(shard) >= 7
         for start, drawn in rows:
             TAGS.delete(shard, start)
-            if is_packing:
-                packed_tags.pack_tag(shard, int.from_bytes(start), int.from_bytes(drawn))
+            packed_tags.pack_tag(shard, int.from_bytes(start), int.from_bytes(drawn))
         shard.pause()
     packed_tags.forget_before(shard, shard.position - afforded * packed_tags.DENSITY)
