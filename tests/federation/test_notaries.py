@@ -2,6 +2,7 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import orjson
 import pytest
 
 from cairn.cluster.levels import NEWEST_LEVEL
@@ -238,6 +239,37 @@ async def test_a_slow_read_of_stored_keys_does_not_erase_a_key_that_was_fetched_
     may_reply.set()
     await others[0]
     assert keyring.cached("owner.test", key.key_id, 1) == key.public_key
+
+
+async def test_a_key_that_leaves_the_cache_while_another_is_awaited_was_not_denied():
+    signers = {name: Signer(name) for name in ("quick.test", "slow.test")}
+
+    async def ask(server, *request):
+        if server == "slow.test":
+            await has_key.wait()
+            keyring._keys.pop("quick.test")
+        signer = signers[server]
+        keys = {signer.key_id: {"key": encode_base64(signer.public_key)}}
+        until = now_ms() + 3_600_000
+        return signer.sign({"server_name": server, "valid_until_ts": until, "verify_keys": keys})
+
+    async def find(server, *question):
+        is_settled = await Keyring.find(keyring, server, *question)
+        has_key.set()
+        return is_settled
+
+    keyring, has_key = keyring_of("cairn.test", [], ask), asyncio.Event()
+    keyring.find = find
+    verifier = Verifier(SimpleNamespace(server_name="cairn.test", service={Keyring: keyring}.get))
+    rooms = [hosting.found(Room, each, f"@mod:{name}", 11, {}) for name, each in signers.items()]
+    events = [
+        parse_pdu(orjson.loads(tip.raw) | {"room_id": rooms[0].id}, ROOM_VERSIONS["11"])
+        for room in rooms
+        for tip in room.tips.values()
+    ]
+    await verifier.fetch_keys(events)
+    assert verifier.keyless_servers == {"quick.test"}
+    assert not verifier.is_hopeless(events[0])
 
 
 def keyring_of(name, listed, ask):

@@ -94,10 +94,22 @@ def local_node(name: str, is_storage: bool, others: Sequence[NodeEntry]) -> Node
         draw = secrets.randbelow
         host = f"127.{draw(200) + 16}.{draw(256)}.{draw(128) + 1}"
     for first in range(DEFAULT_INTERNAL_PORT, 10_000, _PORTS_PER_NODE):
-        if all(_is_free(host, port) for port in range(first, first + _PORTS_PER_NODE)):
+        block = range(first, first + _PORTS_PER_NODE)
+        if _claim(host, first) and all(_is_free(host, port) for port in block):
             ports = first + _OWN_PORT, first + _OWN_FEDERATION_PORT
             return NodeEntry(name, host, first, *ports, is_storage)
     raise SetupError(f"There are no free ports on {host}.")
+
+
+def _claim(host: str, port: int) -> bool:
+    """Take a block of ports until this process ends, as nothing listens there until later."""
+    with socket.socket(socket.AF_UNIX) as claim:
+        try:
+            claim.bind(f"\0cairn {host}:{port}")
+        except OSError:
+            return False
+        claim.detach()
+    return True
 
 
 def _is_free(host: str, port: int) -> bool:
