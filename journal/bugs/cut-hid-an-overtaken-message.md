@@ -50,4 +50,13 @@ Cuts by 0.4.0 or earlier kept no reach. Hiding all that is dated before them los
 
 ## How long a doubted body stays
 
-At first it went after 30 days, even from an empty disk, which a second reader called a loss by a bound of ours. Keeping it until a cut passes it is not safe alone: the governor does not weigh these bodies, so with no other history it would never free them. They now follow the inbox's rule, and go after 30 days only if they outgrow their shard's part of that share. Having the governor weigh them would remove that bound too, and is not built.
+At first it went after 30 days, even from an empty disk, which a second reader called a loss by a bound of ours. Keeping it until a cut passes it is not safe alone: the governor does not weigh these bodies, so with no other history it would never free them. Next they followed the inbox's rule, and went after 30 days if they outgrew their shard's part of that share, or if we had left the room. That was still a bound of ours. They also counted as the room's floor, so a flood of them could freeze it.
+
+Now they have no lifetime. The pass that prices a room's rows gives their cost, which is spread over their event numbers and added to the room's messages (`compaction/doubted_sizes.py`). So a cut for space takes them when it would take any message that came with them, and what it frees pays for the cut's pins.
+
+| Option | Why it lost |
+|---|---|
+| Store the body with the messages, under a flag | Every reader of a body would have to know that flag, and one that did not would show it |
+| Add their cost to the room's sum, with no place | The governor would think it spread evenly. To free half of a flood at the oldest end, it would cut half of the later messages |
+
+**Cost.** That pass looks up one anchor for each body. **Tests.** `tests/budget/test_doubted_bodies_are_weighed.py`.

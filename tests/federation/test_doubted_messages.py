@@ -2,15 +2,18 @@
 
 import asyncio
 from copy import copy
+from types import SimpleNamespace
 
 import pytest
 
+from cairn.cluster.budget.reservations import Ledger
+from cairn.cluster.shard.budget_classes import INBOX
 from cairn.cluster.shard.level import LEVEL, take_up_level
 from cairn.federation.fetch.front import doubts, walks
-from cairn.federation.fetch.shard import doubts as shard_doubts
 from cairn.federation.receive.shard.receiving import receive_events
-from cairn.rooms.compaction.operations import verify_room
+from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.gaps import last_heard
+from cairn.rooms.gaps.doubts import note
 from cairn.rooms.model import ACCEPTED
 from cairn.rooms.store.doubted import ASKED, DOUBTED
 from cairn.runtime.errors import Unavailable
@@ -44,7 +47,8 @@ async def shown_after(peer, tell):
     def shown(shard):
         assert verify_room(shard, room.room_id).problems == []
         assert not any(DOUBTED.under(shard))
-        return [body for body in story.bodies(room) if body != "new"]
+        said = (entry.event.content.get("body") for entry in whole_timeline(room)[0])
+        return [body for body in said if body not in (None, "new")]
 
     room = await peer.local.on_shard(0, tell)
     await settle(peer, room.room_id)
@@ -65,31 +69,37 @@ async def test_only_the_one_that_was_never_here_is_shown(peer, version):
     assert await shown_after(peer, tell) == ["held"]
 
 
-@pytest.mark.parametrize(
-    ("days", "case", "is_kept"),
-    [(400, "space", True), (29, "no space", True), (31, "no space", False), (31, "left", False)],
-)
-async def test_it_is_kept_while_there_is_space(peer, monkeypatch, caplog, days, case, is_kept):
+@pytest.mark.parametrize("case", ["nothing", "no inbox", "left"])
+async def test_no_age_drops_it(peer, monkeypatch, case):
     def tell(shard):
         room, branch = shared_room(shard)
         held = copy(branch).say(BOB, "held")
         receive(room, branch.say(BOB), branch.say(BOB))
         peer.expire(room)
         receive_events(shard, 0, "far.test", [held])
-        if case == "no space":
-            monkeypatch.setattr(shard_doubts, "own_part", lambda *_: len(held.json))
+        if case == "no inbox":
+            monkeypatch.setattr(shard.local(Ledger).accounts[INBOX], "own_part", 0)
         if case == "left":
             receive(room, Branch(room).member(ADA, "leave"))
-        pass_time(monkeypatch, days * 86_400)
+        pass_time(monkeypatch, 400 * 86_400)
         expire_all(shard)
-        assert any(DOUBTED.under(shard)) == is_kept
+        assert any(DOUBTED.under(shard))
+        if case == "left":
+            receive(room, Branch(room).member(ADA))
         return room
 
-    if is_kept:
-        assert await shown_after(peer, tell) == ["held"]
-    else:
-        await peer.local.on_shard(0, tell)
-        assert "no server proved new" in caplog.text
+    assert await shown_after(peer, tell) == ["held"]
+
+
+async def test_a_cut_takes_one_whose_event_a_crash_kept_from_being_stored(peer):
+    def tell(shard):
+        room, branch = shared_room(shard)
+        note(room, SimpleNamespace(event=branch.say(BOB, "stray")), None)
+        assert compact_room(shard, room.room_id).checkpoint and any(DOUBTED.under(shard))
+        peer.compact(room)
+        assert not any(DOUBTED.under(shard))
+
+    await peer.local.on_shard(0, tell)
 
 
 @pytest.mark.parametrize("way", ["walking back", "backfill"])

@@ -14,6 +14,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.rooms import relations
 from cairn.rooms.compaction.causes import SINGLED_OUT
 from cairn.rooms.compaction.cutting import CutCounts
+from cairn.rooms.compaction.doubted_sizes import doubted_runs
 from cairn.rooms.compaction.growth import floor_growth, floor_size, packed_size, rows_in_members
 from cairn.rooms.compaction.measuring import IndexSizes, measure_messages
 from cairn.rooms.compaction.retention import retention_of
@@ -119,7 +120,11 @@ def _ages(room: Room, measured: Mapping[bytes, bytearray] | None) -> Ages:
     room.events.check_stamps()
     head = room.head
     cut, count, size = head.cut, head.last - head.cut, head.message_bytes
-    profile = Profile(cut, RUN.iter_unpack((measured or {}).get(room.prefix, b"")))
+    if measured is None:
+        runs = [(cut + 1, head.last, packed_size(size, count))]
+    else:
+        runs = list(RUN.iter_unpack(measured.get(room.prefix, b"")))
+    profile = Profile(cut, runs + (doubted := doubted_runs(room)))
     ends = stretch_ends(cut, count, profile)
     known_s = MILESTONES.get(room.shard, room.room_id) or {}
     ends_ms = [1000 * known_s.get(end, 0) or _arrival_ms(room, end) for end in ends]
@@ -127,7 +132,7 @@ def _ages(room: Room, measured: Mapping[bytes, bytearray] | None) -> Ages:
         first_ms = NEVER_MS if least is None else _arrival_ms(room, least)
         ends_ms = [max(first_ms, end_ms) for end_ms in ends_ms]
     sealed, rows = room.shard.local(IndexSizes).get(room.prefix, (0, 0))
-    bodies = packed_size(size, count) if measured is None else profile.total
+    bodies = profile.total
     return Ages(
         room_id=room.room_id,
         is_exempt=retention_of(room.shard, room.room_id).is_exempt,
@@ -135,7 +140,7 @@ def _ages(room: Room, measured: Mapping[bytes, bytearray] | None) -> Ages:
         ends_ms=ends_ms,
         oldest_anchor_ms=_arrival_ms(room, head.horizon + 1) if cut > head.horizon else None,
         packed_bytes=bodies + min(sealed, size) + rows,  # Any more are dead relations.
-        message_rows=rows,
+        message_rows=rows + sum(run[2] for run in doubted),
         floor_bytes=floor_size(room),
         members=rows_in_members(room),
         is_frozen=is_frozen(room.shard, room.room_id),

@@ -17,6 +17,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.rooms import pins
 from cairn.rooms.compaction import relied_on
 from cairn.rooms.compaction.cutting import USUAL_ANCESTRY_BYTES, cut_up_to, freed_bytes
+from cairn.rooms.compaction.doubted_sizes import doubted_runs
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.record import KEPT
@@ -126,6 +127,7 @@ def _pays(room: Room, cut: int) -> bool:
 def _unpaid_bytes(room: Room, cut: int) -> int | None:
     """None if they are too many. A small copy is judged by the length of what is freed."""
     most, size, cost, freed = _harmless(room.shard), 0, 0, None
+    cost -= sum(price for _, last, price in doubted_runs(room) if last <= cut)
     for _, length, its_cost in _copies(room, cut):
         size, cost = size + length, cost + its_cost
         if size > most and cost > (freed := freed or _sealed_bytes(room, cut)):

@@ -5,8 +5,11 @@ checkpoint, or one of its `loose_ends`, and other servers still have those ances
 message has its anchor and its state, so nothing waits for it. `federation.fetch.shard.doubts` asks.
 """
 
+from collections.abc import Iterator
+
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.level import level_of
+from cairn.cluster.shard.tables import key_of, parts_of
 from cairn.cluster.tasks.queue import Task, schedule_task
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.gaps import last_heard, lately_heard, loose_ends
@@ -43,13 +46,22 @@ def note(room: StoredRoom, arrival: Arrival, ahead_of: Cursor | None) -> None:
     if (ASKED.get(shard, room.room_id) or 0) < ago_ms(shard, FRESH_MS):
         ASKED.put(shard, room.room_id, value=(asked_ms := stamp_ms(shard)))
         schedule_task(shard, Task(SETTLE_DOUBTS, room.room_id, asked_ms.to_bytes(8)), GATHER_S)
-    DOUBTED.put(shard, room.room_id, event.event_id, value=Doubt(stamp_ms(shard), event, ahead_of))
+    DOUBTED.put(shard, room.room_id, event.event_id, value=Doubt(room.head.last, event, ahead_of))
 
 
 def drop_compacted(room: StoredRoom) -> None:
     """The cut would have taken them if they had been shown. Pauses."""
-    for _, doubt in DOUBTED.under(room.shard, room.room_id):
-        record = room.events.find(doubt.event.event_id)
-        if record and record.number <= room.head.cut:
-            DOUBTED.delete(room.shard, room.room_id, doubt.event.event_id)
+    for event_id, number, _ in bodies(room):
+        if number <= room.head.cut:
+            DOUBTED.delete(room.shard, room.room_id, event_id)
+
+
+def bodies(room: StoredRoom) -> Iterator[tuple[str, int, int]]:
+    """The ID, event number and stored length of each. Pauses.
+
+    A crash just after `note` leaves one with no record, which must go with some cut too.
+    """
+    for key, row in DOUBTED.table.under(room.shard, stem := key_of(room.room_id)):
+        record = room.events.find(event_id := parts_of(key[len(stem) :], str)[0])
+        yield event_id, record.number if record else DOUBTED.decode(row).after + 1, len(row)
         room.shard.pause()

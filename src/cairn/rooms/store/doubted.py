@@ -2,14 +2,14 @@
 
 from msgspec import Struct
 
-from cairn.cluster.shard.budget_classes import DAY_MS, HISTORY
-from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.events import Event
 from cairn.rooms.model import Cursor
 
 
 class Doubt(Struct, array_like=True):
-    since_ms: int
+    after: int
+    """The room's last event number when it came."""
     event: Event
     ahead_of: Cursor | None
     """Where it would have gone, unless that was the end of the timeline."""
@@ -19,12 +19,7 @@ DOUBTED = Records(
     2164,
     "messages that may have expired",
     Doubt,
-    Retention(
-        Keep.EXPIRES,
-        "Until it is settled, redacted or compacted, or for 30 days if space is short.",
-        (HISTORY,),
-        Lifetime(30 * DAY_MS, lambda doubt: doubt.since_ms),
-    ),
+    Retention(Keep.COMPACTED, "Until it is settled or redacted, or a cut passes it."),
 )
 """By room and event ID. See `gaps.doubts`."""
 ASKED = Records(

@@ -17,13 +17,15 @@ from cairn.cluster.shard.budget_classes import CLASSES, FLOOR, HISTORY
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.overlay import Writes
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import TABLES, Keep, Records, Retention, Table
+from cairn.cluster.shard.tables import TABLES, Keep, Records, Retention, Table, parts_of
 from cairn.rooms.compaction.cutting import CutCounts
+from cairn.rooms.compaction.doubted_sizes import measure_doubted
 from cairn.rooms.compaction.measuring import FloorSurvey, Size, measure_indexes
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.holdings import held_by_class
 from cairn.services.budget.recounting import recounted
 from cairn.services.budget.row_owners import (
+    IN_DOUBT,
     OF_MESSAGES,
     OWED_TO_SERVERS,
     Owner,
@@ -101,6 +103,8 @@ def _count_rows(shard: Shard) -> Rows:
         floors.finish(by_room(shard, sizes), price)
         rows = {name: price(n) for (name, kind), n in sizes.items() if kind == OF_MESSAGES}
         measure_indexes(shard, rows)
+        doubted = {name: price(n) for (name, kind), n in sizes.items() if kind == IN_DOUBT}
+        measure_doubted(shard, {parts_of(name, str)[0]: n for name, n in doubted.items()})
     return Rows(plain + _new_padding(shard, padding), compressed)
 
 

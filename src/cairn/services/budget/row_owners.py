@@ -11,12 +11,13 @@ from cairn.cluster.shard.tables import Table, key_of, parts_of
 from cairn.rooms.compaction.measuring import Size
 from cairn.rooms.notifications import earlier_marks, mentions, tallies
 from cairn.rooms.outbox import debts
+from cairn.rooms.store.doubted import DOUBTED
 from cairn.rooms.store.schema import PREFIX_BYTES, ROOM_PREFIXES
 
 _PREFIX, _ROOM_ID, _USER_ID = b"\0", key_of("!")[:1], key_of("@")[:1]
 WITH_MESSAGES = earlier_marks.MARKS, earlier_marks.BY_POSITION, tallies.TALLIES, mentions.EARLIER
 """They come and go with a room's messages. As its floor, they would freeze it for mere talk."""
-OF_MESSAGES = "messages"
+OF_MESSAGES, IN_DOUBT = "messages", "doubted messages"
 OWED_TO_SERVERS = [
     each.table for each in (debts.DEBTS, debts.REPLAYS, debts.VERSIONS, debts.OFFERS)
 ]
@@ -31,6 +32,8 @@ def owner_of(shard: Shard, table: Table, key: bytes) -> Owner | None:
     """A room, by its prefix or its ID, or else a member."""
     if table in WITH_MESSAGES:
         return key[:PREFIX_BYTES], OF_MESSAGES
+    if table is DOUBTED.table:
+        return key[: key.find(0) + 1], IN_DOUBT
     if table is profiles.WORDS.table:
         key = key[key.find(0) + 1 :]
     if (first := key[:1]) == _PREFIX:
@@ -52,7 +55,7 @@ def by_room(shard: Shard, sizes: Mapping[Owner, Size]) -> dict[bytes, Size]:
     rooms = defaultdict[bytes, Size](Size)
     for (name, kind), size in sizes.items():
         prefix = name if name[:1] == _PREFIX and kind != OF_MESSAGES else None
-        if name[:1] == _ROOM_ID:
+        if name[:1] == _ROOM_ID and kind != IN_DOUBT:
             prefix = ROOM_PREFIXES.get(shard, parts_of(name, str)[0].encode())
         if prefix:
             rooms[prefix].plain += size.plain

@@ -3,14 +3,8 @@
 See `rooms.gaps.doubts`. `front.doubts` walks other servers' history.
 """
 
-import logging
-from math import inf
-
 from msgspec import Struct
 
-from cairn.cluster.budget.reservations import own_part
-from cairn.cluster.shard.budget_classes import INBOX
-from cairn.cluster.shard.lifetimes import SHORTEST_REST_S, expires
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.fetch.shard import emptied
@@ -20,7 +14,7 @@ from cairn.rooms.gaps import last_heard, loose_ends
 from cairn.rooms.intake.places import pull_ancestors
 from cairn.rooms.intake.stranded import parents_without_place
 from cairn.rooms.model import END, Cursor
-from cairn.rooms.registry import open_room, require_room
+from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 from cairn.rooms.servers import is_allowed
 from cairn.rooms.store import checkpoints
@@ -30,9 +24,6 @@ from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.sync.missed_redactions import targets_in
 from cairn.rooms.write.revising import announce
-from cairn.runtime import clock
-
-logger = logging.getLogger(__name__)
 
 ANY_TIME = 2**62
 
@@ -129,31 +120,3 @@ def _restore(room: Room, number: int, event: Event, place: Cursor) -> None:
     if missing := parents_without_place(room, event):
         room.order.open_gap(number, event.depth, place, missing)
     announce(room, record)
-
-
-class _Space:
-    """The governor does not weigh these bodies, so it may never make the cut that frees them."""
-
-    def __init__(self, shard: Shard) -> None:
-        self._shard, self._size, self._measured_s = shard, 0, -inf
-
-    def is_short(self) -> bool:
-        """One measurement serves a whole sweep. Pauses."""
-        if clock.monotonic_s() > self._measured_s + SHORTEST_REST_S:
-            size = 0
-            for key, row in DOUBTED.table.under(self._shard):
-                size += len(key) + len(row)
-                self._shard.pause()
-            self._size, self._measured_s = size, clock.monotonic_s()
-        return self._size > own_part(self._shard, INBOX)
-
-
-@expires(DOUBTED)
-def _expire(shard: Shard, key: bytes, doubt: Doubt) -> None:
-    """As in the inbox, what nobody has seen goes only for space, or once we have left the room."""
-    room = open_room(shard, (event := doubt.event).room_id)
-    if room is None or not room.is_joined or shard.local(_Space).is_short():
-        DOUBTED.table.delete(shard, key)
-        logger.warning(
-            "Dropped %s in %s, which no server proved new", event.event_id, event.room_id
-        )
