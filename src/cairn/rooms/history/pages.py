@@ -137,12 +137,8 @@ def _read(sight: Sight, walk: Walk, is_delivered: bool) -> tuple[Chunk, list[Pri
         start = min(cursor_from(room, walk.start, is_older_end=not walk.backwards), end)
     stop = None if walk.stop is None else cursor_from(room, walk.stop, is_older_end=walk.backwards)
     if walk.backwards:
-        chunk, entries = _walk_back(sight, start, stop, walk, is_delivered)
-    else:
-        chunk, entries = _walk(sight, start, end if stop is None else min(stop, end), walk)
-    if walk.wanted.lazy_load_members:
-        chunk.members = _members_of(sight, entries)
-    return chunk, entries
+        return _walk_back(sight, start, stop, walk, is_delivered)
+    return _walk(sight, start, end if stop is None else min(stop, end), walk)
 
 
 @operation("rooms.read_event")
@@ -162,8 +158,9 @@ def read_context(
     shard: Shard, room_id: str, viewer: Viewer, event_id: str, limit: int, wanted: EventFilter
 ) -> tuple[Context | None, Absent | None]:
     sight, readable = look_into(shard, room_id, viewer)
-    back = Walk(None, None, True, limit // 2, wanted)
-    forth = Walk(None, None, False, limit - back.limit, wanted)
+    events_only = replace(wanted, lazy_load_members=False)
+    back = Walk(None, None, True, limit // 2, events_only)
+    forth = Walk(None, None, False, limit - back.limit, events_only)
     while True:
         moves, entry = sight.room.head.moves, find_visible(sight, event_id)
         if not isinstance(entry, Entry):
@@ -250,7 +247,7 @@ def _walk(
         chunk.gap, chunk.crosses_gap = gaps[0], walk.crosses_gap
         if not walk.crosses_gap:
             return _finish(chunk, shown, start), shown
-    at, scanned, size = start, 0, 0
+    at, scanned, size, senders = start, 0, 0, set[str]()
     while scanned < MAX_SCANNED and size < MAX_PAGE_BYTES:
         batch = min(max(walk.limit - len(shown), scanned, 1), LEAF_SLOTS)
         items, page = _page(sight, at, batch, stop, walk)
@@ -260,7 +257,7 @@ def _walk(
             cursor = item.cursor or START
             if gap and (cursor < gap.cursor) == walk.backwards:
                 break
-            if len(shown) == walk.limit:
+            if len(shown) == walk.limit or size >= MAX_PAGE_BYTES:
                 return _finish(chunk, shown, at), shown
             at = cursor if walk.backwards else cursor + b"\0"
             if isinstance(item, Print):
@@ -272,6 +269,9 @@ def _walk(
             else:
                 shown.append(print_of(item, sight.render(item)))
             size += len(shown[-1].json)
+            if walk.wanted.lazy_load_members and (sender := shown[-1].sender) not in senders:
+                senders.add(sender)
+                size += _add_sender(sight, chunk, shown[-1])
         if gap:
             chunk.gap = chunk.gap or gap
             return _finish(chunk, shown, gap.cursor), shown
@@ -317,15 +317,16 @@ def _finish(chunk: Chunk, shown: list[Print], end: Cursor) -> Chunk:
     return chunk
 
 
-def _members_of(sight: Sight, entries: list[Print]) -> list[bytes]:
+def _add_sender(sight: Sight, chunk: Chunk, event: Print) -> int:
+    """Their member event as it was then. Returns its size."""
     room = sight.room
-    numbers = {}
-    for user, first in {each.sender: each for each in reversed(entries)}.items():
-        version = room.current if first.state_after is None else first.state_after
-        state = PastState.at_event(room, version, first.number)
-        numbers[user] = state.number(room, (names.MEMBER, user))
-    members = (render_member(room, user, number) for user, number in numbers.items() if number)
-    return _within_page(sight, members)[0]
+    version = room.current if event.state_after is None else event.state_after
+    state = PastState.at_event(room, version, event.number)
+    if not (number := state.number(room, (names.MEMBER, event.sender))):
+        return 0
+    member = render_member(room, event.sender, number)
+    chunk.members.append(with_room_id(member.json, room.room_id))
+    return len(member.json)
 
 
 def _within_page(sight: Sight, state: Iterable[StateEvent]) -> tuple[list[bytes], bool]:
